@@ -8,7 +8,7 @@ from .data import DAY, MINUTE, SECOND
 from .table import now_ms
 from .waiting import wait
 
-STRIPED_SERVERS = 16  # From so many servers on, they keep extra copies (docs/fan-out.md).
+STRIPED_SERVERS = 16  # From so many servers on, they keep extra copies (docs/concepts/fan-out.md).
 
 
 def settle(nemesis):

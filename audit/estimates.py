@@ -10,7 +10,7 @@ from .data import LOADED
 from .model import NONE, differs
 
 CONFIDENCE = .95
-DEVIATIONS = 2.25  # The fewest standard deviations that docs/estimates.md allows between a count or a sum and an end of its bounds.
+DEVIATIONS = 2.25  # The fewest standard deviations that docs/reference/estimates.md allows between a count or a sum and an end of its bounds.
 SKETCH_ERROR = 6 * .0115  # Six standard errors of APPROX_COUNT_DISTINCT, whose sketch the model does not have.
 ESTIMATED_BY_ROW = ("COUNT", "SUM", "AVG")
 CLAIMS = ["cells", "certain rows"]  # Each kind of claim must hold as often as `CONFIDENCE` says.

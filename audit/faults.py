@@ -167,7 +167,7 @@ def damage_catalog(cluster, rng, nodes):
 
 
 def replace_member(cluster, rng, nodes):
-    """An etcd member loses its disk, and is replaced as docs/catalog.md says."""
+    """An etcd member loses its disk, and is replaced as docs/guides/catalog.md says."""
     (node,) = nodes
 
     def etcd(verb, body):

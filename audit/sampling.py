@@ -1,4 +1,4 @@
-"""Which rows a sample keeps, and for how many rows each stands, as docs/samples.md defines it."""
+"""Which rows a sample keeps, and for how many rows each stands, as docs/concepts/samples.md defines it."""
 
 import numpy as np
 import xxhash

@@ -14,7 +14,7 @@ from network import WAYS
 from record import until
 
 REPAIR_PATIENCE = 60
-# Who calls whom, from docs/operating.md.
+# Who calls whom, from docs/guides/operating.md.
 CALLS = {
     "broker": ["coordinator", "server", "ingester", "log", "kafka", "etcd", "s3"],
     "coordinator": ["coordinator", "server", "log", "kafka", "etcd", "s3"],
@@ -49,7 +49,7 @@ def content(file):
 
 
 def is_of_stream(file):
-    """Whether its footer (docs/segment-format.md) names the column of offsets, which the files of loads do not have."""
+    """Whether its footer (docs/reference/segment-format.md) names the column of offsets, which the files of loads do not have."""
     data = content(file) or b""
     footer = int.from_bytes(data[-20:-16], "little")
     return b"__offset" in data[-20 - footer : -20]

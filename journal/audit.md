@@ -153,7 +153,7 @@ before it. The check now requires a version that is no later than that commit, a
 ## Estimates
 
 Coverage alone would be a weak test. A row that is counted twice moves an estimate by far less than its bounds, and a run's few hundred totals share one set
-of draws, so their share says little. So the model draws its own sample, from the hashes in [samples.md](../docs/samples.md), and demands equality. It also
+of draws, so their share says little. So the model draws its own sample, from the hashes in [samples.md](../docs/concepts/samples.md), and demands equality. It also
 computes each count's and sum's variance, which sets a floor under the width of its bounds that needs no luck. Coverage is judged beside that, over all cells.
 
 The level and the weights are taken from the reply, since they depend on the catalog. Loaded rows' draws are read once, since their seed is not told.

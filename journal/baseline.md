@@ -18,4 +18,4 @@ The machine was shared with other work, at a load average of about 70, and Baton
 - 395,000 events per CPU second in the step without queries, all processes counted. That step is too short to include the sealing,
   compaction and summaries of all its events, so it flatters. So does the backlog's figure in [docs/performance.md](../docs/performance.md).
 
-`baton bench` ([docs/bench.md](../docs/bench.md)) has a workload of the same shape, and needs no other driver.
+`baton bench` ([docs/guides/bench.md](../docs/guides/bench.md)) has a workload of the same shape, and needs no other driver.

@@ -56,7 +56,7 @@ A second comparison with DuckDB, of some 22,000 generated window queries and 700
 - **A token that had just been replaced got 403 in place of 401**, when the broker learned of it only as the query pinned.
   Found by the row filter's test. No row was shown.
 - **A change that was repeated after the floor had passed its stamp got a 409**, which promises that nothing happened,
-  though the first copy may have been committed. Found by reading the errors against docs/api.md. It is now an unknown outcome.
+  though the first copy may have been committed. Found by reading the errors against docs/reference/api.md. It is now an unknown outcome.
 
 ## Long runs
 
@@ -135,14 +135,14 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 - **Eight lost files kept an ingester from fetching any older one**, since it tried the newest eight again and again. Lost files now come last.
   The test of `give-up` loses ten in a row.
 - **After a restore, a new table got the events of one that the restore had undone.** It was given the same id, under which the built-in log still had them.
-  Found by rehearsing docs/catalog.md; `commands/up.rs` now does. Ids after the first leap by 32 random bits.
+  Found by rehearsing docs/guides/catalog.md; `commands/up.rs` now does. Ids after the first leap by 32 random bits.
 - **Nothing was deleted if no leader lasted for the grace period**, as the timers belonged to a term; see [garbage.md](garbage.md).
 - **A job was abandoned after 1.5 s of its server's silence**, however long it had run. It now waits for as long as it has worked, or until
   the server counts as lost. Both are tested in `coordinator/tests/cluster`.
 
 ## Found by fuzzing
 
-[docs/fuzzing.md](../docs/fuzzing.md) says what was run. Segments, partials, events, table files and native queries gave nothing.
+[docs/development/fuzzing.md](../docs/development/fuzzing.md) says what was run. Segments, partials, events, table files and native queries gave nothing.
 The catalog had trusted whatever had a good checksum; its tests are in `catalog/tests/hostile.rs`.
 
 - **A snapshot's map could claim any amount of memory.** `imbl` reserves the length that it is told, and postcard checks that

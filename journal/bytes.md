@@ -1,7 +1,7 @@
 # Bounds in bytes
 
 **The problem.** Checkpoints, seals, merges and files were bounded in rows. Unique strings of 10 kB made merges that killed one server
-after another, and 5 MB of events for a table of 2,000 columns killed both ingesters. [docs/memory.md](../docs/memory.md) says what
+after another, and 5 MB of events for a table of 2,000 columns killed both ingesters. [docs/concepts/memory.md](../docs/concepts/memory.md) says what
 holds now. This page says why.
 
 ## What was measured

@@ -1,7 +1,7 @@
 # Choosing a table's samples
 
-An [estimate](../docs/estimates.md) may read a fixed number of rows. If its filter can skip the rows of other tenants, it reads a denser level, and is more
-precise. A table's owner should not have to know that, so [tuning](../docs/tuning.md#samples) chooses the orders, the weights and the columns that are sampled by value.
+An [estimate](../docs/reference/estimates.md) may read a fixed number of rows. If its filter can skip the rows of other tenants, it reads a denser level, and is more
+precise. A table's owner should not have to know that, so [tuning](../docs/guides/tuning.md#samples) chooses the orders, the weights and the columns that are sampled by value.
 
 ## One order with indexes, or a copy for each key
 

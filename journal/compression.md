@@ -2,7 +2,7 @@
 
 Strings were stored as they are, and each block was packed at the width of its range. A tracing table took 76 bytes a row and a
 clickstream 65, where ClickHouse with hand-picked types and codecs takes 34.5 for both. URLs of 1 kB took 1 kB.
-[docs/segment-format.md](../docs/segment-format.md) describes what replaced that; this says why.
+[docs/reference/segment-format.md](../docs/reference/segment-format.md) describes what replaced that; this says why.
 
 Unless it says otherwise, a figure is from one thread of a 32-core EPYC machine whose load average was 50 to 100, as the best of three
 runs. Times are therefore rough, and only large ratios mean anything. Bytes are exact.

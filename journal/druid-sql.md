@@ -52,7 +52,7 @@ which doubles with each level of nesting.
 
 Of the 52 other answers, about half are where Druid 33 looks wrong: `BIT_AND` is always 0, `INTERVAL '1' WEEK` is an hour, a right join repeats
 its unmatched rows for each segment, and a null count is taken for 0. The others are matters of form, such as `1.5E7` and `1` for true, or edges that are not worth a
-second function for ever, such as how `HUMAN_READABLE_*` rounds halves. [docs/compatibility.md](../docs/compatibility.md) lists those that a user may meet.
+second function for ever, such as how `HUMAN_READABLE_*` rounds halves. [docs/reference/compatibility.md](../docs/reference/compatibility.md) lists those that a user may meet.
 
 Two differences will be met more often than the others, and were kept because the same SQL serves PostgreSQL's clients. `CAST('x' AS BIGINT)` is an error and not null; its message
 names `TRY_CAST`. A backslash in `LIKE` escapes, which is silent.

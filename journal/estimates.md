@@ -1,8 +1,8 @@
 # Bounds that hold
 
-An analyst's query over a year cannot read the year, so it may read a [sample](../docs/samples.md). Scaling the sample up is easy. The problem is to
+An analyst's query over a year cannot read the year, so it may read a [sample](../docs/concepts/samples.md). Scaling the sample up is easy. The problem is to
 say how far off the result may be, since a bound that does not hold is one more way to be silently wrong. We asked for 95% coverage in every kind of
-group, with a total's interval at most three times as wide as a plain sample's. [docs/estimates.md](../docs/estimates.md) has the formulas that we chose.
+group, with a total's interval at most three times as wide as a plain sample's. [docs/reference/estimates.md](../docs/reference/estimates.md) has the formulas that we chose.
 
 The figures here are from made-up populations that are sampled 1 in 16, a thousand times each, or thirty times for a top-N. These repeat them:
 

@@ -2,7 +2,7 @@
 
 **A refresh now asks no node, and an analyst about five, on 120 servers as on 8. The aims for the rate were missed all the same.** From 8 servers to 120, the rate that was
 answered without a refusal grew ten times, to 90,000 mixed queries/s, though a lower step had some. The rate at which *every* broker kept dashboards within 100 ms grew only from 7,000 to 15,000, where we aimed
-at ten times and at 30,000. [docs/fan-out.md](../docs/fan-out.md) describes what was built, in fdcc0ca.
+at ten times and at 30,000. [docs/concepts/fan-out.md](../docs/concepts/fan-out.md) describes what was built, in fdcc0ca.
 
 ## The problem
 
@@ -99,7 +99,7 @@ Dashboards' p99 in ms of the worst 5 s, which before any fault was 98 to 348, on
 | Four ingesters of another zone are paused besides, for 15 s | 54 to 101 | 211 |
 | Until that is healed, with a minute's edge | 49 to 223 | **416** |
 
-The healing deposed etcd's leader, and the election took 590 ms. We had started etcd without `--pre-vote`, against [our own advice](../docs/catalog.md), and did not run it again. The fifteenth broker's machine
+The healing deposed etcd's leader, and the election took 590 ms. We had started etcd without `--pre-vote`, against [our own advice](../docs/guides/catalog.md), and did not run it again. The fifteenth broker's machine
 spent 2.7 cores outside Baton, where the others spent 1.5 at most; we do not know why. **Nor do we know why the cut from S3 cost 300 ms** in its first seconds. Later in that cut, analysts asked 20 nodes,
 since the zone's servers could make no extra copies of new files. A broker does not remember such declines. We tried having it pass over a declining server for two seconds. On one machine, with
 11 of 48 servers unable to copy and 15 analysts a second, that gave 4.3 nodes against 4.5, which is noise, so it was not kept. It might pay at higher rates.

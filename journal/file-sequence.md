@@ -93,4 +93,4 @@ Clients stay with the member that answered last, so the follower may have had no
 
 - Two neighbouring commits that lose both their files look like the head to a running reader that has not reached them, and
   so does the newest commit if it loses both. A process that starts lists the folder, and notices the first case.
-- NFS caches absent names; see [the guide](../docs/catalog.md).
+- NFS caches absent names; see [the guide](../docs/guides/catalog.md).

@@ -8,7 +8,7 @@ A fresh backup of etcd, started on the live bucket to rehearse a restore, did th
 ## The decision
 
 One record, with a random cluster id and the address of the catalog, is kept in deep storage, in the catalog and in each node's folder
-([docs/catalog.md](../docs/catalog.md#whose-storage-is-it)). A pure function compares them when a node starts, and roles get deep storage only behind a guard. So no
+([docs/guides/catalog.md](../docs/guides/catalog.md#whose-storage-is-it)). A pure function compares them when a node starts, and roles get deep storage only behind a guard. So no
 role knows of identities, and the state machine is unchanged. The price is that the simulation, which starts roles directly, does not cover this. Tests with
 real processes, etcd and S3 do.
 

@@ -87,7 +87,7 @@ fail `coverage`, as they must: the servers are down nearly throughout, so under 
    Fixed in b88715d. Run side by side with round 4, seed 679849 failed again on a binary from before the fix (176 answers), and
    passed with it, where three deletions and rollbacks outlasted a cut.
 4. **When the newest commit's `N.commit` file was deleted, a broker that had not read it answered from version N - 1.**
-   `N.claim` was intact, and docs/catalog.md says that either may be deleted without harm. In run 851903 `damage_catalog` deleted
+   `N.claim` was intact, and docs/guides/catalog.md says that either may be deleted without harm. In run 851903 `damage_catalog` deleted
    that of version 345 and killed the leader. One broker gave 15 complete answers at 344 after the others had answered at 345, for
    1.6 s, until there was a commit 346. There the two versions had the same rows, but they need not. To repeat it: pause a broker, delete rows
    through another, kill the coordinators, remove the highest `sequence/commits/N.commit`, wake the broker and ask it. It counts
@@ -112,7 +112,7 @@ fail `coverage`, as they must: the servers are down nearly throughout, so under 
   kernel hangs up an orphaned process group that has a stopped member. Nodes now get their own sessions; the check is unchanged.
 - The planted mix of versions was caught, but by `once` where the self-test expected `version`. It now accepts either, and a
   second plant, a lost replacement, must be caught by `version`.
-- Some one-way cuts were between roles that never call each other. They now follow the list in docs/operating.md.
+- Some one-way cuts were between roles that never call each other. They now follow the list in docs/guides/operating.md.
 - The planted deletion of files raced with garbage collection, and ended run 910839 after its last answers.
 
 ### Three of those changes, reviewed

@@ -118,4 +118,4 @@ does not say how much a running job disturbs queries.
 Eight or nine such seals fill a file, so a punctual row is rewritten once. Summary files come on top; there were 2 to 7 here.
 
 5.8 million segments are six times the 900,000 that we planned for. A table of this size needs files of about 31 million rows,
-which is `--file-rows 50000000` or so. Compaction's memory grows with such files; [docs/sizing.md](../docs/sizing.md) has a measurement.
+which is `--file-rows 50000000` or so. Compaction's memory grows with such files; [docs/guides/sizing.md](../docs/guides/sizing.md) has a measurement.

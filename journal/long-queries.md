@@ -1,7 +1,7 @@
 # Long queries and exports
 
 **The problem.** A query could last 300 s, because files are deleted ten minutes after the last version that has them, and its result had to fit
-in a broker. An exact answer over cold years, or a table's rows for another system, fits neither. [docs/long-queries.md](../docs/long-queries.md) has the result.
+in a broker. An exact answer over cold years, or a table's rows for another system, fits neither. [docs/guides/long-queries.md](../docs/guides/long-queries.md) has the result.
 
 None of the alternatives below was built, so the choices rest on reasoning, and the sizes of rounds are guesses.
 

@@ -3,7 +3,7 @@
 **Problem.** Each active partition wrote an object a second, and its tail kept them all until its seal, ten minutes later. A review ran 100 tables at
 400 events/s and found 310,000 files after 14 minutes and 0.95 GB on an ingester. At 200 partitions, garbage was made faster than it was deleted. Each Kafka
 partition had a client with four threads. The aim was 300 tables of 4 partitions with under 10 objects a second, 1 GiB and 100 threads.
-[docs/sizing.md](../docs/sizing.md#the-monthly-bill) has the results, and `scripts/many-tables` repeats them. The alternatives below were reasoned about, and not built.
+[docs/guides/sizing.md](../docs/guides/sizing.md#the-monthly-bill) has the results, and `scripts/many-tables` repeats them. The alternatives below were reasoned about, and not built.
 
 ## Packs
 

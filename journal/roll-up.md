@@ -7,7 +7,7 @@ summaries would have made each of those lose rows silently.
 
 **The choice.** Leaves are originals, and parents stay disposable. Rolling up is a compaction whose output has summaries in place of
 rows (`catalog/src/leaves.rs`), in days that a commit has closed with a list of what they keep (`catalog/src/closing.rs`).
-[docs/roll-up.md](../docs/roll-up.md) says what users see. The options below were weighed by reasoning; only the chosen ones were built.
+[docs/guides/roll-up.md](../docs/guides/roll-up.md) says what users see. The options below were weighed by reasoning; only the chosen ones were built.
 
 | Question | Chosen | The other way, and why not |
 |---|---|---|

@@ -78,7 +78,7 @@ queries within 978 ms.
 
 ## Still open
 
-- The shares of `--memory` ([docs/sql.md](../docs/sql.md#where-a-query-runs-and-what-stops-it)) add up to all of it, beside the plan cache and the process itself.
+- The shares of `--memory` ([docs/reference/sql.md](../docs/reference/sql.md#where-a-query-runs-and-what-stops-it)) add up to all of it, beside the plan cache and the process itself.
   They would pass it by about a tenth if all were full at once, which no run has come near.
 - Connections' own buffers are not counted.
 - Druid's native queries are translated, and their replies built, in the broker. Those are bounded by counts, not by a process.

@@ -1,7 +1,7 @@
 # Samples: draws, and where each level is kept
 
 Analysts want any window in a second, and a year of the target has 19 trillion rows. Summaries serve about half of their
-queries. For the rest there is a ladder of samples ([docs/samples.md](../docs/samples.md)), and [estimates](estimates.md) are made from it.
+queries. For the rest there is a ladder of samples ([docs/concepts/samples.md](../docs/concepts/samples.md)), and [estimates](estimates.md) are made from it.
 
 ## A sample is a filter
 

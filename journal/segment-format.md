@@ -1,6 +1,6 @@
 # Our own segment format, not Parquet
 
-Trade-off 1. The layout is in [docs/segment-format.md](../docs/segment-format.md).
+Trade-off 1. The layout is in [docs/reference/segment-format.md](../docs/reference/segment-format.md).
 
 ## The problem
 

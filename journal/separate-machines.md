@@ -4,7 +4,7 @@ Thirteen virtual machines of 2 cores, and a fourteenth for the clients: one Kafk
 server, and in three zones three etcd members (each beside a coordinator), three ingesters, three servers and two brokers. The least round trip was
 3 ms, and processors differed between machines. A loss of power drops what was not synced.
 
-Nodes ran with `--repair-grace 20s --garbage-grace 60s --snapshot-every 200 --seal-rows 50000`, as in [docs/operating.md](../docs/operating.md).
+Nodes ran with `--repair-grace 20s --garbage-grace 60s --snapshot-every 200 --seal-rows 50000`, as in [docs/guides/operating.md](../docs/guides/operating.md).
 
 ```sh
 baton bench load --rows 5e6 --days 90 --kafka KAFKA:9092 --partitions 8 --chunk 10s

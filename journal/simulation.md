@@ -1,6 +1,6 @@
 # The seeded simulation
 
-[docs/simulation.md](../docs/simulation.md) says what it does; [bugs.md](bugs.md) what it found.
+[docs/development/simulation.md](../docs/development/simulation.md) says what it does; [bugs.md](bugs.md) what it found.
 
 ## Decisions
 

@@ -1,7 +1,7 @@
 # A table that tunes itself
 
 [`baton advise`](advise.md) had to be run by hand, on the right broker. It priced every scan as if nothing were cached, and on the `shop` workload it put `channel`
-first in the sort key although 85% of the queries name a `seller`. [docs/tuning.md](../docs/tuning.md) describes what replaced it, and
+first in the sort key although 85% of the queries name a `seller`. [docs/guides/tuning.md](../docs/guides/tuning.md) describes what replaced it, and
 [tuning-mechanisms](tuning-mechanisms.md) what it builds on. This note has the reasons. Only one design was built; the alternatives below were weighed, not measured.
 
 ## Decisions

@@ -1,6 +1,6 @@
 """Bits flip in servers' files after queries have read them, and nothing in the file system shows it.
 
-docs/failures.md allows wrong answers for a few seconds after that. So this has a table of its own, and the judge excuses nothing.
+docs/guides/failures.md allows wrong answers for a few seconds after that. So this has a table of its own, and the judge excuses nothing.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-// The broker's /v1, as docs/api.md describes it.
+// The broker's /v1, as docs/reference/api.md describes it.
 
 export const COLUMN_TYPES = [
   "string",

@@ -2,7 +2,7 @@
 
 The table is changed between the queries: by loads, late events, deletions and a replacement. Queries are drawn to be
 near to what a summary serves, and are often asked again with another window, since reuse is where answers can go wrong.
-An estimate must equal the weighted sums over the very rows that its reply says were sampled (docs/estimates.md).
+An estimate must equal the weighted sums over the very rows that its reply says were sampled (docs/reference/estimates.md).
 """
 
 import base64
@@ -259,7 +259,7 @@ class Queries:
 
 
 def needed_draw(sample):
-    """The least draw with which a sample keeps a row, as docs/samples.md defines it."""
+    """The least draw with which a sample keeps a row, as docs/concepts/samples.md defines it."""
     weights = [
         f"CAST(ceil(log2(greatest(abs({weight['column']}) / 2.0 ** {weight['scale_log2']}, 1))) AS BIGINT)"
         for weight in sample["weights"]

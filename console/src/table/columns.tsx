@@ -6,7 +6,7 @@ import { Badge, Card, Grid, Select } from "../ui";
 
 export type Editing = { draft: Table; edit: (changes: Partial<Table>) => void };
 
-/** The types that hold every value of a type, as docs/changing-tables.md lists them. */
+/** The types that hold every value of a type, as docs/guides/changing-tables.md lists them. */
 function widerTypes(type: ColumnType): ColumnType[] {
   const wider: Partial<Record<ColumnType, ColumnType[]>> = {
     long: ["double", "string"],

@@ -23,7 +23,7 @@ const IDLE_READ: Duration = Duration::from_millis(250);
 pub enum CatalogError {
     #[error("the catalog cannot be reached: {0}")]
     Unreachable(String),
-    #[error("the catalog is damaged: {0}; see docs/catalog.md")]
+    #[error("the catalog is damaged: {0}; see docs/guides/catalog.md")]
     Damaged(String),
     #[error("this node is too old for the catalog: {}", FormatError::TooNew(*.0))]
     TooNew(Format),

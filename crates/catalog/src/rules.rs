@@ -46,7 +46,7 @@ fn check_further_timestamps(format: Format, spec: &TableSpec) -> Result<(), Refu
     require!(
         format >= Format::V0_3 || spec.columns.iter().all(|it| it.kind != ColumnType::Timestamp || it.name == TIME),
         Invalid,
-        "a timestamp column other than __time cannot be used until `baton upgrade finish` has been run (docs/upgrading.md)"
+        "a timestamp column other than __time cannot be used until `baton upgrade finish` has been run (docs/guides/upgrading.md)"
     );
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The samples that closed days keep after their raw rows have gone. See docs/samples.md.
+//! The samples that closed days keep after their raw rows have gone. See docs/concepts/samples.md.
 //!
 //! A roll-up writes a leaf for each sample of its days' list, beside the leaf of summaries and in the same commit. From
 //! then on the leaves of each sample are merged and purged apart from all others, so a sparse one soon has a file a month.

@@ -2,7 +2,7 @@
 //!
 //! Such rows are ordinary raw rows, whose draws are as high as those of the rows that a sample of that rate keeps. So
 //! compaction, deletion, replacement and expiry treat them like any others. The table only remembers their time, and a
-//! scan that could match a row which was never loaded finds that time `gone`. See docs/sampled-loads.md.
+//! scan that could match a row which was never loaded finds that time `gone`. See docs/guides/sampled-loads.md.
 
 use crate::{Refusal, SegmentEntry, Table, Tombstone, commit::require};
 use baton_types::{

@@ -1,4 +1,4 @@
-//! Chooses the sample that an estimate reads, from the scan and one version of the table alone. See docs/samples.md.
+//! Chooses the sample that an estimate reads, from the scan and one version of the table alone. See docs/concepts/samples.md.
 
 use crate::{KeptSummary, PlannedSegment, Table, TailPiece, choose};
 use baton_types::{

@@ -1,4 +1,4 @@
-//! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/fuzzing.md.
+//! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/development/fuzzing.md.
 
 use baton_catalog::{
     Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Merge, Op, RejectFile, Right, SegmentEntry, Table, TableOp,

@@ -90,7 +90,7 @@ enum Command {
     Bench(baton_bench::Args),
     /// Prints a shell's completion script
     Completions { shell: clap_complete::Shell },
-    /// Prints the reference of all settings, which is docs/settings.md
+    /// Prints the reference of all settings, which is docs/reference/settings.md
     Settings,
 }
 

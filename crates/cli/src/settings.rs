@@ -262,7 +262,7 @@ pub fn parse(command: impl Fn() -> Command) -> anyhow::Result<ArgMatches> {
         for (key, value) in read().with_context(place)? {
             let name = variable(&key);
             if !has_variable(&command(), &name) {
-                bail!("{}: there is no setting {key:?}; docs/settings.md lists them", place());
+                bail!("{}: there is no setting {key:?}; docs/reference/settings.md lists them", place());
             }
             if std::env::var_os(&name).is_none() {
                 // SAFETY: this is the only thread.

@@ -1,4 +1,4 @@
-//! `baton upgrade`: the one step of an upgrade that is more than restarting nodes. See docs/upgrading.md.
+//! `baton upgrade`: the one step of an upgrade that is more than restarting nodes. See docs/guides/upgrading.md.
 
 use crate::{
     client::{Client, Connection},

@@ -1,4 +1,4 @@
-//! Keeps the cluster's format one that every node can read. See docs/upgrading.md.
+//! Keeps the cluster's format one that every node can read. See docs/guides/upgrading.md.
 
 use crate::members::Members;
 use baton_catalog::{Catalog, CatalogError, Refusal, Replica};

@@ -1,4 +1,4 @@
-//! Turns records into rows, as a table file says. docs/ingesting.md describes it for users.
+//! Turns records into rows, as a table file says. docs/guides/ingesting.md describes it for users.
 //!
 //! ```text
 //! record ─► Decoder ───────► Writer ─────► Stage ────► formulas ─► Rows

@@ -1,4 +1,4 @@
-//! A mutational fuzzer. It knows the formats, but does not see coverage. See docs/fuzzing.md.
+//! A mutational fuzzer. It knows the formats, but does not see coverage. See docs/development/fuzzing.md.
 
 mod guard;
 mod mutate;

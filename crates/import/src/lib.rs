@@ -1,4 +1,4 @@
-//! Reads files that others wrote, and infers the table that fits them or a topic's records (docs/loading.md).
+//! Reads files that others wrote, and infers the table that fits them or a topic's records (docs/guides/loading.md).
 //!
 //! ```text
 //! source ─► input ─► records ─► profile ─► proposal ─► preview

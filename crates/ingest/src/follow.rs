@@ -135,7 +135,7 @@ impl Ingester {
     ) -> Result<(), FetchError> {
         let segment = match fetched {
             Err(FetchError::Damaged(damage)) => self.repair(slot, entry, file).await.map_err(|why| {
-                FetchError::Damaged(format!("{damage}, and it cannot be rebuilt: {why}; see docs/failures.md"))
+                FetchError::Damaged(format!("{damage}, and it cannot be rebuilt: {why}; see docs/guides/failures.md"))
             }),
             fetched => fetched.map(Some),
         };

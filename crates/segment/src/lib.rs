@@ -5,7 +5,7 @@
 //!
 //! Every value is read as an `i64` **key** that orders as the value does: a long is itself, a boolean 0 or 1, a string
 //! its code in a sorted [`Dictionary`], and a double is mapped by [`Column::double`]. So all filters are ranges of keys.
-//! docs/segment-format.md has the byte layout.
+//! docs/reference/segment-format.md has the byte layout.
 
 mod bloom;
 mod dictionary;

@@ -1,4 +1,4 @@
-//! The real roles, run from one seed on a fake clock, network and storage. See docs/simulation.md.
+//! The real roles, run from one seed on a fake clock, network and storage. See docs/development/simulation.md.
 //!
 //! ```text
 //! start ─► storm: faults, events, queries, changes ─► calm: events, queries ─► settle ─► lose a node ─► check

@@ -90,7 +90,7 @@ pub fn classify(error: DataFusionError) -> QueryError {
         }),
         DataFusionError::ResourcesExhausted(_) => out_of_memory(),
         DataFusionError::NotImplemented(message) if message.contains("sliding") => QueryError::Unsupported(
-            "this aggregate needs a frame that starts at UNBOUNDED PRECEDING; see docs/sql.md".into(),
+            "this aggregate needs a frame that starts at UNBOUNDED PRECEDING; see docs/reference/sql.md".into(),
         ),
         DataFusionError::NotImplemented(message) => QueryError::Unsupported(message.clone()),
         // DataFusion also calls it internal when a function or an operator meets the wrong types.

@@ -1,4 +1,4 @@
-//! SQL over a [`Snapshot`](baton_types::Snapshot). docs/sql.md is the language's reference.
+//! SQL over a [`Snapshot`](baton_types::Snapshot). docs/reference/sql.md is the language's reference.
 //!
 //! ```text
 //! text ─ shape ─► plan cache ── hit ──────────────────────────────────────────┐

@@ -89,7 +89,7 @@ async fn promises_of_s3(variables: Vec<(String, String)>) {
     assert!(refusal.to_string().contains("check that the bucket exists"));
 }
 
-/// For a real bucket or an emulator. docs/deep-storage.md has the commands.
+/// For a real bucket or an emulator. docs/concepts/deep-storage.md has the commands.
 #[tokio::test]
 #[ignore = "it needs an empty place, named by BATON_TEST_STORE"]
 async fn the_store_that_the_environment_names() {

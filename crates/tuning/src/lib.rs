@@ -1,5 +1,5 @@
 //! Chooses a table's sort key, indexes, summaries, second copies and samples from a log of its queries. It is pure: the broker
-//! keeps the log, takes the measurements that are asked for, and commits what is decided. See docs/tuning.md.
+//! keeps the log, takes the measurements that are asked for, and commits what is decided. See docs/guides/tuning.md.
 //!
 //! ```text
 //! log ─► workload ─► candidates ─► options ─► select ─► decide ─► Choices

@@ -1,4 +1,4 @@
-//! The `source` of a table file: where its records come from, and how they are encoded. See docs/ingesting.md.
+//! The `source` of a table file: where its records come from, and how they are encoded. See docs/guides/ingesting.md.
 
 use crate::{Millis, SpecError, TableSpec, convert, table::require};
 use serde::{Deserialize, Serialize};

@@ -58,10 +58,11 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
         .route("/ready", get(async move || if ready() { Ok("ready\n") } else { Err(starting()) }))
         .route("/metrics", get(metrics))
         .fallback(async |uri: Uri| -> ApiError {
-            Code::NotFound.because(format!("this node has no route {}; brokers have those of docs/api.md", uri.path()))
+            Code::NotFound
+                .because(format!("this node has no route {}; brokers have those of docs/reference/api.md", uri.path()))
         })
         .method_not_allowed_fallback(async |method: Method, uri: Uri| -> ApiError {
-            Code::WrongMethod.because(format!("{} does not take {method}; see docs/api.md", uri.path()))
+            Code::WrongMethod.because(format!("{} does not take {method}; see docs/reference/api.md", uri.path()))
         })
 }
 

@@ -116,7 +116,7 @@ fn invalid(message: impl Into<String>) -> QueryError {
 }
 
 fn unsupported(what: impl std::fmt::Display) -> QueryError {
-    QueryError::Unsupported(format!("{what} is not supported; docs/compatibility.md lists what is"))
+    QueryError::Unsupported(format!("{what} is not supported; docs/reference/compatibility.md lists what is"))
 }
 
 fn read<T: serde::de::DeserializeOwned>(value: Json) -> Result<T> {

@@ -1,4 +1,4 @@
-//! Lets the queries of a busy table ask few nodes, however many the cluster has. See docs/fan-out.md.
+//! Lets the queries of a busy table ask few nodes, however many the cluster has. See docs/concepts/fan-out.md.
 //!
 //! A table's tail is spread over all ingesters and its files over all servers, so a query would ask most of them, and
 //! more machines would only make it dearer. So while a table is busy, this broker keeps a [`mirror`] of its tail, and reads

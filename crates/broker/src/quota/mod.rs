@@ -1,4 +1,4 @@
-//! Keeps each user within its limits on running queries and on CPU, across the cluster. See docs/sharing.md.
+//! Keeps each user within its limits on running queries and on CPU, across the cluster. See docs/guides/sharing.md.
 //!
 //! Every node counts the CPU time that it spends for each such user, and every broker collects those counts and decides
 //! for itself. So no query waits for another node, and a node that fails can only make a limit more lenient.

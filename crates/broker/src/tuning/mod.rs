@@ -1,4 +1,4 @@
-//! The tuning loop: saves the query log, and on one broker also decides and commits. See docs/tuning.md.
+//! The tuning loop: saves the query log, and on one broker also decides and commits. See docs/guides/tuning.md.
 //!
 //! The decisions are in `baton_tuning`. All that this loop must remember is in the catalog and in the log, and its
 //! commit is a compare-and-set, so it does no harm if two brokers run it at once or if one dies at any point.

@@ -1,7 +1,7 @@
 //! Divides a node's `--memory` among its budgets, so that the node fits even when all of them are full at once.
 //!
 //! Each budget's default is a share of the memory, up to a fixed cap. A small node reaches none of the caps, and there
-//! the shares add up to more than it has. They are then all lowered alike. See docs/memory.md.
+//! the shares add up to more than it has. They are then all lowered alike. See docs/concepts/memory.md.
 
 use crate::settings::{self, Settings};
 use baton_catalog::Role;
@@ -11,7 +11,7 @@ const UNCOUNTED_BYTES: usize = 64 << 20;
 const UNCOUNTED_PERCENT: usize = 2;
 /// Defaults are never lowered to less than this part of their shares. The node then warns that it may not fit.
 const LEAST_SCALE_PERCENT: usize = 50;
-/// The shares of a broker's `--memory` that have no setting of their own. docs/sql.md lists them all.
+/// The shares of a broker's `--memory` that have no setting of their own. docs/reference/sql.md lists them all.
 const IN_FLIGHT_PERCENT: usize = 20;
 const SQL_WORKERS_PERCENT: usize = 30;
 /// The allocator keeps at most this part of `--memory` for later use.

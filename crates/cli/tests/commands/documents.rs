@@ -10,19 +10,19 @@ fn document(name: &str) -> String {
 #[test]
 fn the_reference_of_settings_is_current() {
     let made = run(Command::new(BATON), &["settings"], "").unwrap();
-    assert!(made == document("settings.md"), "run `baton settings > docs/settings.md`");
+    assert!(made == document("reference/settings.md"), "run `baton settings > docs/reference/settings.md`");
     assert!(run(Command::new(BATON), &["completions", "bash"], "").unwrap().contains("--seal-rows"));
 }
 
 #[test]
 fn every_alert_and_every_chart_is_on_a_metric_that_the_code_has() {
-    let rules: Value = serde_norway::from_str(&document("alerts.yaml")).unwrap();
+    let rules: Value = serde_norway::from_str(&document("guides/alerts.yaml")).unwrap();
     let cluster = cluster(&[]);
     let scrape = |node: &Value| cluster.get(&format!("{}/metrics", node["url"].as_str().unwrap())).1.to_string();
     run(cluster.command(), &["produce", "t"], &events(0..1)).unwrap();
     wait_for_count(|| cluster.command(), 1);
     let scraped: String = cluster.nodes().iter().map(scrape).collect();
-    let dashboard: Value = serde_json::from_str(&document("dashboard.json")).unwrap();
+    let dashboard: Value = serde_json::from_str(&document("guides/dashboard.json")).unwrap();
     let charts = dashboard["panels"].as_array().unwrap().iter().filter_map(|panel| panel["targets"].as_array());
     for rule in rules["groups"][0]["rules"].as_array().unwrap().iter().chain(charts.flatten()) {
         let words = rule["expr"].as_str().unwrap().split(|c: char| !c.is_alphanumeric() && c != '_');
@@ -60,7 +60,7 @@ fn conforms(all: &Value, schema: &Value, value: &Value) -> bool {
 
 #[test]
 fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
-    let api: Value = serde_norway::from_str(&document("openapi.yaml")).unwrap();
+    let api: Value = serde_norway::from_str(&document("reference/openapi.yaml")).unwrap();
     let dir = tempfile::tempdir().unwrap();
     let (token, path) = ("x".repeat(32), dir.path().join("token"));
     std::fs::write(&path, &token).unwrap();

@@ -128,7 +128,8 @@ fn schema_text(types: &Types) -> String {
             next.extend(with_types.flat_map(|it| it.line.split(|c: char| !c.is_alphanumeric())));
         }
     }
-    let mut text = "# What this release stores and sends. See docs/upgrading.md before changing a line.\n".to_owned();
+    let mut text =
+        "# What this release stores and sends. See docs/guides/upgrading.md before changing a line.\n".to_owned();
     for (heading, members) in types.iter().filter(|(heading, _)| reached.contains(name_of(heading))) {
         text += &format!("{heading}\n");
         text.extend(members.iter().map(|member| format!("{}\n", member.line)));
@@ -169,7 +170,7 @@ fn released_types_have_only_grown() {
             }
         }
     }
-    assert!(broken.is_empty(), "a released format has changed; see docs/upgrading.md:\n{}", broken.join("\n"));
+    assert!(broken.is_empty(), "a released format has changed; see docs/guides/upgrading.md:\n{}", broken.join("\n"));
 }
 
 #[test]

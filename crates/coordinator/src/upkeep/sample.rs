@@ -1,4 +1,4 @@
-//! Where in the forest each sample is kept, and what it is built from. See docs/samples.md.
+//! Where in the forest each sample is kept, and what it is built from. See docs/concepts/samples.md.
 //!
 //! A sample is an attachment of the highest segment whose sampled rows fit one file. So it is stored once, in files of like
 //! size, and the sparser a level is, the fewer pieces a year of it has. The densest level is attached to raw files, since

@@ -18,7 +18,7 @@ const TRAILER_BYTES: usize = 20;
 const MOST_ROWS_USED: usize = 1 << 17;
 const SCANS_EACH: usize = 6;
 
-/// As in docs/segment-format.md.
+/// As in docs/reference/segment-format.md.
 #[derive(Serialize, Deserialize)]
 struct Footer(Holds, Vec<Section>);
 type Section = (Option<(u64, u32, Summary)>, u32, Vec<Column>);

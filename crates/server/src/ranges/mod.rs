@@ -1,4 +1,4 @@
-//! Reads, from a file in deep storage, only the byte ranges that a scan needs. See docs/cold-rows.md.
+//! Reads, from a file in deep storage, only the byte ranges that a scan needs. See docs/concepts/cold-rows.md.
 //!
 //! That takes three round trips: for the footer, for the heads of the scan's columns, and for the pages that `prune` leaves.
 

@@ -69,7 +69,7 @@ pub fn any_sample(dice: &Dice, table: &TableSpec, kept: &Ladder) -> Sample {
     Sample::Given(Sampling { method: dice.pick(&methods).clone(), level: dice.one_of([3, 6, 6, 6, 9]) })
 }
 
-/// Follows docs/samples.md, in whole numbers.
+/// Follows docs/concepts/samples.md, in whole numbers.
 pub fn keeps(Sampling { method, level }: &Sampling, row: &Row) -> bool {
     let level = i64::from(*level);
     let cell = |column: &Column| match column.name.as_str() {

@@ -1,4 +1,4 @@
-//! Estimates with bounds (promise 9). docs/estimates.md is the reference.
+//! Estimates with bounds (promise 9). docs/reference/estimates.md is the reference.
 //!
 //! An estimate is an exact scan over a fixed subset of the rows, so nothing below this module estimates anything.
 //!

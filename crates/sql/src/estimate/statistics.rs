@@ -1,4 +1,4 @@
-//! Confidence bounds from the sums over a sample. Pure arithmetic; docs/estimates.md has the same formulas in words.
+//! Confidence bounds from the sums over a sample. Pure arithmetic; docs/reference/estimates.md has the same formulas in words.
 //!
 //! Each row is in a sample independently, with a probability of `1 / u`. Every function takes `z`, the number of standard
 //! deviations that its bounds allow for.

@@ -92,7 +92,7 @@ pub enum Mismatch {
     #[error(
         "--deep-storage belongs to cluster {cluster}, whose catalog is {owner}, but this node's catalog is {ours} and \
          does not know that cluster; correct --etcd and --etcd-prefix, or give a new cluster a --deep-storage of its \
-         own. If the catalog was lost, see docs/catalog.md"
+         own. If the catalog was lost, see docs/guides/catalog.md"
     )]
     UnknownToCatalog { cluster: ClusterId, owner: CatalogAddress, ours: CatalogAddress },
     #[error(
@@ -117,7 +117,7 @@ pub enum Mismatch {
     TakenOver,
     #[error(
         "{0} holds data from before Baton 0.2, which no release can read; export its tables with the build that wrote \
-         them, and load them into a new cluster with empty folders (docs/upgrading.md)"
+         them, and load them into a new cluster with empty folders (docs/guides/upgrading.md)"
     )]
     BeforeFirstRelease(&'static str),
 }

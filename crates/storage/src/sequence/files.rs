@@ -111,7 +111,7 @@ impl FileSequence {
         let stored = self.file(&claim_path(position)).await?.unwrap_or_default();
         let commit = checksum::verify(position, &stored).ok_or_else(|| {
             StoreError::Failed(format!(
-                "both copies of catalog commit {position} in {COMMITS} are damaged or missing; see docs/catalog.md"
+                "both copies of catalog commit {position} in {COMMITS} are damaged or missing; see docs/guides/catalog.md"
             ))
         })?;
         if published.is_some() {

@@ -46,7 +46,7 @@ pub trait Sequence: Send + Sync + 'static {
 /// The caller has read more than there is. To say "nothing new" would let it go on from a history that is gone.
 fn ends_before(from: Version) -> StoreError {
     StoreError::Failed(format!(
-        "commit {} was made but is not there: the catalog was wiped, restored or mistaken; see docs/catalog.md",
+        "commit {} was made but is not there: the catalog was wiped, restored or mistaken; see docs/guides/catalog.md",
         from.0 - 1
     ))
 }

@@ -24,7 +24,7 @@ pub async fn require_consistency(store: &dyn Store) -> Result<(), StoreError> {
     match flaw? {
         None => Ok(()),
         Some(flaw) => Err(StoreError::Failed(format!(
-            "this store cannot be deep storage: {flaw}. docs/catalog.md lists what Baton needs of one"
+            "this store cannot be deep storage: {flaw}. docs/guides/catalog.md lists what Baton needs of one"
         ))),
     }
 }

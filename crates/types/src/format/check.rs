@@ -17,7 +17,9 @@ const SCHEMAS: [&str; 1] = [include_str!("schema-0.2.txt")];
 
 /// What a value uses, though some nodes may not know it.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{0} is new in this release, and cannot be used until `baton upgrade finish` has been run (docs/upgrading.md)")]
+#[error(
+    "{0} is new in this release, and cannot be used until `baton upgrade finish` has been run (docs/guides/upgrading.md)"
+)]
 pub struct NeedsUpgrade(String);
 
 impl std::error::Error for Unknown {}

@@ -1,4 +1,4 @@
-//! The version of all that is stored or sent, and the one encoding of its structs and enums. See docs/upgrading.md.
+//! The version of all that is stored or sent, and the one encoding of its structs and enums. See docs/guides/upgrading.md.
 //!
 //! The encoding is postcard, which has no names or tags, after one byte that names the [`Format`]. A value is written in
 //! the oldest format that can express it. So the release before this one can read whatever uses nothing new, and a hash of
@@ -53,7 +53,7 @@ pub enum FormatError {
     #[error("it was written before Baton 0.2, and no release reads that; load the data into a new cluster")]
     TooOld,
     #[error(
-        "it has format {0}, and Baton {RELEASE} reads formats up to {newest}; run a newer release (docs/upgrading.md)",
+        "it has format {0}, and Baton {RELEASE} reads formats up to {newest}; run a newer release (docs/guides/upgrading.md)",
         newest = Format::NEWEST
     )]
     TooNew(Format),

@@ -1,4 +1,4 @@
-//! The random numbers that decide which samples keep a row. docs/samples.md specifies them, so they must never change.
+//! The random numbers that decide which samples keep a row. docs/concepts/samples.md specifies them, so they must never change.
 
 use super::FIRST_LEVEL;
 use crate::{Column, ColumnType, DRAW, LoadId, Partition};

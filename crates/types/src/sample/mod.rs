@@ -1,4 +1,4 @@
-//! Samples: fixed subsets of a table's rows, which estimates read in place of all rows. See docs/samples.md.
+//! Samples: fixed subsets of a table's rows, which estimates read in place of all rows. See docs/concepts/samples.md.
 //!
 //! A sample is defined by an ordinary filter, so a scan of it is exact, and gives the same result wherever the rows are
 //! read from. Each level of a sample holds all the rows of the sparser levels.

@@ -1,4 +1,4 @@
-//! Renaming, widening and dropping columns without rewriting any file. See docs/changing-tables.md.
+//! Renaming, widening and dropping columns without rewriting any file. See docs/guides/changing-tables.md.
 //!
 //! A table's *stored* columns, which files and scans know, are only ever added to, and keep their names and types. The
 //! columns that its owner *declares* are mapped onto them:

@@ -1,4 +1,4 @@
-//! How a table file says that records become rows: paths, formats and SQL expressions. See docs/ingesting.md.
+//! How a table file says that records become rows: paths, formats and SQL expressions. See docs/guides/ingesting.md.
 
 mod columns;
 mod evolution;

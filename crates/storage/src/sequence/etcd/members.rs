@@ -42,7 +42,7 @@ const GIVE_UP: Duration = Duration::from_millis(1500);
 const RESPONSE_BYTES: usize = 64 << 20;
 /// etcd gives the same code when it is merely too busy.
 const QUOTA_ADVICE: &str = "If its quota is full, run `etcdctl compact REVISION`, `etcdctl defrag --cluster` and \
-                            `etcdctl alarm disarm`; see docs/catalog.md";
+                            `etcdctl alarm disarm`; see docs/guides/catalog.md";
 
 /// The thread that runs this process's connections to etcd. A task that reads etcd without a pause should run there too.
 ///

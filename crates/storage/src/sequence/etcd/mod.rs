@@ -250,5 +250,5 @@ fn has_number(key: String, number: u64) -> Equals {
 }
 
 fn damaged(key: &str) -> StoreError {
-    StoreError::Failed(format!("the catalog's key {key} in etcd is damaged or missing; see docs/catalog.md"))
+    StoreError::Failed(format!("the catalog's key {key} in etcd is damaged or missing; see docs/guides/catalog.md"))
 }
