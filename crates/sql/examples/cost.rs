@@ -69,7 +69,7 @@ impl Snapshot for Nothing {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
-        Ok(self.answer.lock().get_or_insert_with(|| nulls(&scan.scan)).clone())
+        Ok(self.answer.lock().get_or_insert_with(|| nulls(scan.last())).clone())
     }
 
     fn explain(&self, _: &TableScan) -> Vec<String> {
