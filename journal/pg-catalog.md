@@ -39,3 +39,21 @@ The price is that a query reads either the catalog or users' tables, never both.
 
 `site = ANY($1)` could have been given to the engine as an array. It is written out as `IN ($1, $2, ...)` instead, because that form already prunes files,
 uses indexes and has its plan cached.
+
+A driver may also send a list as the string `'{a,b}'`. Our SQL, like Druid's, takes a string for an array of one element, so `sizes = '{}'::bigint[]`
+silently matched nothing. The drivers' tests found that. Such a literal is now read as an array wherever only an array makes sense, and the plan cache does not lift it out.
+
+## The tools' buckets and windows
+
+Fifty spellings from Grafana's macros, Superset's time grains, Metabase's driver and hand-written SQL were tried with `EXPLAIN ANALYZE`, in UTC and in Berlin's zone, on a demo of
+three million rows with one summary. Most read what `TIME_FLOOR` reads: 36,000 raw rows at the edges and 20,000 of the summary. These did not:
+
+| Spelling | Before | Now |
+|---|---|---|
+| Superset's windows, `TO_TIMESTAMP('...', 'YYYY-MM-DD HH24:MI:SS.US')` | Refused, so no chart with a time range worked | A window |
+| Metabase's week from Sunday, `DATE_TRUNC('week', __time + INTERVAL '1 day')`, outside UTC | 1.4 million raw rows | Summaries of hours, or of minutes in a zone such as India's |
+| `EXTRACT(EPOCH FROM __time) * 1000`, divided as a key | 1.4 million raw rows | Summaries |
+| The same, compared with Grafana's `$__from` | All 3 million rows | A window |
+
+`crates/cli/tests/clients/postgres/dashboards.py` checks that these and the other usual forms read no raw file, give the right answer, and are then cached.
+Buckets shorter than a minute still read raw rows, as they do with `TIME_FLOOR`. `AT TIME ZONE`, `TO_CHAR` and `CURRENT_DATE - 10` are still refused.

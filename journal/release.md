@@ -8,7 +8,7 @@ ran only on a glibc as new as that of the machine that had built it.
 The aim was half the time at no cost in speed. Much of the time goes into DataFusion, and many of its crates only plan queries, so we tried
 optimising those, and `sqlparser`, for size. Both columns are from one idle machine with 32 virtual cores (AMD EPYC), with one build of each.
 
-| | As it is | Planning crates with `opt-level = "s"` |
+| | As it is | Planning crates with `opt-level = "s"` (9e9d20e) |
 |---|---|---|
 | `cargo build --release --bin baton`, wall time | 327 s | 280 s |
 | The same, CPU time | 109 core-minutes | 85 core-minutes |
