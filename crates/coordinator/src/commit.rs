@@ -3,13 +3,14 @@
 //! A refusal is judged on a draft, and told only once that draft has been committed, or, if it is empty, once its base
 //! has proved to be the head. So a deposed leader never refuses what its successor has accepted.
 
-use crate::{garbage, term::Term};
+use crate::context::Context;
 use baton_catalog::{Catalog, CatalogError, Draft, Op, Refusal, TableOp};
+use baton_types::{FileRef, Version};
 use baton_wire::CallError;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
@@ -35,6 +36,17 @@ pub(crate) struct Change {
 pub(crate) struct Committer {
     queue: mpsc::Sender<Change>,
     timing: Mutex<Timing>,
+    /// The last version that this term has committed.
+    catalog: watch::Sender<Arc<Catalog>>,
+}
+
+/// What the duties that clean up after commits are told of each, before anybody can see its version.
+pub(crate) struct Committed {
+    pub version: Version,
+    /// The files that it let go of.
+    pub retired: Vec<FileRef>,
+    /// Roughly how many segments a replica touches when it replays it.
+    pub weight: u64,
 }
 
 struct Timing {
@@ -43,9 +55,19 @@ struct Timing {
 }
 
 impl Committer {
-    pub fn new(usual: Duration) -> (Self, mpsc::Receiver<Change>) {
+    /// `usual` is how long the commit of `catalog` took.
+    pub fn new(catalog: Arc<Catalog>, usual: Duration) -> (Self, mpsc::Receiver<Change>) {
         let (queue, changes) = mpsc::channel(QUEUE);
-        (Self { queue, timing: Mutex::new(Timing { busy_since: None, usual }) }, changes)
+        let timing = Mutex::new(Timing { busy_since: None, usual });
+        (Self { queue, timing, catalog: watch::Sender::new(catalog) }, changes)
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+
+    pub async fn until_version_after(&self, seen: Version) {
+        _ = self.catalog.subscribe().wait_for(|catalog| catalog.version > seen).await;
     }
 
     /// Gives the version that has all of `ops`. If the call is dropped or the term ends, the outcome is unknown.
@@ -126,27 +148,36 @@ async fn linger(longest: Duration, waiting: &mut VecDeque<Change>, changes: &mut
 }
 
 /// Returns when another coordinator has written.
-pub(crate) async fn run(term: Arc<Term>, mut changes: mpsc::Receiver<Change>) {
+pub(crate) async fn run(
+    context: &Context,
+    committer: &Committer,
+    mut changes: mpsc::Receiver<Change>,
+    notify: impl Fn(Committed),
+) {
     let (mut waiting, mut next) = (VecDeque::new(), Instant::now());
     loop {
         if waiting.is_empty() {
             waiting.extend(changes.recv().await);
         }
-        if !term.config.commit_linger.is_zero() {
-            linger(term.config.commit_linger, &mut waiting, &mut changes).await;
+        if !context.config.commit_linger.is_zero() {
+            linger(context.config.commit_linger, &mut waiting, &mut changes).await;
         }
         sleep_until(next).await;
         let started = Instant::now();
-        next = started + term.config.commit_interval;
+        next = started + context.config.commit_interval;
         waiting.extend(std::iter::from_fn(|| changes.try_recv().ok()).take(QUEUE.saturating_sub(waiting.len())));
 
-        let base = term.catalog();
-        let mut draft = Draft::new(&base, term.env.now(), term.env.random());
+        let base = committer.catalog();
+        let mut draft = Draft::new(&base, context.env.now(), context.env.random());
         let verdicts = fill(&mut draft, &mut waiting);
-        term.committer.timing.lock().busy_since = Some(Instant::now());
-        let outcome = if draft.ops().is_empty() { confirm(&term, base).await } else { append(&term, draft).await };
+        committer.timing.lock().busy_since = Some(Instant::now());
+        let outcome = if draft.ops().is_empty() {
+            confirm(context, base).await
+        } else {
+            append(context, committer, draft, &notify).await
+        };
         let Ok(catalog) = outcome else { return };
-        let mut timing = term.committer.timing.lock();
+        let mut timing = committer.timing.lock();
         *timing = Timing { busy_since: None, usual: (3 * timing.usual + started.elapsed().min(2 * STALL)) / 4 };
         for (outcome, verdict) in verdicts {
             _ = outcome.send(verdict.map(|()| catalog.clone()));
@@ -154,21 +185,26 @@ pub(crate) async fn run(term: Arc<Term>, mut changes: mpsc::Receiver<Change>) {
     }
 }
 
-async fn append(term: &Term, draft: Draft) -> Result<Arc<Catalog>, CatalogError> {
+async fn append(
+    context: &Context,
+    committer: &Committer,
+    draft: Draft,
+    notify: &impl Fn(Committed),
+) -> Result<Arc<Catalog>, CatalogError> {
     let (started, retired) = (Instant::now(), draft.retired().to_vec());
     let (ops, weight) = (draft.ops().len(), draft.ops().iter().map(weight).sum());
-    let catalog = term.replica.commit(draft).await?;
-    garbage::retire(term, &retired, catalog.version);
-    term.publish(catalog.clone(), weight);
+    let catalog = context.replica.commit(draft).await?;
+    notify(Committed { version: catalog.version, retired, weight });
+    committer.catalog.send_replace(catalog.clone());
     metrics::counter!("baton_commits_total").increment(1);
     metrics::counter!("baton_commit_ops_total").increment(ops as u64);
     metrics::histogram!("baton_commit_seconds").record(started.elapsed());
     Ok(catalog)
 }
 
-async fn confirm(term: &Term, base: Arc<Catalog>) -> Result<Arc<Catalog>, CatalogError> {
+async fn confirm(context: &Context, base: Arc<Catalog>) -> Result<Arc<Catalog>, CatalogError> {
     loop {
-        match term.replica.head().await {
+        match context.replica.head().await {
             Ok(head) if head.version > base.version => return Err(CatalogError::Superseded),
             Ok(_) => return Ok(base),
             Err(_) => sleep(RETRY_PAUSE).await,

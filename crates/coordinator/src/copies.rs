@@ -1,6 +1,6 @@
 //! Getting a new file onto servers before the commit that makes it a segment. This is never paced.
 
-use crate::{placement::Key, term::Term};
+use crate::{placement::Key, placer::Placer};
 use baton_catalog::{Holders, TableOp};
 use baton_types::{FileRef, NodeId, SegmentMeta, TableId};
 use baton_wire::{CallError, Hold};
@@ -18,7 +18,7 @@ const STRAGGLING: Duration = Duration::from_secs(2);
 
 /// Keeps the servers from being told to release the file, until it is dropped.
 pub(crate) struct Copies {
-    term: Weak<Term>,
+    placer: Weak<Placer>,
     key: Key,
     bytes: u64,
     asked: Holders,
@@ -27,23 +27,23 @@ pub(crate) struct Copies {
 
 impl Copies {
     /// Makes as many copies as the table asks for and the servers allow, and at least one.
-    pub async fn make(term: &Arc<Term>, table: TableId, file: &SegmentMeta) -> Result<Self, CallError> {
+    pub async fn make(placer: &Arc<Placer>, table: TableId, file: &SegmentMeta) -> Result<Self, CallError> {
         let (key, started) = (Key::of(table, file), Instant::now());
         let (asked, holders) = Default::default();
-        let mut copies = Self { term: Arc::downgrade(term), key, bytes: file.file.bytes, asked, holders };
+        let mut copies = Self { placer: Arc::downgrade(placer), key, bytes: file.file.bytes, asked, holders };
         // A cold file is loaded too, and released after the commit: that checks what deep storage has of it.
-        let wanted = term.catalog().tables.get(&table).map_or(1, |table| table.copies_wanted(file).max(1));
+        let wanted = placer.term.catalog().tables.get(&table).map_or(1, |table| table.copies_wanted(file).max(1));
         let (mut loading, mut hopeful) = (FuturesUnordered::new(), Holders::new());
         let mut deadline = started + time_limit(file.file.bytes);
         let mut failure = CallError::Failed("no server is up, or all are full".into());
         loop {
             while hopeful.len() < wanted
                 && copies.asked.len() < wanted + SPARE_TRIES
-                && let Some(server) = term.placement().reserve(table, file, &hopeful, &copies.asked, Instant::now())
+                && let Some(server) = placer.placement().reserve(table, file, &hopeful, &copies.asked, Instant::now())
             {
                 copies.asked.push(server);
                 hopeful.push(server);
-                loading.push(async move { (server, hold(term, server, file.file).await) });
+                loading.push(async move { (server, hold(placer, server, file.file).await) });
             }
             match timeout_at(deadline, loading.next()).await {
                 Ok(Some((server, Ok(())))) => {
@@ -56,7 +56,7 @@ impl Copies {
                 }
                 Ok(None) => break,
                 Err(_) => {
-                    let mut placement = term.placement();
+                    let mut placement = placer.placement();
                     hopeful.retain(|it| !copies.holders.contains(it));
                     hopeful.iter().for_each(|late| placement.shun(*late, Instant::now()));
                     failure = CallError::Failed(format!("no server loaded {} in time", file.file.id));
@@ -69,7 +69,7 @@ impl Copies {
         if copies.holders.is_empty() {
             return Err(failure);
         }
-        term.copy_ahead(table, file, &copies.holders).await;
+        placer.copy_ahead(table, file, &copies.holders).await;
         Ok(copies)
     }
 
@@ -80,8 +80,8 @@ impl Copies {
 
 impl Drop for Copies {
     fn drop(&mut self) {
-        let Some(term) = self.term.upgrade().filter(|term| !term.is_over()) else { return };
-        let mut placement = term.placement();
+        let Some(placer) = self.placer.upgrade().filter(|placer| !placer.term.is_over()) else { return };
+        let mut placement = placer.placement();
         self.asked.iter().for_each(|server| placement.unreserve(self.key, self.bytes, *server, Instant::now()));
     }
 }
@@ -91,25 +91,26 @@ pub(crate) fn time_limit(bytes: u64) -> Duration {
     Duration::from_secs(20 + (bytes >> 20))
 }
 
-pub(crate) async fn hold(term: &Term, server: NodeId, file: FileRef) -> Result<(), CallError> {
+pub(crate) async fn hold(placer: &Placer, server: NodeId, file: FileRef) -> Result<(), CallError> {
+    let term = &placer.term;
     let held = term
-        .call(server, Hold { turn: term.next_turn(), epoch: term.epoch, files: vec![file] }, time_limit(file.bytes))
+        .call(server, Hold { turn: placer.next_turn(), epoch: term.epoch, files: vec![file] }, time_limit(file.bytes))
         .await;
     if let Err(error) = &held {
         tracing::debug!(%server, file = %file.id, %error, "a server could not load a file");
         metrics::counter!("baton_failed_holds_total").increment(1);
-        term.placement().shun(server, Instant::now());
+        placer.placement().shun(server, Instant::now());
     }
     held
 }
 
 /// Has `files` loaded, and then commits `ops` together with where they are.
 pub(crate) async fn load_and_commit(
-    term: &Arc<Term>,
+    placer: &Arc<Placer>,
     table: TableId,
     files: &[SegmentMeta],
     ops: Vec<TableOp>,
 ) -> Result<(), CallError> {
-    let copies = futures::future::try_join_all(files.iter().map(|file| Copies::make(term, table, file))).await?;
-    term.commit(table, ops.into_iter().chain(copies.iter().map(Copies::place)).collect()).await.map(drop)
+    let copies = futures::future::try_join_all(files.iter().map(|file| Copies::make(placer, table, file))).await?;
+    placer.term.commit(table, ops.into_iter().chain(copies.iter().map(Copies::place)).collect()).await.map(drop)
 }

@@ -4,9 +4,10 @@
 //! The nodes vote with their heartbeats, by saying whether any leader welcomes them. So it does not matter whether a
 //! standby can hear the leader, and a leader that is alive but of no use to anybody loses its place.
 
-use crate::{Coordinator, term::Term};
+use crate::{context::Context, leadership::Leadership, members::Poll};
 use baton_catalog::{Catalog, Draft, Op};
 use baton_types::{Epoch, Version};
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -19,17 +20,6 @@ const HONEYMOON: Duration = Duration::from_secs(1);
 /// How long the catalog must stand still before a standby with few votes claims. It doubles with each such claim.
 const STANDSTILL: Duration = Duration::from_millis(1_500);
 const MOST_DOUBLINGS: u32 = 8;
-
-/// Counts of the other nodes.
-#[derive(Clone, Copy, Debug)]
-pub struct Poll {
-    pub registered: usize,
-    pub heard: usize,
-    /// Those of the `heard` that no leader welcomes.
-    pub unled: usize,
-    /// The standbys that are heard and go first.
-    pub rank: u32,
-}
 
 impl Poll {
     /// Without one, the head must confirm the standstill: to a standby that is cut off from it, any catalog stands still.
@@ -81,8 +71,8 @@ impl Candidate {
     }
 }
 
-pub(crate) async fn run(coordinator: Arc<Coordinator>) {
-    let context = &coordinator.context;
+/// Claims the leadership whenever that is called for, and keeps it in `current` for as long as it lasts.
+pub(crate) async fn run(context: Arc<Context>, current: Arc<Mutex<Option<Arc<Leadership>>>>) {
     let address = &context.config.node.address;
     let is_vacant = |catalog: &Catalog| catalog.leader.as_ref().is_none_or(|leader| leader == address);
     let mut candidate = Candidate::new(Instant::now());
@@ -101,10 +91,11 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
                 tracing::info!(epoch = %catalog.epoch, ?poll, "this coordinator leads");
                 metrics::counter!("baton_coordinator_terms_total").increment(1);
                 metrics::gauge!("baton_coordinator_leads").set(1);
-                let term = Term::begin(context.clone(), catalog, asked.elapsed());
-                *coordinator.term.lock() = Some(term.clone());
+                let leadership = Leadership::begin(context.clone(), catalog, asked.elapsed());
+                let term = leadership.term.clone();
+                *current.lock() = Some(leadership);
                 term.ended().await;
-                *coordinator.term.lock() = None;
+                *current.lock() = None;
                 tracing::warn!(epoch = %term.epoch, "another coordinator leads now");
                 metrics::gauge!("baton_coordinator_leads").set(0);
                 // The newest version seen may still name this coordinator.

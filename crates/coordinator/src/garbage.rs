@@ -8,11 +8,12 @@
 //! A pack always needs the second kind of evidence: when a commit lets go of its last file, the commit of another of its
 //! files may still be on its way.
 
-use crate::{Context, lost_files, term::Term};
+use crate::{context::Context, jobs::Scheduler, lost_files, term::Term};
 use baton_catalog::{Catalog, Op};
 use baton_types::{EnvExt, FileId, FileRef, Version};
+use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
@@ -25,71 +26,10 @@ const DELETE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often in a grace period garbage is deleted. Each time costs a few requests, however few files are due.
 const DELETIONS_PER_GRACE: u32 = 60;
 const LIST_TIMEOUT: Duration = Duration::from_secs(600);
-/// Beyond this, files are left for a later sweep.
-const MOST_CONDEMNED: usize = 2_000_000;
-/// Each this many files in deep storage add half a grace period between sweeps.
-const FILES_A_STEP: usize = 100_000;
 /// With no file waiting for it, the floor is raised only to forget old requests, once it is this far behind.
 const FLOOR_LAG: u64 = 1_000;
 /// How often in a grace period the packs are looked at. Each look may cost a commit.
 const PACK_LOOKS_PER_GRACE: u32 = 10;
-
-pub(crate) struct Garbage {
-    grace: Duration,
-    /// With when they were condemned and by which version, oldest first. Invariant: these and `leased` are `known`.
-    condemned: VecDeque<(Instant, FileId, Version)>,
-    /// Those whose grace is over. A long query may still read them.
-    leased: Vec<(FileId, Version)>,
-    known: BTreeSet<FileId>,
-    /// Versions and when they were the head, from the last that is a grace period old.
-    heads: VecDeque<(Instant, Version)>,
-    next_sweep: Instant,
-}
-
-impl Garbage {
-    pub fn new(grace: Duration, now: Instant) -> Self {
-        let (condemned, leased, known, heads) = Default::default();
-        Self { grace, condemned, leased, known, heads, next_sweep: now + grace / 2 }
-    }
-
-    fn note_sweep(&mut self, files: usize, now: Instant) {
-        self.next_sweep = now + (self.grace / 2).max(PAUSE) * (1 + (files / FILES_A_STEP) as u32);
-    }
-
-    pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version, now: Instant) {
-        for file in files {
-            if self.known.len() < MOST_CONDEMNED && self.known.insert(file) {
-                self.condemned.push_back((now, file, unused_since));
-            }
-        }
-    }
-
-    /// For files that have been unused for a grace period already.
-    fn condemn_at_once(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version) {
-        let new = files.into_iter().filter(|file| self.known.insert(*file));
-        self.leased.extend(new.map(|file| (file, unused_since)));
-    }
-
-    fn take_due(&mut self, catalog: &Catalog, now: Instant) -> Vec<FileId> {
-        let due = self.condemned.partition_point(|(since, ..)| now - *since >= self.grace);
-        self.leased.extend(self.condemned.drain(..due).map(|(_, file, unused_since)| (file, unused_since)));
-        let leases: Vec<_> = catalog.long_queries.values().filter(|query| query.is_running()).collect();
-        let is_free = |(file, since): &mut (FileId, Version)| !leases.iter().any(|query| query.may_read(*file, *since));
-        let free = self.leased.extract_if(.., is_free).map(|(file, _)| file);
-        free.inspect(|file| _ = self.known.remove(file)).collect()
-    }
-
-    fn note_head(&mut self, version: Version, now: Instant) {
-        self.heads.push_back((now, version));
-        let old = self.heads.partition_point(|(at, _)| now - *at >= self.grace);
-        self.heads.drain(..old.saturating_sub(1));
-    }
-
-    /// The highest floor that refuses no file which was begun within the grace period.
-    fn safe_floor(&self, now: Instant) -> Option<Version> {
-        self.heads.front().filter(|(at, _)| now - *at >= self.grace).map(|(_, head)| *head)
-    }
-}
 
 /// The files among `paths` that `catalog` does not refer to. Anything that is not one of our files is left alone.
 fn unreferenced(catalog: &Catalog, paths: Vec<String>) -> Vec<FileId> {
@@ -98,43 +38,58 @@ fn unreferenced(catalog: &Catalog, paths: Vec<String>) -> Vec<FileId> {
     paths.into_iter().filter_map(|path| path.parse().ok()).filter(|id| used.binary_search(id).is_err()).collect()
 }
 
-/// Packs, and when a commit last let go of one of their files. Only within a term are all such commits seen.
-#[derive(Default)]
-pub(crate) struct ReleasedPacks(BTreeMap<FileId, Instant>);
+/// Finds garbage during one term.
+pub(crate) struct Collector {
+    term: Arc<Term>,
+    /// The floor must stay below the files that running jobs are writing.
+    scheduler: Arc<Scheduler>,
+    /// Packs, and when a commit last let go of one of their files. Only within a term are all such commits seen.
+    released_packs: Mutex<BTreeMap<FileId, Instant>>,
+}
+
+impl Collector {
+    pub fn new(term: Arc<Term>, scheduler: Arc<Scheduler>) -> Self {
+        Self { term, scheduler, released_packs: Mutex::default() }
+    }
+}
 
 /// Takes note of the files that the commit of `version` let go of. Repaired copies of packed files are left to the sweep.
-pub(crate) fn retire(term: &Term, files: &[FileRef], version: Version) {
+pub(crate) fn retire(collector: &Collector, files: &[FileRef], version: Version) {
+    let term = &collector.term;
     let now = Instant::now();
-    term.released_packs.lock().0.extend(files.iter().filter_map(|file| Some((file.pack()?, now))));
+    collector.released_packs.lock().extend(files.iter().filter_map(|file| Some((file.pack()?, now))));
     let unpacked = files.iter().filter(|file| file.packed.is_none()).map(|file| file.id);
     term.garbage.lock().condemn(unpacked, version, now);
 }
 
 /// Condemns the packs that are no longer used, without waiting for a listing of deep storage.
-pub(crate) async fn free_packs(term: Arc<Term>) {
+pub(crate) async fn free_packs(collector: Arc<Collector>) {
+    let term = &collector.term;
     let grace = term.config.garbage_grace;
     loop {
         sleep((grace / PACK_LOOKS_PER_GRACE).max(PAUSE)).await;
         let is_waiting = {
             // The catalog is read first, and every commit notes its packs before it is published.
-            let (catalog, mut released) = (term.catalog(), term.released_packs.lock());
+            let (catalog, mut released) = (term.catalog(), collector.released_packs.lock());
             let may_be_packed = catalog.tables.values().flat_map(|table| table.files_outside_timeline());
             let used: BTreeSet<_> = may_be_packed.filter_map(|file| file.pack()).collect();
             let is_unused = |pack: &FileId, at: &Instant| at.elapsed() >= grace && !used.contains(pack);
-            let free = released.0.extract_if(.., |pack, at| pack.stamp < catalog.floor && is_unused(pack, at));
+            let free = released.extract_if(.., |pack, at| pack.stamp < catalog.floor && is_unused(pack, at));
             term.garbage.lock().condemn_at_once(free.map(|(pack, _)| pack), catalog.version);
-            released.0.keys().any(|pack| pack.stamp >= catalog.floor)
+            released.keys().any(|pack| pack.stamp >= catalog.floor)
         };
         if is_waiting {
-            raise_floor(&term, 0).await;
+            raise_floor(&collector, 0).await;
         }
     }
 }
 
 /// Raises the floor as far as is safe, if that is at least `least_rise` versions.
-async fn raise_floor(term: &Term, least_rise: u64) {
+async fn raise_floor(collector: &Collector, least_rise: u64) {
+    let term = &collector.term;
     let (floor, safe) = (term.catalog().floor, term.garbage.lock().safe_floor(Instant::now()));
-    let safe = safe.map(|safe| term.jobs.lock().oldest_stamp().map_or(safe, |stamp| stamp.min(safe)).max(floor));
+    let safe = safe
+        .map(|safe| collector.scheduler.jobs.lock().oldest_stamp().map_or(safe, |stamp| stamp.min(safe)).max(floor));
     // Even to where it is: that makes the version above the last one's stamps, for the floor to rise to later.
     if let Some(safe) = safe.filter(|safe| safe.0 >= floor.0 + least_rise) {
         _ = term.committer.commit(vec![Op::RaiseFloor(safe)]).await;
@@ -148,7 +103,7 @@ pub(crate) async fn delete(context: Arc<Context>) {
             let mut garbage = context.garbage.lock();
             let catalog = context.replica.newest();
             garbage.note_head(catalog.version, Instant::now());
-            metrics::gauge!("baton_garbage_files").set(garbage.known.len() as f64);
+            metrics::gauge!("baton_garbage_files").set(garbage.count() as f64);
             garbage.take_due(&catalog, Instant::now())
         };
         for batch in due.chunks(DELETE_BATCH) {
@@ -163,7 +118,8 @@ pub(crate) async fn delete(context: Arc<Context>) {
 }
 
 /// Finds what was written but never committed, and what an earlier leader had not yet deleted.
-pub(crate) async fn sweep(term: Arc<Term>) {
+pub(crate) async fn sweep(collector: Arc<Collector>) {
+    let term = &collector.term;
     loop {
         let due = term.garbage.lock().next_sweep;
         sleep_until(due).await;
@@ -179,13 +135,13 @@ pub(crate) async fn sweep(term: Arc<Term>) {
         let compare = move || (lost_files::find(&before_listing, &catalog, &paths), unreferenced(&catalog, paths));
         let (lost, mut strays) = term.env.background(compare).await;
         lost.into_iter().for_each(|(table, problem)| term.report(table, "lost files", problem));
-        strays.retain(|file| !term.released_packs.lock().0.contains_key(file));
+        strays.retain(|file| !collector.released_packs.lock().contains_key(file));
         let is_waiting = {
             let mut garbage = term.garbage.lock();
             garbage.condemn(strays.iter().copied().filter(|file| file.stamp < floor), version, Instant::now());
-            let waits = |file: &FileId| file.stamp <= version && !garbage.known.contains(file);
+            let waits = |file: &FileId| file.stamp <= version && !garbage.contains(file);
             strays.iter().any(waits)
         };
-        raise_floor(&term, if is_waiting { 0 } else { FLOOR_LAG }).await;
+        raise_floor(&collector, if is_waiting { 0 } else { FLOOR_LAG }).await;
     }
 }

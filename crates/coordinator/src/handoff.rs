@@ -1,6 +1,6 @@
 //! From published to served: servers load a seal's files, and one commit then moves `cut` past them.
 
-use crate::{copies::load_and_commit, term::Term};
+use crate::{copies::load_and_commit, placer::Placer};
 use baton_catalog::{TableOp, Tail};
 use baton_types::{Partition, TableId};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -11,14 +11,15 @@ use tokio::time::{Instant, sleep};
 const SEALS_AT_ONCE: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-pub(crate) async fn run(term: Arc<Term>) {
+pub(crate) async fn run(placer: Arc<Placer>) {
+    let term = &placer.term;
     let (mut busy, mut running) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
         let catalog = term.catalog();
         for table in catalog.tables.values() {
             for (partition, tail) in table.partitions() {
                 if tail.cut < tail.sealed && busy.insert((table.id, partition)) {
-                    running.push(hand_off(&term, table.id, partition, tail.clone()));
+                    running.push(hand_off(&placer, table.id, partition, tail.clone()));
                 }
             }
         }
@@ -30,14 +31,14 @@ pub(crate) async fn run(term: Arc<Term>) {
     }
 }
 
-async fn hand_off(term: &Arc<Term>, table: TableId, partition: Partition, tail: Arc<Tail>) -> (TableId, Partition) {
+async fn hand_off(placer: &Arc<Placer>, table: TableId, partition: Partition, tail: Arc<Tail>) -> (TableId, Partition) {
     let started = Instant::now();
     let seals = tail.entries_in(&(tail.cut..tail.sealed));
     let first = |count: usize| async move {
         let seals = &seals[..seals.len().min(count)];
         let to = seals.last().expect("a seal is waiting").offsets.end;
         let files: Vec<_> = seals.iter().flat_map(|seal| seal.files.clone()).collect();
-        load_and_commit(term, table, &files, vec![TableOp::Handoff { partition, to }]).await
+        load_and_commit(placer, table, &files, vec![TableOp::Handoff { partition, to }]).await
     };
     // A seal with a damaged file must get to the front, which is where ingesters look for one to repair.
     let outcome = match first(SEALS_AT_ONCE).await {
@@ -46,11 +47,11 @@ async fn hand_off(term: &Arc<Term>, table: TableId, partition: Partition, tail: 
     };
     match outcome {
         Ok(()) => {
-            term.report(table, "handoff", None);
+            placer.term.report(table, "handoff", None);
             metrics::histogram!("baton_handoff_seconds").record(started.elapsed());
         }
         Err(error) => {
-            term.report(table, "handoff", Some(format!("partition {partition} cannot be handed off: {error}")));
+            placer.term.report(table, "handoff", Some(format!("partition {partition} cannot be handed off: {error}")));
             sleep(RETRY_PAUSE).await;
         }
     }

@@ -5,12 +5,15 @@ use crate::{
     copies::load_and_commit,
     cpu_budget::CpuBudget,
     members::Member,
-    term::{TICK, Term},
+    mend::Suspects,
+    placer::Placer,
+    term::TICK,
     upkeep::{self, Task},
 };
 use baton_catalog::{Refusal, Role, SegmentEntry, Table};
 use baton_types::{EnvExt, FileId, Interval, Intervals, Level, NodeId, TableId, Version};
 use baton_wire::{CallError, JobStatus, RunJob};
+use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -206,26 +209,42 @@ impl Jobs {
     }
 }
 
-pub(crate) async fn run(term: Arc<Term>) {
+/// Runs the jobs of one term.
+pub(crate) struct Scheduler {
+    placer: Arc<Placer>,
+    /// Gets the inputs of jobs that fail, since one of them may be damaged.
+    suspects: Arc<Suspects>,
+    pub jobs: Mutex<Jobs>,
+}
+
+impl Scheduler {
+    pub fn new(placer: Arc<Placer>, suspects: Arc<Suspects>) -> Self {
+        Self { placer, suspects, jobs: Mutex::default() }
+    }
+}
+
+pub(crate) async fn run(scheduler: Arc<Scheduler>) {
+    let term = &scheduler.placer.term;
     for round in 0.. {
         let started = Instant::now();
         let mut tables: Vec<_> = term.catalog().tables.keys().copied().collect();
-        term.jobs.lock().tables.retain(|id, _| tables.contains(id));
+        scheduler.jobs.lock().tables.retain(|id, _| tables.contains(id));
         // Each table is first in turn.
         let first = round % tables.len().max(1);
         tables.rotate_left(first);
         for table in tables {
-            plan(&term, table).await;
+            plan(&scheduler, table).await;
         }
         // Planning takes at most a fifth of one core.
         sleep((4 * started.elapsed()).clamp(TICK, REVIEW_EVERY)).await;
     }
 }
 
-async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
+async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
+    let term = &scheduler.placer.term;
     let servers = term.members(Role::Server);
     let (table, version, windows, busy, failures, vacant, room, paced_room) = {
-        let mut jobs = term.jobs.lock();
+        let mut jobs = scheduler.jobs.lock();
         let vacancies = jobs.vacancies(&servers, term.config.job_slots);
         let room: usize = vacancies.values().map(|(free, _)| free).sum();
         let vacant: BTreeSet<_> = vacancies.into_keys().collect();
@@ -271,7 +290,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     });
     let (starting, waiting) = planning.await;
 
-    let mut jobs = term.jobs.lock();
+    let mut jobs = scheduler.jobs.lock();
     for (mut job, task) in starting {
         let failed_on = jobs.tables[&id].failures.get(&task.locks[0]).map(|(_, server)| *server);
         let reads: BTreeSet<_> = job.iter().flat_map(|it| it.inputs()).map(|piece| piece.file.id).collect();
@@ -300,7 +319,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
             Running { server: server.id, read_at: version, reads, is_paced: task.is_paced, status },
         );
         jobs.tables.get_mut(&id)?.busy.extend(&task.locks);
-        term.spawn(perform(term.clone(), id, server.id, task, job));
+        term.spawn(perform(scheduler.clone(), id, server.id, task, job));
     }
     let backlog = jobs.tables.get_mut(&id)?;
     backlog.revisit(waiting.iter().map(|task| task.interval));
@@ -318,7 +337,8 @@ fn bytes_held(table: &Table, inputs: &BTreeSet<FileId>) -> BTreeMap<NodeId, u64>
 }
 
 /// What a job that fails or is refused has written, the sweep for garbage finds.
-async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: Option<RunJob>) {
+async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task: Task, job: Option<RunJob>) {
+    let term = &scheduler.placer.term;
     let (started, first) = (Instant::now(), task.locks[0]);
     let mut server_died = false;
     let outcome = async {
@@ -332,17 +352,17 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
             metrics::counter!("baton_job_cpu_milliseconds_total", "kind" => task.kind)
                 .increment(cpu.as_millis() as u64);
             if task.is_paced {
-                term.jobs.lock().backfill.charge(cpu);
+                scheduler.jobs.lock().backfill.charge(cpu);
             }
             outputs = done?.files;
         }
         let (ops, files) = task.conclude(outputs);
-        load_and_commit(&term, table, &files, ops).await
+        load_and_commit(&scheduler.placer, table, &files, ops).await
     };
     let outcome = outcome.await;
     if let Err(CallError::Failed(_)) = outcome {
-        let reads = term.jobs.lock().running[&(table, first)].reads.clone();
-        term.suspects.lock().add(table, reads);
+        let reads = scheduler.jobs.lock().running[&(table, first)].reads.clone();
+        scheduler.suspects.add(table, reads);
     }
     let result = match &outcome {
         Ok(()) => "done",
@@ -357,7 +377,7 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
     term.report(table, "jobs", problem.map(|error| format!("a job ({}) failed: {error}", task.kind)));
 
     let back_off = {
-        let mut jobs = term.jobs.lock();
+        let mut jobs = scheduler.jobs.lock();
         let status = jobs.running.remove(&(table, first)).expect("it was running").status;
         let node = status.node.clone();
         jobs.ended.push_back(JobStatus { ended: Some(term.env.now()), error: error.clone(), ..status });
@@ -374,7 +394,7 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
     if let Some(back_off) = back_off {
         sleep(back_off).await;
     }
-    if let Some(backlog) = term.jobs.lock().tables.get_mut(&table) {
+    if let Some(backlog) = scheduler.jobs.lock().tables.get_mut(&table) {
         backlog.set_aside.remove(&first);
         task.locks.iter().for_each(|segment| _ = backlog.busy.remove(segment));
         backlog.revisit([task.interval].into_iter());

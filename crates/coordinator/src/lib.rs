@@ -14,12 +14,18 @@
 //!                                  all of them ─► commit ─► the sequence
 //! ```
 //!
+//! Modules depend one way: `lib` on `election` on `leadership`, that on the duties, those on `placer` and `term`, and those on
+//! `commit` and `context`. `members`, `placement`, `upkeep` and `condemned` decide, and do no I/O.
+//!
 //! Nothing here but `commit`, `propose` and `garbage` can break a promise: the catalog checks every op, and a deposed leader
 //! cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
 
+mod caught_up;
 mod cold_scrub;
 mod commit;
+mod condemned;
 mod config;
+mod context;
 mod copies;
 mod cpu_budget;
 mod election;
@@ -27,6 +33,7 @@ mod extra_copies;
 mod garbage;
 mod handoff;
 mod jobs;
+mod leadership;
 mod loads;
 mod long_queries;
 mod lost_files;
@@ -34,11 +41,13 @@ pub mod members;
 mod mend;
 mod partitions;
 pub mod placement;
+mod placer;
 mod problems;
 mod propose;
 mod rejects;
 mod repair;
 mod retention;
+mod sealers;
 mod status;
 mod term;
 mod upgrade;
@@ -58,41 +67,20 @@ use baton_wire::{
     Request, Save, Transport, WatchTails, answer,
 };
 use bytes::Bytes;
-use garbage::Garbage;
+use condemned::Garbage;
+use context::Context;
+use leadership::Leadership;
 use members::Members;
 use parking_lot::Mutex;
 use problems::NodeProblems;
 use std::sync::Arc;
-use term::Term;
 use tokio::time::Instant;
-
-/// What a coordinator has, whether or not it leads.
-struct Context {
-    env: Arc<dyn Env>,
-    config: Config,
-    transport: Arc<dyn Transport>,
-    replica: Arc<Replica>,
-    deep: Arc<dyn Store>,
-    log: Arc<dyn Log>,
-    members: Mutex<Members>,
-    /// It outlasts terms, or frequent elections would keep every file for ever.
-    garbage: Mutex<Garbage>,
-    node_problems: Mutex<NodeProblems>,
-}
-
-impl Context {
-    fn cluster_problems(&self) -> Vec<String> {
-        let mut problems = Vec::from_iter(self.replica.problem());
-        problems.extend(self.deep.problems());
-        problems.extend(self.node_problems.lock().describe(Instant::now()));
-        problems
-    }
-}
 
 pub struct Coordinator {
     context: Arc<Context>,
     leader: Arc<Leader>,
-    term: Mutex<Option<Arc<Term>>>,
+    /// Set while this coordinator leads.
+    leadership: Arc<Mutex<Option<Arc<Leadership>>>>,
 }
 
 impl Coordinator {
@@ -114,21 +102,21 @@ impl Coordinator {
         let node_problems = Mutex::new(NodeProblems::new(Instant::now()));
         let context = Arc::new(Context { env, config, transport, replica, deep, log, members, garbage, node_problems });
         context.env.start(garbage::delete(context.clone()));
-        let this = Arc::new(Self { context, leader, term: Mutex::default() });
-        this.context.env.start(election::run(this.clone()));
+        let this = Arc::new(Self { context, leader, leadership: Arc::default() });
+        this.context.env.start(election::run(this.context.clone(), this.leadership.clone()));
         this
     }
 
     /// It leads and has indexed the catalog, or it stands by with a catalog as new as the leader's epoch.
     pub fn is_ready(&self) -> bool {
-        match self.term() {
-            Ok(term) => term.is_placing(),
+        match self.leadership() {
+            Ok(leadership) => leadership.placer.is_indexed(),
             Err(_) => self.leader.welcome().is_some_and(|it| it.epoch <= self.context.replica.newest().epoch),
         }
     }
 
-    fn term(&self) -> Result<Arc<Term>, CallError> {
-        self.term.lock().clone().filter(|term| !term.is_over()).ok_or(CallError::NotLeader)
+    fn leadership(&self) -> Result<Arc<Leadership>, CallError> {
+        self.leadership.lock().clone().filter(|it| !it.term.is_over()).ok_or(CallError::NotLeader)
     }
 }
 
@@ -142,12 +130,12 @@ impl Handler for Coordinator {
                 let (name, incarnation) = (beat.node.name.clone(), beat.incarnation);
                 self.context.node_problems.lock().note_heartbeat(&beat.node, incarnation, Instant::now());
                 self.context.members.lock().hear(beat, Instant::now()).map_err(CallError::Failed)?;
-                answer::<Heartbeat>(self.term()?.welcome(&name, incarnation)?)
+                answer::<Heartbeat>(self.leadership()?.welcome(&name, incarnation)?)
             }
-            Request::WatchTails(watch) => answer::<WatchTails>(partitions::watch(&*self.term()?, watch).await?),
-            Request::Save(save) => answer::<Save>(self.term()?.save(save).await?),
-            Request::Propose(proposal) => answer::<Propose>(propose::run(self.term()?, proposal).await?),
-            Request::GetStatus(_) => answer::<GetStatus>(status::gather(&*self.term()?).await?),
+            Request::WatchTails(watch) => answer::<WatchTails>(self.leadership()?.watch_tails(watch).await?),
+            Request::Save(save) => answer::<Save>(self.leadership()?.save(save).await?),
+            Request::Propose(proposal) => answer::<Propose>(self.leadership()?.propose(proposal).await?),
+            Request::GetStatus(_) => answer::<GetStatus>(self.leadership()?.status().await?),
             Request::GetProblems(_) => answer::<GetProblems>(self.context.cluster_problems()),
             Request::GetFormat(_) => answer::<GetFormat>(upgrade::cluster_format(&self.context.replica).await?),
             Request::CannotStart(CannotStart { node, reason }) => {

@@ -1,13 +1,11 @@
 //! Loads of files: servers fetch them while they are being staged, and the finishing commit says where they are.
 
-use crate::{
-    copies::Copies,
-    term::{TICK, Term},
-};
+use crate::{copies::Copies, placer::Placer, term::TICK};
 use baton_catalog::{Catalog, Load, Op, Role, TableOp};
 use baton_types::{FileId, LoadId, SegmentMeta, TableId};
 use baton_wire::CallError;
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -27,8 +25,20 @@ const POLL: Duration = Duration::from_millis(10);
 
 type Name = (TableId, LoadId);
 
+/// Places the files of the loads that are under way in one term.
+pub(crate) struct Loader {
+    placer: Arc<Placer>,
+    loads: Mutex<Loads>,
+}
+
+impl Loader {
+    pub fn new(placer: Arc<Placer>) -> Self {
+        Self { placer, loads: Mutex::default() }
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct Loads(BTreeMap<Name, Staging>);
+struct Loads(BTreeMap<Name, Staging>);
 
 struct Staging {
     seen: Load,
@@ -70,7 +80,8 @@ fn find(catalog: &Catalog, (table, load): Name) -> Option<&Load> {
     catalog.tables.get(&table)?.loads.get(&load)
 }
 
-pub(crate) async fn run(term: Arc<Term>) {
+pub(crate) async fn run(loader: Arc<Loader>) {
+    let term = &loader.placer.term;
     let mut running = FuturesUnordered::new();
     let (mut room, mut looked) = (0, None);
     loop {
@@ -78,14 +89,14 @@ pub(crate) async fn run(term: Arc<Term>) {
         if looked.is_none_or(|(version, at): (_, Instant)| version < catalog.version || at.elapsed() >= TICK) {
             looked = Some((catalog.version, Instant::now()));
             room = FILES_A_SERVER * term.members(Role::Server).iter().filter(|it| it.is_available()).count();
-            let ended = term.loads.lock().observe(&catalog);
+            let ended = loader.loads.lock().observe(&catalog);
             drop(ended);
-            abort_abandoned(&term);
+            abort_abandoned(&loader);
         }
         while running.len() < room
-            && let Some((name, file)) = term.loads.lock().next_file()
+            && let Some((name, file)) = loader.loads.lock().next_file()
         {
-            running.push(fetch(&term, name, file));
+            running.push(fetch(&loader, name, file));
         }
         tokio::select! {
             biased;
@@ -95,8 +106,9 @@ pub(crate) async fn run(term: Arc<Term>) {
     }
 }
 
-fn abort_abandoned(term: &Arc<Term>) {
-    for (&(table, load), staging) in &mut term.loads.lock().0 {
+fn abort_abandoned(loader: &Loader) {
+    let term = &loader.placer.term;
+    for (&(table, load), staging) in &mut loader.loads.lock().0 {
         if staging.heard.elapsed() > term.config.load_timeout {
             tracing::warn!(%table, %load, "aborting a load that has been abandoned");
             staging.heard = Instant::now();
@@ -106,13 +118,14 @@ fn abort_abandoned(term: &Arc<Term>) {
     }
 }
 
-async fn fetch(term: &Arc<Term>, name: Name, file: SegmentMeta) {
-    let copies = Copies::make(term, name.0, &file).await;
+async fn fetch(loader: &Loader, name: Name, file: SegmentMeta) {
+    let term = &loader.placer.term;
+    let copies = Copies::make(&loader.placer, name.0, &file).await;
     term.report(name.0, "load", copies.as_ref().err().map(|error| format!("a load is held up: {error}")));
     if copies.is_err() {
         sleep(RETRY_PAUSE).await;
     }
-    if let Some(staging) = term.loads.lock().0.get_mut(&name) {
+    if let Some(staging) = loader.loads.lock().0.get_mut(&name) {
         match copies {
             Ok(copies) => Arc::make_mut(&mut staging.loaded).push(Arc::new(copies)),
             Err(_) => staging.waiting.push_back(file.file.id),
@@ -122,18 +135,19 @@ async fn fetch(term: &Arc<Term>, name: Name, file: SegmentMeta) {
 
 /// Waits until servers have every staged file, and commits `ops`, which finish the load.
 pub(crate) async fn finish(
-    term: &Arc<Term>,
+    loader: &Loader,
     mut ops: Vec<Op>,
     table: TableId,
     load: LoadId,
     files: u64,
 ) -> Result<Arc<Catalog>, CallError> {
+    let term = &loader.placer.term;
     let loaded = loop {
         // If the load is not as its client thinks, the catalog says why.
         if find(&term.catalog(), (table, load)).is_none_or(|load| load.files.len() as u64 != files) {
             return term.committer.commit(ops).await;
         }
-        if let Some(staging) = term.loads.lock().0.get_mut(&(table, load)) {
+        if let Some(staging) = loader.loads.lock().0.get_mut(&(table, load)) {
             staging.heard = Instant::now();
             if staging.loaded.len() as u64 == files {
                 break staging.loaded.clone();

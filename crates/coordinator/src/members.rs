@@ -3,7 +3,7 @@
 //! Silence is measured on a clock that only other nodes' heartbeats move. So a coordinator that was paused or cut off
 //! from everybody has, by its own account, lost a quarter of a second, and takes nobody for dead.
 
-use crate::{election::Poll, partitions::sealers::Sealers};
+use crate::sealers::Sealers;
 use baton_catalog::{Catalog, Node, Role};
 use baton_types::{Millis, NodeId};
 use baton_wire::{Heartbeat, Reach};
@@ -72,6 +72,17 @@ pub struct Members {
     moved: Instant,
     heard: BTreeMap<String, Heard>,
     pub(crate) sealers: Sealers,
+}
+
+/// How the other nodes vote in an election, by their heartbeats.
+#[derive(Clone, Copy, Debug)]
+pub struct Poll {
+    pub registered: usize,
+    pub heard: usize,
+    /// Those of the `heard` that no leader welcomes.
+    pub unled: usize,
+    /// The standbys that are heard and go first.
+    pub rank: u32,
 }
 
 impl Members {

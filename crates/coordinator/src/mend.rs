@@ -3,6 +3,7 @@
 use crate::term::Term;
 use baton_types::{FileId, TableId};
 use baton_wire::VerifyOriginals;
+use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
@@ -12,21 +13,22 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(crate) struct Suspects(BTreeSet<(TableId, FileId)>);
+pub(crate) struct Suspects(Mutex<BTreeSet<(TableId, FileId)>>);
 
 impl Suspects {
-    pub fn add(&mut self, table: TableId, segments: impl IntoIterator<Item = FileId>) {
-        let room = MOST_SUSPECTS.saturating_sub(self.0.len());
-        self.0.extend(segments.into_iter().take(room).map(|segment| (table, segment)));
+    pub fn add(&self, table: TableId, segments: impl IntoIterator<Item = FileId>) {
+        let mut suspects = self.0.lock();
+        let room = MOST_SUSPECTS.saturating_sub(suspects.len());
+        suspects.extend(segments.into_iter().take(room).map(|segment| (table, segment)));
     }
 }
 
 /// One file at a time, since the trouble may be that deep storage is overloaded.
-pub(crate) async fn run(term: Arc<Term>) {
+pub(crate) async fn run(term: Arc<Term>, suspects: Arc<Suspects>) {
     loop {
         sleep(PAUSE).await;
-        let suspects = std::mem::take(&mut term.suspects.lock().0);
-        for (table, id) in suspects {
+        let taken = std::mem::take(&mut *suspects.0.lock());
+        for (table, id) in taken {
             let Some(segment) = term.catalog().tables.get(&table).and_then(|it| it.timeline.get(id).cloned()) else {
                 continue;
             };

@@ -1,7 +1,7 @@
 //! A client's change. However many copies of the request arrive, and at whichever leaders, they have one outcome.
 
 use crate::{
-    loads,
+    loads::{self, Loader},
     members::FRESH,
     term::{TICK, Term},
     upgrade,
@@ -9,7 +9,7 @@ use crate::{
 use baton_catalog::{Op, Refusal, TableOp};
 use baton_types::{Millis, Version, time::MINUTE};
 use baton_wire::{CallError, Propose};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 const STORE_CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,7 +33,8 @@ async fn latest_by_deep_storage(term: &Term) -> Millis {
 }
 
 pub(crate) async fn run(
-    term: Arc<Term>,
+    term: &Term,
+    loader: &Loader,
     Propose { stamp, id, op, receipt, clock }: Propose,
 ) -> Result<Version, CallError> {
     let mut ops = vec![Op::Once { stamp, id }];
@@ -53,14 +54,14 @@ pub(crate) async fn run(
         Op::Table(
             table,
             TableOp::FinishLoad { load, files } | TableOp::FinishReplay(baton_catalog::Replay { load, files, .. }),
-        ) => term.during(loads::finish(&term, ops, table, load, files)).await?,
+        ) => term.during(loads::finish(loader, ops, table, load, files)).await?,
         Op::CreateTable(_) | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
             // Our own clock alone is not believed. A node that sends a request sends heartbeats too, so this is brief.
             // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.
-            let mut wall = term.during(agreed_time(&term)).await?.min(clock);
+            let mut wall = term.during(agreed_time(term)).await?.min(clock);
             if matches!(op, Op::CreateTable(_)) {
                 // This is the one time that a table's deletions go by, so every witness is asked.
-                wall = wall.min(latest_by_deep_storage(&term).await);
+                wall = wall.min(latest_by_deep_storage(term).await);
             }
             ops.push(Op::StartClocks(wall));
             term.committer.commit(ops).await

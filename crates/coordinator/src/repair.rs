@@ -1,10 +1,14 @@
 //! Carries out what [`crate::placement`] asks for: moves, releases, and comparing the servers' disks with the catalog.
 
 use crate::{
+    caught_up::CaughtUp,
     copies::{hold, time_limit},
+    jobs::Scheduler,
     members::{Liveness, Member},
+    mend::Suspects,
     placement::Move,
-    term::{TICK, Term},
+    placer::Placer,
+    term::TICK,
 };
 use baton_catalog::{Role, TableOp};
 use baton_types::{FileId, NodeId};
@@ -25,21 +29,32 @@ const RETRY_PAUSE: Duration = Duration::from_millis(300);
 const INVENTORY_EVERY: Duration = Duration::from_secs(10);
 const INVENTORY_A_SEGMENT: Duration = Duration::from_millis(20);
 
-pub(crate) async fn run(term: Arc<Term>) {
+/// What repair needs of the other duties.
+pub(crate) struct Repair {
+    pub placer: Arc<Placer>,
+    /// A server keeps the inputs of the jobs that it runs.
+    pub scheduler: Arc<Scheduler>,
+    /// Gets the files that a server could not load.
+    pub suspects: Arc<Suspects>,
+    pub caught_up: Arc<CaughtUp>,
+}
+
+pub(crate) async fn run(repair: Arc<Repair>) {
+    let term = &repair.placer.term;
     let mut audits = BTreeMap::<(NodeId, u64), DropGuard>::new();
     loop {
         let (servers, now) = (term.members(Role::Server), Instant::now());
         let (moves, mut releases, turn, behind) = {
-            let mut placement = term.placement();
+            let mut placement = repair.placer.placement();
             placement.set_servers(&servers);
             let current = |server: &&Member| server.liveness == Liveness::Up && placement.is_complete(server.id);
-            term.caught_up.lock().extend(servers.iter().filter(current).map(|it| (it.id, it.incarnation)));
-            (placement.moves(now), placement.releases(now), term.next_turn(), placement.is_behind())
+            repair.caught_up.add(servers.iter().filter(current).map(|it| (it.id, it.incarnation)));
+            (placement.moves(now), placement.releases(now), repair.placer.next_turn(), placement.is_behind())
         };
-        moves.into_iter().for_each(|step| term.spawn(carry_out(term.clone(), step)));
+        moves.into_iter().for_each(|step| term.spawn(carry_out(repair.clone(), step)));
         for server in &servers {
             if let Some(files) = releases.remove(&server.id) {
-                term.spawn(release(term.clone(), server.id, server.incarnation, files, turn));
+                term.spawn(release(repair.clone(), server.id, server.incarnation, files, turn));
             }
         }
 
@@ -48,7 +63,7 @@ pub(crate) async fn run(term: Arc<Term>) {
         for spell in servers.iter().filter(|it| it.liveness == Liveness::Up).map(|it| (it.id, it.incarnation)) {
             let audit = last.remove(&spell).unwrap_or_else(|| {
                 let over = CancellationToken::new();
-                let audit = over.clone().run_until_cancelled_owned(audit(term.clone(), spell.0, spell.1));
+                let audit = over.clone().run_until_cancelled_owned(audit(repair.clone(), spell.0, spell.1));
                 term.spawn(async { _ = audit.await });
                 over.drop_guard()
             });
@@ -60,10 +75,11 @@ pub(crate) async fn run(term: Arc<Term>) {
 }
 
 /// Load before drop: the commit that takes a segment off one server puts it on another that has it already.
-async fn carry_out(term: Arc<Term>, step: Move) {
+async fn carry_out(repair: Arc<Repair>, step: Move) {
+    let term = &repair.placer.term;
     let outcome = async {
         if let Some(server) = step.to {
-            hold(&term, server, step.file).await?;
+            hold(&repair.placer, server, step.file).await?;
             metrics::counter!("baton_moved_bytes_total", "cause" => step.cause.name()).increment(step.file.bytes);
         }
         match step.holders.clone() {
@@ -75,16 +91,17 @@ async fn carry_out(term: Arc<Term>, step: Move) {
     };
     let outcome = outcome.await;
     if let Err(CallError::Failed(_)) = outcome {
-        term.suspects.lock().add(step.key.table, [step.key.id]);
+        repair.suspects.add(step.key.table, [step.key.id]);
     }
-    term.placement().finish(&step, outcome.is_ok(), Instant::now());
+    repair.placer.placement().finish(&step, outcome.is_ok(), Instant::now());
 }
 
 /// What is spared here, or not deleted because the call fails, the next inventory finds again.
-async fn release(term: Arc<Term>, server: NodeId, incarnation: u64, mut files: Vec<FileId>, turn: u64) {
+async fn release(repair: Arc<Repair>, server: NodeId, incarnation: u64, mut files: Vec<FileId>, turn: u64) {
+    let term = &repair.placer.term;
     // A restarted server has forgotten the newest epoch, and a deposed leader would have it delete all newer files.
     let Some(head) = term.replica.head().await.ok().filter(|head| head.epoch == term.epoch) else { return };
-    term.jobs.lock().spare_inputs(server, &mut files);
+    repair.scheduler.jobs.lock().spare_inputs(server, &mut files);
     let mut garbage = BTreeSet::from_iter(files);
     let spare = head.files_among(&garbage);
     spare.iter().for_each(|file| _ = garbage.remove(&file.id));
@@ -93,7 +110,8 @@ async fn release(term: Arc<Term>, server: NodeId, incarnation: u64, mut files: V
     _ = term.call(server, release, time_limit).await;
 }
 
-async fn audit(term: Arc<Term>, server: NodeId, incarnation: u64) {
+async fn audit(repair: Arc<Repair>, server: NodeId, incarnation: u64) {
+    let term = &repair.placer.term;
     loop {
         let before = term.catalog();
         let Ok(files) = term.call(server, Inventory { epoch: term.epoch }, TIMEOUT).await else {
@@ -101,7 +119,7 @@ async fn audit(term: Arc<Term>, server: NodeId, incarnation: u64) {
             continue;
         };
         let pause = INVENTORY_EVERY + INVENTORY_A_SEGMENT * files.len() as u32;
-        let missing = term.placement().reconcile(server, incarnation, files, &before, Instant::now());
+        let missing = repair.placer.placement().reconcile(server, incarnation, files, &before, Instant::now());
         if missing > 0 {
             tracing::warn!(%server, missing, "a server lacks parts that it should hold");
         }

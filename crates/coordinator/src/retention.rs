@@ -12,7 +12,10 @@ use baton_types::{
 use futures::future::join_all;
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -148,12 +151,13 @@ pub(crate) async fn expire(term: Arc<Term>) {
 }
 
 /// Harmless after the term has ended: a snapshot is of a committed version, and only what snapshots cover is trimmed.
-pub(crate) async fn snapshot(term: Arc<Term>) {
+/// `unsnapshotted` is the work of replaying the commits since the last snapshot, in segments touched.
+pub(crate) async fn snapshot(term: Arc<Term>, unsnapshotted: Arc<AtomicU64>) {
     let mut last = term.replica.snapshots().await.ok().and_then(|mut it| it.pop()).unwrap_or(Version(0));
     let mut stored_at = Instant::now();
     loop {
         sleep(PAUSE).await;
-        let (catalog, replay) = (term.catalog(), term.unsnapshotted.load(Ordering::Relaxed));
+        let (catalog, replay) = (term.catalog(), unsnapshotted.load(Ordering::Relaxed));
         let (version, segments) =
             (catalog.version, catalog.tables.values().map(|it| it.timeline.len() as u64).sum::<u64>());
         let commits = term.config.snapshot_every.max(1).saturating_mul(1 + segments / SEGMENTS_A_STEP);
@@ -174,7 +178,7 @@ pub(crate) async fn snapshot(term: Arc<Term>) {
         match timeout(SNAPSHOT_TIMEOUT, term.replica.snapshot(catalog)).await {
             Ok(Ok(bytes)) => {
                 (last, stored_at) = (version, Instant::now());
-                term.unsnapshotted.fetch_sub(replay, Ordering::Relaxed);
+                unsnapshotted.fetch_sub(replay, Ordering::Relaxed);
                 metrics::gauge!("baton_catalog_snapshot_bytes").set(bytes as f64);
             }
             failed => {

@@ -1,11 +1,13 @@
 //! What only the leader knows, for operators. The cost follows the number of nodes and partitions, not of segments.
 
 use crate::{
+    caught_up::CaughtUp,
     cold_scrub,
+    jobs::Scheduler,
     members::{Liveness, Member},
     placement::Holding,
+    placer::Placer,
     retention,
-    term::Term,
 };
 use baton_catalog::{Role, Table};
 use baton_wire::{CallError, Ingestion, NodeState, NodeStatus, PartitionReport, Status, TableStatus};
@@ -13,13 +15,15 @@ use baton_wire::{CallError, Ingestion, NodeState, NodeStatus, PartitionReport, S
 const FULL: &str = "it holds all that its --disk-capacity allows, and is given no more files; add servers or disk, or \
                     shorten a table's keep.local";
 
-pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
-    term.placing().await?;
+pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &CaughtUp) -> Result<Status, CallError> {
+    let term = &placer.term;
+    placer.until_indexed().await?;
     let servers = term.members(Role::Server);
-    let mut placement = term.placement();
+    let mut placement = placer.placement();
     placement.set_servers(&servers);
     let catalog = placement.catalog().clone();
-    let (members, caught_up, jobs) = (term.members.lock(), term.caught_up.lock(), term.jobs.lock());
+    let members = term.members.lock();
+    let jobs = scheduler.jobs.lock();
 
     let node = |member: Member| {
         let holding = placement.holding(member.id);
@@ -31,9 +35,7 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
             Liveness::Lost => NodeState::Lost,
             Liveness::Away | Liveness::Awaited => NodeState::Away,
             Liveness::Up if member.draining => NodeState::Draining,
-            Liveness::Up if holds_data && caught_up.get(&member.id) != Some(&member.incarnation) => {
-                NodeState::CatchingUp
-            }
+            Liveness::Up if holds_data && !caught_up.has(member.id, member.incarnation) => NodeState::CatchingUp,
             Liveness::Up => NodeState::Up,
         };
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());

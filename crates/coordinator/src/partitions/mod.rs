@@ -1,79 +1,48 @@
 //! The log's partitions: finding them, giving each a leader and a follower, and telling the ingesters.
 
 mod balance;
-pub(crate) mod sealers;
 mod stalls;
+mod survey;
 
-use crate::term::{TICK, Term};
+use crate::{
+    caught_up::CaughtUp,
+    members::Member,
+    sealers::Sealers,
+    term::{TICK, Term},
+};
 use balance::Slot;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::Stream;
 use baton_types::{NodeId, Offset, Partition, TableId};
-use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, Ingestion, Reach, WatchTails};
+use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, WatchTails};
 use futures::future::join_all;
-use stalls::Stalls;
+use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
+use survey::{Survey, Surveyor};
 use tokio::time::{Instant, sleep, timeout};
 
 const DISCOVER_EVERY: Duration = Duration::from_secs(1);
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_EVERY: Duration = Duration::from_secs(60);
 const LONG_POLL: Duration = Duration::from_secs(1);
-/// An ingester is level with a partition if it holds what was saved between this long ago and twice that.
-const LEVEL_WITHIN: Duration = Duration::from_secs(1);
 /// Keeps a commit small. The rest follow at once.
 const CHANGES_AT_ONCE: usize = 4_096;
 
-pub(crate) async fn assign(term: Arc<Term>) {
-    let (mut earlier, mut lately, mut since) = (term.catalog(), term.catalog(), Instant::now());
-    let mut stalls = Stalls::default();
+/// Keeps each partition with a leader and a follower. `survey` and `balance` decide; this only listens and commits.
+pub(crate) async fn assign(term: Arc<Term>, caught_up: Arc<CaughtUp>) {
+    let mut surveyor = Surveyor::new(term.catalog(), Instant::now());
     loop {
-        let (catalog, mut ingesters) = (term.catalog(), term.members(Role::Ingester));
-        if since.elapsed() >= LEVEL_WITHIN {
-            (earlier, since) = (std::mem::replace(&mut lately, catalog.clone()), Instant::now());
-        }
-        let (mut held, mut troubled) = (BTreeMap::new(), BTreeSet::new());
-        for ingester in &ingesters {
-            let beat = term.members.lock().beat(&ingester.node.name).cloned();
-            let Some(beat) = beat else { continue };
-            for report in &beat.report.partitions {
-                held.insert((ingester.id, report.table, report.partition), report.held);
-                if beat.unled || matches!(report.state, Ingestion::Slowed(_)) {
-                    troubled.insert((ingester.id, report.table, report.partition));
-                }
-            }
-        }
-        let now = Instant::now();
-        stalls.observe(&catalog, &troubled, now);
-        ingesters.iter_mut().for_each(|it| it.steady &= !stalls.has_stalled(it.id) && it.deep_storage == Reach::Fine);
-        let cut_off: BTreeSet<_> =
-            ingesters.iter().filter(|it| it.deep_storage == Reach::CutOff).map(|it| it.id).collect();
-        let is_level = |node: NodeId, table: TableId, partition: Partition| {
-            let tail = earlier.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
-            held.get(&(node, table, partition)).is_some_and(|held| *held >= tail.map_or(Offset(0), |it| it.saved))
-        };
-
-        let mut current: BTreeMap<_, _> = ingesters.iter().map(|it| (it.id, it.incarnation)).collect();
-        let mut slots = Vec::new();
-        for table in catalog.tables.values() {
-            for (partition, tail) in table.partitions() {
-                let (table, leader, follower) = (table.id, tail.leader, tail.follower);
-                let behind = leader.into_iter().chain(follower).filter(|node| !is_level(*node, table, partition));
-                behind.for_each(|node| _ = current.remove(&node));
-                let warm = follower.is_some_and(|node| is_level(node, table, partition));
-                let stalled = leader.is_some_and(|node| {
-                    let leadership = (node, table, partition);
-                    let suffers = || troubled.contains(&leadership) || !is_level(node, table, partition);
-                    stalls.is_stalled(leadership, now) || cut_off.contains(&node) && suffers()
-                });
-                slots.push(Slot { table, partition, leader, follower, warm, stalled });
-            }
-        }
-        term.caught_up.lock().extend(current);
+        let catalog = term.catalog();
+        let mut ingesters = term.members(Role::Ingester);
+        let heartbeat = |it: &Member| Some((it.id, term.members.lock().beat(&it.node.name)?.clone()));
+        let heartbeats: Vec<_> = ingesters.iter().filter_map(heartbeat).collect();
+        let heartbeats = heartbeats.iter().map(|(id, heartbeat)| (*id, &**heartbeat));
+        let Survey { slots, level } = surveyor.survey(&catalog, &mut ingesters, heartbeats, Instant::now());
+        caught_up.add(level);
 
         let changes = balance::changes(&slots, &ingesters).into_iter().take(CHANGES_AT_ONCE);
         let ops: Vec<_> = changes
@@ -143,9 +112,9 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
 
 /// What each ingester was told last, so that it is not woken by commits about other partitions.
 #[derive(Default)]
-pub(crate) struct Watchers(BTreeMap<NodeId, Assignments>);
+pub(crate) struct Watchers(Mutex<BTreeMap<NodeId, Assignments>>);
 
-fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &sealers::Sealers) -> Assignments {
+fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &Sealers) -> Assignments {
     let tables = catalog.tables.values().filter_map(|table| {
         let own = table.partitions().filter(|(_, tail)| node.is_some() && [tail.leader, tail.follower].contains(&node));
         let assigned = own.map(|(partition, it)| AssignedPartition {
@@ -177,17 +146,20 @@ fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
     identities(one) == identities(other)
 }
 
-pub(crate) async fn watch(term: &Term, WatchTails { node, after }: WatchTails) -> Result<Assignments, CallError> {
+pub(crate) async fn watch(
+    term: &Term,
+    watchers: &Watchers,
+    WatchTails { node, after }: WatchTails,
+) -> Result<Assignments, CallError> {
     let deadline = Instant::now() + LONG_POLL;
     loop {
         let catalog = term.catalog();
         let id = catalog.node(&node).map(|(id, _)| id);
         let now = assignments(&catalog, id, &term.members.lock().sealers);
         let is_known = |told: &Assignments| told.version == after && says_the_same(told, &now);
-        let is_news =
-            now.version > after && !id.is_some_and(|id| term.watchers.lock().0.get(&id).is_some_and(is_known));
+        let is_news = now.version > after && !id.is_some_and(|id| watchers.0.lock().get(&id).is_some_and(is_known));
         if is_news || Instant::now() >= deadline {
-            term.watchers.lock().0.extend(id.map(|id| (id, now.clone())));
+            watchers.0.lock().extend(id.map(|id| (id, now.clone())));
             return Ok(now);
         }
         term.during(term.advance(catalog.version, deadline - Instant::now())).await?;

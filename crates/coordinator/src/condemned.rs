@@ -1,0 +1,81 @@
+//! The files that are to be deleted from deep storage, and when each may go. `garbage.rs` finds and deletes them.
+
+use baton_catalog::Catalog;
+use baton_types::{FileId, Version};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+use tokio::time::Instant;
+
+const SHORTEST_SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// Beyond this, files are left for a later sweep.
+const MOST_CONDEMNED: usize = 2_000_000;
+/// Each this many files in deep storage add half a grace period between sweeps.
+const FILES_A_STEP: usize = 100_000;
+
+pub(crate) struct Garbage {
+    grace: Duration,
+    /// With when they were condemned and by which version, oldest first. Invariant: these and `leased` are `known`.
+    condemned: VecDeque<(Instant, FileId, Version)>,
+    /// Those whose grace is over. A long query may still read them.
+    leased: Vec<(FileId, Version)>,
+    known: BTreeSet<FileId>,
+    /// Versions and when they were the head, from the last that is a grace period old.
+    heads: VecDeque<(Instant, Version)>,
+    pub next_sweep: Instant,
+}
+
+impl Garbage {
+    pub fn new(grace: Duration, now: Instant) -> Self {
+        let (condemned, leased, known, heads) = Default::default();
+        Self { grace, condemned, leased, known, heads, next_sweep: now + grace / 2 }
+    }
+
+    /// How many files wait to be deleted.
+    pub fn count(&self) -> usize {
+        self.known.len()
+    }
+
+    pub fn contains(&self, file: &FileId) -> bool {
+        self.known.contains(file)
+    }
+
+    pub fn note_sweep(&mut self, files: usize, now: Instant) {
+        self.next_sweep = now + (self.grace / 2).max(SHORTEST_SWEEP_INTERVAL) * (1 + (files / FILES_A_STEP) as u32);
+    }
+
+    pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version, now: Instant) {
+        for file in files {
+            if self.known.len() < MOST_CONDEMNED && self.known.insert(file) {
+                self.condemned.push_back((now, file, unused_since));
+            }
+        }
+    }
+
+    /// For files that have been unused for a grace period already.
+    pub fn condemn_at_once(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version) {
+        let new = files.into_iter().filter(|file| self.known.insert(*file));
+        self.leased.extend(new.map(|file| (file, unused_since)));
+    }
+
+    pub fn take_due(&mut self, catalog: &Catalog, now: Instant) -> Vec<FileId> {
+        let due = self.condemned.partition_point(|(since, ..)| now - *since >= self.grace);
+        self.leased.extend(self.condemned.drain(..due).map(|(_, file, unused_since)| (file, unused_since)));
+        let leases: Vec<_> = catalog.long_queries.values().filter(|query| query.is_running()).collect();
+        let is_free = |(file, since): &mut (FileId, Version)| !leases.iter().any(|query| query.may_read(*file, *since));
+        let free = self.leased.extract_if(.., is_free).map(|(file, _)| file);
+        free.inspect(|file| _ = self.known.remove(file)).collect()
+    }
+
+    pub fn note_head(&mut self, version: Version, now: Instant) {
+        self.heads.push_back((now, version));
+        let old = self.heads.partition_point(|(at, _)| now - *at >= self.grace);
+        self.heads.drain(..old.saturating_sub(1));
+    }
+
+    /// The highest floor that refuses no file which was begun within the grace period.
+    pub fn safe_floor(&self, now: Instant) -> Option<Version> {
+        self.heads.front().filter(|(at, _)| now - *at >= self.grace).map(|(_, head)| *head)
+    }
+}

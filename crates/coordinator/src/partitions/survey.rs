@@ -1,0 +1,91 @@
+//! Works out from the ingesters' heartbeats how each partition is doing. It does no I/O.
+
+use super::{balance::Slot, stalls::Stalls};
+use crate::members::Member;
+use baton_catalog::Catalog;
+use baton_types::{NodeId, Offset, Partition, TableId};
+use baton_wire::{Heartbeat, Ingestion, Reach};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::Instant;
+
+/// An ingester is *level* with a partition if it holds what was saved between this long ago and twice that. Heartbeats
+/// are always a little behind the newest commit, so comparing with that would find nobody level.
+const LEVEL_WITHIN: Duration = Duration::from_secs(1);
+
+pub(super) struct Survey {
+    /// One for each partition of each table.
+    pub slots: Vec<Slot>,
+    /// The ingesters that are level with all their partitions, each with its incarnation.
+    pub level: BTreeMap<NodeId, u64>,
+}
+
+/// What one survey must remember of the earlier ones.
+pub(super) struct Surveyor {
+    /// The version that ingesters are compared with.
+    reference: Arc<Catalog>,
+    /// The version that becomes the reference next, and when it was the newest.
+    next_reference: (Arc<Catalog>, Instant),
+    stalls: Stalls,
+}
+
+impl Surveyor {
+    pub fn new(catalog: Arc<Catalog>, now: Instant) -> Self {
+        Self { reference: catalog.clone(), next_reference: (catalog, now), stalls: Stalls::default() }
+    }
+
+    /// It also marks those of the `ingesters` as unsteady that have stalled, or have trouble with deep storage.
+    pub fn survey<'a>(
+        &mut self,
+        catalog: &Arc<Catalog>,
+        ingesters: &mut [Member],
+        heartbeats: impl Iterator<Item = (NodeId, &'a Heartbeat)>,
+        now: Instant,
+    ) -> Survey {
+        if now - self.next_reference.1 >= LEVEL_WITHIN {
+            self.reference = std::mem::replace(&mut self.next_reference, (catalog.clone(), now)).0;
+        }
+        let mut held = BTreeMap::new();
+        let mut troubled = BTreeSet::new();
+        for (ingester, heartbeat) in heartbeats {
+            for report in &heartbeat.report.partitions {
+                held.insert((ingester, report.table, report.partition), report.held);
+                if heartbeat.unled || matches!(report.state, Ingestion::Slowed(_)) {
+                    troubled.insert((ingester, report.table, report.partition));
+                }
+            }
+        }
+        self.stalls.observe(catalog, &troubled, now);
+        for ingester in ingesters.iter_mut() {
+            ingester.steady &= !self.stalls.has_stalled(ingester.id) && ingester.deep_storage == Reach::Fine;
+        }
+        let cut_off: BTreeSet<_> =
+            ingesters.iter().filter(|it| it.deep_storage == Reach::CutOff).map(|it| it.id).collect();
+        let is_level = |node: NodeId, table: TableId, partition: Partition| {
+            let tail = self.reference.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
+            held.get(&(node, table, partition)).is_some_and(|held| *held >= tail.map_or(Offset(0), |it| it.saved))
+        };
+
+        let mut level: BTreeMap<_, _> = ingesters.iter().map(|it| (it.id, it.incarnation)).collect();
+        let mut slots = Vec::new();
+        for table in catalog.tables.values() {
+            for (partition, tail) in table.partitions() {
+                let (table, leader, follower) = (table.id, tail.leader, tail.follower);
+                for node in leader.into_iter().chain(follower).filter(|node| !is_level(*node, table, partition)) {
+                    level.remove(&node);
+                }
+                let warm = follower.is_some_and(|node| is_level(node, table, partition));
+                let stalled = leader.is_some_and(|node| {
+                    let leadership = (node, table, partition);
+                    let suffers = || troubled.contains(&leadership) || !is_level(node, table, partition);
+                    self.stalls.is_stalled(leadership, now) || cut_off.contains(&node) && suffers()
+                });
+                slots.push(Slot { table, partition, leader, follower, warm, stalled });
+            }
+        }
+        Survey { slots, level }
+    }
+}
