@@ -212,3 +212,9 @@ follower there, and 467 queries failed, nearly all at their deadline. No answer 
 - **A window's input was not counted against `--query-memory`.** Above a cross join, `SUM(x) OVER ()` could take all of a broker's memory. Found by asking which
   operators could keep a scan that arrives in shares, and trying each: this one took 2.7 GiB.
 - **A native query with `"intervals": []` read all time**, because empty lists were dropped as unset. That was a wrong answer: Druid matches nothing. Found by a review.
+
+## Unrelated crashes set a job aside for ten minutes
+
+Found by seed 7100141 of the simulation, in which the cluster did not settle. A job is set aside for ever longer if servers keep dying under it, but deaths were counted by
+segment, whatever the job. Four random kills during different kinds of job on the same segments added up. They are now counted for each kind apart. Four during jobs of one
+kind still cost ten minutes, since nothing tells them from a job that kills its server. No answer was wrong.

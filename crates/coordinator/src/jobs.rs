@@ -64,8 +64,9 @@ struct Backlog {
     busy: BTreeSet<FileId>,
     /// By the first lock of the job: how often it has failed, and where it last did.
     failures: BTreeMap<FileId, (u32, NodeId)>,
-    /// By segment: how many servers have died or fallen silent during a job on it.
-    deaths: BTreeMap<FileId, u32>,
+    /// By segment and kind of job: how many servers have died or fallen silent during such a job on it. Kinds are counted
+    /// apart, or a few unrelated crashes during a segment's various jobs would add up and set all of them aside.
+    deaths: BTreeMap<(FileId, &'static str), u32>,
     /// By the first lock of a job that is set aside: what operators are told.
     set_aside: BTreeMap<FileId, String>,
 }
@@ -111,17 +112,17 @@ impl Backlog {
         self.windows = self.windows.union(&changed(&self.seen, table));
         self.seen = table.clone();
         self.failures.retain(|segment, _| table.timeline.get(*segment).is_some());
-        self.deaths.retain(|segment, _| table.timeline.get(*segment).is_some());
+        self.deaths.retain(|(segment, _), _| table.timeline.get(*segment).is_some());
     }
 
     fn deaths(&self, task: &Task) -> u32 {
-        task.locks.iter().filter_map(|segment| self.deaths.get(segment)).copied().max().unwrap_or(0)
+        task.locks.iter().filter_map(|segment| self.deaths.get(&(*segment, task.kind))).copied().max().unwrap_or(0)
     }
 
     /// The job may be what killed its server. Returns how long its segments are to be left alone.
     fn note_death(&mut self, task: &Task, node: &str) -> Duration {
         let deaths = self.deaths(task) + 1;
-        self.deaths.extend(task.locks.iter().map(|segment| (*segment, deaths)));
+        self.deaths.extend(task.locks.iter().map(|segment| ((*segment, task.kind), deaths)));
         let Some(step) = (deaths as usize).checked_sub(2) else { return Duration::ZERO };
         let pause = SET_ASIDE[step.min(SET_ASIDE.len() - 1)];
         let why = format!(
