@@ -31,6 +31,7 @@ pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;
 pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema};
 pub use shaper::{Outcome, Record, Shaper, push_json};
+pub use value::most_memory;
 
 /// A larger record is rejected.
 pub const MAX_RECORD_BYTES: usize = 1 << 20;

@@ -13,6 +13,14 @@ const MAX_GROWTH: usize = 128;
 const LEAST_ALLOWANCE_BYTES: usize = 4 << 10;
 pub const MOST_ALLOWANCE_BYTES: usize = 32 << 20;
 
+/// A byte of an [`Allowance`] can take this many while its rows are staged and stored.
+const STAGED_COPIES: usize = 6;
+
+/// About the most memory that records of so many bytes can need on their way into rows.
+pub fn most_memory(record_bytes: usize) -> usize {
+    STAGED_COPIES * (MAX_GROWTH * record_bytes).min(MOST_ALLOWANCE_BYTES)
+}
+
 /// The bytes that a record may still grow to. A few bytes can stand for very many values: Avro's nulls take none, and an
 /// exploded record repeats its outer fields in each row. This keeps memory and time in proportion to what was read.
 #[derive(Clone, Copy)]

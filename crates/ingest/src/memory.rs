@@ -1,7 +1,8 @@
 //! Counts the bytes that the policies bound.
 
 use crate::{Ingester, policy::Usage};
-use baton_types::{Budget, Millis};
+use baton_types::{Budget, Millis, Reservation};
+use parking_lot::{Mutex, MutexGuard};
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
@@ -9,11 +10,14 @@ use std::sync::{
 
 /// The memory for work on the tails. Each kind has its own, so that checkpoints never wait for seals, and nothing that
 /// waits for deep storage holds up what can be done without it.
+#[derive(Clone)]
 pub struct Budgets {
     /// Replies of the built-in log that are on their way.
     pub fetches: Budget,
     /// Checkpoints and bundles that are being encoded.
     pub checkpoints: Budget,
+    /// Held by the one checkpoint that may outgrow `checkpoints`. See [`Headroom`].
+    pub overdraft: Arc<Mutex<()>>,
     /// Seals that are being encoded.
     pub seals: Budget,
     /// Seals from before their encoding until their commit.
@@ -28,10 +32,42 @@ impl Budgets {
         Self {
             fetches: share(15),
             checkpoints: share(30),
+            overdraft: Arc::default(),
             seals: share(35),
             unsaved_seals: share(15),
             checks: share(5),
         }
+    }
+}
+
+/// The memory of a checkpoint whose rows may be far larger than its records, which shows only while they are parsed. It grows
+/// while the budget has room. Beyond that, one checkpoint at a time goes on, since each that waits holds some of the budget.
+pub struct Headroom<'a> {
+    budget: &'a Budget,
+    overdraft: &'a Mutex<()>,
+    covered_bytes: u64,
+    reservations: Vec<Reservation>,
+    overdrawn: Option<MutexGuard<'a, ()>>,
+}
+
+impl<'a> Headroom<'a> {
+    /// `covered_bytes` have been reserved already.
+    pub fn new(budgets: &'a Budgets, covered_bytes: u64) -> Self {
+        let (budget, overdraft) = (&budgets.checkpoints, &*budgets.overdraft);
+        Self { budget, overdraft, covered_bytes, reservations: Vec::new(), overdrawn: None }
+    }
+
+    /// Blocks the thread until so many bytes in all may be used.
+    pub fn cover(&mut self, bytes: u64) {
+        if bytes <= self.covered_bytes || self.overdrawn.is_some() {
+            return;
+        }
+        let more = bytes - self.covered_bytes;
+        match self.budget.try_reserve(more).filter(|_| more <= self.budget.total()) {
+            Some(reservation) => self.reservations.push(reservation),
+            None => self.overdrawn = Some(self.overdraft.lock()),
+        }
+        self.covered_bytes = bytes;
     }
 }
 
@@ -123,5 +159,22 @@ impl Ingester {
             led: self.unsaved_bytes.load(Relaxed) + self.held_bytes.led.load(Relaxed),
             followed: self.following_bytes.load(Relaxed) + self.held_bytes.followed.load(Relaxed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_that_outgrows_the_budget_takes_the_overdraft() {
+        let budgets = Budgets::new(1 << 30);
+        let (total, mut headroom) = (budgets.checkpoints.total(), Headroom::new(&budgets, 0));
+        headroom.cover(total / 2);
+        assert!(budgets.checkpoints.available() <= total / 2 && !budgets.overdraft.is_locked());
+        headroom.cover(2 * total);
+        assert!(budgets.overdraft.is_locked());
+        drop(headroom);
+        assert!(budgets.checkpoints.available() == total && !budgets.overdraft.is_locked());
     }
 }

@@ -3,7 +3,7 @@
 use crate::{
     Ingester, RETRY_PAUSE,
     held::Kind,
-    memory::Charge,
+    memory::{Charge, Headroom},
     policy,
     slot::Slot,
     write::{self, Parser, Unstored},
@@ -219,18 +219,24 @@ impl Ingester {
         let (columns, accepted_from) = (spec.columns.len() as u32, slot.held.borrow().accepted_from);
         let may_grow = spec.is_shaped() || !spec.source.format.is_json();
         let expected_bytes = charge.bytes() * if may_grow { EXPECTED_GROWTH } else { 1 };
-        let memory = self.budgets.checkpoints.reserve(ENCODING_COPIES * expected_bytes as u64).await;
+        let (budgets, reserved_bytes) = (self.budgets.clone(), ENCODING_COPIES * expected_bytes as u64);
+        let memory = budgets.checkpoints.reserve(reserved_bytes).await;
         let thread = self.parsers.clone().acquire_owned().await;
         let (log, schemas, mut left) = (log.clone(), schemas.clone(), std::mem::take(fetches));
         let most_bytes = if may_grow { expected_bytes.max(self.config.checkpoint_bytes) } else { usize::MAX };
         let encoded = self.env.compute(move || {
             let (_until_encoded, mut rows) = ((memory, thread), Rows::of_partition(&spec, partition));
+            let mut headroom = Headroom::new(&budgets, reserved_bytes);
             let all = left[0].offsets.start..left[left.len() - 1].offsets.end;
             let cutoffs = vec![Cutoff { offsets: all.clone(), accepted_from }];
             let mut parser = Parser::new(&spec, &rows, &schemas, (partition, &log), cutoffs)?;
             let mut taken = Taken { offsets: all.start..all.start, ..Taken::default() };
             while let Some(fetched) = left.pop_front_if(|_| taken.offsets.is_empty() || rows.memory() < most_bytes) {
-                parser.parse(&mut rows, &fetched, &all);
+                parser.parse(&mut rows, &fetched, &all, |rows, step_bytes| {
+                    if may_grow {
+                        headroom.cover(ENCODING_COPIES * rows.memory() as u64 + step_bytes as u64);
+                    }
+                });
                 taken.add(&fetched);
             }
             let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));

@@ -220,7 +220,7 @@ impl Ingester {
                     let (definition, log, offsets) = (definition.clone(), log.clone(), offsets.clone());
                     let parse = move || {
                         let mut parser = Parser::new(&definition, &rows, &schemas, (partition, &log), cutoffs)?;
-                        parser.parse(&mut rows, &fetched, &offsets);
+                        parser.parse(&mut rows, &fetched, &offsets, |_, _| {});
                         Ok(rows)
                     };
                     rows = self.env.compute(parse).await.map_err(|error: baton_segment::Error| error.to_string())?;

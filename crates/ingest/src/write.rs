@@ -10,6 +10,9 @@ use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec}
 use bytes::Bytes;
 use std::sync::Arc;
 
+/// Records are parsed in steps of this size, so that little memory need be set aside for the worst that they could grow to.
+const STEP_BYTES: usize = 64 << 10;
+
 /// The records that were read and not stored.
 #[derive(Default)]
 pub struct Unstored {
@@ -65,9 +68,16 @@ impl Parser {
         })
     }
 
-    /// Adds the rows of those of the fetched records that lie in `offsets`.
-    pub fn parse<'a>(&mut self, rows: &mut Rows, fetched: &'a Fetched, offsets: &Offsets) {
-        let Self { shaper, partition, is_from_kafka, cutoffs, unstored } = self;
+    /// Adds the rows of those of the fetched records that lie in `offsets`. Before each few records, `make_room` is
+    /// given the rows so far, and the most memory that those records can need.
+    pub fn parse<'a>(
+        &mut self,
+        rows: &mut Rows,
+        fetched: &'a Fetched,
+        offsets: &Offsets,
+        mut make_room: impl FnMut(&Rows, usize),
+    ) {
+        let cutoffs = &self.cutoffs;
         let record = |(position, (offset, payload)): (usize, &'a (Offset, Bytes))| {
             let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
             let accepted_from =
@@ -76,7 +86,21 @@ impl Parser {
         };
         let records: Vec<_> =
             fetched.records.iter().enumerate().map(record).filter(|it| offsets.contains(&it.offset)).collect();
-        shaper.push_all(rows, &records, |position, outcome| match outcome {
+        let mut rest = &records[..];
+        while !rest.is_empty() {
+            let (mut count, mut bytes) = (0, 0);
+            while count < rest.len() && bytes < STEP_BYTES {
+                (count, bytes) = (count + 1, bytes + rest[count].payload.len());
+            }
+            make_room(rows, baton_decode::most_memory(bytes));
+            self.parse_records(rows, &rest[..count]);
+            rest = &rest[count..];
+        }
+    }
+
+    fn parse_records(&mut self, rows: &mut Rows, records: &[Record]) {
+        let Self { shaper, partition, is_from_kafka, unstored, .. } = self;
+        shaper.push_all(rows, records, |position, outcome| match outcome {
             Outcome::Kept { too_old, .. } => unstored.too_old += u64::from(too_old),
             Outcome::Filtered => unstored.filtered += 1,
             Outcome::Rejected(reason) => {
