@@ -27,6 +27,9 @@ pub struct ProtobufSchema {
     /// By an enum's id: its values' numbers and names, in the order of the numbers.
     pub enums: Vec<Vec<(i32, String)>>,
     file: FileDescriptor,
+    /// Whether the main file declares its maps' entries as messages. A registry writes a schema so if it was given a
+    /// compiled descriptor, and the entries then count among the positions by which records name their message.
+    declares_map_entries: bool,
     /// By full name.
     ids: HashMap<String, MessageId>,
 }
@@ -102,11 +105,38 @@ impl Message {
     }
 }
 
+/// Declares the files that Kafka Connect's schemas import. A registry takes them as known, and gives no reference to them.
+fn implied_import(name: &str) -> Option<&'static str> {
+    Some(match name {
+        "confluent/meta.proto" => {
+            "syntax = 'proto3'; package confluent; import 'google/protobuf/descriptor.proto';
+             message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
+             extend google.protobuf.FileOptions { Meta file_meta = 1088; }
+             extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
+             extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
+             extend google.protobuf.EnumOptions { Meta enum_meta = 1088; }
+             extend google.protobuf.EnumValueOptions { Meta enum_value_meta = 1088; }"
+        }
+        "confluent/type/decimal.proto" => {
+            "syntax = 'proto3'; package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }"
+        }
+        "google/type/date.proto" => {
+            "syntax = 'proto3'; package google.type; message Date { int32 year = 1; int32 month = 2; int32 day = 3; }"
+        }
+        "google/type/timeofday.proto" => {
+            "syntax = 'proto3'; package google.type;
+             message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }"
+        }
+        _ => return None,
+    })
+}
+
 struct Texts(SchemaText);
 
 impl FileResolver for Texts {
     fn open_file(&self, name: &str) -> Result<File, protox::Error> {
         let text = if name == MAIN_FILE { Some(&self.0.main) } else { self.0.imports.get(name) };
+        let text = text.map(String::as_str).or_else(|| implied_import(name));
         let text = text.ok_or_else(|| protox::Error::file_not_found(name))?;
         let mut file = File::from_source(name, text)?;
         if text.len() > MAX_BYTES_WITH_POSITIONS {
@@ -160,7 +190,8 @@ impl ProtobufSchema {
         let ids: HashMap<_, _> = pool.all_messages().map(|it| it.full_name().to_owned()).zip(0..).collect();
         let enum_ids: HashMap<_, _> = pool.all_enums().map(|it| it.full_name().to_owned()).zip(0..).collect();
         let messages = pool.all_messages().map(|it| message(&it, &ids, &enum_ids)).collect();
-        Ok(Self { messages, enums: pool.all_enums().map(|it| symbols(&it)).collect(), file, ids })
+        let declares_map_entries = text.main.contains("option map_entry");
+        Ok(Self { messages, enums: pool.all_enums().map(|it| symbols(&it)).collect(), file, declares_map_entries, ids })
     }
 
     /// By its full name, or by its name within the main file's package.
@@ -172,7 +203,7 @@ impl ProtobufSchema {
     pub fn at(&self, positions: &[usize]) -> Option<MessageId> {
         let outermost = self.file.messages().nth(*positions.first()?)?;
         let message = positions[1..].iter().try_fold(outermost, |outer, position| {
-            outer.child_messages().filter(|it| !it.is_map_entry()).nth(*position)
+            outer.child_messages().filter(|it| self.declares_map_entries || !it.is_map_entry()).nth(*position)
         })?;
         self.ids.get(message.full_name()).copied()
     }

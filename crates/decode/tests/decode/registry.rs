@@ -86,3 +86,23 @@ async fn a_schema_that_cannot_be_used_rejects_its_own_records_alone() {
     let (_, outcomes) = read(&spec, &Registry::default(), &records).await.unwrap();
     assert_starts(&outcomes, &schemas.map(|(.., outcome)| outcome));
 }
+
+#[tokio::test]
+async fn a_schema_may_declare_its_map_entries_and_import_what_the_registry_takes_as_known() {
+    let schema = r#"syntax = "proto3"; import "confluent/meta.proto"; import "confluent/type/decimal.proto";
+        import "google/type/date.proto"; import "google/type/timeofday.proto";
+        message Outer {
+          repeated MEntry m = 1;
+          message MEntry { option map_entry = true; string key = 1; int32 value = 2; }
+          message Inner {
+            google.type.Date day = 1;
+            int64 t = 2 [(confluent.field_meta) = { params: [{ key: "connect.type", value: "int16" }] }];
+          }
+        }"#;
+    let registry = SchemaRegistry::start();
+    let id = registry.add("main", "PROTOBUF", schema, &[]);
+    let source = json!({"kafka": "k", "format": "protobuf", "registry": registry.url()});
+    let records = [framed(id, &[4, 0, 2, 10, 2, 8, 7, 16, 2])];
+    let read = read(&table(&["year long from=day.year"], source), &Registry::default(), &records).await;
+    assert_eq!(read.unwrap(), (json!([[2, 7]]), vec!["1".into()]));
+}
