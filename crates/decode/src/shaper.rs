@@ -99,13 +99,23 @@ impl Shaper {
     }
 
     /// Adds the records' rows, in order. `report` gets each record's position and outcome.
-    pub fn push_all(&mut self, rows: &mut Rows, records: &[Record], mut report: impl FnMut(usize, Outcome)) {
+    pub fn push_all(&mut self, rows: &mut Rows, records: &[Record], report: impl FnMut(usize, Outcome)) {
+        self.push_buffered(rows, records, report);
+        self.flush(rows);
+    }
+
+    /// As [`Self::push_all`], but the last rows reach `rows` only with [`Self::flush`]. It suits records that come singly.
+    pub fn push_buffered(&mut self, rows: &mut Rows, records: &[Record], mut report: impl FnMut(usize, Outcome)) {
         let Self { decoder, table } = self;
         let mut decode = |_, to: &mut Writer| match to.record.len() {
             0..=MAX_RECORD_BYTES => decoder.decode(0, to),
             bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
         };
         table.push_all(rows, records, None, &mut decode, &mut report);
+    }
+
+    pub fn flush(&mut self, rows: &mut Rows) {
+        self.table.flush(rows);
     }
 
     /// As [`Self::push_all`], with each of the batch's rows as a record. Structs and maps are objects, and lists arrays.
@@ -119,6 +129,7 @@ impl Shaper {
         let (records, mut decode) =
             (vec![Record::of(&[]); batch.num_rows()], |row, to: &mut Writer| reader.row(row, to));
         self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &mut decode, &mut report);
+        self.flush(rows);
         Ok(())
     }
 }
@@ -196,7 +207,9 @@ impl Table {
                 let allowance = Allowance::of(record_bytes.unwrap_or(record.payload.len()), self.inputs.len());
                 self.stage_record(record, allowance, |to| decode(position, to));
                 bytes += record.payload.len();
-                if self.stage.rows.len() >= BATCH_ROWS || bytes + self.stage.scratch.len() >= BATCH_BYTES {
+                if self.stage.records.len().max(self.stage.rows.len()) >= BATCH_ROWS
+                    || bytes + self.stage.scratch.len() >= BATCH_BYTES
+                {
                     break;
                 }
             }
@@ -207,11 +220,18 @@ impl Table {
             for (position, record) in staged.iter().enumerate() {
                 report(first + position, self.accept(rows, position, record).unwrap_or_else(Outcome::Rejected));
             }
-            // Texts are read fastest if there are some bytes after each.
-            self.stage.scratch.extend([0; Head::BYTES]);
-            rows.append(&mut self.accepted, &self.stage.scratch);
             first += staged.len();
+            if self.accepted.rows() >= BATCH_ROWS || self.stage.scratch.len() >= BATCH_BYTES {
+                self.flush(rows);
+            }
         }
+    }
+
+    fn flush(&mut self, rows: &mut Rows) {
+        // Texts are read fastest if there are some bytes after each.
+        self.stage.scratch.extend([0; Head::BYTES]);
+        rows.append(&mut self.accepted, &self.stage.scratch);
+        self.stage.scratch.clear();
     }
 
     #[inline]

@@ -52,12 +52,12 @@ pub struct StagedRow {
 }
 
 impl Stage {
+    /// It keeps `scratch`, which has the texts of the rows that are yet to be stored.
     pub fn clear(&mut self) {
         self.records.clear();
         self.rows.clear();
         self.cells.clear();
         self.faults.clear();
-        self.scratch.clear();
     }
 
     /// Ends the record whose cells start at `first_cell`, and which was read with this outcome.

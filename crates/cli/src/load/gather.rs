@@ -68,7 +68,8 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
-        let outcome = self.shaper.push(&mut self.rows, Record::of(event));
+        let mut outcome = Outcome::Filtered;
+        self.shaper.push_buffered(&mut self.rows, &[Record::of(event)], |_, only| outcome = only);
         self.shop.count(outcome)
     }
 
@@ -84,6 +85,7 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn push_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
+        self.shaper.flush(&mut self.rows);
         Ok(self.rows.push_batch(batch)?)
     }
 
@@ -98,6 +100,7 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn write(&mut self) -> anyhow::Result<()> {
+        self.shaper.flush(&mut self.rows);
         let mut files = self.rows.write(&self.shop.split)?;
         self.rows.clear();
         self.measured = 0;
