@@ -205,7 +205,10 @@ async fn try_topic(client: &Client, spec: &TableSpec, source: &Value) -> Option<
         None if spec.reads_envelopes() => return None,
         None => misfit(&crate::load::with_formulas(spec.clone()).await.ok()?, &events)?,
     };
-    Some(format!("{trouble}\nto read them again, drop the table and create it from a corrected file"))
+    Some(format!(
+        "{trouble}\ncorrect the file for `baton table update`; `baton table replay` then reads rejected events again. \
+         To read all again, drop the table"
+    ))
 }
 
 fn misfit(spec: &TableSpec, events: &[&str]) -> Option<String> {
