@@ -10,6 +10,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | **Getting events in** | |
 | [inference](inference.md) | From a file or a topic to a table: how much is read, `NA`, and one implementation for the console and the command |
 | [logs](logs.md) | Kafka, and the built-in log |
+| [decoders](decoders.md) | JSON, Avro and Protobuf: our parser against four crates (a595bc3 has them), each format's speed, and hostile schemas |
 | [diverged-logs](diverged-logs.md) | Noticing that Kafka no longer has what was read, and finding where; dead brokers |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
 | [requests](requests.md) | Hundreds of thin tables: packs of checkpoints, merges in the tail, and shared Kafka clients |
