@@ -121,13 +121,6 @@ impl Rewriter<'_> {
                 let whole = call.args.swap_remove(0);
                 if call.name() == "floor" { self.epoch_bucket(&whole).unwrap_or(whole) } else { whole }
             }
-            // As in Druid, distinct values are joined in their order.
-            Expr::AggregateFunction(mut it)
-                if it.func.name() == STRING_AGG && it.params.distinct && it.params.order_by.is_empty() =>
-            {
-                it.params.order_by.push(it.params.args[0].clone().sort(true, true));
-                Expr::AggregateFunction(it)
-            }
             Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), false)?,
             Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), true)?,
             Expr::Negative(value) if self.is_long(&value)? => self.call("subtract", vec![lit(0_i64), *value]),
@@ -244,7 +237,8 @@ fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
     expr.get_type(schema).is_ok_and(|it| it == DataType::Float64)
 }
 
-/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, and mends windows.
+/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, sorts distinct strings that are
+/// joined, and mends windows.
 pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
@@ -294,6 +288,8 @@ fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mu
         (*function, *distinct) = (count_udaf(), true);
     } else if function.name() == "sum" && arguments[0].get_type(input).is_ok_and(|it| it.is_integer()) {
         arguments[0] = cast(arguments[0].clone(), WIDE);
+    } else if function.name() == STRING_AGG && *distinct {
+        *function = moving::wrap(function);
     } else {
         return false;
     }

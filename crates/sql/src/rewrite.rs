@@ -39,6 +39,7 @@ const MACROS: &[(&[&str], &[usize], &str)] = &[
     (&["regexp_extract"], &[2], "regexp_extract($1, java_pattern($2))"),
     (&["regexp_extract"], &[3], "regexp_extract($1, java_pattern($2), $3)"),
     (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)"),
+    (&["string_to_array", "string_to_mv"], &[2], "string_to_array($1, java_pattern($2))"),
     (&["truncate"], &[1], "trunc($1)"),
     (&["truncate"], &[2], "trunc($1, $2)"),
     (&["earliest"], &[1, 2], "first_value($1 ORDER BY __time ASC NULLS LAST)"),

@@ -15,6 +15,7 @@ use datafusion::{
         Accumulator, AggregateUDF, AggregateUDFImpl, Signature,
         function::{AccumulatorArgs, StateFieldsArgs},
     },
+    physical_expr::PhysicalSortExpr,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -100,7 +101,12 @@ fn combine(function: &str) -> Option<Combine> {
 /// list round, or need rows taken out of a total that cannot give them back.
 pub fn instead_of(function: &Arc<AggregateUDF>, of_doubles: bool) -> Option<Arc<AggregateUDF>> {
     let needed = of_doubles && finish(function.name()).is_some() || GROWING.contains(&function.name());
-    needed.then(|| Arc::new(Moving(function.clone()).into()))
+    needed.then(|| wrap(function))
+}
+
+/// The same aggregate, with the frames of this module. As a `STRING_AGG(DISTINCT ...)`, it also sorts its strings.
+pub fn wrap(function: &Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    Arc::new(Moving(function.clone()).into())
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -124,6 +130,11 @@ impl AggregateUDFImpl for Moving {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        // Druid joins distinct strings in their order. An `ORDER BY` in the plan would conflict with another aggregate's.
+        if self.name() == "string_agg" && arguments.is_distinct && arguments.order_bys.is_empty() {
+            let order_bys = &[PhysicalSortExpr::new_default(arguments.exprs[0].clone())];
+            return self.0.accumulator(AccumulatorArgs { order_bys, ..arguments });
+        }
         self.0.accumulator(arguments)
     }
 

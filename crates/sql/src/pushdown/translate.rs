@@ -147,6 +147,7 @@ impl Translator<'_> {
     pub fn value(self, expr: &Expr) -> Option<scan::Expr> {
         let is_test = match expr {
             Expr::BinaryExpr(it) => it.op.supports_propagation() || it.op.is_logic_operator(),
+            Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
             other => {
                 matches!(other, Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_) | Expr::Like(_))
             }

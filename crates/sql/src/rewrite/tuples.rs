@@ -50,6 +50,12 @@ impl Rewriter<'_> {
                 Gt | GtEq => self.ordered(take(left), Gt, op.clone(), take(right))?,
                 _ => return Ok(()),
             },
+            Expr::Between { expr: tuple, negated, low, high } if is_tuple(tuple) => {
+                let copy = self.copy(tuple)?;
+                let from_low = self.ordered(copy, Gt, GtEq, take(low))?;
+                let inside = binary(from_low, BinaryOperator::And, self.ordered(take(tuple), Lt, LtEq, take(high))?);
+                if *negated { not(inside) } else { inside }
+            }
             Expr::InList { expr: tuple, list, negated } if is_tuple(tuple) => {
                 let matches = mem::take(list).into_iter().map(|item| equal(self.copy(tuple)?, item));
                 let is_listed = join(matches.collect::<Result<Vec<_>>>()?, BinaryOperator::Or)?;
