@@ -70,6 +70,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | **Checking** | |
 | [simulation](simulation.md), [independent-check](independent-check.md), [audit](audit.md), [separate-machines](separate-machines.md) | Four ways of trying to break the promises |
 | [hostile-audit](hostile-audit.md) | The audit meets hostile clients, and services that misbehave |
+| [generated-queries](generated-queries.md) | Generated queries against DuckDB, over summaries, samples, cold rows and large group-bys |
 | [bugs](bugs.md) | What they found |
 
 ## The trade-offs that were built both ways

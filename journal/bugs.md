@@ -49,6 +49,10 @@ A second comparison with DuckDB, of some 22,000 generated window queries and 700
 - **A `RANGE` bound that overflowed took in the rows with null keys.** It is now computed in 128 bits.
 - `LAG(x, NULL)`, `LAG(x, 0) IGNORE NULLS`, `NTH_VALUE(x, -1)` and a `RANGE` of time without a unit each had a meaning of their own. Refused.
 
+`scripts/check-queries` now keeps such a comparison in the repository ([generated-queries.md](generated-queries.md)). It and [a comparison with Druid](druid-sql.md) found this:
+
+- **A comparison of tuples took a null for a value,** so `(status, cost) <= (404, 0)` held for a row without a status. DataFusion compares structs. Tuples are now compared member by member.
+
 ## Commands and routes
 
 - **A node that was forgotten just after it stopped joined again**, no longer draining, because its last heartbeat still

@@ -12,12 +12,14 @@ Every cause of a refusal in the first count has a test of its own now, but for t
 
 Instead we went through Druid's SQL reference page by page, and checked our list against `INFORMATION_SCHEMA.ROUTINES` of a running
 Druid 33. Each function and clause got a few questions on nine rows with nulls, empty strings, negative numbers and ends of months. Questions that Druid
-itself refuses were dropped. Arrays and JSON are not among them. The questions are ours and seek out edges, so their share is no substitute for the suite's.
+itself refuses were dropped. The questions are ours and seek out edges, so their share is no substitute for the suite's.
 
 | Of 688 questions | Druid's answer | Refused | Another answer |
 |---|---|---|---|
 | Release 0.2, which has the functions that the first count had missed | 559 | 53 | 76 |
 | Now | 597 | 39 | 52 |
+
+A further 136 are on arrays, multi-value strings and JSON, which release 0.2 lacks. 121 get Druid's answer, 3 are refused and 12 differ.
 
 `cargo test --release --test clients answers_are` repeats this against Druid's recorded answers. It fails if a question that is not marked differs,
 or if one that is marked agrees. [clients.md](clients.md) says how to record them again.

@@ -10,8 +10,11 @@ import datetime
 import itertools
 import re
 
-from .harness import Query, both, plain, wait_until
+from .harness import Query, both, plain
 
+# Thresholds so low that a hundred thousand rows are compacted, summarised, sampled, tuned and grouped in partitions.
+SETTINGS = """--threads 2 --file-rows 20000 --fan-in 3 --summary-rows 300 --seal-lag 1s --seal-rows 1000 --node-memory 1MiB
+    --backfill-cpu-percent 100 --tuning-rows 10000 --tuning-patience 0s --release-delay 1s"""
 COLUMNS = {"id": "long", "country": "string", "device": "string", "status": "long", "won": "boolean"}
 COLUMNS |= {"user_id": "long", "path": "string", "cost": "long", "price": "double", "token": "string"}
 SUMMARIES = [
@@ -64,8 +67,7 @@ GRAMMAR = {
         "NOT (<summarised condition>)",
     ],
     "condition": [
-        "<summarised condition>",
-        "<summarised condition>",
+        *["<summarised condition>"] * 4,
         "<long> <sign> <small>",
         "<long> <sign> <long>",
         "<double> <sign> <small>.25",
@@ -83,6 +85,16 @@ GRAMMAR = {
         ("(status, cost) <= (404, <small>)", "status < 404 OR status = 404 AND cost <= {0}"),
         ("REGEXP_LIKE(path, '\\d<small>$')", "regexp_matches(path, '\\d{0}$')"),
         "<time part> <sign> <small>",
+        "<bucket> <sign> <time>",
+        "<bucket> <not> BETWEEN <time> AND <time>",
+        "<shifted time> <sign> <time>",
+        "<long> <not> IN (<long>, <small>, NULL)",
+        "<double> <not> IN (<small>, 2.25)",
+        "(<condition>) <sign> (<condition>)",
+        "(<condition>) IS <not> FALSE",
+        "(<condition>) IS <not> NULL",
+        "CASE WHEN <condition> THEN <condition> ELSE <condition> END",
+        "COALESCE(<condition>, <condition>)",
         "(<condition>) AND (<condition>)",
         "(<condition>) OR (<condition>)",
         "NOT (<condition>)",
@@ -94,6 +106,11 @@ GRAMMAR = {
         "(<long> - (<small>))",
         "(<long> / 7)",
         "(<long> % 5)",
+        "(<long> % 1)",
+        "(<long> * 0)",
+        "(-(<long>))",
+        "LEAST(<long>, <small>)",
+        "CASE <long> WHEN <small> THEN <long> WHEN 200 THEN NULL ELSE <long> END",
         "ABS(<long>)",
         "LENGTH(<string>)",
         "COALESCE(<long>, <small>)",
@@ -102,7 +119,7 @@ GRAMMAR = {
         "CASE WHEN <condition> THEN <long> END",
         ("CAST(price AS BIGINT)", "CAST(trunc(price) AS BIGINT)"),
     ],
-    "double": [*["price"] * 4, "(<double> + <long>)", "price * 2", "FLOOR(<double>)", "COALESCE(<double>, 0)"],
+    "double": [*["price"] * 4, "(<double> + <long>)", "price * 2", "FLOOR(<double>)", "CEIL(<double>)", "ABS(<double>)", "(<double> * 0)", "COALESCE(<double>, 0)"],
     "string": [
         *["country", "device", "path"] * 2,
         "UPPER(<string>)",
@@ -112,6 +129,7 @@ GRAMMAR = {
         ("SUBSTRING(<string>, 2, 4)", "NULLIF(SUBSTRING({0}, 2, 4), '')"),
         "CASE WHEN <condition> THEN <string> ELSE 'other' END",
     ],
+    "shifted time": ["__time + INTERVAL '90' MINUTE", "__time - INTERVAL '1' MONTH", "CAST(__time AS DATE)"],
     "number": ["<long>", "<long>", "<double>"],
     "time part": [
         "EXTRACT(HOUR FROM __time)",
@@ -146,10 +164,15 @@ GRAMMAR = {
         "SUM(cost) - COUNT(*)",
     ],
     "summarised aggregate": [*["<summarised total>"] * 6, "AVG(cost)", "AVG(price)", "MAX(__time)", "MIN(__time)"],
-    "aggregate": [*["<total>"] * 8, "AVG(<number>)", "MIN(<string>)", "MAX(<string>)", "BOOL_OR(<condition>)", "BOOL_AND(won)", "SUM(DISTINCT status)", "BIT_OR(status)"],
+    "aggregate": [*["<total>"] * 8, "AVG(<number>)", "MIN(<string>)", "MAX(<string>)", "BOOL_OR(<condition>)", "BOOL_AND(won)", "SUM(DISTINCT status)", "BIT_OR(status)",
+        ("LATEST_BY(<long>, MILLIS_TO_TIMESTAMP(id))", "arg_max_null({0}, id)"), "MEDIAN(<double>)", "COUNT(DISTINCT <bucket>)"],
     "direction": ["DESC", "DESC", "ASC", "DESC NULLS FIRST", "ASC NULLS LAST"],
     "limit": ["LIMIT 1", "LIMIT 10", "LIMIT 100", "LIMIT 10 OFFSET 25"],
     "summarised filter": ["TRUE", "<summarised condition>", "<summarised condition>"],
+    "join": ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"],
+    "totals": ["(SELECT country AS k, <total> AS total FROM T WHERE W AND (<summarised filter>) GROUP BY 1)"],
+    "test of totals": ["TRUE", "a.total <sign> b.total", "b.k IS <not> NULL", "a.k <sign> <country>", "COALESCE(b.total, 0) <sign> <small>", "a.k = 'DE' OR b.total > 9"],
+    "set operator": ["UNION ALL", "UNION", "INTERSECT", "EXCEPT"],
     "filter": ["TRUE", "<condition>", "<condition>"],
     "frame": ["", "ROWS 2 PRECEDING", "ROWS BETWEEN 1 PRECEDING AND 3 FOLLOWING", "ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING"],
     # In a query, `T` is the table and `W` the window of time. One that has ORDER BY settles the order of all its rows.
@@ -171,7 +194,12 @@ GRAMMAR = {
         "SELECT n, COUNT(*), MAX(k), SUM(total) FROM (SELECT <large key> AS k, COUNT(*) AS n, <total> AS total FROM T WHERE W AND (<filter>) GROUP BY 1) GROUP BY 1",
         "SELECT <summarised key>, COUNT(DISTINCT <large key>), <summarised total> FROM T WHERE W GROUP BY 1",
         "SELECT k, SUM(total) OVER (ORDER BY k <frame>), RANK() OVER (ORDER BY total <direction>) FROM (SELECT <key> AS k, <total> AS total FROM T WHERE W GROUP BY 1) ORDER BY 1",
-        "SELECT a.k, a.total, b.total FROM (SELECT country AS k, <total> AS total FROM T WHERE W GROUP BY 1) a LEFT JOIN (SELECT country AS k, <total> AS total FROM T WHERE <filter> GROUP BY 1) b ON a.k = b.k",
+        "SELECT a.k, a.total, b.total FROM <totals> a <join> <totals> b ON a.k = b.k AND (<test of totals>) WHERE <test of totals>",
+        "SELECT * FROM <totals> <set operator> SELECT * FROM <totals>",
+        "SELECT * FROM (SELECT * FROM <totals> ORDER BY 2 <direction>, 1 LIMIT 3) WHERE k <sign> <country> ORDER BY 1",
+        "SELECT * FROM (SELECT country, won, <summarised total> AS total FROM T WHERE W GROUP BY ROLLUP (country, won)) WHERE country IS <not> NULL OR total <sign> <small>",
+        "SELECT <summarised key>, <total> FROM T WHERE W AND country <not> IN (SELECT k FROM <totals> WHERE total <sign> <small>) GROUP BY 1",
+        "SELECT <summarised key>, COUNT(*) FROM T WHERE W AND cost <sign> (SELECT <total> FROM T WHERE <filter>) GROUP BY 1",
         "SELECT id, <number>, <string>, __time FROM T WHERE W AND (<filter>) ORDER BY 2 <direction>, 1 <limit>",
         "SELECT id, __time, cost, country FROM T WHERE W AND user_id <sign> <small> ORDER BY 2 <direction>, 1 <limit>",
     ],
@@ -212,22 +240,22 @@ class Queries:
         self.draw, self.table, self.asked = draw, table, []
 
     def expand(self, rule, depth=0):
-        if rule == "window":
-            return plain(self.window())
+        if rule in ("window", "time"):
+            return plain(self.window() if rule == "window" else self.time(0, DAYS))
         # Each rule's first forms end soon.
         form = self.draw.choice(GRAMMAR[rule] if depth < 5 else GRAMMAR[rule][:2])
         ours, theirs = form if isinstance(form, tuple) else (form, None)
         parts = [self.expand(name, depth + 1) for name in PART.findall(ours)]
         return both(PART.sub("{}", ours), *parts, duckdb_form=theirs)
 
-    def window(self):
-        def edge(first_day, last_day):
-            time = millis(START) + self.draw.randrange(first_day * 86_400_000, last_day * 86_400_000)
-            time = EPOCH + (time - time % self.draw.choice(UNITS_MS)) * MILLISECOND
-            return f"TIMESTAMP '{time.isoformat(' ', 'milliseconds')}'"
+    def time(self, first_day, last_day):
+        time = millis(START) + self.draw.randrange(first_day * 86_400_000, last_day * 86_400_000)
+        time = EPOCH + (time - time % self.draw.choice(UNITS_MS)) * MILLISECOND
+        return f"TIMESTAMP '{time.isoformat(' ', 'milliseconds')}'"
 
-        start = f"__time {self.draw.choice(['>=', '>=', '>'])} {edge(-2, DAYS // 2)}"
-        end = f"__time {self.draw.choice(['<', '<', '<='])} {edge(DAYS // 3, DAYS + 2)}"
+    def window(self):
+        start = f"__time {self.draw.choice(['>=', '>=', '>'])} {self.time(-2, DAYS // 2)}"
+        end = f"__time {self.draw.choice(['<', '<', '<='])} {self.time(DAYS // 3, DAYS + 2)}"
         return self.draw.choice(["TRUE", start, end, *[f"{start} AND {end}"] * 4, f"NOT ({start} AND {end})"])
 
     def exact(self):
@@ -240,7 +268,8 @@ class Queries:
             for text, table in zip(form, [self.table.name, "oracle"])
         )
         options = {"cache": self.draw.random() < 0.8, "summaries": self.draw.random() < 0.9}
-        return Query(ours, theirs, options, is_ordered=" ORDER BY " in ours)
+        # Some expressions need more than the little memory that a scan has here.
+        return Query(ours, theirs, options, is_ordered=" ORDER BY " in ours, refusals=("too_large",))
 
     def estimate(self):
         (ours, theirs), value = self.draw.choice(ESTIMATES), self.draw.choice(["cost", "price", "status", "(cost + 1)"])
@@ -252,7 +281,9 @@ class Queries:
             return f"SELECT {key[1]}, {theirs.format(value)} FROM ({rows}) WHERE __draw >= needed AND {where[1]} GROUP BY 1"
 
         sql = f"SELECT {key[0]}, {ours.format(value)} FROM {self.table.name} WHERE {where[0]} GROUP BY 1"
-        return Query(sql, from_the_same_rows, {"estimate": True, "estimate_rows": self.draw.choice([500, 4_000, 30_000])})
+        options = {"estimate": True, "estimate_rows": self.draw.choice([500, 4_000, 30_000])}
+        # A query whose condition a scan cannot check has no estimate.
+        return Query(sql, from_the_same_rows, options, refusals=("not_estimable",))
 
     def some(self, count):
         return (self.estimate() if self.draw.random() < 0.1 else self.exact() for _ in range(count))
@@ -265,7 +296,9 @@ def needed_draw(sample):
         for weight in sample["weights"]
     ]
     needed = f"{sample['level']} - greatest({', '.join(['0', *weights])})"
-    intervals = [f"__time >= TIMESTAMP '{it['from']}' AND __time < TIMESTAMP '{it['to']}'" for it in sample.get("intervals", [])]
+    # An interval without an end reaches the year +10000, whose sign DuckDB does not read.
+    ends = [(it["from"], it["to"].lstrip("+")) for it in sample.get("intervals", [])]
+    intervals = [f"__time >= TIMESTAMP '{start}' AND __time < TIMESTAMP '{end}'" for start, end in ends]
     return f"CASE WHEN ({' OR '.join(intervals) or 'TRUE'}) AND {needed} >= 3 THEN {needed} ELSE 0 END"
 
 
@@ -304,22 +337,14 @@ def check(checker, draw, count):
     def replace():
         table.replace(replaced, replaced + datetime.timedelta(days=3), events(draw, ids, 4_000, replaced, days=3))
 
-    def make_cold(days_kept):
-        def cold_before():
-            return next(it for it in checker.cluster.request("/v1/status")["tables"] if it["name"] == table.name)["cold_before"]
-
-        border = cold_before()
-        table.update(keep={"local": f"{days_kept}d"})
-        wait_until("rows are cold", lambda: cold_before() != border)
-
     phases = {
         "loaded": [load],
         "summarised": [table.settle],
         "with late events": [stream],
         "after a deletion": [erase],
         "after a replacement": [replace, stream],
-        "half cold": [lambda: make_cold(days_since_the_middle), table.settle],
-        "cold": [lambda: make_cold(1), table.settle],
+        "half cold": [lambda: table.make_cold(f"{days_since_the_middle}d")],
+        "cold": [lambda: table.make_cold("1d")],
         "cold, and changed": [stream, erase],
     }
     for phase, changes in phases.items():

@@ -9,6 +9,7 @@ import json
 import math
 import pathlib
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.error
@@ -37,7 +38,7 @@ def wait_until(what, is_done):
 def start_cluster(baton, settings):
     with tempfile.TemporaryDirectory() as name:
         folder = pathlib.Path(name)
-        command = [baton, "up", "--dir", folder / "cluster", "--port", "0", *settings]
+        command = [baton, "up", "--dir", folder / "cluster", "--port", "0", "--pg-port", "0", *settings.split()]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as up:
             try:
                 description = folder / "cluster/cluster.json"
@@ -117,9 +118,20 @@ class Table:
         self.cluster.run("table", "delete", self.name, "--where", ours, "--yes")
         self.oracle.execute(f"DELETE FROM {self.name} WHERE {theirs}")
 
-    def update(self, **settings):
-        self.spec |= settings
-        self.cluster.run("table", "update", "--yes", self.cluster.file("table.json", json.dumps(self.spec)))
+    def make_cold(self, local):
+        """Leaves the rows that are older than the duration `local` in deep storage alone."""
+
+        def cold_before():
+            return next(it for it in self.cluster.request("/v1/status")["tables"] if it["name"] == self.name)["cold_before"]
+
+        border, spec = cold_before(), self.spec | {"keep": {"local": local}}
+        self.cluster.run("table", "update", "--yes", self.cluster.file("table.json", json.dumps(spec)))
+        wait_until("rows are cold", lambda: cold_before() != border)
+        self.settle()
+
+    def wait_for_handoff(self):
+        path = f"/v1/tables/{self.name}/offsets"
+        wait_until("the tails are empty", lambda: all(it["cut"] == it["saved"] for it in self.cluster.request(path).values()))
 
     def settle(self):
         wait_until("the cluster settles", lambda: self.cluster.request("/v1/status")["settled"])
@@ -143,8 +155,8 @@ class Query:
     options: dict = dataclasses.field(default_factory=dict)
     # Whether ORDER BY settles the order of all rows.
     is_ordered: bool = False
-    # Whether Baton may say that it does not support the query.
-    may_be_refused: bool = False
+    # The codes of the errors that Baton may give in place of an answer.
+    refusals: tuple = ()
 
 
 def comparable(value):
@@ -183,16 +195,14 @@ class Checker:
                 self.note_mechanisms(query)
             outcome, detail = self.judge(query)
             self.outcomes[outcome] += 1
-            if outcome != "right":
+            if outcome in ("wrong", "failed"):
                 print(f"{outcome}, {phase}: {query.ours}\n  {query.options} {detail}"[:5000], flush=True)
+        print(f"  {phase}: {self.outcomes.total()} queries so far", file=sys.stderr, flush=True)
 
     def judge(self, query):
         reply = self.cluster.ask(query.ours, **query.options)
         if "rows" not in reply:
-            is_unsupported = query.may_be_refused and reply["code"] in ("unsupported", "invalid_query")
-            # A query has very little memory here, so that its groups are partitioned.
-            is_allowed = is_unsupported or reply["code"] == "too_large"
-            return "refused" if is_allowed else "failed", reply["message"][:300]
+            return f"refused as {reply['code']}" if reply["code"] in query.refusals else "failed", reply["message"][:300]
         theirs = query.theirs(reply) if callable(query.theirs) else query.theirs
         arrange = list if query.is_ordered else sorted
         given, expected = (arrange(map(comparable, it)) for it in (reply["rows"], self.oracle.execute(theirs).fetchall()))

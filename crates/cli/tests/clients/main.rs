@@ -24,8 +24,10 @@ fn start() -> (Cluster, String) {
 #[test]
 fn answers_are_those_that_druid_gave() {
     let (cluster, _) = start();
-    run(cluster.command().args(["table", "create", "druid/edges.json"]));
-    run(cluster.command().args(["load", "edges", "druid/edges.ndjson"]));
+    for table in ["edges", "arrays"] {
+        run(cluster.command().args(["table", "create", &format!("druid/{table}.json")]));
+        run(cluster.command().args(["load", table, &format!("druid/{table}.ndjson")]));
+    }
     run(Command::new("python3").args(["druid/compare.py", "check", cluster.url()]));
 }
 
@@ -89,9 +91,8 @@ fn the_jdbc_driver_works() {
 }
 
 #[test]
-fn arrays_json_and_dates_give_the_answers_of_duckdb() {
+fn generated_queries_give_the_answers_of_duckdb() {
     let mut python = Command::new(install::python("duckdb", "duckdb==2.0.1\n"));
-    let cluster = Cluster::start(BATON, &["--file-rows", "6000", "--fan-in", "3", "--summary-rows", "300"]);
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-nested");
-    run(python.args([script, BATON, "--queries", "1000"]).env("BATON_URL", cluster.url()));
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-queries");
+    run(python.args([script, BATON, "--queries", "1000"]));
 }

@@ -1,4 +1,4 @@
-//! Arrays, JSON and dates in replies, samples and rolled-up days. `scripts/check-nested` compares their answers with DuckDB's.
+//! Arrays, JSON and dates in replies, samples and rolled-up days. `scripts/check-queries` compares their answers with DuckDB's.
 
 use crate::support::{
     Site, eventually, ndjson,

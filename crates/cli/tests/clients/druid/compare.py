@@ -1,6 +1,6 @@
-"""Asks questions.txt and reference.txt of Druid or of Baton. Needs only Python.
+"""Asks the files of questions of Druid or of Baton. Needs only Python.
 
-    compare.py record URL OVERLORD_URL   loads the tables `visits` and `edges` into a Druid, and writes down its answers
+    compare.py record URL OVERLORD_URL   loads the tables into a Druid, and writes down its answers
     compare.py check URL                 fails unless the Baton at URL, with the same rows, gives those answers,
                                          but for the questions that are marked as differing
 """
@@ -16,9 +16,9 @@ import urllib.request
 
 HERE = pathlib.Path(__file__).parent
 # Each table's definition and rows.
-TABLES = {"../table.json": "../visits.ndjson", "edges.json": "edges.ndjson"}
+TABLES = {"../table.json": "../visits.ndjson", "edges.json": "edges.ndjson", "arrays.json": "arrays.ndjson"}
 # Each file of questions, and the file of Druid's answers to them.
-ANSWERS = {"questions.txt": "answers.jsonl", "reference.txt": "reference.jsonl"}
+ANSWERS = {"questions.txt": "answers.jsonl", "reference.txt": "reference.jsonl", "arrays.txt": "arrays.jsonl"}
 NATIVE = {"dataSource": "visits", "intervals": ["2024-03-01/2024-04-01"], "granularity": "all"}
 DIFFERS = "  # Differs: "
 EXACT = {"useApproximateCountDistinct": False, "useApproximateTopN": False}
@@ -36,14 +36,15 @@ def post(url, body):
 
 
 def questions(file):
-    """A line is SQL, a request with SQL in it, a native query less the usual fields, or an expression over `edges`."""
+    """A line is SQL, a request with SQL in it, a native query less the usual fields, or an expression."""
     return [line for line in (HERE / file).read_text().splitlines() if line and not line.startswith("#")]
 
 
 def ask(url, question):
     question = question.split(DIFFERS)[0]
     if not re.match(r"\{|(SELECT|WITH|VALUES|SET) ", question):
-        question = f"SELECT {question} FROM edges ORDER BY __time"
+        table = "arrays" if re.search(r"\b(tags|sizes|prices|ext)\b", question) else "edges"
+        question = f"SELECT {question} FROM {table} ORDER BY __time"
     body = json.loads(question) if question.startswith("{") else {"query": question}
     if "queryType" not in body:
         body = {"resultFormat": "array", **body, "context": {**EXACT, **body.get("context", {})}}
@@ -82,12 +83,18 @@ def same(ours, theirs):
     return ours == theirs
 
 
+def dimension(name, type):
+    if type.endswith("[]"):
+        return {"name": name, "type": "auto", "castToType": f"ARRAY<{type[:-2].upper()}>"}
+    return {"name": name, "type": type}
+
+
 def load(url, overlord, table_file, rows_file):
     table, rows = json.loads((HERE / table_file).read_text()), (HERE / rows_file).read_text()
     schema = {
         "dataSource": table["name"],
         "timestampSpec": {"column": "__time"},
-        "dimensionsSpec": {"dimensions": table["columns"][1:]},
+        "dimensionsSpec": {"dimensions": [dimension(**column) for column in table["columns"][1:]]},
         "granularitySpec": {"segmentGranularity": "year", "rollup": False},
     }
     source = {"type": "index", "inputSource": {"type": "inline", "data": rows}, "inputFormat": {"type": "json"}}

@@ -1,82 +1,24 @@
-#!/usr/bin/env python3
-"""Compares arrays, JSON, dates and UNNEST with DuckDB, on generated rows and queries.
-
-    pip install duckdb; baton up --dir /tmp/nested --file-rows 6000 --fan-in 3 --summary-rows 300 &
-    scripts/check-nested target/release/baton [--queries 3000] [--seed 1] [--time ROWS]
+"""Arrays, JSON, dates and UNNEST.
 
 The rows are loaded and streamed in batches of which some are too small to get path columns, and in each of which a path
 has another mix of types. They are asked as they arrive, after compaction, after an erasure, from deep storage, and after
 an export to Parquet has been loaded again.
-
-With --time it compares nothing, and times queries on that many rows beside the same queries on declared columns.
 """
 
-import argparse
-import datetime
-import json
-import os
-import random
 import statistics
-import subprocess
-import sys
-import tempfile
 import time
-import urllib.error
-import urllib.request
 
 import duckdb
 
-URL = os.environ.get("BATON_URL", "http://127.0.0.1:8888")
+from .harness import DUCKDB_TYPES, Query, Table, both, plain
+
+SETTINGS = "--file-rows 6000 --fan-in 3 --summary-rows 300"
 COLUMNS = {"id": "long", "k": "long", "tags": "string[]", "sizes": "long[]", "prices": "double[]"}
 COLUMNS |= {"flags": "boolean[]", "ext": "json", "born": "date", "seen": "timestamp"}
-DUCKDB_TYPES = {"long": "BIGINT", "string": "VARCHAR", "double": "DOUBLE", "boolean": "BOOLEAN"}
 WORDS = ["a", "b", "ab", "", "é", 'say "hi", \\ ]', "null"]
 START_MS = 1_700_000_000_000
 PATHS = ["$.os", "$.n", "$.geo.city", "$.geo.zip", '$."http.method"', "$.rare", "$.absent", "$.geo", "$.list[0]"]
 NUMBER_PATHS = ["$.n", "$.geo.zip", "$.rare", "$.absent"]
-PATIENCE_S = 180
-
-
-def request(path, body=None):
-    try:
-        return json.load(urllib.request.urlopen(URL + path, body and body.encode()))
-    except urllib.error.HTTPError as error:
-        return json.load(error)
-
-
-def ask(sql, **options):
-    return request("/v1/sql", json.dumps({"query": sql, "timeout_ms": 120_000, **options}))
-
-
-def wait_until(what, is_done):
-    deadline = time.monotonic() + PATIENCE_S
-    while not is_done():
-        assert time.monotonic() < deadline, f"gave up waiting until {what}"
-        time.sleep(0.1)
-
-
-class Table:
-    def __init__(self, baton, folder, columns, **settings):
-        self.baton, self.folder, self.name = baton, folder, f"nested_{time.time_ns()}"
-        columns = [{"name": name, "type": kind} for name, kind in {"__time": "timestamp", **columns}.items()]
-        self.spec = {"name": self.name, "columns": columns, **settings}
-        self.run("table", "create", self.file("table.json", json.dumps(self.spec)))
-
-    def file(self, name, text):
-        with open(f"{self.folder}/{name}", "w") as file:
-            file.write(text)
-        return file.name
-
-    def run(self, *words):
-        done = subprocess.run([self.baton, *words], capture_output=True, text=True)
-        assert done.returncode == 0, done.stderr
-
-    def settle(self):
-        def is_settled():
-            tails = request(f"/v1/tables/{self.name}/offsets").values()
-            return all(tail["cut"] == tail["saved"] for tail in tails) and request("/v1/status")["settled"]
-
-        wait_until("the cluster settles", is_settled)
 
 
 def events(draw, first, count):
@@ -100,15 +42,6 @@ def events(draw, first, count):
             "ext": some(dict(members)), "born": some("1969-12-31", "1990-05-17", "2000-02-29"),
             "seen": some("2026-01-01T00:00:00.123", "1999-12-31T23:59:59"),
         }  # fmt: skip
-
-
-def both(form, *parts, duckdb_form=None):
-    """A piece of SQL, in Baton's words and in DuckDB's."""
-    return tuple((text or form).format(*(part[side] for part in parts)) for side, text in enumerate([form, duckdb_form]))
-
-
-def plain(text):
-    return (str(text), str(text))
 
 
 def quoted(word):
@@ -230,75 +163,51 @@ class Queries:
         )
 
 
-def comparable(value):
-    """The same for a value from either side, and ordered among the others of its column."""
-    if isinstance(value, (list, tuple)):
-        return (1, [comparable(element) for element in value])
-    if isinstance(value, datetime.datetime):
-        return (1, value.isoformat(timespec="milliseconds") + "Z")
-    if isinstance(value, datetime.date):
-        return (1, value.isoformat())
-    return (0, 0) if value is None else (1, value if isinstance(value, str) else float(f"{float(value):.10g}"))
-
-
-def compare(table, oracle, queries, count, phase):
-    """Returns how many answers differ. A refusal is a difference."""
-    wrong = 0
-    for _ in range(count):
-        ours, theirs = queries.query()
-        reply = ask(ours.replace("FROM T", f"FROM {table.name}"), summaries=queries.draw.random() < 0.7)
-        expected = sorted(map(comparable, oracle.execute(theirs).fetchall()))
-        given = sorted(map(comparable, reply["rows"])) if "rows" in reply else reply
-        if given != expected:
-            wrong += 1
-            differing = [pair for pair in zip(given, expected) if pair[0] != pair[1]][:1]
-            print(f"{ours}\n  {differing or (len(given), len(expected)) if 'rows' in reply else reply}")
-    print(f"{phase}: {wrong} of {count} differ", flush=True)
-    return wrong
-
-
-def check(baton, folder, draw, count):
+def check(checker, draw, count):
     summaries = [{"by": ["tags", "born"], "aggregates": ["COUNT(*)", "SUM(k)"]}]
     summaries += [{"by": ["JSON_VALUE(ext, '$.os')"], "aggregates": ["SUM(JSON_VALUE(ext, '$.n' RETURNING DOUBLE))"]}]
     summaries += [{"sort_by": ["k"], "columns": ["ext", "sizes"]}]
-    table = Table(baton, folder, COLUMNS, chunk="2s", indexes=["tags"], summaries=summaries)
-    oracle, queries, lines = duckdb.connect(), Queries(draw), []
+    table = checker.table(COLUMNS, chunk="2s", indexes=["tags"], summaries=summaries)
+    queries, first = Queries(draw), 0
+
+    def compare(phase, asked=table):
+        def query():
+            ours, theirs = (sql.replace("FROM T", f"FROM {it.name}") for sql, it in zip(queries.query(), [asked, table]))
+            return Query(ours, theirs, {"summaries": draw.random() < 0.7})
+
+        checker.compare(phase, (query() for _ in range(count // 5)))
+
     for size, is_streamed in (2500, False), (300, False), (2500, True), (1500, False), (2000, True), (2500, False):
-        batch = "".join(json.dumps(event) + "\n" for event in events(draw, len(lines), size))
-        lines += batch.splitlines(keepends=True)
-        if is_streamed:
-            assert "to" in request(f"/v1/tables/{table.name}/events?partition=0", batch)
-        else:
-            table.run("load", table.name, table.file("rows.ndjson", batch))
-    kinds = {name: kind.removesuffix("[]") for name, kind in COLUMNS.items()}
-    types = {name: COLUMNS[name].replace(kind, DUCKDB_TYPES.get(kind, kind)) for name, kind in kinds.items()}
-    oracle.execute(f"CREATE TABLE T AS FROM read_json('{table.file('all.ndjson', ''.join(lines))}', columns = {types})")
-    wait_until("all rows count", lambda: ask(f"SELECT COUNT(*) FROM {table.name}")["rows"] == [[len(lines)]])
-    wrong = compare(table, oracle, queries, count, "fresh")
+        add = table.stream if is_streamed else table.load
+        add(events(draw, first, size))
+        first += size
+    compare("fresh")
+    table.wait_for_handoff()
     table.settle()
-    wrong += compare(table, oracle, queries, count, "compacted")
+    compare("compacted")
 
-    erased = "ARRAY_CONTAINS(tags, 'ab') AND JSON_VALUE(ext, '$.geo.city') = 'a'"
-    table.run("table", "delete", table.name, "--where", erased, "--yes")
-    oracle.execute("DELETE FROM T WHERE list_contains(tags, 'ab') AND json_extract_string(ext, '$.geo.city') = 'a'")
-    wrong += compare(table, oracle, queries, count, "erased")
-    table.run("table", "update", "--yes", table.file("table.json", json.dumps(table.spec | {"keep": {"local": "1d"}})))
-    table.settle()
-    wrong += compare(table, oracle, queries, count, "in deep storage")
+    ours = "ARRAY_CONTAINS(tags, 'ab') AND JSON_VALUE(ext, '$.geo.city') = 'a'"
+    table.delete((ours, "list_contains(tags, 'ab') AND json_extract_string(ext, '$.geo.city') = 'a'"))
+    compare("erased")
+    table.make_cold("1d")
+    compare("in deep storage")
 
-    table.run("export", f"SELECT * FROM {table.name}", f"{folder}/rows.parquet")
-    exported = f"SELECT {', '.join(name for name in COLUMNS if name != 'ext')} FROM '{folder}/rows.parquet'"
-    assert not oracle.execute(f"SELECT * EXCLUDE ext FROM T EXCEPT ALL {exported}").fetchall(), "the export differs"
-    copy = Table(baton, folder, COLUMNS)
-    copy.run("load", copy.name, f"{folder}/rows.parquet")
-    return wrong + compare(copy, oracle, queries, count, "exported and loaded")
+    file = checker.cluster.folder / "rows.parquet"
+    checker.cluster.run("export", f"SELECT * FROM {table.name}", file)
+    columns = ", ".join(name for name in COLUMNS if name != "ext")
+    missing = f"SELECT {columns} FROM {table.name} EXCEPT ALL SELECT {columns} FROM '{file}'"
+    assert not checker.oracle.execute(missing).fetchall(), "the export differs"
+    copy = Table(checker.cluster, None, COLUMNS)
+    checker.cluster.run("load", copy.name, file)
+    compare("exported and loaded", copy)
 
 
-def measure(baton, folder, rows):
+def measure(cluster, _, rows):
     """Each row has 12 attributes as JSON, of which 5 are declared columns too, and two arrays of three tags."""
     declared = {"service": "string", "route": "string", "status": "long", "millis": "double", "user_id": "long"}
     columns = declared | {"user_text": "string", "ext": "json", "tags": "string[]", "rare_tags": "string[]"}
-    table = Table(baton, folder, columns, tuning="off", replicas=1)
+    table = Table(cluster, None, columns, tuning="off", replicas=1)
+    file = cluster.folder / "rows.parquet"
     draw = lambda salt, among: f"CAST(hash(i, {salt}) % {among} AS BIGINT)"  # noqa: E731
     others = ", ".join(f"'other{n}': 'value' || {draw(10 + n, 50)}" for n in range(7))
     tags = lambda among: "[" + ", ".join(f"'tag' || {draw(20 + n, among)}" for n in range(3)) + "]"  # noqa: E731
@@ -307,15 +216,15 @@ def measure(baton, folder, rows):
             {tags(10)} AS tags, {tags(1000)} AS rare_tags
         FROM (SELECT i, {START_MS} + i * 10 AS __time, 'service' || {draw(1, 40)} AS service, '/v1/' || {draw(2, 2000)} AS route,
             200 + 100 * {draw(3, 4)} AS status, {draw(4, 100_000)} / 100 AS millis, {draw(5, 1_000_000)} AS user_id
-            FROM range({rows}) r(i))) TO '{folder}/rows.parquet'""")
-    table.run("load", table.name, f"{folder}/rows.parquet")
+            FROM range({rows}) r(i))) TO '{file}'""")
+    cluster.run("load", table.name, file)
     table.settle()
 
     def milliseconds(sql):
         """The medians of the time until the answer, and of the data nodes' CPU time. Also the answer."""
 
         def once():
-            start, reply = time.perf_counter(), ask(sql.replace("FROM T", f"FROM {table.name}"), cache=False)
+            start, reply = time.perf_counter(), cluster.ask(sql.replace("FROM T", f"FROM {table.name}"), cache=False)
             assert "rows" in reply, reply
             return (time.perf_counter() - start) * 1000, reply["stats"]["cpu_us"] / 1000, reply["rows"]
 
@@ -363,20 +272,5 @@ def measure(baton, folder, rows):
         )
     ]:
         print(f"{milliseconds(sql)[0]:.1f} {sql.removeprefix('SELECT ')}", flush=True)
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("baton")
-    parser.add_argument("--queries", type=int, default=3000)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--time", type=int, metavar="ROWS")
-    options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        if options.time:
-            measure(options.baton, folder, options.time)
-        else:
-            sys.exit(check(options.baton, folder, random.Random(options.seed), options.queries // 5) > 0)
-
-
-main()
+    size = cluster.ask(f"SELECT SUM(size) FROM sys.segments WHERE table_name = '{table.name}'")["rows"][0][0]
+    print(f"{size / rows:.1f} bytes a row")

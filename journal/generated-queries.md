@@ -1,0 +1,25 @@
+# Generated queries against DuckDB
+
+**The problem.** The tests of the SQL crate compare a query with and without pushdown. They cannot see a fault in DataFusion's planning, nor one in what a
+cluster does with a scan. Each comparison with DuckDB had found wrong answers, but each was written for the occasion, and most were thrown away.
+
+**What there is.** `scripts/check-queries target/release/baton --queries N --seed S` starts a cluster, gives it and DuckDB the same rows, and asks both.
+It has three families of queries, which share the cluster's driver and the comparison. `scripts/test` asks 1,000 of each.
+
+| Family | Rows | Queries |
+|---|---|---|
+| `aggregates` | About 85,000 over 40 days, with nulls, bursts and changes of the clocks. They are loaded, summarised, added to late, erased, replaced and made cold | Windows, filters, buckets in four zones, top-N, grouping sets, joins, window functions and estimates |
+| `nested` | 11,300 with arrays and JSON | Their functions, and `UNNEST` |
+| `subqueries` | Four tables of up to 40 | `IN`, `EXISTS`, `ANY`, `ALL`, `INTERSECT` and `EXCEPT` |
+
+## Choices
+
+- **Small tables with low thresholds, not large ones.** With `--node-memory 1MiB` and `--summary-rows 300`, 85,000 rows are partitioned and summarised as billions would be, and
+  DuckDB answers in milliseconds. The price is that a few queries are refused as `too_large`. Those are counted apart.
+- **An estimate is compared exactly.** Its reply names the sample, and the rows' draws are exported, so DuckDB can add up the very same rows with the same weights.
+  A check against the bounds would have let a sample that lacks one row in a hundred pass.
+- **Doubles are multiples of a quarter,** so sums are exact in any order, and a top-N by a sum has one right answer. Rounding errors of sums are therefore not tested here.
+- **It says what it reached.** One query in ten is also explained, and the last line counts the summaries, samples, sieves and partitions. That showed that the first version
+  never read a cold file by ranges, because all its files were small enough to be fetched whole. Each row now carries 120 random bytes.
+
+It does not reach rolled-up days, approximate aggregates, or faults. The audit has those.
