@@ -132,7 +132,8 @@ pub fn run_stage(
     let hashes = Default::default();
     let mut folder = Folder::new(stage, &hashes, StepBudget::of(0), usize::MAX);
     let (mut reading, mut reserved) = (folder.open_frame(&frame)?, 0);
-    if reading.may_overrun || reading.worst_nanos > most_nanos {
+    let worst_nanos = if reading.may_overrun { usize::MAX } else { reading.worst_nanos };
+    if worst_nanos > most_nanos {
         return Ok(None);
     }
     while !reading.is_done() {
