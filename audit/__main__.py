@@ -15,7 +15,7 @@ from . import askers, ending, judge, lost_log, network, questions, s3_proxy, upg
 from .changes import Changer, redefine
 from .cluster import SETTINGS, Cluster
 from .data import MINUTE, SECOND
-from .episodes import intruders, retention, roll_up
+from .episodes import intruders, retention, roll_up, shaping
 from .hostile import campaign
 from .nemesis import Nemesis
 from .plants import PLANTS
@@ -37,6 +37,7 @@ LONG_ESTIMATE_EVIDENCE = ["estimates from stored samples, with weights", "estima
 # The first table declares this ladder. The second has the default one, until tuning chooses another.
 LADDER = dict(weights=[dict(column="v", scale=1000)], orders=[dict(sort_by=["skew"]), dict(sort_by=["country"])], distinct=["uid"])
 SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
+UPGRADE = dict(redefine_gap=8.0, shaping=1)
 HOSTILE = dict(seconds=3600, rate=100, partitions=2, ingesters=2, servers=2, brokers=2, small_memory=None)
 SHORT_HOSTILE = dict(seconds=40, event_mb=60, trials=4)
 
@@ -47,7 +48,7 @@ def parse_options():
     add("--short", action="store_true", help="a small run that asserts no timings")
     add("--plants", action="store_true", help="plant wrongs instead of faults, and require that each is found")
     add("--hostile", action="store_true", help="send hostile SQL and events instead of causing faults")
-    add("--upgrade-from", type=os.path.abspath, metavar="BINARY", help="instead of faults: start with this older binary, upgrade, roll back and upgrade")
+    add("--upgrade-from", type=os.path.abspath, metavar="BINARY", help="start with this older binary, upgrade, roll back and upgrade; then use the new formats")
     add("--replay", type=Path, nargs="+", metavar="FILE", help="with --hostile: only try these attacks, from a failed run's suspects/")
     add("--judge", type=Path, metavar="DIR", help="only judge the record of an earlier run")
     add("--baton", default="target/release/baton", type=os.path.abspath, help="the binary")
@@ -80,6 +81,7 @@ def parse_options():
             ("repeats", 0, "times a round that every changing request is repeated after a lost reply"),
             ("roll-ups", 0, "times a round that a table's old days are rolled up during a storm"),
             ("erasures", 0, "times a round that one row is erased, to see which files are rewritten"),
+            ("shaping", 0, "times a round that nested records are exploded and filtered during a storm, by a definition that keeps changing"),
             ("keep-local", 0, "seconds after which the tables' raw rows are in deep storage alone; 0 for never"),
             ("erasure-gap", 0.0, "mean seconds between deletions of a few rows from all of a table's time; 0 for none"),
             ("redefine-gap", 0.0, "mean seconds between changes to a table's definition; 0 for none"),
@@ -95,6 +97,8 @@ def parse_options():
         parser.set_defaults(**SHORT)
     if "--plants" in sys.argv:
         parser.set_defaults(estimates=True)
+    if "--upgrade-from" in sys.argv:
+        parser.set_defaults(**UPGRADE)
     if "--hostile" in sys.argv:
         parser.set_defaults(**HOSTILE | (SHORT_HOSTILE if "--short" in sys.argv else {}))
     options = parser.parse_args()
@@ -205,6 +209,7 @@ def needed_evidence(options):
     needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
     needed += ["right answers from a table that is rolled up", "refusals as rows_gone", "right answers about a forgotten value"] * bool(options.roll_ups)
+    needed += (shaping.EVIDENCE + ["changes: definition, with SQL"] * bool(options.redefine_gap)) * bool(options.shaping)
     needed += ["erasures that rewrote one file"] * bool(options.erasures)
     needed += ["right answers by async", "right answers by export"] * options.long_queries
     needed += (ESTIMATE_EVIDENCE + LONG_ESTIMATE_EVIDENCE * (options.seconds >= 600)) * options.estimates

@@ -112,7 +112,8 @@ class Changer:
         cluster = self.table.cluster
         file = cluster.dir / f"{self.table.name}.ndjson"
         file.write_bytes(b"\n".join(data.lines(rows)))
-        argv = [cluster.options.baton, "load", self.table.name, file, "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
+        binary = random.choice([cluster.options.baton] + [cluster.options.upgrade_from] * cluster.is_upgrading)
+        argv = [binary, "load", self.table.name, file, "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
         try:
             ran = subprocess.run(argv + (["--replace", questions.interval(replace)] if replace else []),
                                  capture_output=True, text=True, timeout=patience or 200, env=cluster.env)
@@ -163,6 +164,10 @@ class Changer:
             saved_before=before["offsets"], survivors=list(survivors.items()))
 
 
+def with_column(file, **column):
+    return dict(columns=file["columns"] + [dict(name=f"new{len(file['columns'])}", **column)])
+
+
 def redefine(table, rng, pace, stop):
     """Changes how the table is kept, which must change no answer. So the model need not know whether it happened."""
     file = table.file
@@ -171,10 +176,14 @@ def redefine(table, rng, pace, stop):
                           aggregates=rng.sample(s["aggregates"], len(s["aggregates"]) - rng.randrange(2)))
                      for s in rng.sample(table.file["summaries"], rng.choice([2, 3, 4, 4]))]
         choices = [dict(summaries=summaries), dict(summaries=table.file["summaries"]), dict(replicas=rng.choice([2, 2, 3])),
-                   dict(indexes=rng.sample(data.STRINGS, rng.randrange(3)))]
-        if not table.cluster.options.losses:  # After these, a lost checkpoint cannot be made again from the log.
-            choices += [dict(sort_by=rng.sample(data.STRINGS + ["uid"], rng.randrange(3))),
-                        dict(columns=file["columns"] + [dict(name=f"new{len(file['columns'])}", type=rng.choice(["long", "string"]))])]
+                   dict(indexes=rng.sample(data.STRINGS, rng.randrange(3))),
+                   dict(sort_by=rng.sample(data.STRINGS + ["uid"], rng.randrange(3))),
+                   with_column(file, type=rng.choice(["long", "string"]))]
+        if table.cluster.options.shaping and not table.cluster.is_upgrading:
+            # The condition holds for every valid event. It needs `v`, so that an event with a wrong `v` is still rejected.
+            condition = dict(source=file["source"] | dict(where=f"COALESCE(seq, v, 0) > -{rng.randrange(1, 1000)}"))
+            shaped = [condition, with_column(file, type="long", **{"as": "seq + w"}), with_column(file, type=rng.choice(["string[]", "json", "date"]))]
+            choices = choices + shaped if "where" in file["source"] else [condition]
         file, start = file | rng.choice(choices), table.record.now()
         status, reply = web.call(rng.choice(table.cluster.brokers), f"/v1/tables/{table.name}", file, method="PUT")
         table.record.add("redefined", start, table=table.name, file=file, status=status, **reply if status == 200 else dict(error=reply))

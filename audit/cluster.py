@@ -57,6 +57,7 @@ class Cluster:
         (self.dir / "logs").mkdir(parents=True)
         self.tmpfs = options.rot and Path(tempfile.mkdtemp(prefix="baton-audit-", dir="/dev/shm"))  # Only there can bits flip without a trace.
         self.spare_hosts = {}
+        self.is_upgrading = bool(options.upgrade_from)  # Until it is finished, nothing that is new in this release may be used.
         # Three Kafka brokers have a controller of their own ("kraft"), which is never killed, so that two can be down at once.
         counts = dict(etcd=3 * options.etcd, s3=options.s3, kraft=bool(options.kafka_faults),
                       kafka=3 if options.kafka_faults else options.kafka, log=1, coordinator=2,

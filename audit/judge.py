@@ -210,6 +210,7 @@ def judge(directory):
             counts.update([f"changes: {e['verb']}"] + ["changes of unknown outcome that happened"] * (not e["version"]))
         elif e["kind"] == "redefined":
             counts["changes: definition"] += e["status"] == 200
+            counts["changes: definition, with SQL"] += e["status"] == 200 and "where" in e["file"]["source"]
         elif e["kind"] == "sent" and e["outcome"] != "done":
             counts[f"changes {e['outcome']}"] += 1
         elif e["kind"] == "answer" and "error" in e:

@@ -6,13 +6,13 @@ import threading
 import time
 
 from . import clocks, faults, losses, outages, questions, web
-from .episodes import erasure, intruders, kafka_faults, repeats, retention, roll_up, rot, s3_faults
+from .episodes import erasure, intruders, kafka_faults, repeats, retention, roll_up, rot, s3_faults, shaping
 from .waiting import wait
 
 NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
 # The kinds of each episode, by the option that says how many a round has. A kind is a function and its further arguments.
 EPISODES = dict(intruders=intruders.KINDS, kafka_faults=kafka_faults.KINDS, s3_faults=s3_faults.KINDS, rot=rot.KINDS,
-                retention=retention.KINDS, repeats=repeats.KINDS, roll_ups=roll_up.KINDS, erasures=erasure.KINDS)
+                retention=retention.KINDS, repeats=repeats.KINDS, roll_ups=roll_up.KINDS, erasures=erasure.KINDS, shaping=shaping.KINDS)
 
 
 class Nemesis:
@@ -29,6 +29,7 @@ class Nemesis:
         self.menu += [(fault, role) for role in ("ingester", "server") for fault in self.deep_cuts]
         self.menu = [(fault, role) for fault, role in self.menu if cluster.options.only in (None, fault.__name__)]
         self.lengths = [.1, .5] if cluster.options.only else [.1, .5, 1.5, 3, 5, 8]
+        self.episodes = {option: self.deal(kinds) for option, kinds in EPISODES.items()}
 
     def deal(self, cards):
         """All of them in a random order, again and again."""
@@ -115,10 +116,14 @@ class Nemesis:
         self.recover()
         self.record.add("period", start, state=f"one {node.role} is down")
 
+    def run_episodes(self):
+        for option, kinds in self.episodes.items():
+            for episode, *arguments in itertools.islice(kinds, getattr(self.cluster.options, option)):
+                episode(self, *arguments)
+
     def run(self, seconds):
         end, rounds = time.monotonic() + seconds, 0
         deck, kinds_of_outage, blackouts = self.deal(self.menu), self.deal(outages.KINDS), self.deal(outages.BLACKOUTS)
-        episodes = {option: self.deal(kinds) for option, kinds in EPISODES.items()}
         while time.monotonic() < end:
             self.recover()
             start = self.record.now()
@@ -133,9 +138,7 @@ class Nemesis:
                 outages.outage(self, *next(blackouts))
             for _ in range(self.cluster.options.losses):
                 losses.Loss(self).run()
-            for option, kinds in episodes.items():
-                for episode, *arguments in itertools.islice(kinds, getattr(self.cluster.options, option)):
-                    episode(self, *arguments)
+            self.run_episodes()
             if self.cluster.of("etcd") and rounds % 4 == 1:
                 self.begin(faults.replace_member, [self.rng.choice(self.cluster.of("etcd"))], 1).join()
             with contextlib.ExitStack() as beside_the_storm:

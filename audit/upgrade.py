@@ -1,4 +1,7 @@
-"""A rolling upgrade from an older binary, a rollback, and the upgrade again. No query may fail meanwhile."""
+"""A rolling upgrade from an older binary, a rollback, and the upgrade again. No query may fail meanwhile.
+
+Once the upgrade is finished, the tables that the old binary made get options that only the new one knows, and the episodes run.
+"""
 
 import signal
 import subprocess
@@ -6,10 +9,15 @@ import threading
 import time
 
 from . import web
+from .episodes import shaping_model
+from .episodes.side_table import definite
 from .nemesis import Nemesis
 from .waiting import wait
 
-EVIDENCE = ["faults: upgrade", "faults: rollback", "answers while upgrading"]
+EVIDENCE = ["faults: upgrade", "faults: rollback", "answers while upgrading", "right answers with new functions"]
+# Two ways to count the same rows. The first needs functions that the last release lacks.
+NEW_FUNCTIONS = """SELECT COUNT(*) FILTER (WHERE ARRAY_CONTAINS(STRING_TO_ARRAY(CAST(w AS VARCHAR), ','), '1')), COUNT(*) FILTER (WHERE w = 1)
+    FROM {} WHERE __time >= NOW() - INTERVAL '1' MINUTE"""
 PROBE_SECONDS = .2
 
 
@@ -26,7 +34,9 @@ class Upgrader(Nemesis):
             self.roll("upgrade", options.baton, before_the_last=self.require_unfinished)
             if self.current()["format"] != first_format:
                 self.record.broken("upgrade", "the cluster's format has changed before the upgrade was finished")
+            self.require_new_options_refused()
             self.require(self.finish(), 0, "finished")
+            self.cluster.is_upgrading = False
             if self.current()["format"] != first_format:
                 self.require_old_binary_refused()
             time.sleep(self.pause)
@@ -34,6 +44,8 @@ class Upgrader(Nemesis):
         finally:
             over.set()
             balancer.join()
+        self.recover()
+        self.run_episodes()
         self.recover()
 
     def current(self):
@@ -56,6 +68,7 @@ class Upgrader(Nemesis):
             self.restart(node, binary)
             self.await_ready(node)
             self.record.add("fault", start, what=what, nodes=[node.name])
+            self.require_new_functions()
             time.sleep(self.pause)
         print(f"[{self.record.now():.0f} s] the {what} of every node is over", flush=True)
 
@@ -83,6 +96,23 @@ class Upgrader(Nemesis):
         """One node still runs the old binary."""
         if self.current()["upgrading"]:
             self.require(self.finish(), 1, "still runs")
+
+    def require_new_functions(self):
+        """An upgraded broker must answer, whichever binary the other nodes run."""
+        for broker in self.cluster.of("broker"):
+            if broker.argv[0] == self.cluster.options.baton:
+                status, reply = web.call(broker.host, "/v1/sql", dict(query=NEW_FUNCTIONS.format(self.tables[0].name), cache=False))
+                if status == 200 and len(set(reply["rows"][0])) == 1:
+                    self.record.add("count", counts={"right answers with new functions": 1})
+                elif status != 429:
+                    self.record.broken("upgrade", f"a query with new functions got {status} {reply} from {broker.name}")
+
+    def require_new_options_refused(self):
+        """Every node runs the new binary, but could still go back."""
+        if self.current()["upgrading"]:
+            status, reply = definite(self.cluster, "/v1/tables", dict(name="too_early", **shaping_model.Definition().table_file()))
+            if status != 400 or "baton upgrade finish" not in reply["message"]:
+                self.record.broken("upgrade", f"a table with new options got {status} {reply} before the upgrade was finished")
 
     def require_old_binary_refused(self):
         for role in "server", "ingester", "coordinator":

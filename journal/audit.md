@@ -192,9 +192,10 @@ Each run had `--estimates`, and none gave a wrong answer or estimate. The first 
 | 758bf0b | `--seed 9103 --seconds 760 --etcd --s3 --no-conditional-writes --ingesters 9 --servers 16 --brokers 2 --rate 400 --history 200000 --pace 0.7 --outages 2 --blackouts 1 --losses 1 --erasure-gap 10` | 210 | 76,861; 9,941 | passed |
 | cf13758 | Seed 901 again | 114 | 12,494; 1,817 | passed |
 | fd6eef2 | Seed 9102 again | 222 | 34,540; 4,859 | **failed** `honest-errors` once |
+| 2bbaff0 | Seed 9102, after the fix for that | 242 | 35,954; 5,206 | passed, with timings, on a shared machine with a load average of 60 to 140 on 32 cores |
 
 - **A coordinator panicked** when a heartbeat reached it before it had worked out what the servers hold. It now answers without knowing that.
 - **An asynchronous query's result was gone** 0.2 s after all clocks had leapt a year, since its day was counted by the wall clock alone. A leader now also measures an hour.
 
-Each has a test that failed before its fix. Seed 9102 has not been run since the second.
+Each has a test that failed before its fix.
 On 758bf0b, `--hostile --seed 9104 --seconds 1200` passed with at most 636 MiB a node, and so did 3,000 seeds of the simulation from each of 5000, 905000, 1005000 and 2005000.
