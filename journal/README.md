@@ -61,6 +61,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
+| [upgrades](upgrades.md) | One format number and an encoding without tags, against four that have them (e4b3ad3); rolling back |
 | [idempotency](idempotency.md) | Repeating a change after a lost reply |
 | [long-queries](long-queries.md) | Asynchronous queries, exports, and the lease on their version |
 | [estimates](estimates.md) | Bounds that hold: heavy tails, ratios, and the winners of a top-N |

@@ -199,3 +199,23 @@ Each run had `--estimates`, and none gave a wrong answer or estimate. The first 
 
 Each has a test that failed before its fix.
 On 758bf0b, `--hostile --seed 9104 --seconds 1200` passed with at most 636 MiB a node, and so did 3,000 seeds of the simulation from each of 5000, 905000, 1005000 and 2005000.
+
+## Records that are shaped, by definitions that change
+
+With `--shaping`, a record gives none, one or many rows, and which ones depends on the definition that read it. A client cannot know at which offset an update took effect.
+So each definition writes its number into a computed column. The model reads each record's rows once, and demands one sequence of definitions that explains them all
+and changes only where the answers' versions and offsets allow. Every other answer must then agree with those rows.
+
+| Flags | Right answers about shaped rows | Definitions | Replayed rows | Verdict |
+|---|---|---|---|---|
+| `--short --seed 4 --seconds 1 --shaping 2 --redefine-gap 4 --losses 1`, before columns could be renamed | 1,036 | 24 | | passed |
+| `--short --seed 3 --seconds 1 --shaping 3 --redefine-gap 5` | 1,519 | 45 | 1,120 | passed |
+| `--short --seed 1 --shaping 3` | 1,643 | 50 | 899 | passed |
+
+[The upgrades](upgrades.md#what-was-run) end with the same episode. It has found no bug on the main branch.
+
+Three bugs were planted to see that it can (`scripts/plant-bugs --audit`). A replay that keeps its records, and a tail that is rebuilt by the newest definition, were found at once.
+**A checkpoint by the old definition that commits after an update was missed.** It shows only if an answer falls between the two commits, which are milliseconds apart.
+The episode now also makes updates while the ingesters are cut off from the coordinators, and that finds it.
+
+With `--losses`, the audit used to leave sort keys and columns alone, since a lost checkpoint could not be rebuilt after they had changed. It now changes them there too.
