@@ -8,7 +8,7 @@ use reqwest::{Client, StatusCode};
 use serde_json::{Map, Value as Json};
 use tokio::runtime::Runtime;
 
-const QUESTIONS: &str = include_str!("../../../cli/tests/clients/druid/questions.txt");
+const QUESTIONS: &str = include_str!("../../../../crates/cli/tests/clients/druid/questions.txt");
 /// The fields that the questions leave out.
 const USUAL: &str = r#"{"dataSource": "visits", "intervals": ["2024-03-01/2024-04-01"], "granularity": "all"}"#;
 

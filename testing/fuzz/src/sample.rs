@@ -22,7 +22,7 @@ pub const TABLE_FILE: &str = r#"{"name": "events", "columns": [
     "sort_by": ["domain"], "indexes": ["Country", "cost"],
     "summaries": [{"by": ["domain", "won"], "aggregates": ["COUNT(*)", "COUNT(cost)", "SUM(cost)", "AVG(price)",
         "MIN(Country)", "MAX(big)", "APPROX_COUNT_DISTINCT(cost)", "APPROX_QUANTILE(price)"]}]}"#;
-pub const AWKWARD_EVENTS: &str = include_str!("../../sql/tests/sql/events.ndjson");
+pub const AWKWARD_EVENTS: &str = include_str!("../../../crates/sql/tests/sql/events.ndjson");
 
 pub static TABLE: LazyLock<TableSpec> = LazyLock::new(|| TableSpec::from_json(TABLE_FILE).expect("it is valid"));
 pub static SUMMARIES: LazyLock<Vec<Arc<Summary>>> =

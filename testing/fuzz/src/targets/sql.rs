@@ -17,12 +17,12 @@ use std::{sync::Arc, time::Duration};
 use tokio::{runtime::Runtime, time::timeout};
 
 const CASES: [&str; 6] = [
-    include_str!("../../../sql/tests/sql/cases/estimates.txt"),
-    include_str!("../../../sql/tests/sql/cases/errors.txt"),
-    include_str!("../../../sql/tests/sql/cases/functions.txt"),
-    include_str!("../../../sql/tests/sql/cases/pushdown.txt"),
-    include_str!("../../../sql/tests/sql/cases/queries.txt"),
-    include_str!("../../../sql/tests/sql/cases/time.txt"),
+    include_str!("../../../../crates/sql/tests/sql/cases/estimates.txt"),
+    include_str!("../../../../crates/sql/tests/sql/cases/errors.txt"),
+    include_str!("../../../../crates/sql/tests/sql/cases/functions.txt"),
+    include_str!("../../../../crates/sql/tests/sql/cases/pushdown.txt"),
+    include_str!("../../../../crates/sql/tests/sql/cases/queries.txt"),
+    include_str!("../../../../crates/sql/tests/sql/cases/time.txt"),
 ];
 const DEADLINE: Duration = Duration::from_secs(3);
 
