@@ -1,7 +1,7 @@
 # The audit: a second check of the promises
 
-[audit/](../audit/README.md) was written from the brief and the documents, without sight of the code or of `check/`.
-[PROMISES.md](../audit/PROMISES.md) lists what it checks, and what it does not.
+[testing/audit/](../testing/audit/README.md) was written from the brief and the documents, without sight of the code or of `check/`.
+[PROMISES.md](../testing/audit/PROMISES.md) lists what it checks, and what it does not.
 
 ## Why it is built as it is
 
@@ -39,7 +39,7 @@ Servers restored 2,060 lost segments. **Twice a spare copy was deleted within a 
 
 ## Earlier runs
 
-Each is `audit/run` with these flags. Those on 659cd62 had an 8-core machine each and `--pace 0.6`. **No answer was wrong in any run.**
+Each is `testing/audit/run` with these flags. Those on 659cd62 had an 8-core machine each and `--pace 0.6`. **No answer was wrong in any run.**
 "Large" counts top-N over 10,000 groups or more, and "refused" the queries refused for their number of groups.
 
 | Commit | Flags | Faults | Answers | Large | Partial | Refused | Verdict |

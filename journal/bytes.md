@@ -7,7 +7,7 @@ holds now. This page says why.
 ## What was measured
 
 Each run is `baton up --memory 1GiB --threads 4`, on a busy machine, once. The figures are the highest `RssAnon` of any node of a role
-in MiB, sampled every 20 ms. A node was killed at 2,500. `audit/run --hostile --attackers 0 --trials 0` sends events of the same kinds.
+in MiB, sampled every 20 ms. A node was killed at 2,500. `testing/audit/run --hostile --attackers 0 --trials 0` sends events of the same kinds.
 
 | Events | | Ingester | Server | Log | Broker |
 |---|---|---|---|---|---|
@@ -85,7 +85,7 @@ Two things were outside every budget:
 
 - **A scan that reads its files in rounds** checked each round's partial, but not their merger, and the pool did not count it between rounds.
 - **Replies on their way into a broker** counted only once they had arrived. The transport had room for four at once, of any size, and decoding copies each.
-  Four nodes that each had 150 MiB of long strings to send took brokers of 1 GiB to 1,159 MiB (`audit/run --hostile --seed 803`, at 437 s). A large reply is
+  Four nodes that each had 150 MiB of long strings to send took brokers of 1 GiB to 1,159 MiB (`testing/audit/run --hostile --seed 803`, at 437 s). A large reply is
   offered before it is sent, so its scan now reserves for it then. It is charged to the scan's own reservation and not to a common one, so that a
   group-by that is too large by itself is partitioned, and is not told to try again.
 

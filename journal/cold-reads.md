@@ -108,4 +108,4 @@ Windows that start anywhere in the year would each wait for three round trips. T
 One simulated seed in four has `keep.local` of 3 s, and brings its files back at the end. `scripts/plant-bugs` has two bugs for it. A broker that reads cold files as empty
 is caught by seed 1, and pruning that is off by one by seed 0, both as a breach of promise 1.
 
-With `--audit` the script plants the first of those in real processes. `audit/run --short --keep-local 20` finds it 10 s into the run, as `no-loss`.
+With `--audit` the script plants the first of those in real processes. `testing/audit/run --short --keep-local 20` finds it 10 s into the run, as `no-loss`.

@@ -48,7 +48,7 @@ waits, and then we take the slow way. There is no such call for listing the floo
 
 ## The head in an object store
 
-`audit/run --seed 704 --seconds 600 --s3 --s3-faults 8` never ended. Its S3 was saturated by listings of 5,776 commit files, where
+`testing/audit/run --seed 704 --seconds 600 --s3 --s3-faults 8` never ended. Its S3 was saturated by listings of 5,776 commit files, where
 snapshots should have left under 1,000. There were three causes, and a real S3 has the first two in worse form:
 
 - A trim deleted its files one at a time, and was given up after 2 s like any call to the sequence. With a round trip of 50 ms that

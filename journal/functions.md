@@ -64,7 +64,7 @@ ordinary queries would be refused. Their steps are sized for ordinary input inst
 and a single one that could take over about 0.6 s is refused. Such scans never run on a network thread.
 
 At first a runaway was stopped only at its deadline, and until then it kept a data node's threads from other long scans. We looked because
-an ordinary query once waited 53 s in `audit/run --hostile`; that run's seed was not kept, so this cause is likely but not proven. Beside four
+an ordinary query once waited 53 s in `testing/audit/run --hostile`; that run's seed was not kept, so this cause is likely but not proven. Beside four
 runaways with a deadline of 10 s, a `COUNT(DISTINCT)` took 9.6 s. Now a step whose functions take 0.4 s of CPU is refused
 (`work_budget::watched`), and it takes 3.1 s, since the runaways are refused one after the other. Quick scans were not held up either way.
 

@@ -50,7 +50,7 @@ likely be spent on a query that times out. Twelve of the first query, sent at on
 
 ## Under faults
 
-On 4caf541, `audit/run --seed 204 --etcd --bulk 4500000 --small-memory 32MiB --change-gap 20 --pace 0.6` passed at its first try: 30 minutes, 820 faults, 164,928 right answers.
+On 4caf541, `testing/audit/run --seed 204 --etcd --bulk 4500000 --small-memory 32MiB --change-gap 20 --pace 0.6` passed at its first try: 30 minutes, 820 faults, 164,928 right answers.
 Of those 2,821 had `HAVING`, and none with it was refused as too large. The small broker read over 25 million rows for 20 of them, so those took several passes; one was a partial answer.
 Ten other queries were refused, all a top 100 of 193,000 skewed keys by 4.3 million distinct values. We suspect that the heaviest key's values do not fit in a share of 8 MiB.
 

@@ -1,7 +1,7 @@
 # The audit meets hostile clients, and services that misbehave
 
 The [audit](audit.md) passed thousands of faults of machines on 465df4a. Trials by hand on that same commit then lost rows and
-killed nodes, in ways that it never tried. It was extended from the documents alone, as before. [Its README](../audit/README.md) has the options.
+killed nodes, in ways that it never tried. It was extended from the documents alone, as before. [Its README](../testing/audit/README.md) has the options.
 
 ## Choices
 

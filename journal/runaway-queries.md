@@ -65,7 +65,7 @@ a millisecond more.
 Nobody knows beforehand which job is hostile. Jobs that have run least go first, and a job that has run far longer than one that waits is
 killed and queued again with twice the turn (`sql/src/process/lane.rs`). Scans are read before a worker is taken, so a slow data node holds none.
 
-`audit/run --hostile --seed 3 --seconds 60 --attackers 24 --event-mb 1` had brokers at 767 MiB of their 1,024 at most, `/health` within 106 ms, and ordinary
+`testing/audit/run --hostile --seed 3 --seconds 60 --attackers 24 --event-mb 1` had brokers at 767 MiB of their 1,024 at most, `/health` within 106 ms, and ordinary
 queries within 978 ms.
 
 ## Wrong guesses

@@ -61,7 +61,7 @@ and a rebuilt file with other bytes takes the lost one's place if the digests ag
 
 ## What was run
 
-Each run is `audit/run --upgrade-from` with a build of a3c578e, release 0.2, which `scripts/audit-upgrade` makes. The machine was shared, with a load average of 60 to 200 on 32 cores.
+Each run is `testing/audit/run --upgrade-from` with a build of a3c578e, release 0.2, which `scripts/audit-upgrade` makes. The machine was shared, with a load average of 60 to 200 on 32 cores.
 No query failed during an upgrade or a rollback, and no answer was wrong.
 
 | To | Further flags | Answers while upgrading | Right answers in all | Verdict |

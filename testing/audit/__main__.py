@@ -43,7 +43,7 @@ SHORT_HOSTILE = dict(seconds=40, event_mb=60, trials=4)
 
 
 def parse_options():
-    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(prog="testing/audit/run", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--short", action="store_true", help="a small run that asserts no timings")
     add("--plants", action="store_true", help="plant wrongs instead of faults, and require that each is found")
