@@ -7,7 +7,7 @@ summary that would answer it; the groups of each are counted on the time of the 
 for its bytes is taken until the budget is spent. The sort key and indexes are chosen for what is still read raw.
 
 We tried it on [examples/telemetry](../examples/telemetry), 20 million rows, on a shared machine.
-[The figures and commands](../docs/performance-beyond-adx.md) are in the documents. Nothing needed a new kernel: every query was a scan
+[The figures and commands](measurements/other-schemas.md) are in the documents. Nothing needed a new kernel: every query was a scan
 of 10 to 40 ms, and no function had more than 7% of the profile. The advice itself had four faults.
 
 | Fault | How we knew | Change | Result |

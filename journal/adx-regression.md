@@ -37,4 +37,4 @@ Once settled, the new code took 3 to 8% more CPU for the same mix, and on five c
 | Pairs of keys, and tables of slots | 1 to 3% more than before | Nothing. These made millions of groups fast. |
 
 The two crates with kernels are also compiled as one unit each. We did not measure these changes apart.
-[docs/performance.md](../docs/performance.md#adx-with-the-newest-code) has the result, with the runs before and after.
+[journal/measurements/comparisons.md](measurements/comparisons.md#adx-with-the-newest-code) has the result, with the runs before and after.

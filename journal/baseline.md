@@ -16,6 +16,6 @@ The machine was shared with other work, at a load average of about 70, and Baton
 - No error, and none of 81 checked answers was wrong. Resident memory with the mapped files was 7.3 GiB.
 - 21.4 bytes a row raw, 29.9 with summaries. Loading took 5 s, and compaction and summaries 13 s more.
 - 395,000 events per CPU second in the step without queries, all processes counted. That step is too short to include the sealing,
-  compaction and summaries of all its events, so it flatters. So does the backlog's figure in [docs/performance.md](../docs/performance.md).
+  compaction and summaries of all its events, so it flatters. So does the backlog's figure in [journal/measurements/comparisons.md](measurements/comparisons.md).
 
 `baton bench` ([docs/guides/bench.md](../docs/guides/bench.md)) has a workload of the same shape, and needs no other driver.

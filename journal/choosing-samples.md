@@ -51,7 +51,7 @@ They are the better choice where disk is short, and are three constants away: d0
 - The first model had an indexed row cost 4, where the planner counts 20. It now takes the planner's number.
 - A sampled row was taken to be as large as a raw one. Samples that were reckoned at 49% of the raw bytes took 70%, so it now counts for 1.4.
 - The first measurements tuned the table with 1,000 queries, each asked many times. Tuning took `latency_ms > 24` for a constant and built summaries on it. The script now draws 100,000.
-- The default budget of one server was 4.6 million rows. That gave totals an error of 1.0% for 15 ms of CPU time, and it was raised ([the figures](../docs/performance-estimates.md)).
+- The default budget of one server was 4.6 million rows. That gave totals an error of 1.0% for 15 ms of CPU time, and it was raised ([the figures](measurements/estimates.md)).
 
 ## Not done
 

@@ -4,7 +4,7 @@
 
 At 600,000 events/s on 40 partitions with 1% late, 1,500 dashboard queries/s took 11 to 15 cores, which left too few for analysts.
 They now take **5.6**, with ingestion, seals, compaction and summaries. Both figures are of one run on a shared 32-vCPU Xeon, hours
-apart; [performance-growth.md](../docs/performance-growth.md) has the commands. Our attempt to run the old code again at a third of the
+apart; [growth.md](measurements/growth.md) has the commands. Our attempt to run the old code again at a third of the
 rate was starved of cores and collapsed, so the steps below have no common baseline, and **their gains were not measured apart** unless a number says so.
 
 ## A refresh opened hundreds of inputs
@@ -90,7 +90,7 @@ What remains is that the driver sends the openings first, and the broker must re
 ## Thirty minutes with analysts
 
 With the [sieve](sieve.md) and [tended partials](sliding-windows.md), the mixed load that had collapsed within two minutes held for 27, to a billion rows
-([the figures](../docs/performance-growth.md)). Then the cores were full, and in one burst the broker refused dashboards too.
+([the figures](measurements/growth.md)). Then the cores were full, and in one burst the broker refused dashboards too.
 
 Small scans waited behind large ones and became overdue, and at 128 of those the broker refused all small reads. [overload.md](overload.md) has the proof and the remedy.
 

@@ -1,7 +1,7 @@
 # Overload: analysts must not get dashboards refused
 
 In [the density run](density.md#thirty-minutes-with-analysts) the cores filled, and the broker refused refreshes that cost almost nothing.
-[performance-growth.md](../docs/performance-growth.md#more-analysts-than-cores) has the setting of all figures here, and the result.
+[growth.md](measurements/growth.md#more-analysts-than-cores) has the setting of all figures here, and the result.
 The machine's speed drifted by a quarter between runs, so we took only large differences as real.
 
 ## The cause
@@ -94,7 +94,7 @@ We first counted a failed scan as large, lest overload leave only an analysts' s
 and so went on being refused. Leaving failures out errs the other way, and mends itself: a shape that is wrongly protected gets its large scans answered, and they raise its mean.
 The log did show some shapes going to and fro at the threshold.
 
-To repeat it: `WORKLOAD=shop TUNING=advised STEPS=all scripts/compare round . mixed:1000`, after `history` and `load` ([performance.md](../docs/performance.md#the-commands)).
+To repeat it: `WORKLOAD=shop TUNING=advised STEPS=all scripts/compare round . mixed:1000`, after `history` and `load` ([comparisons.md](measurements/comparisons.md#the-commands)).
 
 ## Still open
 

@@ -40,4 +40,4 @@ The stripped binary is 199 MB, since it has grown since the table above. It is 6
 
 A linter cannot tell whether a variable is one that Baton reads, or whether nodes can find each other under the names that a chart gives them.
 So `scripts/try-deploy` reads the same files and starts each container's command in a network namespace of its own.
-[releasing.md](../docs/guides/releasing.md#what-has-been-run) says what that covers and what it does not.
+[releasing.md](../docs/development/releasing.md#what-has-been-run) says what that covers and what it does not.

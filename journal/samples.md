@@ -50,7 +50,7 @@ baton bench load --rows 32e6 --days 20 --no-summaries --replicas 1
 | Empty | 48 ns, against 5f6b608 | | 1.7% | 0.28% |
 | `cost_micros` weighted at its mean, `user_id` by value, each in three orders, with level 3 in all of them (it is now kept only in the first) | 370 ns | 86% | 16% | 1.9% |
 
-The draws' 1.0% comes on top. [A streamed event costs 3,800 ns](../docs/performance-growth.md), so these are about 1% and 10% of ingestion. That ratio
+The draws' 1.0% comes on top. [A streamed event costs 3,800 ns](measurements/growth.md), so these are about 1% and 10% of ingestion. That ratio
 joins two different runs, and this one was too short for summaries to merge, which writes the sparse levels again.
 The weight makes the sample of rows 2.6 times as large at level 6.
 

@@ -65,7 +65,7 @@ expensive scans, which are the one kind of work that can be refused.
 ## When the disk is the limit
 
 With four times as much data as memory, 15 analysts' queries a second kept a disk of 500 MiB/s full, and a quarter of the dashboards' queries were refused
-([the setting](../docs/performance-beyond-adx.md#cold-data)). Priorities do nothing here, since page faults are served in order. Scans were admitted by a
+([the setting](measurements/other-schemas.md#cold-data)). Priorities do nothing here, since page faults are served in order. Scans were admitted by a
 cost in CPU that was a small part of their time. And the brief work on the caller waited for the disk on the threads that answer pings.
 
 Now each slice notes its major faults. While they wait over 0.7 ms each, the expensive threads are halved, and one comes back after each 100 ms without that

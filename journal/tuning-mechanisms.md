@@ -86,6 +86,6 @@ day is read at the level of hours, although its months would do.
 
 Work on existing data gets a tenth of the servers' threads, by the CPU time that its jobs report, and may save up ten minutes of that.
 On 16 cores that is 960 core-seconds at once. By the table above, rewriting 100 million such rows takes about 55 core-seconds and a copy 15, and
-eleven summaries took [about 100](../docs/performance-growth.md). So a table of that size is tuned within the burst, limited only by the job slots,
+eleven summaries took [about 100](measurements/growth.md). So a table of that size is tuned within the burst, limited only by the job slots,
 while a table a thousand times larger is held to its share. That is an extrapolation; the 100 million rows were not run. The burst is
 tolerable because jobs run at low priority and leave a slot to compaction.

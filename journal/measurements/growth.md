@@ -1,6 +1,6 @@
 # How cost grows: slope and density
 
-All of this was measured with [`baton bench`](guides/bench.md), once, on a 32-vCPU Xeon. Except for the density run, the machine was shared with other work,
+All of this was measured with [`baton bench`](../../docs/guides/bench.md), once, on a 32-vCPU Xeon. Except for the density run, the machine was shared with other work,
 so trust the CPU times more than the latencies.
 
 ## Slope: sixteen times the rows
@@ -55,10 +55,10 @@ Over the whole run, 2.7 million queries, dashboards' p99 was 30 ms and analysts'
 Anonymous memory was 12 to 17 GiB.
 
 Every analyst's window holds all the live rows, and their filters have no summary, so their cost grows by the minute until the cores are full. Dashboards
-alone, with ingestion and all jobs, take 5.6 cores ([the journal](../journal/density.md) says how). By the end many analysts read over 20 million rows a core, and
+alone, with ingestion and all jobs, take 5.6 cores ([the journal](../density.md) says how). By the end many analysts read over 20 million rows a core, and
 may be refused; but **dashboards were refused beside them for a moment, which should not happen.** The next section has the remedy; this run was not repeated.
 
-[performance-estimates.md](performance-estimates.md#density) has a smaller run in which analysts allow estimates.
+[estimates.md](estimates.md#density) has a smaller run in which analysts allow estimates.
 
 ## More analysts than cores
 
@@ -72,7 +72,7 @@ sleep 7; $A --classes analyst --cold --qps 140,280,460,1150,140 --seconds 12 --s
 ```
 
 The cluster had 8 vCPUs of the Xeon and the drivers two more, while the others were busy. Beside the dashboards, that is enough for about 230 analysts' queries a second.
-*Before* is three runs, which alternated with three of f4d85b6. *After* is the range of those and of three more with one later change ([the journal](../journal/overload.md)).
+*Before* is three runs, which alternated with three of f4d85b6. *After* is the range of those and of three more with one later change ([the journal](../overload.md)).
 
 | Analysts ask | | Refreshes' p99, ms | First openings' p99 | Analysts answered a second | Their p99, s | Their longest | p99 of a 429, ms |
 |---|---|---|---|---|---|---|---|
@@ -87,7 +87,7 @@ The cluster had 8 vCPUs of the Xeon and the drivers two more, while the others w
 
 **No dashboard's query was refused in the six runs**, and visibility's p99 was at most 1.3 s, against 2.6 to 4.3 s. In the step after the overload, refreshes' p99 was 14 to 23 ms and at least 99.5% of analysts were answered.
 
-Those rules then refused one query in the first second after a restart, so a class now gets [a grace](../journal/overload.md#a-cold-start-is-not-overload). Three runs of that, **the present code** (9d8b563),
+Those rules then refused one query in the first second after a restart, so a class now gets [a grace](../overload.md#a-cold-start-is-not-overload). Three runs of that, **the present code** (9d8b563),
 again refused no dashboard. Refreshes' p99 was 13 to 14 ms at 1.2 times, 17 to 19 at 2 times, and **106, 178 and 243** at 5 times; analysts' was 2.3 to 2.5, 3.8 to 3.9 and 5.3 to 6.4 s.
 One run of the old code among them had 25 ms, 53 ms and 28% refused.
 
@@ -119,5 +119,5 @@ aim of 5. But Druid's figure is from another machine, we did not measure what re
 
 ## Loading the history
 
-300 million rows of `adx` from Parquet, as in [performance.md](performance.md), were queryable after **74 s** and summarised after **99 s**, against an aim of 120.
+300 million rows of `adx` from Parquet, as in [comparisons.md](comparisons.md), were queryable after **74 s** and summarised after **99 s**, against an aim of 120.
 That is one run of e1b0ca2 with the default settings, on 16 cores of the shared Xeon and a RAM disk. The loader took 338 core-seconds, and the summaries 288.

@@ -1,16 +1,16 @@
 # Another schema, turnover and cold data
 
 These figures are of older code, from before strings were compressed and tables tuned themselves, and have not been measured again.
-The newest, for `traces`, `shop` and ClickBench, are in [performance.md](performance.md#beside-clickhouse).
+The newest, for `traces`, `shop` and ClickBench, are in [comparisons.md](comparisons.md#beside-clickhouse).
 
 The first two were measured on 12 cores of a 32-vCPU Xeon that was **shared with other work** (load average 50 to 200; the measured
 system had priority, but so had some of the other work). Steps were short, and each figure is of one run: the same load on the same
-table once took twice the CPU of the next run. Data was on a RAM disk unless said otherwise. [performance.md](performance.md)
+table once took twice the CPU of the next run. Data was on a RAM disk unless said otherwise. [comparisons.md](comparisons.md)
 explains the *yardstick*, and what *passing* and *within the limits* mean.
 
 ## Another schema
 
-[examples/telemetry](../examples/telemetry) has 58 columns, mostly sparse doubles, and no tenant. It had 20 million rows over a year
+[examples/telemetry](../../examples/telemetry) has 58 columns, mostly sparse doubles, and no tenant. It had 20 million rows over a year
 and 10,000 events/s from Kafka. The table was created with its columns alone, and tuned by `advise` alone, after 40 s of queries.
 
 ```sh
@@ -40,7 +40,7 @@ data: p99 was 9.7 ms, on 5.1 cores, and none of 31 checked answers was wrong. Th
 
 - **The advised rate was not steady.** Of three runs, two passed 13,000/s within the limits. The other, right after the table settled,
   failed 9,000/s: 5% of analysts' queries got 429, and CPU a query was double. We suspect the neighbours, but have not shown it.
-  One of the two passes, and the step at 18,000, used an earlier advice ([journal](../journal/advise.md)).
+  One of the two passes, and the step at 18,000, used an earlier advice ([journal](../advise.md)).
 - The steps are coarse. Against the rate at which Druid *failed*, the ratios are 30 and 43.
 - This table is small: a scan of all of it takes 10 to 40 ms, and most dashboards are refreshes from the cache. So tuning gains little here.
 - `advise` took 4 s, and the table settled 18 s after the update. Summaries took 24% of the raw bytes, of a budget of 50%.
@@ -70,7 +70,7 @@ baton bench run --events-per-s 100000 --qps 1100,2250 --seconds 120 --turnover 0
 
 First openings stay well within their second. **Refreshes in a burst still take over 100 ms.** The higher rate is within the limits only because they are then
 under 1% of all. Another run at 1,100 had 104 ms. Only the final count of the table was checked in these runs. Before
-[two changes](../journal/density.md) refreshes had 323 and 328 ms, over twice the history and with the driver's default of 900 connections, too few for the burst.
+[two changes](../density.md) refreshes had 323 and 328 ms, over twice the history and with the driver's default of 900 connections, too few for the burst.
 On 16 cores of a nearly idle machine, 6f35075 was **within the limits** at 1,100 queries/s over three bursts: p99 was 77 ms for refreshes (87, 114 and 107 in the bursts' 10 s) and
 178 ms for first openings, and none of 21 checked answers was wrong. The nine errors seen before at 2,250 did not recur, and remain unexplained.
 
@@ -96,6 +96,6 @@ baton bench run --events-per-s 20000 --qps 1500 --seconds 120 --turnover 0.1 --c
 **Dashboards alone are far within their limit.** They read summaries and a tenant's own rows, which is about as much as fits. No checked answer was wrong.
 
 - **Analysts beside them fill the disk**, since they read raw rows of the whole year. The server then refuses long scans, which keeps refreshes near their limit
-  but not within it. Before it did, a quarter of all queries failed ([journal](../journal/scheduling.md#when-the-disk-is-the-limit)). The first run of the first row, and the second row, are from before that too.
+  but not within it. Before it did, a quarter of all queries failed ([journal](../scheduling.md#when-the-disk-is-the-limit)). The first run of the first row, and the second row, are from before that too.
 - **A start from an empty page cache takes about 5 s of reading**, because a column's first use checks all of it: 2.6 GB here. With all 1,500 queries/s
   arriving at once (`--cold`), 2,899 failed in the first 10 s, nearly all refused, and none after. Opened eight at a time, as before the runs above, up to 35 of 10,000 panels were refused.

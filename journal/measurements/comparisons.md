@@ -1,4 +1,4 @@
-# Performance
+# Measurements beside ClickHouse, Druid and Pinot
 
 [The first part](#beside-clickhouse) has the newest figures, mostly against ClickHouse 26.9.2. [The second](#adx-at-9d8b563) has those against Druid and Pinot,
 which are of older code and **have not been reproduced with the newest**.
@@ -7,7 +7,7 @@ which are of older code and **have not been reproduced with the newest**.
 
 Each system had 16 of the 32 virtual cores of an AMD EPYC, and the driver and Kafka had the others. The data was new, and in memory.
 `traces` and `shop` are the yardstick's untidy workloads ([the driver and the limits](#how-it-was-measured)). Baton began from a table file with columns only, and
-[tuned itself](guides/tuning.md); ClickHouse had the yardstick's hand-made tables. None of the 354 answers checked on these two workloads was wrong.
+[tuned itself](../../docs/guides/tuning.md); ClickHouse had the yardstick's hand-made tables. None of the 354 answers checked on these two workloads was wrong.
 
 | Aim | `traces` | `shop` | |
 |---|---|---|---|
@@ -74,7 +74,7 @@ The last four of each workload are its reports. In the geometric mean they take 
 
 ### ClickBench
 
-`f3a83c7` answered [ClickBench's 43 queries on 100 million generated rows](../scripts/clickbench/README.md) in a geometric mean of **71.8 ms, where ClickHouse took 119.4**.
+`f3a83c7` answered [ClickBench's 43 queries on 100 million generated rows](../../scripts/clickbench/README.md) in a geometric mean of **71.8 ms, where ClickHouse took 119.4**.
 The ratio is 0.60, or 0.72 with ClickBench's 10 ms added, and the aim was 1. No answer was wrong. Baton stored 89.5 bytes a row, and ClickHouse 119.4.
 This is one run, with the best of three tries of each query. **Queries 18, 28 and 29 are three to six times slower than in ClickHouse**, and the sum of all times is larger too.
 
@@ -89,7 +89,7 @@ This is one run, with the best of three tries of each query. **Queries 18, 28 an
 ### `adx` with the newest code
 
 **The aim of 20,000 mixed queries/s is missed. That of losing at most 5% of `465df4a`'s rate is met only in the median, and narrowly.** These runs had 300 million rows,
-100,000 events/s and [the hand-made table](../examples/adx/table.json). The two commits took turns on one machine, with steps of 12 s that rose by 5%. None of 1,326 checked answers was wrong.
+100,000 events/s and [the hand-made table](../../examples/adx/table.json). The two commits took turns on one machine, with steps of 12 s that rose by 5%. None of 1,326 checked answers was wrong.
 
 | | `465df4a` | `2d62dad` |
 |---|---|---|
@@ -107,7 +107,7 @@ Two earlier sets of three runs, on other machines and with coarser steps, were w
 | `8af72dd`, before rechecks and freed pages were made cheaper | none (its host was busy); 14,000; 12,000 | 12,000; 9,000; 9,000 |
 | After that, on a busy host, with no step between 6,000 and 9,000 | 9,000 three times | 6,000; 9,000; 6,000 (21 and 31 refusals at 9,000) |
 
-[The journal](../journal/adx-regression.md) says where the time went.
+[The journal](../adx-regression.md) says where the time went.
 
 ### Repeating these
 
@@ -140,7 +140,7 @@ One query at a time Baton is only 3 to 5 times faster, and there it misses its a
   Kafka, sends SQL open-loop, times each query from when it was due, and checks a sample of answers against DuckDB.
 - **The workload**, `adx`: 300 million rows over a year, and 100,000 events/s on 8 partitions. 95% of the queries are
   the panels of 2,000 dashboards; 5% are analysts', each with new filters. Baton's table is
-  [examples/adx](../examples/adx/table.json), tuned by hand, as the peers' tables are.
+  [examples/adx](../../examples/adx/table.json), tuned by hand, as the peers' tables are.
 - **The code** is `9d8b563`, and the tag `baseline`, each with its own table file.
 - **Three machines** of one kind: 32 virtual cores of an AMD EPYC. One ran Pinot, one Druid, and one, later, `baseline` and `9d8b563`
   alternately, on data of another seed. `baseline` ran on all three, [to compare them](#the-three-machines).
@@ -192,7 +192,7 @@ Runs 1, 2 and 3, in ms unless stated; bold misses a limit. The mixed steps follo
 | | 20,000, dashboards | 2.4, 7.1, 3.0 | 25, 97, 31 | 25, 99, 32 | | 0, **271**, 0 | 3.8, 4.9, 4.1 |
 
 The gain since `baseline` is in the mix, which takes half the CPU. For dashboards alone the latencies' ranges overlap. The second runs of both were the slowest; in `baseline`'s,
-the machine waited 31 core-seconds for its host. Before [dashboards were shielded from analysts](../journal/overload.md), 659cd62 had a p99 of 24 to 41 ms just after a restart, and analysts' was 106 to 158 ms at 9,000/s.
+the machine waited 31 core-seconds for its host. Before [dashboards were shielded from analysts](../overload.md), 659cd62 had a p99 of 24 to 41 ms just after a restart, and analysts' was 106 to 158 ms at 9,000/s.
 
 Every step of the peers, each after one pass over all dashboards and 20 s of warm-up. Dashboards alone had runs of their own, so no overload came before them.
 
@@ -208,7 +208,7 @@ Its wrong answers came in runs with such a step.
 
 ## One query at a time
 
-![Median latency of each of the 20 queries over a year](performance-single.svg)
+![Median latency of each of the 20 queries over a year](single-queries.svg)
 
 Each query alone over a year of history, with Druid's and Baton's caches off, after one pass over all dashboards to warm each system. The figures above are
 geometric means of the 20 medians. Runs of one number ask with the same parameters for every system. Baton's runs differ widely, and its worst is only 3.0 times faster than Druid's median, and 2.3 times faster than Pinot's.
@@ -226,7 +226,7 @@ In ms, in the order of the plot, each the median of three runs:
 An empty system with no queries ate 18 million events from Kafka, with all its processes counted, **until all were visible**. Druid, with 8 tasks, took
 30 s and 359 CPU seconds. Baton took 7.1, 7.2 and 6.6 s, and 31, 33 and 29 CPU seconds.
 Baton had handed nothing off by then, so compaction and summaries are not in these figures, and neither is Druid's publishing. With handoffs, first merges and summaries,
-on another machine, Baton took in [232,000 events for a CPU second, or 265,000 without summaries](performance-growth.md#events-for-a-cpu-second).
+on another machine, Baton took in [232,000 events for a CPU second, or 265,000 without summaries](growth.md#events-for-a-cpu-second).
 
 ## Where Baton loses
 
@@ -262,7 +262,7 @@ The run that waited 107 core-seconds also gave Pinot's slowest single queries, 2
 
 ## The commands
 
-[`baton bench`](guides/bench.md) makes a load of the same shape with nothing but the binary. With the yardstick, [scripts/compare](../scripts/compare) is the whole procedure:
+[`baton bench`](../../docs/guides/bench.md) makes a load of the same shape with nothing but the binary. With the yardstick, [scripts/compare](../../scripts/compare) is the whole procedure:
 
 ```sh
 export YARDSTICK=/path/to/yardstick
@@ -291,9 +291,9 @@ scripts/compare round clickhouse single no-reports:250,375 mixed:100,150
 scripts/compare ratios . clickhouse
 ```
 
-[scripts/clickbench](../scripts/clickbench/README.md) compares the two on ClickBench's queries.
+[scripts/clickbench](../../scripts/clickbench/README.md) compares the two on ClickBench's queries.
 
 ## Slope, density, turnover, cold data, another schema
 
-See [performance-growth.md](performance-growth.md) for slope and density, and
-[performance-beyond-adx.md](performance-beyond-adx.md) for the rest.
+See [growth.md](growth.md) for slope and density, and
+[other-schemas.md](other-schemas.md) for the rest.

@@ -1,7 +1,7 @@
 # How good estimates are, and what they cost
 
-[Estimates](reference/estimates.md) were measured on virtual machines of **8 vCPUs** (AMD EPYC) and 32 GiB, each with one server, one replica and the driver. That is half of the cores of
-[the other figures](performance.md). A billion rows did not fit. Each figure is from one run, and CPU times vary by a fifth and more between runs.
+[Estimates](../../docs/reference/estimates.md) were measured on virtual machines of **8 vCPUs** (AMD EPYC) and 32 GiB, each with one server, one replica and the driver. That is half of the cores of
+[the other figures](comparisons.md). A billion rows did not fit. Each figure is from one run, and CPU times vary by a fifth and more between runs.
 
 | Aim | Measured | |
 |---|---|---|
@@ -49,7 +49,7 @@ Errors and margins are in percent of the true value, and count only answers that
 - **Totals are good, and small groups are not.** In the worst twentieth of the queries the typical group has a row or two in the sample. Its bounds say so.
   The top 100 of `shop` ranks search terms behind a `LIKE` that no order prunes, and so has few sampled rows.
 - Tuning chose weights on `cost_micros` and `bid_micros`, a sample of users and three orders for `adx`; a weight on `duration_ms` and two orders for `traces`;
-  and weights on `price` and `revenue_cents`, a sample of visitors and three orders for `shop`. [The journal](../journal/choosing-samples.md) compares other ladders.
+  and weights on `price` and `revenue_cents`, a sample of visitors and three orders for `shop`. [The journal](../choosing-samples.md) compares other ladders.
 
 ## CPU time a query
 
@@ -74,7 +74,7 @@ baton bench load --rows 20e6 --partitions 20 --replicas 1
 baton bench run --events-per-s 300000 --late 0.01 --qps 750 --seconds 1290 --warmup 20 --check 1 --dir /dev/shm/c --estimate
 ```
 
-This is **half the load of [the density run](performance-growth.md#density-600000-eventss-on-one-machine), on a quarter of its cores, for 21 minutes** and not an hour.
+This is **half the load of [the density run](growth.md#density-600000-eventss-on-one-machine), on a quarter of its cores, for 21 minutes** and not an hour.
 The run without `--estimate` was on another machine of the same kind. Both were d244815, and tuned themselves as they ran.
 
 | Minutes | With estimates: cores | Analysts' p99 in the median 10 s, ms | Refused | Exact: cores | Analysts' p99 | Refused |
