@@ -2,7 +2,7 @@
 
 Baton took only flat JSON, parsed inside `segment`. A first user's OpenRTB requests were all rejected, and so were OpenTelemetry,
 Avro and Protobuf. The aims: all of those, flat JSON no slower than before, and the others at half its bytes a CPU second.
-[docs/ingesting.md](../docs/ingesting.md) describes what was built.
+[docs/guides/ingesting.md](../docs/guides/ingesting.md) describes what was built.
 
 `cargo run --release -p baton-decode --example speed` repeats the figures. It makes a checkpoint of 20,000 made-up rows in each format,
 and takes the best CPU time of 100 rounds. *Decoded* ends when the rows are in columns with their dictionaries, and *written* when the file is
@@ -71,7 +71,7 @@ One record could then stop a partition for good, so it is now rejected.
 |---|---|---|
 | A Protobuf option nested 200,000 deep | The compiler overflowed its stack. A record could name such a schema, and end each ingester that read it | Refused after parsing, before compiling |
 | A package or namespace of 400 KB, with thousands of types | Each type copied the name, for gigabytes | A full name has at most 512 bytes |
-| One field declared 50,000 times (found by [fuzzing](../docs/fuzzing.md)) | Over a minute, as each error searched the file for its line | Large files' errors have no lines |
+| One field declared 50,000 times (found by [fuzzing](../docs/development/fuzzing.md)) | Over a minute, as each error searched the file for its line | Large files' errors have no lines |
 | 32 partitions of records that each explode into 900,000 rows | Ingesters with `--memory 1GiB` took 1,630 MiB | 640 MiB: a checkpoint reserves memory as it grows (`Headroom` in `ingest/src/memory.rs`) |
 
 Rebuilding a lost file from the log does not reserve memory in that way.

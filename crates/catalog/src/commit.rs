@@ -1,6 +1,6 @@
 //! Everything that can happen to the catalog, and the checks that are not about one table.
 //!
-//! Ops are stored, so new variants go at the end of their enum, and what an old op does must not change (docs/guides/upgrading.md).
+//! Ops are stored, so new variants go at the end of their enum, and what an old op does must not change (docs/development/formats.md).
 
 use crate::{
     Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RejectFile, Replay,

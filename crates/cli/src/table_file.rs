@@ -16,7 +16,8 @@ impl TableFile {
     pub fn read(file: &Path) -> anyhow::Result<Self> {
         let is_stdin = file == Path::new("-");
         let text = if is_stdin { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
-        let unreadable = || format!("cannot read {}; give a table file, as in docs/reference/api.md", file.display());
+        let unreadable =
+            || format!("cannot read {}; give a table file, as in docs/reference/table-file.md", file.display());
         let directory = file.parent().unwrap_or(Path::new("."));
         Self::parse(&text.with_context(unreadable)?, directory).with_context(|| file.display().to_string())
     }

@@ -1,4 +1,4 @@
-//! What earlier releases stored and sent still means the same. See docs/guides/upgrading.md before changing anything here.
+//! What earlier releases stored and sent still means the same. See docs/development/formats.md before changing anything here.
 
 mod samples;
 mod schema;

@@ -129,7 +129,7 @@ fn schema_text(types: &Types) -> String {
         }
     }
     let mut text =
-        "# What this release stores and sends. See docs/guides/upgrading.md before changing a line.\n".to_owned();
+        "# What this release stores and sends. See docs/development/formats.md before changing a line.\n".to_owned();
     for (heading, members) in types.iter().filter(|(heading, _)| reached.contains(name_of(heading))) {
         text += &format!("{heading}\n");
         text.extend(members.iter().map(|member| format!("{}\n", member.line)));
@@ -170,7 +170,11 @@ fn released_types_have_only_grown() {
             }
         }
     }
-    assert!(broken.is_empty(), "a released format has changed; see docs/guides/upgrading.md:\n{}", broken.join("\n"));
+    assert!(
+        broken.is_empty(),
+        "a released format has changed; see docs/development/formats.md:\n{}",
+        broken.join("\n")
+    );
 }
 
 #[test]

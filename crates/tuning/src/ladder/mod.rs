@@ -25,7 +25,7 @@ use std::sync::Arc;
 /// A column gets a weight or a sample of its values only if this share of the estimates needs that.
 const MIN_DEMAND_SHARE: f64 = 0.02;
 /// A sampled row takes up to so many times the bytes of a raw one, since it shares less with its neighbours. See
-/// docs/performance-estimates.md.
+/// journal/measurements/estimates.md.
 const SAMPLED_ROW_SIZE: f64 = 1.4;
 /// After a change none is made for this many settling times. That doubles with each further change, until none has been
 /// needed for four such pauses.

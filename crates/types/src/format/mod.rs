@@ -1,4 +1,4 @@
-//! The version of all that is stored or sent, and the one encoding of its structs and enums. See docs/guides/upgrading.md.
+//! The version of all that is stored or sent, and the one encoding of its structs and enums. See docs/development/formats.md.
 //!
 //! The encoding is postcard, which has no names or tags, after one byte that names the [`Format`]. A value is written in
 //! the oldest format that can express it. So the release before this one can read whatever uses nothing new, and a hash of
