@@ -61,13 +61,14 @@ and a rebuilt file with other bytes takes the lost one's place if the digests ag
 
 ## What was run
 
-Each run is `testing/audit/run --upgrade-from` with a build of a3c578e, release 0.2, which `scripts/audit-upgrade` makes. The machine was shared, with a load average of 60 to 200 on 32 cores.
+Each run is `testing/audit/run --upgrade-from` with a build of a3c578e, release 0.2, which `scripts/audit-upgrade` makes. The machine was shared, with a load average of 30 to 200 on 32 cores.
 No query failed during an upgrade or a rollback, and no answer was wrong.
 
 | To | Further flags | Answers while upgrading | Right answers in all | Verdict |
 |---|---|---|---|---|
 | 10f0cbc | `--seed 2001 --seconds 300 --estimates --long-queries --erasure-gap 10 --keep-local 60` | 21,847 | 23,792, and 3,610 estimates | passed |
 | aa54cc4 | `--seed 2002 --seconds 150 --etcd --s3 --kafka --roll-ups 1` | 12,820 | 25,175 | passed |
+| 3d897fc | `--seed 2003 --seconds 120 --estimates --etcd` | 13,675 | 16,283, and 2,702 estimates | passed |
 
 Two short runs before these failed because the audit was ahead of the build that it tried: one had no shaping yet, and the other gave arrays as text.
 
