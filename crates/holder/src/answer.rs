@@ -9,7 +9,7 @@ use metrics::counter;
 use std::sync::Arc;
 
 /// Its user either adds all the rows of a piece, or none and declines it.
-pub struct Answer {
+pub struct ScanAnswer {
     query: QueryId,
     scan: Arc<Scan>,
     asked: usize,
@@ -21,7 +21,7 @@ pub struct Answer {
     declined: Vec<(u32, String)>,
 }
 
-impl Answer {
+impl ScanAnswer {
     pub fn new(request: &RunScan) -> Self {
         let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
         let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);

@@ -37,12 +37,12 @@ impl From<StoreError> for FetchError {
 
 /// A file, and as much as is known of what it must hold. A server that has restarted knows only names.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Wanted {
+pub enum WantedFile {
     Exactly(FileRef),
     Named(FileId),
 }
 
-impl Wanted {
+impl WantedFile {
     pub fn id(self) -> FileId {
         match self {
             Self::Exactly(FileRef { id, .. }) | Self::Named(id) => id,
@@ -106,9 +106,9 @@ impl DeepStore {
         Ok(())
     }
 
-    pub async fn fetch(&self, wanted: Wanted) -> Result<Segment, FetchError> {
+    pub async fn fetch(&self, wanted: WantedFile) -> Result<Segment, FetchError> {
         let segment = match wanted {
-            Wanted::Exactly(file) if file.packed.is_some() => self.fetch_packed(file).await,
+            WantedFile::Exactly(file) if file.packed.is_some() => self.fetch_packed(file).await,
             _ => wanted.read(&*self.env, &*self.store).await,
         }?;
         counter!("baton_deep_read_bytes_total").increment(segment.bytes().len() as u64);
@@ -117,7 +117,7 @@ impl DeepStore {
 
     /// A pack is never written again, so the repaired copy of a file that is damaged there is an object of its own.
     async fn fetch_packed(&self, file: FileRef) -> Result<Segment, FetchError> {
-        let wanted = Wanted::Exactly(file);
+        let wanted = WantedFile::Exactly(file);
         let from_pack = async {
             let bytes = self.packs.read(file).await?;
             let _thread = self.pack_checks.acquire().await;

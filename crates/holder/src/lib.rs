@@ -6,7 +6,7 @@ mod exchange;
 mod pack;
 pub mod tail;
 
-pub use answer::{Answer, refusal, rows_read};
-pub use deep::{DeepStore, FetchError, Wanted};
+pub use answer::{ScanAnswer, refusal, rows_read};
+pub use deep::{DeepStore, FetchError, WantedFile};
 pub use exchange::Exchange;
 pub use pack::Pack;

@@ -6,8 +6,8 @@ use crate::{
 };
 use baton_catalog::TailPiece;
 use baton_holder::{
-    Answer, refusal,
-    tail::{Batch, Inputs},
+    ScanAnswer, refusal,
+    tail::{TailBatch, TailInputs},
 };
 use baton_types::{Partition, TableId};
 use baton_wire::{CallError, CopiedBatch, CopyTail, CopyUnsaved, Piece, RunScan};
@@ -22,13 +22,13 @@ const BRIEFLY: Duration = Duration::from_millis(100);
 const NEXT_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Adds the inputs that have the piece's rows: all of them, or none.
-fn collect<'a>(held: &Held, piece: &'a TailPiece, inputs: &mut Inputs<'a>) -> Result<(), Lack> {
+fn collect<'a>(held: &Held, piece: &'a TailPiece, inputs: &mut TailInputs<'a>) -> Result<(), Lack> {
     held.select(&piece.offsets).map(|batches| inputs.add(piece, batches))
 }
 
 impl Ingester {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
-        let (mut answer, mut inputs, mut deadline) = (Answer::new(&request), Inputs::default(), None);
+        let (mut answer, mut inputs, mut deadline) = (ScanAnswer::new(&request), TailInputs::default(), None);
         for (position, piece) in request.pieces.iter().enumerate() {
             if let Err(why) = self.find(piece, &mut inputs, &mut deadline).await {
                 answer.decline(position, why);
@@ -42,7 +42,7 @@ impl Ingester {
     async fn find<'a>(
         &self,
         piece: &'a Piece,
-        inputs: &mut Inputs<'a>,
+        inputs: &mut TailInputs<'a>,
         deadline: &mut Option<Instant>,
     ) -> Result<(), String> {
         let Piece::Tail(piece) = piece else { return Err("an ingester holds no files".into()) };
@@ -52,10 +52,10 @@ impl Ingester {
     /// The batches for a broker's mirror of the tail.
     pub(crate) async fn copy_tail(&self, request: CopyTail) -> Result<Vec<CopiedBatch>, String> {
         let (CopyTail { table, partition, offsets, most_bytes }, now) = (request, self.clock().steady);
-        let copy = |batch: &Arc<Batch>| CopiedBatch {
+        let copy = |batch: &Arc<TailBatch>| CopiedBatch {
             offsets: batch.offsets.clone(),
             spans: batch.spans.clone(),
-            age: now - batch.born,
+            age: now - batch.saved_at,
             segments: batch.segments.iter().map(|segment| segment.bytes().clone()).collect(),
         };
         let last_that_fit = |held: &Held| {

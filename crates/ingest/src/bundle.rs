@@ -1,7 +1,7 @@
 //! Keeps the batches of the tails in bundles, which [`baton_holder::tail`] explains.
 
 use crate::{Ingester, held::Held, slot::Slot};
-use baton_holder::tail::{Batch, BundlePolicy, Member};
+use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch};
 use baton_types::Millis;
 use futures::{StreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc};
@@ -29,7 +29,7 @@ impl Ingester {
         let mut members = Vec::new();
         for slot in &slots {
             let held = slot.held.borrow();
-            let member = |batch: &Arc<Batch>| Member {
+            let member = |batch: &Arc<TailBatch>| BundleMember {
                 batch: batch.clone(),
                 sealed: batch.offsets.start < held.tail.sealed,
                 owner: slot.clone(),
@@ -44,7 +44,7 @@ impl Ingester {
             bundling.gather.clear();
         }
         // Nobody waits for a change of place, so none is announced.
-        let place = |member: &Member<Arc<Slot>>, place| {
+        let place = |member: &BundleMember<Arc<Slot>>, place| {
             member.owner.held.send_if_modified(|held: &mut Held| {
                 held.place(&member.batch.offsets, place);
                 false

@@ -2,7 +2,7 @@
 
 use crate::{Ingester, RETRY_PAUSE, held::Held, memory::Charge, policy::Usage, repair::Rebuilt, slot::Slot};
 use baton_catalog::TailEntry;
-use baton_holder::{FetchError, Wanted};
+use baton_holder::{FetchError, WantedFile};
 use baton_segment::Segment;
 use baton_types::{FileRef, SegmentMeta};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -122,7 +122,7 @@ impl Ingester {
 
     /// Afterwards this node has a copy of the file, if the tail still lists it.
     async fn fetch_or_repair(&self, slot: &Slot, entry: &TailEntry, file: FileRef) -> Result<(), FetchError> {
-        let fetched = self.deep.fetch(Wanted::Exactly(file)).await;
+        let fetched = self.deep.fetch(WantedFile::Exactly(file)).await;
         self.keep_or_repair(slot, entry, file, fetched).await
     }
 

@@ -8,7 +8,7 @@ use crate::{
     policy::Unsealed,
 };
 use baton_catalog::{EarlierDefinition, Tail, TailEntry};
-use baton_holder::tail::{Batch, Place};
+use baton_holder::tail::{BundlePlace, TailBatch};
 use baton_segment::Segment;
 use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable};
@@ -53,7 +53,7 @@ pub struct Held {
     /// The last epoch in which the catalog named this node the leader, unless it has since named another.
     leads_in: Option<Epoch>,
     /// Invariant: in order, without overlaps, and none beyond `tail.saved`. There may be gaps.
-    batches: Vec<Arc<Batch>>,
+    batches: Vec<Arc<TailBatch>>,
     /// Invariant: at most `tail.cut`.
     dropped: Offset,
     /// Verified copies of files that the tail lists.
@@ -191,10 +191,10 @@ impl Held {
     }
 
     /// Makes batches of the missing tail entries whose files are all here.
-    fn absorb(&mut self, born: impl Fn(&TailEntry) -> Millis) {
+    fn absorb(&mut self, saved_at: impl Fn(&TailEntry) -> Millis) {
         // A seal displaces the batches that it overlaps, which can uncover its neighbours. Each round adds a tail entry.
         loop {
-            let Some(batch) = self.missing().find_map(|entry| self.batch_of(entry, born(entry))) else { break };
+            let Some(batch) = self.missing().find_map(|entry| self.batch_of(entry, saved_at(entry))) else { break };
             let overlapped = self.overlapping(&batch.offsets);
             self.batches.splice(overlapped, [Arc::new(batch)]);
         }
@@ -212,9 +212,9 @@ impl Held {
             }
             let joined = || {
                 let segments = batches.iter().flat_map(|batch| batch.segments.clone()).collect();
-                (batches.len() > 1).then(|| Batch::of(entry, segments, first.born))
+                (batches.len() > 1).then(|| TailBatch::of(entry, segments, first.saved_at))
             };
-            if let Some(batch) = self.batch_of(entry, first.born).or_else(joined) {
+            if let Some(batch) = self.batch_of(entry, first.saved_at).or_else(joined) {
                 let overlapped = self.overlapping(&entry.offsets);
                 self.batches.splice(overlapped, [Arc::new(batch)]);
             }
@@ -238,15 +238,15 @@ impl Held {
     }
 
     /// The batches that follow on from `sealed`, without those that are only the start of a merged checkpoint.
-    pub fn sealable(&self) -> &[Arc<Batch>] {
+    pub fn sealable(&self) -> &[Arc<TailBatch>] {
         let (run, reach) = (self.run_from(self.tail.sealed), self.reach(self.tail.sealed));
         let unfinished = self.tail.entries_in(&(reach..self.tail.saved)).first();
         &run[..run.partition_point(|batch| unfinished.is_none_or(|it| batch.offsets.end <= it.offsets.start))]
     }
 
-    fn batch_of(&self, entry: &TailEntry, born: Millis) -> Option<Batch> {
+    fn batch_of(&self, entry: &TailEntry, saved_at: Millis) -> Option<TailBatch> {
         let segments = entry.files.iter().map(|it| self.copy(it.file.id).cloned()).collect::<Option<_>>()?;
-        Some(Batch::of(entry, segments, born))
+        Some(TailBatch::of(entry, segments, saved_at))
     }
 
     fn overlapping(&self, offsets: &Offsets) -> std::ops::Range<usize> {
@@ -255,7 +255,7 @@ impl Held {
     }
 
     /// The batches that follow on from `from` without a gap. The first may start before it.
-    fn run_from(&self, from: Offset) -> &[Arc<Batch>] {
+    fn run_from(&self, from: Offset) -> &[Arc<TailBatch>] {
         unbroken(&self.batches[self.batches.partition_point(|batch| batch.offsets.end <= from)..], from)
     }
 
@@ -265,7 +265,7 @@ impl Held {
     }
 
     /// The batches that hold all of `offsets`. The first and the last may hold more.
-    pub fn select(&self, offsets: &Offsets) -> Result<&[Arc<Batch>], Lack> {
+    pub fn select(&self, offsets: &Offsets) -> Result<&[Arc<TailBatch>], Lack> {
         if offsets.start < self.dropped {
             return Err(Lack::Dropped(self.dropped));
         }
@@ -318,12 +318,12 @@ impl Held {
         true
     }
 
-    pub fn batches(&self) -> &[Arc<Batch>] {
+    pub fn batches(&self) -> &[Arc<TailBatch>] {
         &self.batches
     }
 
     /// Notes the bundle that has the rows of exactly these offsets, if they are still a batch.
-    pub fn place(&mut self, offsets: &Offsets, place: Option<Place>) {
+    pub fn place(&mut self, offsets: &Offsets, place: Option<BundlePlace>) {
         let found = self.overlapping(offsets);
         if let [batch] = &mut self.batches[found]
             && batch.offsets == *offsets
@@ -347,8 +347,8 @@ impl Held {
     }
 }
 
-fn unbroken(batches: &[Arc<Batch>], from: Offset) -> &[Arc<Batch>] {
+fn unbroken(batches: &[Arc<TailBatch>], from: Offset) -> &[Arc<TailBatch>] {
     let mut reach = from;
-    let joins = |batch: &&Arc<Batch>| batch.offsets.start <= std::mem::replace(&mut reach, batch.offsets.end);
+    let joins = |batch: &&Arc<TailBatch>| batch.offsets.start <= std::mem::replace(&mut reach, batch.offsets.end);
     &batches[..batches.iter().take_while(joins).count()]
 }

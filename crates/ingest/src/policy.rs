@@ -1,7 +1,7 @@
 //! When to seal or merge, and when memory is short. Pure. None of it can change an answer.
 
 use crate::{Config, pack::Packing};
-use baton_holder::tail::Batch;
+use baton_holder::tail::TailBatch;
 use baton_types::{FileLimits, Millis, Partition, TableId};
 use std::sync::Arc;
 
@@ -34,12 +34,12 @@ pub fn seal<'a>(
     limits: FileLimits,
     chunk: Millis,
     share: f64,
-    unsealed: &'a [Arc<Batch>],
+    unsealed: &'a [Arc<TailBatch>],
     now: Millis,
     pressed: bool,
-) -> Option<&'a [Arc<Batch>]> {
+) -> Option<&'a [Arc<TailBatch>]> {
     let lag = (config.seal_lag.as_millis() as Millis).min(chunk / 2);
-    let ripe = unsealed.iter().take_while(|batch| pressed || now - batch.born >= lag).count();
+    let ripe = unsealed.iter().take_while(|batch| pressed || now - batch.saved_at >= lag).count();
     let (mut rows, mut bytes) = (0, 0);
     let full = unsealed[..ripe].iter().position(|batch| {
         rows += batch.rows;
@@ -47,25 +47,25 @@ pub fn seal<'a>(
         rows as f64 >= limits.rows as f64 * share || bytes as f64 >= limits.bytes as f64 * share
     });
     let longest_wait = lag + ((chunk - lag) as f64 * share) as Millis;
-    let overdue = ripe > 0 && (pressed || now - unsealed[0].born >= longest_wait);
+    let overdue = ripe > 0 && (pressed || now - unsealed[0].saved_at >= longest_wait);
     full.map(|last| last + 1).or(overdue.then_some(ripe)).map(|count| &unsealed[..count])
 }
 
 /// A checkpoint that is in memory.
 pub struct Unsealed<'a> {
-    pub batch: &'a Arc<Batch>,
+    pub batch: &'a Arc<TailBatch>,
     pub is_packed: bool,
 }
 
 /// Consecutive checkpoints that are to become one.
 pub struct Merging {
-    pub batches: Vec<Arc<Batch>>,
+    pub batches: Vec<Arc<TailBatch>>,
     pub packing: Packing,
 }
 
 /// Checkpoints that have outlived their packs go first. Thin ones wait for half the lag of a seal, as caches read their deltas.
 pub fn merge(config: &Config, checkpoints: &[Unsealed], now: Millis) -> Option<Merging> {
-    let is_older = |it: &Unsealed, age: std::time::Duration| now - it.batch.born >= age.as_millis() as Millis;
+    let is_older = |it: &Unsealed, age: std::time::Duration| now - it.batch.saved_at >= age.as_millis() as Millis;
     let is_expired = |it: &Unsealed| is_older(it, config.pack_lifetime);
     let is_ripe = |it: &Unsealed| is_older(it, config.seal_lag / 2) || is_expired(it);
     let follows = |one: &Unsealed, next: &Unsealed| one.batch.offsets.end == next.batch.offsets.start;
@@ -141,10 +141,17 @@ mod tests {
     }
 
     /// One a second, from time 0.
-    fn batches(rows: impl IntoIterator<Item = u64>) -> Vec<Arc<Batch>> {
+    fn batches(rows: impl IntoIterator<Item = u64>) -> Vec<Arc<TailBatch>> {
         let batch = |(i, rows)| {
-            let (offsets, born) = (Offset(i)..Offset(i + 1), i as Millis * SECOND);
-            Arc::new(Batch { offsets, segments: Vec::new(), spans: Intervals::default(), rows, born, place: None })
+            let (offsets, saved_at) = (Offset(i)..Offset(i + 1), i as Millis * SECOND);
+            Arc::new(TailBatch {
+                offsets,
+                segments: Vec::new(),
+                spans: Intervals::default(),
+                rows,
+                saved_at,
+                place: None,
+            })
         };
         (0..).zip(rows).map(batch).collect()
     }
@@ -190,7 +197,7 @@ mod tests {
 
     #[test]
     fn thin_checkpoints_are_merged_and_old_ones_leave_their_packs() {
-        let due = |batches: &[Arc<Batch>], unpacked: usize, seconds: Millis| {
+        let due = |batches: &[Arc<TailBatch>], unpacked: usize, seconds: Millis| {
             let unsealed = batches.iter().enumerate().map(|(i, batch)| Unsealed { batch, is_packed: i >= unpacked });
             let Merging { batches, packing } = merge(&config(), &unsealed.collect::<Vec<_>>(), seconds * SECOND)?;
             Some((batches[0].offsets.start.0, batches.len(), packing))

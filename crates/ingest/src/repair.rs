@@ -11,7 +11,7 @@ use crate::{
     write::{self, Parser},
 };
 use baton_catalog::{Rewrite, RowDigest, TableOp, Tail, TailEntry};
-use baton_holder::{FetchError, Wanted, tail::output_limit};
+use baton_holder::{FetchError, WantedFile, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offset, Offsets, SegmentMeta, TableSpec};
@@ -101,7 +101,7 @@ impl Ingester {
     /// Checks a file in deep storage. The copy that this fetches is kept only if there is memory to spare.
     async fn check(&self, slot: &Slot, entry: &TailEntry, file: &SegmentMeta) -> Result<(), FetchError> {
         let memory = self.budgets.checks.reserve(file.decoded_bytes).await;
-        let fetched = self.deep.fetch(Wanted::Exactly(file.file)).await;
+        let fetched = self.deep.fetch(WantedFile::Exactly(file.file)).await;
         drop(memory);
         if fetched.is_ok() && !self.usage().has_room_for_copies() {
             slot.note_fetch(file.file.id, None);

@@ -2,7 +2,7 @@
 
 use crate::{Ingester, held::Kind, pack::Packing, policy, slot::Slot, write};
 use baton_catalog::TableOp;
-use baton_holder::tail::{Batch, limit_output, output_limit, size_of};
+use baton_holder::tail::{TailBatch, limit_output, output_limit, size_of};
 use baton_segment::{Error, Segment};
 use baton_types::{EnvExt, Epoch, FileId, FileLimits, Millis, Offset, TableSpec};
 use metrics::counter;
@@ -82,7 +82,7 @@ impl Ingester {
         slot: &Slot,
         epoch: Epoch,
         spec: Arc<TableSpec>,
-        mut batches: Vec<Arc<Batch>>,
+        mut batches: Vec<Arc<TailBatch>>,
         from: Offset,
     ) -> Result<(), String> {
         let _until_saved = self.budgets.unsaved_seals.reserve(size_of(&batches).bytes).await;

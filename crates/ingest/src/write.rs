@@ -3,7 +3,7 @@
 use crate::held::Kind;
 use baton_catalog::{Checkpoint, Cutoff, LogPartition, RejectedRecord};
 use baton_decode::{Outcome, Record, Schemas, Shaper};
-use baton_holder::tail::{Batch, known_section};
+use baton_holder::tail::{TailBatch, known_section};
 use baton_log::Fetched;
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
 use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
@@ -123,7 +123,7 @@ impl Parser {
 }
 
 /// The rows of `batches` that lie in `offsets`.
-pub fn gather(spec: &TableSpec, batches: &[Arc<Batch>], offsets: &Offsets) -> Result<Rows, Error> {
+pub fn gather(spec: &TableSpec, batches: &[Arc<TailBatch>], offsets: &Offsets) -> Result<Rows, Error> {
     let mut rows = Rows::with_offsets(spec);
     for batch in batches {
         for segment in &batch.segments {

@@ -2,7 +2,7 @@
 
 use crate::{Server, recheck::Scanning, source::Source};
 use baton_catalog::SegmentPiece;
-use baton_holder::{Answer, refusal};
+use baton_holder::{ScanAnswer, refusal};
 use baton_scan::ScanError;
 use baton_types::{EnvExt, OFFSET, TIME, scan::Scan};
 use baton_wire::{CallError, Piece, RecheckId, RunScan};
@@ -51,7 +51,7 @@ fn columns_read(scan: &Scan, piece: &SegmentPiece) -> Vec<String> {
 
 impl Server {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
-        let (mut answer, mut asked) = (Answer::new(&request), Vec::with_capacity(request.pieces.len()));
+        let (mut answer, mut asked) = (ScanAnswer::new(&request), Vec::with_capacity(request.pieces.len()));
         for (position, piece) in request.pieces.iter().enumerate() {
             match piece {
                 Piece::File(piece) => asked.push((position, piece)),
@@ -78,7 +78,7 @@ impl Server {
     /// megabyte of metadata. So many files are read in rounds.
     pub(crate) async fn scan_pieces<'a>(
         &self,
-        answer: &mut Answer,
+        answer: &mut ScanAnswer,
         asked: Vec<Asked<'a>>,
         read_through: bool,
     ) -> Result<Declined<'a>, CallError> {
@@ -97,7 +97,7 @@ impl Server {
 
     pub(crate) async fn scan_open<'a>(
         &self,
-        answer: &mut Answer,
+        answer: &mut ScanAnswer,
         mut open: Vec<(Asked<'a>, Source)>,
     ) -> Result<Declined<'a>, CallError> {
         let mut left = Vec::new();

@@ -19,7 +19,7 @@ mod summarise;
 
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
-use baton_holder::{DeepStore, Exchange, FetchError, Wanted};
+use baton_holder::{DeepStore, Exchange, FetchError, WantedFile};
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
@@ -214,7 +214,7 @@ impl Handler for Server {
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { turn, epoch, files }) => {
                 self.obey(epoch)?;
-                answer::<Hold>(for_all(files, |file| self.shelf.hold(Wanted::Exactly(file), (epoch, turn))).await?)
+                answer::<Hold>(for_all(files, |file| self.shelf.hold(WantedFile::Exactly(file), (epoch, turn))).await?)
             }
             Request::Release(Release { turn, epoch, incarnation, garbage, spare }) => {
                 self.obey(epoch)?;
@@ -231,7 +231,7 @@ impl Handler for Server {
                 answer::<Inventory>(self.shelf.inventory().await)
             }
             Request::VerifyOriginals(VerifyOriginals { files }) => {
-                let mend = |file| async move { self.shelf.mend(Wanted::Exactly(file)).await.map(drop) };
+                let mend = |file| async move { self.shelf.mend(WantedFile::Exactly(file)).await.map(drop) };
                 answer::<VerifyOriginals>(for_all(files, mend).await?)
             }
             Request::CheckOriginal(CheckOriginal { file }) => match self.shelf.check_original(file).await {

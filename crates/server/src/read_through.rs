@@ -8,7 +8,7 @@ use crate::{
     ranges::ReadPlan,
     source::Source,
 };
-use baton_holder::{Answer, FetchError};
+use baton_holder::{FetchError, ScanAnswer};
 use baton_types::{Reservation, scan::Scan};
 use baton_wire::CallError;
 use futures::future::{join_all, try_join};
@@ -28,7 +28,7 @@ impl Server {
     /// Adds to the answer the pieces that can be read. Returns the others.
     pub(crate) async fn read_through<'a>(
         &self,
-        answer: &mut Answer,
+        answer: &mut ScanAnswer,
         scan: &Arc<Scan>,
         asked: Vec<Asked<'a>>,
     ) -> Result<Declined<'a>, CallError> {
@@ -49,7 +49,7 @@ impl Server {
 
     async fn scan_ranges<'a>(
         &self,
-        answer: &mut Answer,
+        answer: &mut ScanAnswer,
         scan: &Arc<Scan>,
         asked: &[Asked<'a>],
     ) -> Result<Declined<'a>, CallError> {
@@ -89,7 +89,7 @@ impl Server {
         Some(round)
     }
 
-    async fn scan_round<'a>(&self, answer: &mut Answer, round: Round<'a>) -> Result<Declined<'a>, CallError> {
+    async fn scan_round<'a>(&self, answer: &mut ScanAnswer, round: Round<'a>) -> Result<Declined<'a>, CallError> {
         let Round { open, mut failed, _memory } = round;
         failed.extend(self.scan_open(answer, open).await?);
         Ok(failed)

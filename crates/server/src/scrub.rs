@@ -4,7 +4,7 @@
 //! slower, since those bytes may be charged for, and a store keeps redundant copies of its own.
 
 use crate::{Config, shelf::Shelf};
-use baton_holder::Wanted;
+use baton_holder::WantedFile;
 use baton_types::Env;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -35,7 +35,7 @@ pub async fn run(env: Arc<dyn Env>, shelf: Arc<Shelf>, config: Config, round: Ro
         last = id;
         let checked = match round {
             Round::Copies => shelf.mend_copy(id).await,
-            Round::Originals => shelf.mend(Wanted::Named(id)).await,
+            Round::Originals => shelf.mend(WantedFile::Named(id)).await,
         };
         let Ok(bytes) = checked.inspect_err(|why| tracing::debug!(file = %id, why, "a file was not scrubbed")) else {
             continue;

@@ -4,7 +4,7 @@
 //! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
 
 use crate::{Config, extra_copies::ExtraCopies, recheck::Usage};
-use baton_holder::{DeepStore, FetchError, Wanted};
+use baton_holder::{DeepStore, FetchError, WantedFile};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Budget, Env, EnvExt, FileId, FileRef};
@@ -71,7 +71,7 @@ pub struct Shelf {
     /// The files on the disk that are not known to be damaged. Set once the disk has been listed.
     files: SetOnce<Mutex<BTreeSet<FileId>>>,
     /// Not among the `files`, but a failed write or deletion may have left something of them on the disk.
-    in_doubt: Mutex<BTreeMap<FileId, Wanted>>,
+    in_doubt: Mutex<BTreeMap<FileId, WantedFile>>,
     open: Cache<FileId, Arc<Mapped>, ByMetadata, FixedState>,
     /// Whoever writes or deletes a file holds the lock that its id picks.
     locks: Vec<tokio::sync::Mutex<()>>,
@@ -154,7 +154,7 @@ impl Shelf {
         let (this, (done, ended)) = (self.clone(), oneshot::channel());
         self.env.start(async move {
             let _memory = this.originals.reserve(file.bytes.max(this.originals.total() / EXTRA_FETCHES_AT_ONCE)).await;
-            let mapped = match this.deep.fetch(Wanted::Exactly(file)).await {
+            let mapped = match this.deep.fetch(WantedFile::Exactly(file)).await {
                 Ok(segment) => this.spill(file, &segment).await,
                 Err(error) => Err(error.to_string()),
             };
@@ -243,7 +243,7 @@ impl Shelf {
         self.extra.lock().discard(&file);
         if self.forget(file.id) {
             let this = self.clone();
-            self.env.start(async move { _ = this.install(Wanted::Exactly(file), None).await });
+            self.env.start(async move { _ = this.install(WantedFile::Exactly(file), None).await });
         }
     }
 
@@ -254,7 +254,7 @@ impl Shelf {
     }
 
     /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next.
-    pub async fn hold(self: &Arc<Self>, wanted: Wanted, turn: Turn) -> Result<(), String> {
+    pub async fn hold(self: &Arc<Self>, wanted: WantedFile, turn: Turn) -> Result<(), String> {
         let this = self.clone();
         let fetched = self.to_the_end(async move { this.install(wanted, Some(turn)).await }).await?;
         if fetched { Ok(()) } else { self.mend(wanted).await.map(drop) }
@@ -271,7 +271,7 @@ impl Shelf {
     }
 
     /// Returns whether it had to fetch the file.
-    async fn install(&self, wanted: Wanted, hold: Option<Turn>) -> Result<bool, String> {
+    async fn install(&self, wanted: WantedFile, hold: Option<Turn>) -> Result<bool, String> {
         let (id, files) = (wanted.id(), self.files.wait().await);
         let _alone = self.lock(id).lock().await;
         let lack = wanted.read(&*self.env, &*self.disk).await.err();
@@ -330,7 +330,7 @@ impl Shelf {
             if this.holds.lock().get(&id).is_some_and(|held| *held > turn) {
                 return Ok(());
             }
-            if let Some(wanted) = in_use.map(Wanted::Exactly) {
+            if let Some(wanted) = in_use.map(WantedFile::Exactly) {
                 match wanted.read(&*this.env, &*this.disk).await {
                     Ok(ours) => this.back_up(wanted, ours).await?,
                     Err(FetchError::Damaged(_)) => {}
@@ -346,7 +346,7 @@ impl Shelf {
                 // First, so that a scan which sees the file go does not fetch it again.
                 this.forget(id);
             }
-            this.in_doubt.lock().insert(id, Wanted::Named(id));
+            this.in_doubt.lock().insert(id, WantedFile::Named(id));
             this.delete(id).await
         })
         .await
@@ -383,7 +383,7 @@ impl Shelf {
     }
 
     /// Checks a file here and in deep storage, and mends either copy from the other. Returns its size.
-    pub async fn mend(&self, wanted: Wanted) -> Result<u64, String> {
+    pub async fn mend(&self, wanted: WantedFile) -> Result<u64, String> {
         let id = wanted.id();
         let ours = wanted.read(&*self.env, &*self.disk).await;
         if !self.has(id) {
@@ -399,27 +399,27 @@ impl Shelf {
 
     /// Checks only this server's copy, and fetches it again if it is damaged. Returns its size.
     pub async fn mend_copy(&self, id: FileId) -> Result<u64, String> {
-        match Wanted::Named(id).read(&*self.env, &*self.disk).await {
+        match WantedFile::Named(id).read(&*self.env, &*self.disk).await {
             Ok(ours) => Ok(ours.bytes().len() as u64),
-            Err(_) => self.mend(Wanted::Named(id)).await,
+            Err(_) => self.mend(WantedFile::Named(id)).await,
         }
     }
 
     /// Checks a file in deep storage, whether or not this server holds it.
     pub async fn check_original(&self, file: FileRef) -> Result<(), FetchError> {
         let _memory = self.originals.reserve(file.bytes).await;
-        self.deep.fetch(Wanted::Exactly(file)).await.map(drop)
+        self.deep.fetch(WantedFile::Exactly(file)).await.map(drop)
     }
 
     /// `Ok` only if deep storage has a good copy afterwards.
-    async fn back_up(&self, wanted: Wanted, ours: Segment) -> Result<(), String> {
+    async fn back_up(&self, wanted: WantedFile, ours: Segment) -> Result<(), String> {
         let (id, _memory) = (wanted.id(), self.originals.reserve(ours.decoded_bytes()).await);
         let theirs = self.deep.fetch(wanted).await;
         if !matches!(theirs, Err(FetchError::Damaged(_))) {
             return theirs.map(drop).map_err(|error| error.to_string());
         }
         // A file that was released meanwhile may be garbage, which is gone for good reason.
-        if !self.has(id) && matches!(wanted, Wanted::Named(_)) {
+        if !self.has(id) && matches!(wanted, WantedFile::Named(_)) {
             return Err(format!("it does not hold {id}"));
         }
         self.deep.restore(id, &ours).await.map_err(|error| error.to_string())

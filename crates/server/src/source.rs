@@ -2,7 +2,7 @@
 
 use crate::{Server, ranges::cache_of, shelf::Mapped};
 use baton_catalog::SegmentPiece;
-use baton_holder::Wanted;
+use baton_holder::WantedFile;
 use baton_scan::Input;
 use baton_segment::Segment;
 use baton_types::{Budget, FileRef, Reservation};
@@ -113,7 +113,7 @@ impl Server {
             return own.map(Source::Disk);
         }
         // Those who want the same file share one fetch.
-        let fetched = self.borrowed.cache.get_or_insert_async(&file, self.deep.fetch(Wanted::Exactly(file))).await;
+        let fetched = self.borrowed.cache.get_or_insert_async(&file, self.deep.fetch(WantedFile::Exactly(file))).await;
         fetched.map(Source::DeepStore).map_err(|error| format!("deep storage: {error}"))
     }
 

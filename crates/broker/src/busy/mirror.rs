@@ -10,7 +10,7 @@
 use super::run::Run;
 use crate::{Broker, peers::SILENCE};
 use baton_catalog::{Catalog, Table, Tail, TailEntry, TailPiece};
-use baton_holder::tail::{Batch, BundlePolicy, Inputs, Member};
+use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch, TailInputs};
 use baton_scan::Input;
 use baton_segment::{Error, Segment};
 use baton_types::{Budget, EnvExt, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta, TableId};
@@ -156,7 +156,7 @@ impl Mirror {
             taken.rows += batches.iter().map(|batch| batch.rows).sum::<u64>();
             selected.push(batches);
         }
-        let mut inputs = Inputs::default();
+        let mut inputs = TailInputs::default();
         taken.pieces.iter().zip(selected).for_each(|(piece, batches)| inputs.add(piece, batches));
         taken.inputs = inputs.finish();
         taken
@@ -271,7 +271,7 @@ impl Mirror {
         let Some((entry, copied)) = saved.await.zip(copied) else { return };
         let is_copied = |it: &SegmentMeta| copied.file_ref(it.file.id) == FileRef { packed: None, ..it.file };
         if matches!(&entry.files[..], [file] if is_copied(file)) {
-            let batch = Arc::new(Batch::of(&entry, vec![copied], self.age()));
+            let batch = Arc::new(TailBatch::of(&entry, vec![copied], self.age()));
             self.change(partition, |run| run.is_late = !run.add(vec![batch]));
             self.changed.notify_waiters();
         }
@@ -336,7 +336,7 @@ impl Mirror {
         catalog: &Catalog,
         tail: &Tail,
         request: CopyTail,
-    ) -> Option<Vec<Arc<Batch>>> {
+    ) -> Option<Vec<Arc<TailBatch>>> {
         let peers = &broker.peers;
         let mut holders: Vec<_> =
             tail.leader.into_iter().chain(tail.follower).filter_map(|it| peers.get(catalog, it)).collect();
@@ -382,8 +382,9 @@ impl Mirror {
     /// Returns whether there was a batch to drop.
     fn drop_oldest(&self) -> bool {
         let firsts = |runs: &[Run]| {
-            let first =
-                |(partition, run): (u32, &Run)| run.batches().first().map(|it| (it.born, partition, it.offsets.end));
+            let first = |(partition, run): (u32, &Run)| {
+                run.batches().first().map(|it| (it.saved_at, partition, it.offsets.end))
+            };
             (0..).zip(runs).filter_map(first).min()
         };
         let oldest = firsts(&self.runs.read());
@@ -393,7 +394,7 @@ impl Mirror {
     async fn bundle(&self, broker: &Broker, table: &Table) {
         let mut members = Vec::new();
         for ((partition, tail), run) in table.partitions().zip(self.runs.read().iter()) {
-            let member = |batch: &Arc<Batch>| Member {
+            let member = |batch: &Arc<TailBatch>| BundleMember {
                 batch: batch.clone(),
                 sealed: batch.offsets.start < tail.sealed,
                 owner: partition,
@@ -403,7 +404,7 @@ impl Mirror {
         let budget = &broker.busy.memory.bundling;
         let policy = BundlePolicy::new(CHECKPOINT_INTERVAL, MERGE_AFTER, budget);
         let bundling = policy.next_step(table.tails.len(), members, self.age());
-        let place = |member: &Member<Partition>, place| {
+        let place = |member: &BundleMember<Partition>, place| {
             self.change(member.owner, |run| run.place(&member.batch.offsets, place))
         };
         bundling.carry_out(&*broker.env, &table.physical.spec, budget, place).await;
@@ -415,10 +416,10 @@ fn verified(file: Bytes) -> Result<Segment, Error> {
     segment.verify().map(|()| segment)
 }
 
-fn open(CopiedBatch { offsets, spans, age, segments }: CopiedBatch, now: Millis) -> Result<Arc<Batch>, Error> {
+fn open(CopiedBatch { offsets, spans, age, segments }: CopiedBatch, now: Millis) -> Result<Arc<TailBatch>, Error> {
     let segments: Vec<_> = segments.into_iter().map(verified).collect::<Result<_, _>>()?;
     let rows = segments.iter().flat_map(Segment::sections).map(|section| section.rows() as u64).sum();
-    Ok(Arc::new(Batch { offsets, segments, spans, rows, born: now.saturating_sub(age), place: None }))
+    Ok(Arc::new(TailBatch { offsets, segments, spans, rows, saved_at: now.saturating_sub(age), place: None }))
 }
 
 #[cfg(test)]
@@ -426,9 +427,9 @@ mod tests {
     use super::*;
     use baton_types::Intervals;
 
-    fn batch(offsets: std::ops::Range<u64>) -> Vec<Arc<Batch>> {
+    fn batch(offsets: std::ops::Range<u64>) -> Vec<Arc<TailBatch>> {
         let (offsets, spans) = (Offset(offsets.start)..Offset(offsets.end), Intervals::default());
-        vec![Arc::new(Batch { offsets, segments: Vec::new(), spans, rows: 0, born: 0, place: None })]
+        vec![Arc::new(TailBatch { offsets, segments: Vec::new(), spans, rows: 0, saved_at: 0, place: None })]
     }
 
     /// The offsets that a query leaves to the ingester, if the copy of its newest ones takes so long.

@@ -1,31 +1,31 @@
 //! What a mirror has of one partition's tail. Pure.
 
-use baton_holder::tail::{Batch, Place};
+use baton_holder::tail::{BundlePlace, TailBatch};
 use baton_types::{Offset, Offsets};
 use std::sync::Arc;
 
 #[derive(Default)]
 pub(super) struct Run {
     /// Invariant: each starts where the one before it ends.
-    batches: Vec<Arc<Batch>>,
+    batches: Vec<Arc<TailBatch>>,
     /// Of the batches, and of their shares of bundles.
     bytes: u64,
     /// The newest offsets have been slow to come, so queries do not wait for them.
     pub is_late: bool,
 }
 
-fn bytes_of(batch: &Batch) -> u64 {
+fn bytes_of(batch: &TailBatch) -> u64 {
     batch.decoded_bytes() + batch.bundled_bytes() as u64
 }
 
 /// The offsets of some batches, if there are any and each starts where the one before it ends.
-fn offsets_of(batches: &[Arc<Batch>]) -> Option<Offsets> {
+fn offsets_of(batches: &[Arc<TailBatch>]) -> Option<Offsets> {
     let is_unbroken = batches.windows(2).all(|pair| pair[0].offsets.end == pair[1].offsets.start);
     Some(batches.first()?.offsets.start..batches.last()?.offsets.end).filter(|_| is_unbroken)
 }
 
 impl Run {
-    pub fn batches(&self) -> &[Arc<Batch>] {
+    pub fn batches(&self) -> &[Arc<TailBatch>] {
         &self.batches
     }
 
@@ -39,7 +39,7 @@ impl Run {
 
     /// Puts batches in the place of those that they overlap, as a seal or a merged checkpoint does. Older batches that
     /// then no longer join are dropped. Returns `false`, and changes nothing, if newer ones would not join.
-    pub fn add(&mut self, batches: Vec<Arc<Batch>>) -> bool {
+    pub fn add(&mut self, batches: Vec<Arc<TailBatch>>) -> bool {
         let Some(new) = offsets_of(&batches) else { return false };
         let newer = self.batches.partition_point(|batch| batch.offsets.end <= new.end);
         if self.batches.get(newer).is_some_and(|batch| batch.offsets.start != new.end) {
@@ -59,7 +59,7 @@ impl Run {
     }
 
     /// Those of `wanted` that it has, and the batches that hold them. The first and the last may hold more.
-    pub fn select(&self, wanted: &Offsets) -> Option<(Offsets, &[Arc<Batch>])> {
+    pub fn select(&self, wanted: &Offsets) -> Option<(Offsets, &[Arc<TailBatch>])> {
         let had = self.offsets()?;
         let common = Some(had.start.max(wanted.start)..had.end.min(wanted.end)).filter(|it| !it.is_empty())?;
         let rest = &self.batches[self.batches.partition_point(|batch| batch.offsets.end <= common.start)..];
@@ -68,7 +68,7 @@ impl Run {
     }
 
     /// Notes the bundle that has the rows of exactly these offsets, if they are still a batch.
-    pub fn place(&mut self, offsets: &Offsets, place: Option<Place>) {
+    pub fn place(&mut self, offsets: &Offsets, place: Option<BundlePlace>) {
         let position = self.batches.partition_point(|batch| batch.offsets.end <= offsets.start);
         if let Some(batch) = self.batches.get_mut(position).filter(|batch| batch.offsets == *offsets) {
             self.bytes -= bytes_of(batch);
@@ -83,10 +83,10 @@ mod tests {
     use super::*;
     use baton_types::Intervals;
 
-    fn batches(edges: &[u64]) -> Vec<Arc<Batch>> {
+    fn batches(edges: &[u64]) -> Vec<Arc<TailBatch>> {
         let batch = |pair: &[u64]| {
             let (offsets, spans) = (Offset(pair[0])..Offset(pair[1]), Intervals::default());
-            Arc::new(Batch { offsets, segments: Vec::new(), spans, rows: 0, born: 0, place: None })
+            Arc::new(TailBatch { offsets, segments: Vec::new(), spans, rows: 0, saved_at: 0, place: None })
         };
         edges.windows(2).map(batch).collect()
     }

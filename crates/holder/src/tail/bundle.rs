@@ -4,7 +4,7 @@
 //! opens one input for each second. A bundle is only a copy: which rows count is still decided batch by batch, and each
 //! row is labelled with its batch, so that any choice of them can be read.
 
-use super::{Batch, known_section, limit_output, output_limit};
+use super::{TailBatch, known_section, limit_output, output_limit};
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{Budget, Env, EnvExt, Intervals, Millis, TableSpec};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -34,14 +34,14 @@ pub struct Bundle {
 
 /// Invariant: the rows of the bundle that have this label are exactly those of the batch that holds the place.
 #[derive(Clone, Debug)]
-pub struct Place {
+pub struct BundlePlace {
     pub bundle: Arc<Bundle>,
     pub label: usize,
 }
 
 impl Bundle {
     /// Each batch must be one segment. Its label is its position.
-    fn write(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Self, Error> {
+    fn write(spec: &TableSpec, batches: &[Arc<TailBatch>]) -> Result<Self, Error> {
         let mut rows = Rows::with_labels(spec);
         for batch in batches {
             let [segment] = &batch.segments[..] else { unreachable!("the policy bundles no other") };
@@ -61,8 +61,8 @@ impl Bundle {
 }
 
 /// A batch of one of the partitions that are bundled together.
-pub struct Member<T> {
-    pub batch: Arc<Batch>,
+pub struct BundleMember<T> {
+    pub batch: Arc<TailBatch>,
     /// It will soon be dropped.
     pub sealed: bool,
     pub owner: T,
@@ -70,9 +70,9 @@ pub struct Member<T> {
 
 pub struct Bundling<T> {
     /// They leave their bundles.
-    pub dissolve: Vec<Member<T>>,
+    pub dissolve: Vec<BundleMember<T>>,
     /// They make one new bundle, oldest first. Each has one segment.
-    pub gather: Vec<Member<T>>,
+    pub gather: Vec<BundleMember<T>>,
 }
 
 impl<T> Bundling<T> {
@@ -82,7 +82,7 @@ impl<T> Bundling<T> {
         env: &dyn Env,
         spec: &Arc<TableSpec>,
         budget: &Budget,
-        place: impl Fn(&Member<T>, Option<Place>),
+        place: impl Fn(&BundleMember<T>, Option<BundlePlace>),
     ) {
         let Self { dissolve, mut gather } = self;
         dissolve.iter().for_each(|member| place(member, None));
@@ -100,17 +100,17 @@ impl<T> Bundling<T> {
             }
         };
         for (label, member) in gather.iter().enumerate() {
-            place(member, Some(Place { bundle: bundle.clone(), label }));
+            place(member, Some(BundlePlace { bundle: bundle.clone(), label }));
         }
         metrics::counter!("baton_ingest_bundles_total").increment(1);
     }
 }
 
-fn rows_of<T>(members: &[Member<T>]) -> u64 {
+fn rows_of<T>(members: &[BundleMember<T>]) -> u64 {
     members.iter().map(|member| member.batch.rows).sum()
 }
 
-fn bytes_of<T>(members: &[Member<T>]) -> u64 {
+fn bytes_of<T>(members: &[BundleMember<T>]) -> u64 {
     members.iter().map(|member| member.batch.decoded_bytes()).sum()
 }
 
@@ -132,13 +132,13 @@ impl BundlePolicy {
     }
 
     /// The next step for all the batches of some partitions.
-    pub fn next_step<T>(self, partitions: usize, mut members: Vec<Member<T>>, now: Millis) -> Bundling<T> {
+    pub fn next_step<T>(self, partitions: usize, mut members: Vec<BundleMember<T>>, now: Millis) -> Bundling<T> {
         let Self { checkpoint_interval, merge_after, most_bytes } = self;
-        members.sort_by_key(|member| member.batch.born);
+        members.sort_by_key(|member| member.batch.saved_at);
         // In the order of their oldest batches.
         let (mut bundles, mut positions, mut loose) = (Vec::<(u64, Vec<_>)>::new(), BTreeMap::new(), Vec::new());
         for member in members {
-            let Batch { place, segments, rows, .. } = &*member.batch;
+            let TailBatch { place, segments, rows, .. } = &*member.batch;
             if let Some(place) = place {
                 let position = *positions.entry(Arc::as_ptr(&place.bundle)).or_insert(bundles.len());
                 bundles.extend((position == bundles.len()).then(|| (place.bundle.rows, Vec::new())));
@@ -155,7 +155,8 @@ impl BundlePolicy {
         let dissolve = wasteful.flat_map(|(_, members)| members).collect();
 
         // Checkpoints come in rounds, one from each partition. Half an interval is long enough to wait for the last.
-        let is_older = |member: &Member<T>, age: Duration| now - member.batch.born >= age.as_millis() as Millis;
+        let is_older =
+            |member: &BundleMember<T>, age: Duration| now - member.batch.saved_at >= age.as_millis() as Millis;
         if loose.len() > 1 && (loose.len() >= partitions || is_older(&loose[0], checkpoint_interval / 2)) {
             let (mut rows, mut bytes) = (0, 0);
             let newest = loose.iter().rev().take(BUNDLE_BATCHES).take_while(|member| {
@@ -187,7 +188,7 @@ mod tests {
     use std::ops::Range;
 
     /// A round of checkpoints at each of `seconds`, bundled if `bundled` says of how many rows.
-    fn rounds(seconds: Range<Millis>, partitions: usize, rows: u64, bundled: Option<u64>) -> Vec<Member<Millis>> {
+    fn rounds(seconds: Range<Millis>, partitions: usize, rows: u64, bundled: Option<u64>) -> Vec<BundleMember<Millis>> {
         let spec =
             TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#).unwrap();
         let mut one = Rows::with_offsets(&spec);
@@ -195,11 +196,11 @@ mod tests {
         let segment = one.write(&Split::default()).unwrap().remove(0);
         let round = |second: Millis| {
             let bundle = |rows| Bundle { segment: segment.clone(), spans: Intervals::all(), batches: partitions, rows };
-            let place = bundled.map(|rows| Place { bundle: Arc::new(bundle(rows)), label: 0 });
-            let (segments, born) = (vec![segment.clone()], second * SECOND);
+            let place = bundled.map(|rows| BundlePlace { bundle: Arc::new(bundle(rows)), label: 0 });
+            let (segments, saved_at) = (vec![segment.clone()], second * SECOND);
             let (offsets, spans) = (Offset(0)..Offset(1), Intervals::default());
-            let batch = Arc::new(Batch { offsets, segments, spans, rows, born, place });
-            (0..partitions).map(move |_| Member { batch: batch.clone(), sealed: false, owner: second })
+            let batch = Arc::new(TailBatch { offsets, segments, spans, rows, saved_at, place });
+            (0..partitions).map(move |_| BundleMember { batch: batch.clone(), sealed: false, owner: second })
         };
         seconds.flat_map(round).collect()
     }

@@ -1,6 +1,6 @@
 //! From pieces of tails to the inputs of a scan, which have exactly the offsets that were asked for (rule 3).
 
-use super::{Batch, Bundle, Place};
+use super::{Bundle, BundlePlace, TailBatch};
 use baton_catalog::TailPiece;
 use baton_scan::Input;
 use baton_segment::{LABEL, Segment};
@@ -12,7 +12,7 @@ use std::{ops::Bound::Included, sync::Arc};
 
 /// What has the rows of the pieces that have been found so far.
 #[derive(Default)]
-pub struct Inputs<'a> {
+pub struct TailInputs<'a> {
     plain: Vec<Input>,
     /// A piece stands for all that differ from it only in partition and offsets.
     bundled: Vec<(&'a TailPiece, Vec<Chosen>)>,
@@ -28,9 +28,9 @@ fn input(segment: &Segment, piece: &TailPiece) -> Input {
     Input { intervals: piece.intervals.clone(), hidden: piece.hidden.clone(), ..Input::whole(segment.clone(), 0) }
 }
 
-impl<'a> Inputs<'a> {
+impl<'a> TailInputs<'a> {
     /// `batches` must have all of the piece's offsets, each once. The first and the last may have more.
-    pub fn add(&mut self, piece: &'a TailPiece, batches: &[Arc<Batch>]) {
+    pub fn add(&mut self, piece: &'a TailPiece, batches: &[Arc<TailBatch>]) {
         let Self { plain, bundled } = self;
         let alike = bundled.iter().position(|(it, _)| it.intervals == piece.intervals && it.hidden == piece.hidden);
         let alike = alike.unwrap_or(bundled.len());
@@ -41,7 +41,7 @@ impl<'a> Inputs<'a> {
         for batch in batches {
             let offsets = batch.exceeds(&piece.offsets).then(|| piece.offsets.clone());
             match &batch.place {
-                Some(Place { bundle, label }) if offsets.is_none() && !is_fenced => {
+                Some(BundlePlace { bundle, label }) if offsets.is_none() && !is_fenced => {
                     // Partitions meet their bundles in the same order, so the search is short.
                     let known = (last..chosen.len()).chain(0..last).find(|&i| Arc::ptr_eq(&chosen[i].bundle, bundle));
                     last = known.unwrap_or(chosen.len());

@@ -3,8 +3,8 @@
 mod bundle;
 mod inputs;
 
-pub use bundle::{Bundle, BundlePolicy, Bundling, Member, Place};
-pub use inputs::Inputs;
+pub use bundle::{Bundle, BundleMember, BundlePlace, BundlePolicy, Bundling};
+pub use inputs::TailInputs;
 
 use baton_catalog::TailEntry;
 use baton_segment::{Error, Rows, Section, Segment};
@@ -13,26 +13,26 @@ use std::sync::Arc;
 
 /// Exactly the valid events of `offsets`: what is, or once was, one tail entry.
 #[derive(Clone, Debug)]
-pub struct Batch {
+pub struct TailBatch {
     pub offsets: Offsets,
     pub segments: Vec<Segment>,
     pub spans: Intervals,
     pub rows: u64,
     /// When it was saved, by its holder's steady clock.
-    pub born: Millis,
+    pub saved_at: Millis,
     /// Where its rows can be read together with other batches'.
-    pub place: Option<Place>,
+    pub place: Option<BundlePlace>,
 }
 
-impl Batch {
+impl TailBatch {
     /// `segments` must have exactly the rows of the tail entry.
-    pub fn of(TailEntry { offsets, files, .. }: &TailEntry, segments: Vec<Segment>, born: Millis) -> Self {
+    pub fn of(TailEntry { offsets, files, .. }: &TailEntry, segments: Vec<Segment>, saved_at: Millis) -> Self {
         Self {
             offsets: offsets.clone(),
             segments,
             spans: files.iter().flat_map(|file| file.spans.iter()).collect(),
             rows: files.iter().map(SegmentMeta::rows).sum(),
-            born,
+            saved_at,
             place: None,
         }
     }
@@ -48,18 +48,18 @@ impl Batch {
 
     /// Its share of its bundle.
     pub fn bundled_bytes(&self) -> usize {
-        let share = |it: &Place| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
+        let share = |it: &BundlePlace| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
         self.place.as_ref().map_or(0, share) as usize
     }
 }
 
-pub fn size_of(batches: &[Arc<Batch>]) -> FileLimits {
-    let sum = |size: fn(&Batch) -> u64| batches.iter().map(|batch| size(batch)).sum();
-    FileLimits { rows: sum(|batch| batch.rows), bytes: sum(Batch::decoded_bytes) }
+pub fn size_of(batches: &[Arc<TailBatch>]) -> FileLimits {
+    let sum = |size: fn(&TailBatch) -> u64| batches.iter().map(|batch| size(batch)).sum();
+    FileLimits { rows: sum(|batch| batch.rows), bytes: sum(TailBatch::decoded_bytes) }
 }
 
 /// How large the rows of `batches` may come out together. Sorting rows that packed well apart can make them far larger.
-pub fn output_limit(batches: &[Arc<Batch>]) -> FileLimits {
+pub fn output_limit(batches: &[Arc<TailBatch>]) -> FileLimits {
     /// Small batches may grow by this much, however many times their size that is.
     const SLACK_BYTES: u64 = 1 << 20;
     let FileLimits { rows, bytes } = size_of(batches);
@@ -67,7 +67,7 @@ pub fn output_limit(batches: &[Arc<Batch>]) -> FileLimits {
 }
 
 /// Makes writing fail with [`Error::TooLarge`] beyond [`output_limit`]. A single batch is always written.
-pub fn limit_output(rows: &mut Rows, batches: &[Arc<Batch>]) {
+pub fn limit_output(rows: &mut Rows, batches: &[Arc<TailBatch>]) {
     if batches.len() > 1 {
         rows.limit_output(output_limit(batches).bytes);
     }
