@@ -68,6 +68,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [estimates](estimates.md) | Bounds that hold: heavy tails, ratios, and the winners of a top-N |
 | [console](console.md) | The console |
 | [release](release.md) | What a build costs, why it was not halved, and how the binary is made portable |
+| [documents](documents.md) | Documents by task, the site, and what is checked in them |
 | [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |
 | [simulation](simulation.md), [independent-check](independent-check.md), [audit](audit.md), [separate-machines](separate-machines.md) | Four ways of trying to break the promises |
