@@ -23,3 +23,19 @@ It has three families of queries, which share the cluster's driver and the compa
   never read a cold file by ranges, because all its files were small enough to be fetched whole. Each row now carries 120 random bytes.
 
 It does not reach rolled-up days, approximate aggregates, or faults. The audit has those.
+
+## The first long run
+
+210,000 queries, and none was wrong. The aim is a million, which at about 35 a second for each seed needs some eight hours of one seed, or one hour of eight. The 160,000 of `aggregates`
+were `--queries 32000` with the seeds 11 to 15, and the others `--queries 25000 --seed 16`. The builds were those just before b330e1e.
+
+| Family | Right | Wrong | Refused as `too_large` | As `not_estimable` |
+|---|---|---|---|---|
+| `aggregates` | 153,653 | 0 | 4,556 | 1,791 |
+| `nested` | 25,000 | 0 | 0 | 0 |
+| `subqueries` | 25,000 | 0 | 0 | 0 |
+
+Of the 16,000 `aggregates` that were explained, 29% read a summary, 13% a second copy and 8% a sample; 13% were partitioned, 2% used the cache and 1.5% a sieve.
+Three of the eight phases have cold rows. On a build from before the fix of tuples ([bugs.md](bugs.md)), a run of 400 queries reported wrong answers for them, so the comparison does bite.
+
+It missed one bug that was in some of those builds: a regular expression in `HAVING` gave an internal error. A written test found that. The grammar has no such `HAVING`.
