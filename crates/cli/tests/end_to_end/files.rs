@@ -77,9 +77,15 @@ fn a_sum_of_rotten_bytes_does_not_stay_in_the_cache() {
 
 #[test]
 fn a_sum_of_rotten_bytes_leaves_the_cache_if_its_server_dies_before_the_recheck() {
-    let (mut cluster, right) = rotten(&["--recheck-interval", "1h"]);
-    let wrong = first_row(&cluster, SUM, true);
-    assert!(wrong[0] == right[0] && wrong[1] != right[1], "{wrong}");
+    // If the kernel writes the page back just before it rots, the file's times change, and its servers notice at once.
+    // Then no wrong sum gets into the cache, and there is nothing to test.
+    let with_wrong_sum = |_| {
+        let (cluster, right) = rotten(&["--recheck-interval", "1h"]);
+        let cached = first_row(&cluster, SUM, true);
+        assert_eq!(cached[0], right[0]);
+        (cached[1] != right[1]).then_some((cluster, right))
+    };
+    let (mut cluster, right) = (0..3).find_map(with_wrong_sum).expect("the rot is always noticed at once");
     for server in ["server-0", "server-1"] {
         cluster.signal(server, libc::SIGKILL);
     }

@@ -103,9 +103,9 @@ fn bad_events_are_kept_and_skipped() {
         ("[1, 2]", "object"),
         ("{\"id\": 1}", "__time"),
         ("{\"__time\": \"yesterday\"}", "__time"),
-        ("{\"__time\": 1, \"small\": \"7\"}", "small"),
+        ("{\"__time\": 1, \"small\": \"7.5\"}", "small"),
         ("{\"__time\": 1, \"big\": 9223372036854775808}", "big"),
-        ("{\"__time\": 1, \"tenant\": \"ghost\", \"flag\": 1}", "flag"),
+        ("{\"__time\": 1, \"tenant\": \"ghost\", \"flag\": 2}", "flag"),
         (&oversized, "limit"),
     ];
     let mut offsets = Vec::new();
