@@ -222,3 +222,8 @@ follower there, and 467 queries failed, nearly all at their deadline. No answer 
 Found by seed 7100141 of the simulation, in which the cluster did not settle. A job is set aside for ever longer if servers keep dying under it, but deaths were counted by
 segment, whatever the job. Four random kills during different kinds of job on the same segments added up. They are now counted for each kind apart. Four during jobs of one
 kind still cost ten minutes, since nothing tells them from a job that kills its server. No answer was wrong.
+
+## A long query could lose the last good copy of a file
+
+Found by seed 2000157. A file was damaged in deep storage and then compacted away. Its holders deleted their copies without a look at the original, as they do for garbage, and a long
+query whose lease still covered the file failed as unavailable. Files that a running long query may read are now released like those in use: only once deep storage has a good copy.

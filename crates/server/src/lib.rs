@@ -216,13 +216,14 @@ impl Handler for Server {
                 self.obey(epoch)?;
                 answer::<Hold>(for_all(files, |file| self.shelf.hold(WantedFile::Exactly(file), (epoch, turn))).await?)
             }
-            Request::Release(Release { turn, epoch, incarnation, garbage, spare }) => {
+            Request::Release(Release { turn, epoch, incarnation, garbage, spare, leased }) => {
                 self.obey(epoch)?;
                 if incarnation != self.leader.incarnation {
                     return Err(Refusal::Stale("the server has started again since".into()).into());
                 }
-                let files =
-                    garbage.into_iter().map(|id| (id, None)).chain(spare.into_iter().map(|it| (it.id, Some(it))));
+                let in_use =
+                    spare.into_iter().map(WantedFile::Exactly).chain(leased.into_iter().map(WantedFile::Named));
+                let files = garbage.into_iter().map(|id| (id, None)).chain(in_use.map(|it| (it.id(), Some(it))));
                 let release = |(id, in_use)| self.shelf.release(id, in_use, (epoch, turn));
                 answer::<Release>(for_all(files.collect(), release).await?)
             }

@@ -319,7 +319,7 @@ impl Shelf {
     }
 
     /// If the file is still `in_use`, this may be its last good copy.
-    pub async fn release(self: &Arc<Self>, id: FileId, in_use: Option<FileRef>, turn: Turn) -> Result<(), String> {
+    pub async fn release(self: &Arc<Self>, id: FileId, in_use: Option<WantedFile>, turn: Turn) -> Result<(), String> {
         // While it only waits, it ends with its caller. The coordinator asks again.
         let check = if in_use.is_some() { Some(self.checks.clone().acquire_owned().await) } else { None };
         let this = self.clone();
@@ -330,7 +330,7 @@ impl Shelf {
             if this.holds.lock().get(&id).is_some_and(|held| *held > turn) {
                 return Ok(());
             }
-            if let Some(wanted) = in_use.map(WantedFile::Exactly) {
+            if let Some(wanted) = in_use {
                 match wanted.read(&*this.env, &*this.disk).await {
                     Ok(ours) => this.back_up(wanted, ours).await?,
                     Err(FetchError::Damaged(_)) => {}

@@ -149,7 +149,7 @@ impl Rig {
     /// Of a file that is still in use.
     async fn release(&self, file: FileRef, epoch: u64, turn: u64) -> Release {
         let incarnation = *self.coordinator.0.wait().await;
-        Release { turn, epoch: Epoch(epoch), incarnation, garbage: Vec::new(), spare: vec![file] }
+        Release { turn, epoch: Epoch(epoch), incarnation, garbage: Vec::new(), spare: vec![file], leased: Vec::new() }
     }
 
     fn path(&self, file: FileRef) -> PathBuf {
@@ -340,6 +340,16 @@ async fn the_last_good_copy_goes_back_to_deep_storage_before_it_is_released() {
     assert!([lost, damaged, garbage].iter().all(|file| !rig.path(*file).exists()));
     assert_eq!(rig.sum(&[lost, damaged], true).await, Some(total(1) + total(2)));
     assert!(rig.deep.get(&garbage.id.path()).await.is_err());
+}
+
+#[tokio::test]
+async fn the_last_good_copy_is_saved_for_a_long_query_too() {
+    let rig = Rig::new();
+    let leased = rig.held(1).await;
+    rig.deep.restore(&leased.id.path(), "rubbish".into()).await.unwrap();
+    rig.call(Release { spare: Vec::new(), leased: vec![leased.id], ..rig.release(leased, 1, 9).await }).await.unwrap();
+    assert!(!rig.path(leased).exists());
+    assert_eq!(rig.sum(&[leased], true).await, Some(total(1)));
 }
 
 #[tokio::test]

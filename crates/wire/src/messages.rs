@@ -465,6 +465,9 @@ pub struct Release {
     pub garbage: Vec<FileId>,
     /// Files that it does. A good copy of one is deleted only once deep storage is seen to have one too.
     pub spare: Vec<FileRef>,
+    /// Files that the catalog does not refer to, but that a long query may still read. They are treated like the `spare`.
+    #[serde(with = "baton_types::format::Since0_3")]
+    pub leased: Vec<FileId>,
 }
 
 /// The files on the server's disk, less those that it has found damaged.

@@ -136,7 +136,8 @@ impl Handler for Server {
                 }
                 answer::<Hold>(())
             }
-            Request::Release(Release { garbage, spare, .. }) => {
+            Request::Release(Release { garbage, spare, leased, .. }) => {
+                let garbage = [garbage, leased].concat();
                 self.disk.files.lock().retain(|id| !garbage.contains(id) && spare.iter().all(|file| file.id != *id));
                 answer::<Release>(())
             }
