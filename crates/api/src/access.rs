@@ -56,11 +56,11 @@ pub fn new_token(name: &str) -> String {
 
 /// Lets everyone in only while there is neither an admin's token nor any user.
 #[derive(Default)]
-pub struct Door {
+pub struct Authenticator {
     admin: Option<[u8; 32]>,
 }
 
-impl Door {
+impl Authenticator {
     pub fn new(admin_token: Option<&str>) -> Self {
         Self { admin: admin_token.map(hash) }
     }

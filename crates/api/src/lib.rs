@@ -17,7 +17,7 @@ mod running;
 mod service;
 mod view;
 
-pub use access::{ADMIN, Caller, Credential, Door, new_token};
+pub use access::{ADMIN, Authenticator, Caller, Credential, new_token};
 pub use encode::csv_string;
 pub use error::{ApiError, Code, MAY_YET_HAPPEN};
 pub use service::{Query, Service};

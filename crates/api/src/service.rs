@@ -1,7 +1,7 @@
 //! Runs a query of any protocol: on one pinned version, listed, measured and cancellable.
 
 use crate::{
-    ApiError, Caller, Code, Credential, Door,
+    ApiError, Authenticator, Caller, Code, Credential,
     running::{Record, Registry},
     view::View,
 };
@@ -42,7 +42,7 @@ pub struct Service {
     pub broker: Arc<Broker>,
     pub engine: Engine,
     pub log: Arc<dyn Log>,
-    pub(crate) door: Door,
+    pub(crate) authenticator: Authenticator,
     registry: Arc<Registry>,
     /// Looked up once: every query records here.
     seconds: metrics::Histogram,
@@ -108,21 +108,21 @@ impl<'a> Query<'a> {
 }
 
 impl Service {
-    pub fn new(broker: Arc<Broker>, engine: Engine, log: Arc<dyn Log>, door: Door) -> Arc<Self> {
+    pub fn new(broker: Arc<Broker>, engine: Engine, log: Arc<dyn Log>, authenticator: Authenticator) -> Arc<Self> {
         let seconds = metrics::histogram!("baton_query_seconds");
         let complete = metrics::counter!("baton_queries_total", "outcome" => "complete");
         let registry = Arc::new(Registry::new(broker.clone()));
-        Arc::new(Self { broker, engine, log, door, registry, seconds, complete })
+        Arc::new(Self { broker, engine, log, authenticator, registry, seconds, complete })
     }
 
     /// As of the catalog's head.
     pub async fn identify(&self, credential: &Credential) -> Result<Caller, ApiError> {
-        self.door.identify(credential, self.broker.head().await?)
+        self.authenticator.identify(credential, self.broker.head().await?)
     }
 
     /// Turns strangers away early and cheaply. It may let in a user who has just been dropped; [`Self::run`] does not.
     pub async fn recognise(&self, credential: &Credential) -> Result<(), ApiError> {
-        match self.door.identify(credential, self.broker.newest()) {
+        match self.authenticator.identify(credential, self.broker.newest()) {
             Ok(_) => Ok(()),
             Err(_) => self.identify(credential).await.map(drop),
         }
@@ -135,7 +135,7 @@ impl Service {
             Ok(Ok(head)) => head,
             _ => self.broker.newest(),
         };
-        if self.door.identify(credential, catalog)?.reads_everything() {
+        if self.authenticator.identify(credential, catalog)?.reads_everything() {
             return Ok(());
         }
         Err(Code::Forbidden.because("a broker's metrics are for users who may read all of every table"))
@@ -167,7 +167,7 @@ impl Service {
         let (mut entry, cancelled) =
             self.registry.enter(Record { id, label, user, text: text.clone(), at, started, end: None });
         // Rights come from the pinned version. In a newer one, a table's name may stand for another table.
-        let identify = |catalog| self.door.identify(query.by, catalog);
+        let identify = |catalog| self.authenticator.identify(query.by, catalog);
         let filtered = Arc::new(AtomicBool::new(false));
         let work = |pinned, catalog| match identify(catalog) {
             Ok(caller) => Either::Left(work(Arc::new(View {

@@ -2,7 +2,7 @@
 
 use crate::{
     gather::{Reader, Replies},
-    way::Way,
+    strategy::Strategy,
 };
 use baton_catalog::{PlannedSegment, ScanPlan, Table};
 use baton_scan::{Input, Limits, Partial, run_here};
@@ -167,7 +167,7 @@ impl<'a> Reader<'a> {
         let erased = self.erased_rows(batches.collect());
         // Nodes must make every group, since the subtraction can change which are the first.
         let scan = Arc::new(Scan { top: None, ..Scan::clone(self.scan) });
-        let replies = match self.read_pieces(plan, &Way::whole(&scan)).await {
+        let replies = match self.read_pieces(plan, &Strategy::whole(&scan)).await {
             // A summary may be out of reach while the rows below it are not, and an expression may fail on erased keys alone.
             Err(QueryError::Missing(_) | QueryError::Invalid(_)) => return Ok(None),
             replies => replies?,

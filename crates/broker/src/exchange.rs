@@ -7,7 +7,7 @@
 use crate::{
     gather::{Reader, Replies},
     peers::Peer,
-    way::Way,
+    strategy::Strategy,
 };
 use arrow_array::RecordBatch;
 use baton_catalog::Role;
@@ -179,7 +179,9 @@ impl GroupBy<'_> {
             let reader = self.reader.for_step(&step.scan);
             let replies = match step.input {
                 None => {
-                    reader.read(reader.plan(self.intervals), &Way::partitioned(&step.scan, self.partitioned())).await?
+                    reader
+                        .read(reader.plan(self.intervals), &Strategy::partitioned(&step.scan, self.partitioned()))
+                        .await?
                 }
                 Some(input) => {
                     let groups = &self.plan.exchanges[input];

@@ -26,10 +26,10 @@ mod rounds;
 mod route;
 mod rows_gone;
 mod shapes;
+mod strategy;
 mod system;
 mod trace;
 mod tuning;
-mod way;
 
 use arrow_array::{cast::AsArray, types::Int64Type};
 pub use replay::StagedReplay;
@@ -54,14 +54,14 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use {gather::Reader, peers::Peers, pinned::Pinned, reuse::Windows, way::Way};
+use {gather::Reader, peers::Peers, pinned::Pinned, reuse::Windows, strategy::Strategy};
 
 pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use busy::BusyConfig;
 pub use exchange::Partitioning;
 pub use lease::Lease;
 pub use quota::Quota;
-pub use reuse::Tending;
+pub use reuse::BackgroundRefresh;
 pub use trace::Stats;
 pub use tuning::{TuningConfig, report::user_tag};
 
@@ -86,7 +86,7 @@ pub struct Config {
     pub busy: BusyConfig,
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
-    pub tending: Tending,
+    pub background_refresh: BackgroundRefresh,
     /// Cached windows that slide by a multiple of this step are prefetched. The simulation lowers it.
     pub least_prefetched_step: Millis,
     pub tuning: TuningConfig,
@@ -107,7 +107,7 @@ impl Config {
             busy: BusyConfig::default(),
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
-            tending: Tending::default(),
+            background_refresh: BackgroundRefresh::default(),
             least_prefetched_step: baton_types::time::MINUTE,
             tuning: TuningConfig::default(),
         }
@@ -259,7 +259,12 @@ impl Broker {
             rechecks: rechecks::Rechecks::new(env.clone(), transport.clone()),
             peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
-            windows: Windows::new(config.cache_bytes, config.tending, config.least_prefetched_step, env.random()),
+            windows: Windows::new(
+                config.cache_bytes,
+                config.background_refresh,
+                config.least_prefetched_step,
+                env.random(),
+            ),
             erased_rows: corrections::ErasedRowsCache::new(),
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
@@ -283,7 +288,7 @@ impl Broker {
         });
         broker.env.start(busy::keep_reviewing(broker.clone()));
         broker.env.start(quota::keep_collecting(broker.clone()));
-        broker.env.start(reuse::keep_tending(broker.clone()));
+        broker.env.start(reuse::refresh_in_background(broker.clone()));
         broker.env.start(reuse::keep_prefetching(broker.clone()));
         broker.env.start(tuning::keep_saving_log(broker.clone()));
         broker.env.start(tuning::keep_tuning(broker.clone(), name));
@@ -453,9 +458,9 @@ impl Broker {
             segments: table.plan_segments(segments, &scan, &table.retained().into(), |_| false),
             ..ScanPlan::default()
         };
-        let way = Way::first(&scan);
+        let strategy = Strategy::first(&scan);
         let replies =
-            timeout(QueryOptions::LONGEST, reader.read(plan, &way)).await.map_err(|_| QueryError::Deadline)??;
+            timeout(QueryOptions::LONGEST, reader.read(plan, &strategy)).await.map_err(|_| QueryError::Deadline)??;
         let counted = replies.merge_into(None, &scan, &reader.reservation())?.finish(&scan)?;
         Ok(counted.column(0).as_primitive::<Int64Type>().value(0))
     }

@@ -2,7 +2,7 @@
 //!
 //! A probe only saves work. If it fails, the deletion goes ahead without one, and hides the same rows.
 
-use crate::{Broker, QueryOptions, corrections::write_one, gather::Reader, way::Way};
+use crate::{Broker, QueryOptions, corrections::write_one, gather::Reader, strategy::Strategy};
 use arrow_array::{
     RecordBatch,
     cast::AsArray,
@@ -173,9 +173,10 @@ impl<'a> Search<'a> {
             let id = QueryId(self.broker.env.random());
             let options =
                 QueryOptions { timeout: PROBE_TIMEOUT, summaries: false, verify: true, ..QueryOptions::new(id) };
-            let (reader, way) = (Reader::new(self.broker, self.catalog, self.table, scan, options), Way::first(scan));
+            let (reader, strategy) =
+                (Reader::new(self.broker, self.catalog, self.table, scan, options), Strategy::first(scan));
             *reader.priority.lock() = Priority::Foreseen;
-            match timeout_at(self.deadline, reader.read(plan.clone(), &way)).await {
+            match timeout_at(self.deadline, reader.read(plan.clone(), &strategy)).await {
                 Err(_) => break,
                 Ok(Err(QueryError::Overloaded(_))) => sleep(OVERLOAD_PAUSE).await,
                 Ok(replies) => {

@@ -8,8 +8,8 @@ use crate::{
     Broker, Lease, QueryOptions,
     gather::Reader,
     memory::{OwnedReservation, Reservation},
+    strategy::Strategy,
     trace::Trace,
-    way::Way,
 };
 use arrow_array::RecordBatch;
 use baton_catalog::{PlannedSegment, Role, ScanPlan, Table, TailPiece};
@@ -229,7 +229,7 @@ impl<'a> Rounds<'a> {
         let nodes = self.broker.newest();
         let reader = Reader::new(self.broker, &nodes, self.table, self.scan, self.options);
         *reader.trace.lock() = std::mem::take(&mut *self.trace.lock());
-        let replies = reader.read(plan, &Way::whole(self.scan)).await;
+        let replies = reader.read(plan, &Strategy::whole(self.scan)).await;
         *self.trace.lock() = std::mem::take(&mut *reader.trace.lock());
         let (replies, scan, reserved) = (replies?, self.scan.clone(), reader.reservation());
         let partial = reader.work(replies.bytes(), move || replies.merge_into(None, &scan, &reserved)).await?;

@@ -23,7 +23,7 @@ const STRIPE_CHOICES: usize = 3;
 
 /// A piece on its way to being answered.
 #[derive(Clone)]
-pub(crate) struct Errand<'a> {
+pub(crate) struct SubRequest<'a> {
     pub piece: Piece,
     /// The segment, unless it is a piece of the tail.
     pub segment: Option<&'a SegmentEntry>,
@@ -53,7 +53,7 @@ fn share(rows: u64, spans: &Intervals, wanted: &Intervals) -> u64 {
     (rows as f64 * wanted as f64 / spans.length() as f64) as u64
 }
 
-impl<'a> Errand<'a> {
+impl<'a> SubRequest<'a> {
     fn new(piece: Piece, spans: Option<&'a Intervals>, rows: u64, holders: SmallVec<[NodeId; 4]>) -> Self {
         let (hopeless, last_failure) = (SmallVec::new(), None);
         Self {
@@ -82,8 +82,9 @@ impl<'a> Errand<'a> {
             }),
         };
         let rows = share(rows, &segment.file.spans, &planned.piece.intervals) / if seeks { 8 } else { 1 };
-        let errand = Self::new(Piece::File(planned.piece), Some(&segment.file.spans), rows, segment.holders.clone());
-        Self { segment: Some(segment), ..errand }
+        let sub_request =
+            Self::new(Piece::File(planned.piece), Some(&segment.file.spans), rows, segment.holders.clone());
+        Self { segment: Some(segment), ..sub_request }
     }
 
     pub fn of_tail(piece: TailPiece, table: &Table) -> Self {
@@ -131,29 +132,29 @@ impl<'a> Errand<'a> {
     }
 }
 
-/// Divides errands among nodes. `disfavour` is `None` for a node that does not exist, and 2 or more for one that seems
+/// Divides sub-requests among nodes. `disfavour` is `None` for a node that does not exist, and 2 or more for one that seems
 /// gone. The same `affinity` prefers the same nodes, which keeps a dashboard's requests few and their data warm.
-/// `servers` says of each whether it is likely to fail at a read-through. Also returns the errands for which nobody is left.
+/// `servers` says of each whether it is likely to fail at a read-through. Also returns the sub-requests for which nobody is left.
 pub(crate) fn route<'a>(
-    errands: Vec<Errand<'a>>,
+    sub_requests: Vec<SubRequest<'a>>,
     affinity: u64,
     mut disfavour: impl FnMut(NodeId) -> Option<u8>,
     servers: impl Fn() -> Vec<(NodeId, bool)>,
-) -> (BTreeMap<Target, Vec<Errand<'a>>>, Vec<Errand<'a>>) {
+) -> (BTreeMap<Target, Vec<SubRequest<'a>>>, Vec<SubRequest<'a>>) {
     let (mut routed, mut stranded) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     let mut nodes: BTreeMap<NodeId, (Option<u8>, u64)> = BTreeMap::new();
     let servers = std::cell::LazyCell::new(servers);
-    for errand in errands {
+    for sub_request in sub_requests {
         let mut state = |node| *nodes.entry(node).or_insert_with(|| (disfavour(node), 0));
-        let holders = errand.holders.iter().enumerate().filter_map(|(position, &node)| {
+        let holders = sub_request.holders.iter().enumerate().filter_map(|(position, &node)| {
             let (disfavour, rows) = state(node);
-            let staler = errand.first_is_fresher && position > 0;
+            let staler = sub_request.first_is_fresher && position > 0;
             Some(((disfavour?, staler, rows / ROWS_BEFORE_SPREADING, mix((affinity, node))), node))
         });
         let target = holders.min().map(|(_, node)| Target { node, read_through: false }).or_else(|| {
-            let Piece::File(piece) = &errand.piece else { return None };
+            let Piece::File(piece) = &sub_request.piece else { return None };
             // Every broker sends a file to the same server, which then fetches it once.
-            let left = servers.iter().filter(|it| errand.may_read_through(it.0));
+            let left = servers.iter().filter(|it| sub_request.may_read_through(it.0));
             let ranked = left.filter_map(|&(node, failed)| {
                 Some((state(node).0? + 2 * u8::from(failed), mix((piece.file.id, node)), node))
             });
@@ -161,31 +162,31 @@ pub(crate) fn route<'a>(
         });
         match target {
             Some(target) => {
-                nodes.entry(target.node).and_modify(|(_, rows)| *rows += errand.rows);
-                routed.entry(target).or_default().push(errand);
+                nodes.entry(target.node).and_modify(|(_, rows)| *rows += sub_request.rows);
+                routed.entry(target).or_default().push(sub_request);
             }
-            None => stranded.push(errand),
+            None => stranded.push(sub_request),
         }
     }
     (routed, stranded)
 }
 
-/// Gives each stripe's errands to one of its servers, or to a few if they are large. `load` is `None` for a server that
-/// is out of favour. Also returns the errands that are in no stripe, or have been tried before: those go to their holders.
+/// Gives each stripe's sub-requests to one of its servers, or to a few if they are large. `load` is `None` for a server that
+/// is out of favour. Also returns the sub-requests that are in no stripe, or have been tried before: those go to their holders.
 pub(crate) fn route_by_stripe<'a>(
-    errands: Vec<Errand<'a>>,
+    sub_requests: Vec<SubRequest<'a>>,
     stripes: &Stripes,
     affinity: u64,
     mut load: impl FnMut(NodeId) -> Option<u32>,
-) -> (BTreeMap<Target, Vec<Errand<'a>>>, Vec<Errand<'a>>) {
+) -> (BTreeMap<Target, Vec<SubRequest<'a>>>, Vec<SubRequest<'a>>) {
     let (mut routed, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    // For each stripe, the server that is being given its errands, and their rows.
+    // For each stripe, the server that is being given its sub-requests, and their rows.
     let mut current = BTreeMap::<usize, (Target, u64)>::new();
-    for errand in errands {
+    for sub_request in sub_requests {
         let Some((stripe, servers)) =
-            errand.segment.filter(|_| errand.last_failure.is_none()).and_then(|it| stripes.of(it))
+            sub_request.segment.filter(|_| sub_request.last_failure.is_none()).and_then(|it| stripes.of(it))
         else {
-            rest.push(errand);
+            rest.push(sub_request);
             continue;
         };
         if current.get(&stripe).is_none_or(|(_, rows)| *rows >= ROWS_BEFORE_SPREADING_IN_A_STRIPE) {
@@ -197,10 +198,10 @@ pub(crate) fn route_by_stripe<'a>(
         }
         match current.get_mut(&stripe) {
             Some((target, rows)) => {
-                *rows += errand.rows;
-                routed.entry(*target).or_default().push(errand);
+                *rows += sub_request.rows;
+                routed.entry(*target).or_default().push(sub_request);
             }
-            None => rest.push(errand),
+            None => rest.push(sub_request),
         }
     }
     (routed, rest)

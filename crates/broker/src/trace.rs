@@ -1,6 +1,6 @@
 //! How a scan was answered, for `stats` and `EXPLAIN`.
 
-use crate::way::Way;
+use crate::strategy::Strategy;
 use baton_catalog::{ScanPlan, Table};
 use baton_types::{ChoiceId, Interval, Intervals, Level, NodeId, SummaryId};
 use baton_wire::RowsRead;
@@ -94,8 +94,8 @@ impl Trace {
         self.read.raw + self.read.summarised + self.read.indexed * INDEXED_ROW
     }
 
-    pub fn read_as(&mut self, way: &Way) {
-        self.sieve = way.scan.sieve.as_ref().map(|sieve| (sieve.open.len(), 1 << sieve.bits));
+    pub fn read_as(&mut self, strategy: &Strategy) {
+        self.sieve = strategy.scan.sieve.as_ref().map(|sieve| (sieve.open.len(), 1 << sieve.bits));
     }
 
     pub fn mirrored(&mut self, pieces: usize) {

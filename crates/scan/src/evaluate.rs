@@ -1,6 +1,6 @@
 //! Evaluates one expression over columns in memory, as ingestion does for a table's `as` and `where`.
 
-use crate::{Partial, fold::Folder, frame::Frame, select::cost::StepBudget};
+use crate::{Partial, fold::Aggregator, frame::Frame, select::cost::StepBudget};
 use arrow_array::ArrayRef;
 use baton_types::{
     ColumnType, QueryError,
@@ -29,20 +29,20 @@ pub fn evaluate(
     let scan = Scan { filter: Filter::TRUE, output: Output::Rows(vec![expr.clone()]), top: None, sieve: None };
     let (frame, hashes) =
         (Frame::of_arrays(columns.iter().map(|(kind, array)| (*kind, array)), rows), Default::default());
-    let mut folder = Folder::new(&scan, &hashes, StepBudget::of(0), limits.bytes);
-    let mut reading = folder.open_frame(&frame)?;
+    let mut aggregator = Aggregator::new(&scan, &hashes, StepBudget::of(0), limits.bytes);
+    let mut reading = aggregator.open_frame(&frame)?;
     if reading.worst_nanos > limits.worst_nanos {
         return Err(Exhausted.into());
     }
     work_budget::within(limits.steps, || {
         while !reading.is_done() {
-            folder.fold_frame(&mut reading)?;
-            if folder.heap_bytes() > limits.bytes {
+            aggregator.fold_frame(&mut reading)?;
+            if aggregator.heap_bytes() > limits.bytes {
                 return Err(QueryError::from(Exhausted));
             }
         }
         Ok(())
     })??;
-    let (partial, _): (Partial, _) = folder.end()?;
+    let (partial, _): (Partial, _) = aggregator.end()?;
     Ok(partial.finish_within(&scan, &|_| Ok(()))?.column(0).clone())
 }

@@ -3,7 +3,7 @@
 use crate::{
     Partial, Reserve, ScanError,
     error::Result,
-    fold::Folder,
+    fold::Aggregator,
     partial::Groups,
     partitioned::keys,
     select::{batch::Batch, cost::StepBudget},
@@ -130,18 +130,18 @@ pub fn run_stage(
     reserve(result.get_array_memory_size())?;
     let frame = Frame::of_arrays(scan.kinds().into_iter().zip(result.columns()), result.num_rows());
     let hashes = Default::default();
-    let mut folder = Folder::new(stage, &hashes, StepBudget::of(0), usize::MAX);
-    let (mut reading, mut reserved) = (folder.open_frame(&frame)?, 0);
+    let mut aggregator = Aggregator::new(stage, &hashes, StepBudget::of(0), usize::MAX);
+    let (mut reading, mut reserved) = (aggregator.open_frame(&frame)?, 0);
     let worst_nanos = if reading.may_overrun { usize::MAX } else { reading.worst_nanos };
     if worst_nanos > most_nanos {
         return Ok(None);
     }
     while !reading.is_done() {
-        let bytes = reading.held_bytes + folder.heap_bytes();
+        let bytes = reading.held_bytes + aggregator.heap_bytes();
         reserve(bytes.saturating_sub(reserved))?;
         reserved = reserved.max(bytes);
-        baton_types::work_budget::watched(&|| reserve(0).is_ok(), || folder.fold_frame(&mut reading))?;
+        baton_types::work_budget::watched(&|| reserve(0).is_ok(), || aggregator.fold_frame(&mut reading))?;
     }
-    let (partial, _): (Partial, _) = folder.end()?;
+    let (partial, _): (Partial, _) = aggregator.end()?;
     partial.finish_within(stage, reserve).map(Some)
 }

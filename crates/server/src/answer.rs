@@ -61,8 +61,8 @@ impl Server {
         let series = self.recheck.series();
         let mut left = self.scan_pieces(&mut answer, asked, false).await?;
         if let Some(striping) = request.striping {
-            self.shelf.extra.lock().note_striping(striping);
-            left.iter().for_each(|((_, piece), _)| drop(self.shelf.start_extra_copy(piece.file)));
+            self.segment_cache.extra.lock().note_striping(striping);
+            left.iter().for_each(|((_, piece), _)| drop(self.segment_cache.start_extra_copy(piece.file)));
         }
         if request.read_through {
             let not_held = left.into_iter().map(|(asked, _)| asked).collect();
@@ -74,7 +74,7 @@ impl Server {
 
     /// Adds to the answer the pieces that can be read. Returns the others.
     ///
-    /// A scan keeps its files open, though the shelf may have let go of them, and a file of thousands of columns has a
+    /// A scan keeps its files open, though the segment cache may have let go of them, and a file of thousands of columns has a
     /// megabyte of metadata. So many files are read in rounds.
     pub(crate) async fn scan_pieces<'a>(
         &self,
@@ -128,7 +128,7 @@ impl Server {
                 Verdict::Spoilt(inputs) => inputs,
             };
             for (asked @ (_, piece), _) in spoilt.into_iter().rev().map(|input| open.remove(input)) {
-                self.shelf.suspect(piece.file);
+                self.segment_cache.suspect(piece.file);
                 left.push((asked, format!("its copy of {} is damaged or gone", piece.file.id)));
             }
         }
@@ -153,7 +153,7 @@ impl Server {
     ) -> Vec<(Asked<'a>, Source)> {
         let (mut open, mut bytes) = (Vec::with_capacity(rest.len()), 0);
         while let Some(&asked) = rest.front().filter(|_| bytes <= most_bytes) {
-            if let Some(mapped) = self.shelf.opened(&asked.1.file) {
+            if let Some(mapped) = self.segment_cache.opened(&asked.1.file) {
                 bytes += mapped.segment.metadata_bytes();
                 open.push((asked, Source::Disk(mapped)));
                 rest.pop_front();

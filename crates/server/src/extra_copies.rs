@@ -1,9 +1,9 @@
 //! Copies of busy files that this server has not been told to hold. See [`baton_wire::Striping`].
 //!
 //! They are a cache that no catalog knows of: a copy is made when a broker asks for the file, and dropped when none has
-//! for a while. It has no name on the disk, so a restart leaves nothing behind. This module decides, and the shelf fetches.
+//! for a while. It has no name on the disk, so a restart leaves nothing behind. This module decides, and the segment cache fetches.
 
-use crate::shelf::Mapped;
+use crate::segment_cache::Mapped;
 use baton_types::{FileRef, TableId};
 use baton_wire::Striping;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

@@ -70,7 +70,7 @@ pub struct Run {
 
 impl Server {
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
-        let _kept = self.shelf.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
+        let _kept = self.segment_cache.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
         let opened = self.open_for_job(request.inputs()).await?;
         let RunJob { limits, memory_bytes, read_at, spec, job, samples } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
@@ -94,7 +94,7 @@ impl Server {
         // A file that changed under the job can have caused any result, and any error.
         for (file, source) in &run.opened.files {
             if !self.is_intact(source) || outputs.is_err() && self.is_damaged(source).await {
-                self.shelf.suspect(*file);
+                self.segment_cache.suspect(*file);
                 return Err(failed(format!("its copy of {} is damaged", file.id)));
             }
         }
@@ -142,12 +142,16 @@ impl Server {
     async fn open_for_job(&self, pieces: Vec<&SegmentPiece>) -> Result<Opened, CallError> {
         let in_memory = &AtomicU64::new(0);
         let open = |file: FileRef| async move {
-            let _fetching = if self.shelf.has(file.id) { None } else { Some(self.borrowed.reserve(file.bytes).await) };
+            let _fetching = if self.segment_cache.has(file.id) {
+                None
+            } else {
+                Some(self.read_through_cache.reserve(file.bytes).await)
+            };
             let mut source = self.open(file, true).await.map_err(failed)?;
             if let Source::DeepStore(segment) = &source {
                 let bytes = segment.decoded_bytes();
-                if in_memory.fetch_add(bytes, Ordering::Relaxed) + bytes > self.borrowed.round_bytes() {
-                    source = Source::Disk(Arc::new(self.shelf.spill(file, segment).await.map_err(failed)?));
+                if in_memory.fetch_add(bytes, Ordering::Relaxed) + bytes > self.read_through_cache.round_bytes() {
+                    source = Source::Disk(Arc::new(self.segment_cache.spill(file, segment).await.map_err(failed)?));
                 }
             }
             Ok::<_, CallError>((file, source))

@@ -13,7 +13,7 @@ mod read_through;
 mod recheck;
 mod sample;
 mod scrub;
-mod shelf;
+mod segment_cache;
 mod source;
 mod summarise;
 
@@ -31,8 +31,8 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ranges::{CacheSizes, RangeReader};
 use recheck::Recheck;
-use shelf::Shelf;
-use source::Borrowed;
+use segment_cache::SegmentCache;
+use source::ReadThroughCache;
 use std::{
     sync::{
         Arc,
@@ -107,9 +107,9 @@ pub struct Server {
     deep: DeepStore,
     pool: Arc<Pool>,
     exchange: Arc<Exchange>,
-    shelf: Arc<Shelf>,
+    segment_cache: Arc<SegmentCache>,
     recheck: Arc<Recheck>,
-    borrowed: Borrowed,
+    read_through_cache: ReadThroughCache,
     ranges: RangeReader,
     /// For the metadata of the files that scans keep open.
     scanned_metadata: Budget,
@@ -130,13 +130,13 @@ impl Server {
         pool: Arc<Pool>,
     ) -> Arc<Self> {
         let deep = DeepStore::new(env.clone(), deep);
-        let shelf = Shelf::start(env.clone(), disk.clone(), deep.clone(), &config);
+        let segment_cache = SegmentCache::start(env.clone(), disk.clone(), deep.clone(), &config);
         for round in [scrub::Round::Copies, scrub::Round::Originals] {
-            env.start(scrub::run(env.clone(), shelf.clone(), config.clone(), round));
+            env.start(scrub::run(env.clone(), segment_cache.clone(), config.clone(), round));
         }
         let recheck = Arc::new(Recheck::new(config.open_file_bytes / 2, env.random()));
-        env.start(recheck.clone().run(env.clone(), shelf.clone(), config.recheck_interval, config.threads));
-        let reporting = shelf.clone();
+        env.start(recheck.clone().run(env.clone(), segment_cache.clone(), config.recheck_interval, config.threads));
+        let reporting = segment_cache.clone();
         let report = move || Report {
             problem: reporting.problem(),
             threads: config.threads as u32,
@@ -146,14 +146,16 @@ impl Server {
             stripings: reporting.extra.lock().stripings(),
             ..Report::default()
         };
-        let borrowed = Borrowed::new(config.read_through_bytes);
-        let cache =
-            CacheSizes { memory_bytes: borrowed.range_cache_bytes(), disk_bytes: config.read_through_disk_bytes };
+        let read_through_cache = ReadThroughCache::new(config.read_through_bytes);
+        let cache = CacheSizes {
+            memory_bytes: read_through_cache.range_cache_bytes(),
+            disk_bytes: config.read_through_disk_bytes,
+        };
         let server = Arc::new(Self {
-            ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, borrowed.room()),
+            ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
-            borrowed,
+            read_through_cache,
             scanned_metadata: Budget::new(config.open_file_bytes / 2),
             job_memory: Budget::new(config.job_bytes),
             summarisers: Arc::new(Semaphore::new((config.threads / 2).max(2))),
@@ -161,7 +163,7 @@ impl Server {
             env,
             deep,
             pool,
-            shelf,
+            segment_cache,
             recheck,
         });
         server.env.start(server.clone().keep_tidying_extra_copies());
@@ -174,7 +176,7 @@ impl Server {
             sleep(EXTRA_COPIES_TIDY_INTERVAL).await;
             // While no coordinator leads, nothing is added to the disk, so the last figure holds.
             room = self.leader.welcome().map_or(room, |welcome| welcome.extra_copy_bytes);
-            let mut extra = self.shelf.extra.lock();
+            let mut extra = self.segment_cache.extra.lock();
             extra.tidy(room);
             metrics::gauge!("baton_server_extra_copy_bytes").set(extra.bytes() as f64);
         }
@@ -214,7 +216,9 @@ impl Handler for Server {
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { turn, epoch, files }) => {
                 self.obey(epoch)?;
-                answer::<Hold>(for_all(files, |file| self.shelf.hold(WantedFile::Exactly(file), (epoch, turn))).await?)
+                answer::<Hold>(
+                    for_all(files, |file| self.segment_cache.hold(WantedFile::Exactly(file), (epoch, turn))).await?,
+                )
             }
             Request::Release(Release { turn, epoch, incarnation, garbage, spare, leased }) => {
                 self.obey(epoch)?;
@@ -224,24 +228,24 @@ impl Handler for Server {
                 let in_use =
                     spare.into_iter().map(WantedFile::Exactly).chain(leased.into_iter().map(WantedFile::Named));
                 let files = garbage.into_iter().map(|id| (id, None)).chain(in_use.map(|it| (it.id(), Some(it))));
-                let release = |(id, in_use)| self.shelf.release(id, in_use, (epoch, turn));
+                let release = |(id, in_use)| self.segment_cache.release(id, in_use, (epoch, turn));
                 answer::<Release>(for_all(files.collect(), release).await?)
             }
             Request::Inventory(Inventory { epoch }) => {
                 self.obey(epoch)?;
-                answer::<Inventory>(self.shelf.inventory().await)
+                answer::<Inventory>(self.segment_cache.inventory().await)
             }
             Request::VerifyOriginals(VerifyOriginals { files }) => {
-                let mend = |file| async move { self.shelf.mend(WantedFile::Exactly(file)).await.map(drop) };
+                let mend = |file| async move { self.segment_cache.mend(WantedFile::Exactly(file)).await.map(drop) };
                 answer::<VerifyOriginals>(for_all(files, mend).await?)
             }
-            Request::CheckOriginal(CheckOriginal { file }) => match self.shelf.check_original(file).await {
+            Request::CheckOriginal(CheckOriginal { file }) => match self.segment_cache.check_original(file).await {
                 Ok(()) => answer::<CheckOriginal>(None),
                 Err(FetchError::Damaged(damage)) => answer::<CheckOriginal>(Some(damage)),
                 Err(FetchError::Unavailable(why)) => Err(CallError::Failed(why)),
             },
             Request::CopyAhead(CopyAhead { file }) => {
-                if let Some(copied) = self.shelf.start_extra_copy(file) {
+                if let Some(copied) = self.segment_cache.start_extra_copy(file) {
                     _ = copied.await;
                 }
                 answer::<CopyAhead>(())

@@ -32,13 +32,13 @@ impl Server {
         scan: &Arc<Scan>,
         asked: Vec<Asked<'a>>,
     ) -> Result<Declined<'a>, CallError> {
-        let small_bytes = self.borrowed.small_file_bytes();
+        let small_bytes = self.read_through_cache.small_file_bytes();
         // A packed file is small, and only a fetch of all of it knows where to find it.
         let (small, large): (Vec<_>, Vec<_>) =
             asked.into_iter().partition(|(_, piece)| piece.file.bytes <= small_bytes || piece.file.packed.is_some());
         let mut declined = Vec::new();
-        for (round, bytes) in rounds(small, |(_, piece)| piece.file.bytes, self.borrowed.round_bytes()) {
-            let _memory = self.borrowed.reserve(bytes).await;
+        for (round, bytes) in rounds(small, |(_, piece)| piece.file.bytes, self.read_through_cache.round_bytes()) {
+            let _memory = self.read_through_cache.reserve(bytes).await;
             declined.extend(self.scan_pieces(answer, round, true).await?);
         }
         for batch in large.chunks(PLANS_AT_ONCE) {
@@ -63,7 +63,8 @@ impl Server {
                 Err(error) => declined.push((asked, reason(&error))),
             }
         }
-        let mut rounds = rounds(plans, |(_, plan)| plan.memory_bytes(), self.borrowed.round_bytes()).into_iter();
+        let mut rounds =
+            rounds(plans, |(_, plan)| plan.memory_bytes(), self.read_through_cache.round_bytes()).into_iter();
         let mut fetched = self.fetch_round(rounds.next()).await;
         // The next round is fetched during the scan. It may wait for this round's memory, which the scan frees by itself.
         while let Some(round) = fetched {
@@ -77,7 +78,8 @@ impl Server {
 
     async fn fetch_round<'a>(&self, round: Option<(Vec<(Asked<'a>, ReadPlan)>, u64)>) -> Option<Round<'a>> {
         let (plans, bytes) = round?;
-        let mut round = Round { open: Vec::new(), failed: Vec::new(), _memory: self.borrowed.reserve(bytes).await };
+        let mut round =
+            Round { open: Vec::new(), failed: Vec::new(), _memory: self.read_through_cache.reserve(bytes).await };
         let (asked, reads): (Vec<_>, Vec<_>) =
             plans.into_iter().map(|(asked, plan)| (asked, self.ranges.read(plan))).unzip();
         for (asked, read) in asked.into_iter().zip(join_all(reads).await) {

@@ -4,7 +4,7 @@
 //! compared with its checksum again soon afterwards. If that fails, the copy is replaced. Each reply names the round
 //! that will check what it read, and a broker keeps a partial only if that round finds no damage. See journal/rot.md.
 
-use crate::shelf::{Mapped, Shelf};
+use crate::segment_cache::{Mapped, SegmentCache};
 use baton_types::{Budget, Env, EnvExt, Reservation};
 use baton_wire::{AwaitRecheck, RecheckId, Rechecked};
 use parking_lot::Mutex;
@@ -110,7 +110,13 @@ impl Recheck {
         }
     }
 
-    pub async fn run(self: Arc<Self>, env: Arc<dyn Env>, shelf: Arc<Shelf>, interval: Duration, threads: usize) {
+    pub async fn run(
+        self: Arc<Self>,
+        env: Arc<dyn Env>,
+        segment_cache: Arc<SegmentCache>,
+        interval: Duration,
+        threads: usize,
+    ) {
         let mut pause = interval;
         loop {
             _ = timeout(pause, self.is_full.notified()).await;
@@ -132,7 +138,7 @@ impl Recheck {
                 let file = mapped.segment.file_ref(mapped.id);
                 tracing::error!(file = %file.id, "a copy was damaged while in use; recent answers may have been wrong");
                 metrics::counter!("baton_server_rotten_files_total").increment(1);
-                shelf.suspect(file);
+                segment_cache.suspect(file);
                 this.series = env.random();
             }
             self.ended.send_replace(this);

@@ -3,7 +3,7 @@
 //! There are two rounds. One reads this server's copies. The other also reads their originals in deep storage, and is much
 //! slower, since those bytes may be charged for, and a store keeps redundant copies of its own.
 
-use crate::{Config, shelf::Shelf};
+use crate::{Config, segment_cache::SegmentCache};
 use baton_holder::WantedFile;
 use baton_types::Env;
 use std::{sync::Arc, time::Duration};
@@ -18,9 +18,9 @@ pub enum Round {
     Originals,
 }
 
-pub async fn run(env: Arc<dyn Env>, shelf: Arc<Shelf>, config: Config, round: Round) {
+pub async fn run(env: Arc<dyn Env>, segment_cache: Arc<SegmentCache>, config: Config, round: Round) {
     // From a random place, or a server that restarts often would check the same few files for ever.
-    let files = shelf.inventory().await;
+    let files = segment_cache.inventory().await;
     let mut last = files.get(env.random() as usize % files.len().max(1)).copied().unwrap_or_default();
     drop(files);
     let time_for = |bytes: u64, rate: u64| Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
@@ -29,13 +29,13 @@ pub async fn run(env: Arc<dyn Env>, shelf: Arc<Shelf>, config: Config, round: Ro
     loop {
         sleep(config.scrub_pause).await;
         if round == Round::Copies {
-            shelf.settle_doubts().await;
+            segment_cache.settle_doubts().await;
         }
-        let Some(id) = shelf.after(last).await else { continue };
+        let Some(id) = segment_cache.after(last).await else { continue };
         last = id;
         let checked = match round {
-            Round::Copies => shelf.mend_copy(id).await,
-            Round::Originals => shelf.mend(WantedFile::Named(id)).await,
+            Round::Copies => segment_cache.mend_copy(id).await,
+            Round::Originals => segment_cache.mend(WantedFile::Named(id)).await,
         };
         let Ok(bytes) = checked.inspect_err(|why| tracing::debug!(file = %id, why, "a file was not scrubbed")) else {
             continue;

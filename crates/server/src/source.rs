@@ -1,6 +1,6 @@
 //! Where a file is read from: this server's disk or, read through, deep storage.
 
-use crate::{Server, ranges::cache_of, shelf::Mapped};
+use crate::{Server, ranges::cache_of, segment_cache::Mapped};
 use baton_catalog::SegmentPiece;
 use baton_holder::WantedFile;
 use baton_scan::Input;
@@ -67,13 +67,13 @@ const SMALL_FILE_BYTES: u64 = 1 << 20;
 const SMALL_FILES_AT_ONCE: u64 = 64;
 
 /// Files that were read through, in memory.
-pub struct Borrowed {
+pub struct ReadThroughCache {
     cache: Cache<FileRef, Segment, BySize, FixedState>,
     /// For the files that scans and jobs are fetching or reading.
     room: Budget,
 }
 
-impl Borrowed {
+impl ReadThroughCache {
     pub fn new(bytes: u64) -> Self {
         let bytes = bytes.max(KIB);
         Self { cache: cache_of(bytes / WHOLE_FILES_SHARE, BySize), room: Budget::new(bytes) }
@@ -105,20 +105,21 @@ impl Borrowed {
 impl Server {
     /// Opens this server's copy or, failing that, the one in deep storage if it may `read_through`.
     pub(crate) async fn open(&self, file: FileRef, read_through: bool) -> Result<Source, String> {
-        let own = match self.shelf.opened(&file) {
+        let own = match self.segment_cache.opened(&file) {
             Some(mapped) => Ok(mapped),
-            None => self.shelf.open(file).await,
+            None => self.segment_cache.open(file).await,
         };
         if own.is_ok() || !read_through {
             return own.map(Source::Disk);
         }
         // Those who want the same file share one fetch.
-        let fetched = self.borrowed.cache.get_or_insert_async(&file, self.deep.fetch(WantedFile::Exactly(file))).await;
+        let fetched =
+            self.read_through_cache.cache.get_or_insert_async(&file, self.deep.fetch(WantedFile::Exactly(file))).await;
         fetched.map(Source::DeepStore).map_err(|error| format!("deep storage: {error}"))
     }
 
     /// Whether nothing has written to the file since it was opened.
     pub(crate) fn is_intact(&self, source: &Source) -> bool {
-        source.on_disk().is_none_or(|mapped| self.shelf.is_unchanged(mapped))
+        source.on_disk().is_none_or(|mapped| self.segment_cache.is_unchanged(mapped))
     }
 }

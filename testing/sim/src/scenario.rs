@@ -1,7 +1,7 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
 use crate::world::{Dice, Weather, ms};
-use baton_broker::{BusyConfig, Partitioning, SieveSizes, Tending, TuningConfig};
+use baton_broker::{BackgroundRefresh, BusyConfig, Partitioning, SieveSizes, TuningConfig};
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -226,7 +226,7 @@ impl Scenario {
         let cache_bytes = dice.one_of([256 << 10, 8 << 20]);
         // So that a top-N of a few groups goes through a sieve.
         let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
-        let tending = Tending { every: dice.duration(500, 5_000), rows_for_a_read: 5 };
+        let background_refresh = BackgroundRefresh { every: dice.duration(500, 5_000), rows_for_a_read: 5 };
         // So that some group-bys of a few hundred groups are partitioned, in several runs.
         let partitioning = Partitioning { most_groups: dice.one_of([30, 200, 100_000]), table_groups: 64 };
         let interval = dice.duration(2_000, 8_000);
@@ -243,7 +243,7 @@ impl Scenario {
             cache_bytes,
             sieves,
             partitioning,
-            tending,
+            background_refresh,
             least_prefetched_step: SECOND,
             ..baton_broker::Config::new(node, coordinators)
         };

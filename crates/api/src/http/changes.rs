@@ -1,7 +1,7 @@
 //! The changes that destroy data. With `?dry_run=true` each says how much, and changes nothing.
 
 use super::{
-    guard::Ruling,
+    guard::TableAdmin,
     message::{self, Json, Options, Reply},
 };
 use crate::{ApiError, Code, Query};
@@ -54,7 +54,7 @@ pub struct OnePartition {
 }
 
 pub(super) async fn count(
-    Ruling { by, table }: &Ruling,
+    TableAdmin { by, table }: &TableAdmin,
     time: impl Into<Intervals>,
     filter: Filter,
 ) -> Result<i64, ApiError> {
@@ -67,88 +67,88 @@ pub(super) async fn count(
     Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
 }
 
-pub async fn drop(named: Ruling, Options(mode): Options<Mode>) -> Reply {
+pub async fn drop(access: TableAdmin, Options(mode): Options<Mode>) -> Reply {
     if mode.dry_run {
-        if let Ok(Ok(rows)) = timeout(DROP_COUNT_TIMEOUT, count(&named, Interval::ALL, Filter::TRUE)).await {
+        if let Ok(Ok(rows)) = timeout(DROP_COUNT_TIMEOUT, count(&access, Interval::ALL, Filter::TRUE)).await {
             return Ok(json!({"rows": rows}).into());
         }
         // A table whose files are lost can still be dropped. The catalog's count includes the rows that are hidden.
-        return Ok(json!({"rows": named.table.stored_rows()}).into());
+        return Ok(json!({"rows": access.table.stored_rows()}).into());
     }
-    named.commit(&format!("the drop of table {}", named.table.spec.name), Op::DropTable(named.table.id)).await
+    access.commit(&format!("the drop of table {}", access.table.spec.name), Op::DropTable(access.table.id)).await
 }
 
-pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Json<Delete>) -> Reply {
+pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what): Json<Delete>) -> Reply {
     if what.interval.is_none() && what.condition.is_none() {
         return Err(Code::BadRequest.because("say which rows to delete, with an interval, a condition or both"));
     }
     let interval = what.interval.as_deref().map_or(Ok(Interval::ALL), message::interval)?;
     let filter = match &what.condition {
-        Some(text) => named.service.engine.untrusted_filter(text, &named.table.spec).await?,
+        Some(text) => access.service.engine.untrusted_filter(text, &access.table.spec).await?,
         None => Filter::TRUE,
     };
     if let Some(names) = what.forget {
         let mut columns = Vec::new();
         for name in names {
             let unknown = || Code::BadRequest.because(format!("{name:?} is no column that can be forgotten"));
-            let stored = named.table.spec.columns.find(&name).ok_or_else(unknown)?.stored_columns();
+            let stored = access.table.spec.columns.find(&name).ok_or_else(unknown)?.stored_columns();
             columns.extend(stored.into_iter().map(|it| it.name));
         }
-        return forget(named, mode, interval, filter, Forget { columns, may_drop_summaries: what.drop_summaries })
+        return forget(access, mode, interval, filter, Forget { columns, may_drop_summaries: what.drop_summaries })
             .await;
     }
     // The commit decides, but a dry run should say so too, and a refusal need not wait for a probe.
-    named.table.require_applicable(interval, &filter).map_err(CallError::from)?;
+    access.table.require_applicable(interval, &filter).map_err(CallError::from)?;
     if mode.dry_run {
         check_stored_filter(&filter).map_err(CallError::from)?;
-        return Ok(json!({"rows": count(&named, interval, filter).await?}).into());
+        return Ok(json!({"rows": count(&access, interval, filter).await?}).into());
     }
-    let probe = named.service.broker.probe(named.table.id, interval, &filter).await;
-    commit_deletion(&named, TableOp::Delete { interval, filter, probe }, json!({})).await
+    let probe = access.service.broker.probe(access.table.id, interval, &filter).await;
+    commit_deletion(&access, TableOp::Delete { interval, filter, probe }, json!({})).await
 }
 
 /// The client need not wait for the rest of the probe, which only saves work.
-async fn commit_deletion(named: &Ruling, deletion: TableOp, reply: Value) -> Reply {
-    let reply = named.change_with_reply("a deletion", deletion, reply).await?;
+async fn commit_deletion(access: &TableAdmin, deletion: TableOp, reply: Value) -> Reply {
+    let reply = access.change_with_reply("a deletion", deletion, reply).await?;
     if let Some(version) = reply["version"].as_u64() {
-        let (broker, table) = (named.service.broker.clone(), named.table.id);
+        let (broker, table) = (access.service.broker.clone(), access.table.id);
         tokio::spawn(async move { broker.finish_probe(table, Version(version)).await });
     }
     Ok(reply)
 }
 
 /// A deletion that names columns to forget. Its reply says where rows go on counting.
-async fn forget(named: Ruling, mode: Mode, interval: Interval, filter: Filter, forget: Forget) -> Reply {
-    let dropped = named.table.judge_forgetting(interval, &filter, &forget).map_err(CallError::from)?;
+async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filter, forget: Forget) -> Reply {
+    let dropped = access.table.judge_forgetting(interval, &filter, &forget).map_err(CallError::from)?;
     let dropped: Vec<_> = dropped.iter().map(|summary| summary.definition.to_string()).collect();
-    let rolled_up = named.table.rolled_up_days(interval).intersect(&interval.into());
+    let rolled_up = access.table.rolled_up_days(interval).intersect(&interval.into());
     let still_counted_in = (!rolled_up.is_empty()).then(|| rolled_up.hull().to_string());
     let mut reply = json!({"still_counted_in": still_counted_in, "dropped_summaries": dropped});
     if mode.dry_run {
         check_stored_filter(&filter).map_err(CallError::from)?;
-        reply["rows"] = count(&named, Intervals::from(interval).subtract(&rolled_up), filter).await?.into();
+        reply["rows"] = count(&access, Intervals::from(interval).subtract(&rolled_up), filter).await?.into();
         return Ok(reply.into());
     }
-    let probe = named.service.broker.probe(named.table.id, interval, &filter).await;
-    commit_deletion(&named, TableOp::Forget { interval, filter, forget, probe }, reply).await
+    let probe = access.service.broker.probe(access.table.id, interval, &filter).await;
+    commit_deletion(&access, TableOp::Forget { interval, filter, forget, probe }, reply).await
 }
 
 pub async fn rollback(
-    named: Ruling,
+    access: TableAdmin,
     Options(mode): Options<Mode>,
     Json(Rollback { version }): Json<Rollback>,
 ) -> Reply {
     if !mode.dry_run {
-        return named.change("a rollback", TableOp::Rollback(version)).await;
+        return access.change("a rollback", TableOp::Rollback(version)).await;
     }
-    let tombstone = named.table.tombstones.iter().find(|tombstone| tombstone.version == version);
+    let tombstone = access.table.tombstones.iter().find(|tombstone| tombstone.version == version);
     let Some((Cause::Restorable { added }, interval)) =
         tombstone.map(|tombstone| (&tombstone.cause, tombstone.interval))
     else {
         let why = format!("version {version} is no replacement that can still be undone; `baton status` lists those");
         return Err(Code::NotFound.because(why));
     };
-    let rows = named.service.broker.count_visible(&named.caller.catalog, &named.table, added).await?;
+    let rows = access.service.broker.count_visible(&access.caller.catalog, &access.table, added).await?;
     Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
 }
 
@@ -158,7 +158,11 @@ pub struct SetClock {
     now: String,
 }
 
-pub async fn set_clock(named: Ruling, Options(mode): Options<Mode>, Json(SetClock { now }): Json<SetClock>) -> Reply {
+pub async fn set_clock(
+    access: TableAdmin,
+    Options(mode): Options<Mode>,
+    Json(SetClock { now }): Json<SetClock>,
+) -> Reply {
     let malformed = || Code::BadRequest.because("now: give the true time, like 2030-01-31T12:00:00Z");
     let now = time::parse(&now).ok_or_else(malformed)?;
     let clock = SystemEnv.now();
@@ -167,18 +171,18 @@ pub async fn set_clock(named: Ruling, Options(mode): Options<Mode>, Json(SetCloc
         return Err(Code::BadRequest.because(why));
     }
     if !mode.dry_run {
-        return named.change("setting the clock", TableOp::SetClock(now.min(clock))).await;
+        return access.change("setting the clock", TableOp::SetClock(now.min(clock))).await;
     }
-    let expiring = Interval::new(Interval::ALL.from, named.table.retained_from(&named.table.spec, now));
-    Ok(json!({"rows": count(&named, expiring, Filter::TRUE).await?}).into())
+    let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&access.table.spec, now));
+    Ok(json!({"rows": count(&access, expiring, Filter::TRUE).await?}).into())
 }
 
 /// What the partition's leader says of it, and its tail.
-async fn partition(named: &Ruling, partition: Partition) -> Result<(PartitionReport, &Tail), ApiError> {
-    let status = super::cluster::leader_status(&named.service).await?;
-    let tables = status.tables.into_iter().filter(|table| table.id == named.table.id);
+async fn partition(access: &TableAdmin, partition: Partition) -> Result<(PartitionReport, &Tail), ApiError> {
+    let status = super::cluster::leader_status(&access.service).await?;
+    let tables = status.tables.into_iter().filter(|table| table.id == access.table.id);
     let report = tables.flat_map(|table| table.partitions).find(|report| report.partition == partition);
-    let found = report.zip(named.table.tails.get(partition.0 as usize).map(|tail| &**tail));
+    let found = report.zip(access.table.tails.get(partition.0 as usize).map(|tail| &**tail));
     found.ok_or_else(|| Code::NotFound.because(format!("there is no partition {partition}")))
 }
 
@@ -191,8 +195,8 @@ pub struct SkipRequest {
     at_most_once: bool,
 }
 
-pub async fn skip(named: Ruling, Options(mode): Options<Mode>, Json(which): Json<SkipRequest>) -> Reply {
-    let (PartitionReport { partition, state, .. }, tail) = partition(&named, which.partition).await?;
+pub async fn skip(access: TableAdmin, Options(mode): Options<Mode>, Json(which): Json<SkipRequest>) -> Reply {
+    let (PartitionReport { partition, state, .. }, tail) = partition(&access, which.partition).await?;
     let Ingestion::Stopped { reason, saved, resume, resume_at_most_once, log } = state else {
         return Err(Code::Conflict.because(format!("partition {partition} has not stopped; see `baton status`")));
     };
@@ -200,11 +204,11 @@ pub async fn skip(named: Ruling, Options(mode): Options<Mode>, Json(which): Json
     if mode.dry_run {
         return Ok(json!({"from": tail.log_offset(saved), "to": resume, "reason": reason}).into());
     }
-    named.change("a skip", TableOp::Skip { partition, saved, resume, log }).await
+    access.change("a skip", TableOp::Skip { partition, saved, resume, log }).await
 }
 
-pub async fn give_up(named: Ruling, Options(mode): Options<Mode>, Json(which): Json<OnePartition>) -> Reply {
-    let (PartitionReport { partition, lost, .. }, tail) = partition(&named, which.partition).await?;
+pub async fn give_up(access: TableAdmin, Options(mode): Options<Mode>, Json(which): Json<OnePartition>) -> Reply {
+    let (PartitionReport { partition, lost, .. }, tail) = partition(&access, which.partition).await?;
     let blocked = tail.blocked_by(&lost);
     let Some(last) = blocked.last() else {
         let why = match lost.len() {
@@ -221,7 +225,7 @@ pub async fn give_up(named: Ruling, Options(mode): Options<Mode>, Json(which): J
     if !mode.dry_run {
         let what = format!("the loss of {rows} rows in {interval}, at offsets {from} to {to} of partition {partition}");
         let lost = files.iter().map(|it| it.file.id).collect();
-        return named.change_with_reply(&what, TableOp::GiveUp { partition, lost }, reply).await;
+        return access.change_with_reply(&what, TableOp::GiveUp { partition, lost }, reply).await;
     }
     Ok(reply.into())
 }

@@ -1,7 +1,7 @@
 //! Appends to the built-in log. Events are not looked at here: the ingester rejects the bad ones, by offset.
 
 use super::{
-    guard::Writing,
+    guard::TableWriter,
     idempotency::request_key,
     message::{self, Options, Reply},
 };
@@ -26,7 +26,7 @@ pub struct Target {
 }
 
 pub async fn append(
-    Writing { by, table }: Writing,
+    TableWriter { by, table }: TableWriter,
     Options(target): Options<Target>,
     headers: HeaderMap,
     body: Body,

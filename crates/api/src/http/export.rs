@@ -86,7 +86,7 @@ async fn send_rows(
                 _ = ticks.tick() => Frame::Progress(json!({"progress": f64::from(lease.progress()) / 1e3})),
             };
             // An export can take hours, and must not outlive the rights that it began with.
-            if by.service.door.identify(&by.credential, by.service.broker.newest())?.rights_tag() != rights {
+            if by.service.authenticator.identify(&by.credential, by.service.broker.newest())?.rights_tag() != rights {
                 return Err(Code::Forbidden.because("your rights have changed since the export began"));
             }
             send(to_client, frame).await?;

@@ -103,16 +103,16 @@ impl FromRequestParts<Arc<Service>> for Admin {
 }
 
 /// A user with a right on the table that the path names.
-pub struct Named<const NEED: u8> {
+pub struct TableAccess<const NEED: u8> {
     pub by: Known,
     pub table: Arc<Table>,
 }
 
-pub type Looking = Named<0>;
-pub type Writing = Named<1>;
-pub type Ruling = Named<2>;
+pub type TableViewer = TableAccess<0>;
+pub type TableWriter = TableAccess<1>;
+pub type TableAdmin = TableAccess<2>;
 
-impl<const NEED: u8> FromRequestParts<Arc<Service>> for Named<NEED> {
+impl<const NEED: u8> FromRequestParts<Arc<Service>> for TableAccess<NEED> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
@@ -146,7 +146,7 @@ impl Known {
     }
 }
 
-impl<const NEED: u8> Named<NEED> {
+impl<const NEED: u8> TableAccess<NEED> {
     pub async fn change(&self, what: &str, op: TableOp) -> Reply {
         self.change_with_reply(what, op, json!({})).await
     }
@@ -157,7 +157,7 @@ impl<const NEED: u8> Named<NEED> {
     }
 }
 
-impl<const NEED: u8> Deref for Named<NEED> {
+impl<const NEED: u8> Deref for TableAccess<NEED> {
     type Target = Known;
 
     fn deref(&self) -> &Known {

@@ -1,7 +1,7 @@
 //! A load: begun, sent as segment files, and then finished in one commit or abandoned.
 
 use super::{
-    guard::Writing,
+    guard::TableWriter,
     idempotency::request_key,
     message::{self, Json, Name, Reply},
 };
@@ -38,21 +38,21 @@ pub struct Finish {
 
 /// A replacement destroys rows, and a sampled load ends exact answers for its time. So each of their steps takes more
 /// than the right to write.
-fn check_right(named: &Writing, replaces_or_is_sampled: bool) -> Result<(), ApiError> {
-    named.caller.rows(&named.table.spec.name, if replaces_or_is_sampled { Right::Admin } else { Right::Write })?;
+fn check_right(access: &TableWriter, replaces_or_is_sampled: bool) -> Result<(), ApiError> {
+    access.caller.rows(&access.table.spec.name, if replaces_or_is_sampled { Right::Admin } else { Right::Write })?;
     Ok(())
 }
 
-fn id(named: &Writing, Name(name): Name) -> Result<LoadId, ApiError> {
+fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiError> {
     let id = LoadId(name.parse().map_err(|_| Code::NotFound.because(format!("{name:?} is not the id of a load")))?);
-    let load = named.table.loads.get(&id);
-    check_right(named, load.is_some_and(|load| load.replace.is_some() || load.sampled.is_some())).map(|()| id)
+    let load = access.table.loads.get(&id);
+    check_right(access, load.is_some_and(|load| load.replace.is_some() || load.sampled.is_some())).map(|()| id)
 }
 
-pub async fn begin(named: Writing, Json(begin): Json<Begin>) -> Reply {
+pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
-    check_right(&named, replace.is_some() || begin.sampled.is_some())?;
-    let reply = json!({"load": load.to_string(), "max_file_bytes": named.service.broker.max_upload_bytes()});
+    check_right(&access, replace.is_some() || begin.sampled.is_some())?;
+    let reply = json!({"load": load.to_string(), "max_file_bytes": access.service.broker.max_upload_bytes()});
     let op = match begin.sampled {
         None => TableOp::BeginLoad { load, replace },
         Some(Sampled { one_in, interval }) => {
@@ -60,22 +60,22 @@ pub async fn begin(named: Writing, Json(begin): Json<Begin>) -> Reply {
             TableOp::BeginSampledLoad { load, replace, sampled }
         }
     };
-    named.change_with_reply("the start of a load", op, reply).await
+    access.change_with_reply("the start of a load", op, reply).await
 }
 
-pub async fn upload(named: Writing, load: Name, headers: HeaderMap, body: Body) -> Reply {
-    let key = request_key(&headers, &named)?;
-    let (load, broker) = (id(&named, load)?, &named.service.broker);
+pub async fn upload(access: TableWriter, load: Name, headers: HeaderMap, body: Body) -> Reply {
+    let key = request_key(&headers, &access)?;
+    let (load, broker) = (id(&access, load)?, &access.service.broker);
     let limit = broker.max_upload_bytes().max(LEAST_BODY_LIMIT) as usize;
     let (file, _memory) = message::read_within(&broker.uploads, UPLOAD_COPIES, body, limit).await?;
-    let rows = broker.stage(named.table.id, load, file, key).await?;
+    let rows = broker.stage(access.table.id, load, file, key).await?;
     Ok(json!({"rows": rows}).into())
 }
 
-pub async fn finish(named: Writing, load: Name, Json(Finish { files }): Json<Finish>) -> Reply {
-    named.change("a load", TableOp::FinishLoad { load: id(&named, load)?, files }).await
+pub async fn finish(access: TableWriter, load: Name, Json(Finish { files }): Json<Finish>) -> Reply {
+    access.change("a load", TableOp::FinishLoad { load: id(&access, load)?, files }).await
 }
 
-pub async fn abort(named: Writing, load: Name) -> Reply {
-    named.change("an abandoned load", TableOp::AbortLoad(id(&named, load)?)).await
+pub async fn abort(access: TableWriter, load: Name) -> Reply {
+    access.change("an abandoned load", TableOp::AbortLoad(id(&access, load)?)).await
 }

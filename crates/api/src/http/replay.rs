@@ -2,7 +2,7 @@
 
 use super::{
     changes::Mode,
-    guard::Ruling,
+    guard::TableAdmin,
     message::{Json, Options, Reply},
 };
 use baton_broker::StagedReplay;
@@ -18,9 +18,9 @@ pub struct Batch {
     up_to: Option<Version>,
 }
 
-pub async fn replay(named: Ruling, Json(Batch { up_to }): Json<Batch>) -> Reply {
-    let (broker, up_to) = (&named.service.broker, up_to.unwrap_or(named.caller.catalog.version));
-    let Some(StagedReplay { replay, rows, lost, reason }) = broker.stage_replay(&named.table, up_to).await? else {
+pub async fn replay(access: TableAdmin, Json(Batch { up_to }): Json<Batch>) -> Reply {
+    let (broker, up_to) = (&access.service.broker, up_to.unwrap_or(access.caller.catalog.version));
+    let Some(StagedReplay { replay, rows, lost, reason }) = broker.stage_replay(&access.table, up_to).await? else {
         return Ok(json!({"done": true, "up_to": up_to}).into());
     };
     let reply = json!({
@@ -35,17 +35,17 @@ pub async fn replay(named: Ruling, Json(Batch { up_to }): Json<Batch>) -> Reply 
         "lost": lost,
     });
     let load = replay.load;
-    let committed = named.change_with_reply("a replay", TableOp::FinishReplay(replay), reply).await;
+    let committed = access.change_with_reply("a replay", TableOp::FinishReplay(replay), reply).await;
     if committed.is_err() {
-        broker.abandon_load(&named.table, load).await;
+        broker.abandon_load(&access.table, load).await;
     }
     committed
 }
 
-pub async fn discard(named: Ruling, Options(mode): Options<Mode>) -> Reply {
-    let reply = json!({"events": named.table.replayable()});
+pub async fn discard(access: TableAdmin, Options(mode): Options<Mode>) -> Reply {
+    let reply = json!({"events": access.table.replayable()});
     if mode.dry_run {
         return Ok(reply.into());
     }
-    named.change_with_reply("discarding the rejected events", TableOp::ForgetRejects(Millis::MAX), reply).await
+    access.change_with_reply("discarding the rejected events", TableOp::ForgetRejects(Millis::MAX), reply).await
 }

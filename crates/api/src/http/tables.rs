@@ -3,7 +3,7 @@
 use super::{
     backlog::wait_until_saved,
     changes,
-    guard::{Admin, Known, Looking, Ruling},
+    guard::{Admin, Known, TableAdmin, TableViewer},
     message::{Json, Options, Reply},
     table_file,
 };
@@ -31,9 +31,9 @@ pub struct ShowMode {
     tuned_layout: bool,
 }
 
-pub async fn show(named: Looking, Options(mode): Options<ShowMode>) -> impl IntoResponse {
-    let spec = if mode.tuned_layout { json!(named.table.physical.spec) } else { json!(named.table.spec.as_file()) };
-    ([(header::ETAG, format!("\"{}\"", named.table.declared_at))], axum::Json(spec))
+pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> impl IntoResponse {
+    let spec = if mode.tuned_layout { json!(access.table.physical.spec) } else { json!(access.table.spec.as_file()) };
+    ([(header::ETAG, format!("\"{}\"", access.table.declared_at))], axum::Json(spec))
 }
 
 /// The revision that `If-Match` names. `None` without that header, or for `*`.
@@ -66,27 +66,27 @@ pub struct UpdateMode {
 }
 
 pub async fn update(
-    named: Ruling,
+    access: TableAdmin,
     headers: HeaderMap,
     Options(mode): Options<UpdateMode>,
     Json(spec): Json<TableSpec>,
 ) -> Reply {
     // Without If-Match, the update still depends on the definition that the checks below have seen.
-    let declared_at = expected_revision(&headers)?.unwrap_or(named.table.declared_at);
-    if table_file::connects_differently(&named.table.spec, &spec) {
-        named.caller.require_admin()?;
+    let declared_at = expected_revision(&headers)?.unwrap_or(access.table.declared_at);
+    if table_file::connects_differently(&access.table.spec, &spec) {
+        access.caller.require_admin()?;
     }
-    let mut spec = table_file::compile(&named.service, spec, Some(&named.table.spec)).await?;
-    named.caller.catalog.check_update(&named.table, &spec).map_err(CallError::from)?;
-    let lasting = LastingChanges::between(&named.table.spec, &spec);
+    let mut spec = table_file::compile(&access.service, spec, Some(&access.table.spec)).await?;
+    access.caller.catalog.check_update(&access.table, &spec).map_err(CallError::from)?;
+    let lasting = LastingChanges::between(&access.table.spec, &spec);
     if mode.dry_run {
         let now = SystemEnv.now();
-        let expiring = Interval::new(Interval::ALL.from, named.table.retained_from(&spec, now));
+        let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&spec, now));
         let mut reply = json!(lasting);
-        reply["rows"] = changes::count(&named, expiring, Filter::TRUE).await?.into();
-        if spec.keep_raw_if_shorter_than(&named.table.spec).is_some() {
-            let closing = Interval::new(expiring.to.max(named.table.closing.due_before), raw_from(&spec, now));
-            reply["rolled_up_rows"] = changes::count(&named, closing, Filter::TRUE).await?.into();
+        reply["rows"] = changes::count(&access, expiring, Filter::TRUE).await?.into();
+        if spec.keep_raw_if_shorter_than(&access.table.spec).is_some() {
+            let closing = Interval::new(expiring.to.max(access.table.closing.due_before), raw_from(&spec, now));
+            reply["rolled_up_rows"] = changes::count(&access, closing, Filter::TRUE).await?.into();
         }
         return Ok(reply.into());
     }
@@ -97,7 +97,7 @@ pub async fn update(
             "this {what}; add ?confirm=true (--yes) to go ahead, or to rename a column give it \"was\": its old name"
         )));
     }
-    if let Some(retention) = spec.retention_if_shorter_than(&named.table.spec)
+    if let Some(retention) = spec.retention_if_shorter_than(&access.table.spec)
         && !mode.confirm
     {
         return Err(Code::Conflict.because(format!(
@@ -105,7 +105,7 @@ pub async fn update(
              them, or ?confirm=true to go ahead"
         )));
     }
-    if let Some(raw) = spec.keep_raw_if_shorter_than(&named.table.spec)
+    if let Some(raw) = spec.keep_raw_if_shorter_than(&access.table.spec)
         && !mode.confirm
     {
         return Err(Code::Conflict.because(format!(
@@ -113,20 +113,20 @@ pub async fn update(
              summaries of them; add ?dry_run=true to count them, or ?confirm=true to go ahead"
         )));
     }
-    if spec.field_of(TIME) != named.table.spec.field_of(TIME) {
+    if spec.field_of(TIME) != access.table.spec.field_of(TIME) {
         let consequence =
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
-        wait_until_saved(&named.service, &named.table, |_| true, consequence).await?;
+        wait_until_saved(&access.service, &access.table, |_| true, consequence).await?;
     }
     // An update that is confirmed waits too, since its sender may have meant to confirm something else.
     let consequence = "this change removes their topic; nothing was changed. Try again when `baton status` shows no \
         lag, or add ?confirm=true (--yes) to leave them unread";
-    let drained = wait_until_saved(&named.service, &named.table, |log| !log.is_read_by(&spec), consequence).await;
+    let drained = wait_until_saved(&access.service, &access.table, |log| !log.is_read_by(&spec), consequence).await;
     if !mode.confirm {
         drained?;
     }
-    table_file::fix_start(&named.service, &mut spec, Some(&named.table.spec)).await?;
-    named.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await
+    table_file::fix_start(&access.service, &mut spec, Some(&access.table.spec)).await?;
+    access.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await
 }
 
 #[derive(serde::Deserialize)]
@@ -135,7 +135,7 @@ pub struct Budget {
     budget: Option<f64>,
 }
 
-pub async fn advice(Ruling { by, table }: Ruling, Options(Budget { budget }): Options<Budget>) -> Reply {
+pub async fn advice(TableAdmin { by, table }: TableAdmin, Options(Budget { budget }): Options<Budget>) -> Reply {
     if budget.is_some_and(|budget| !(0.0..=100.0).contains(&budget)) {
         return Err(Code::BadRequest.because("budget: give a share of the raw bytes, like 0.5"));
     }
@@ -148,6 +148,6 @@ pub fn progress(tail: &Tail) -> Value {
     json!({"cut": cut, "sealed": sealed, "saved": saved})
 }
 
-pub async fn offsets(named: Looking) -> Reply {
-    Ok(named.table.partitions().map(|(id, tail)| (id.to_string(), progress(tail))).collect::<Value>().into())
+pub async fn offsets(access: TableViewer) -> Reply {
+    Ok(access.table.partitions().map(|(id, tail)| (id.to_string(), progress(tail))).collect::<Value>().into())
 }

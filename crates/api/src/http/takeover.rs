@@ -80,7 +80,7 @@ async fn take_over(service: &Service, id: QueryId, record: &LongQuery) -> Result
     let encoded = fetch(service, &record.saved_path(id), &stored).await?;
     let saved = SystemEnv.background(move || decode::<SavedQuery>(&encoded)).await;
     let SavedQuery { credential, request, began_at, catalog } = saved.map_err(|error| Code::Internal.because(error))?;
-    let caller = service.door.identify(&credential, catalog.clone())?;
+    let caller = service.authenticator.identify(&credential, catalog.clone())?;
     let (request, _held) = message::parse::<Request>(&request, QUERY_COPIES)?;
 
     let mut query = request.long_query(&credential, Lease::taken_over(began_at, id, catalog, !caller.has_row_filter()));

@@ -3,7 +3,7 @@
 //! `sys.segments` has the same facts, but builds a row of text for every segment of every table, for each query.
 
 use super::{
-    guard::Ruling,
+    guard::TableAdmin,
     message::{self, Options, Reply},
 };
 use baton_catalog::{Catalog, SegmentEntry, Table};
@@ -23,7 +23,7 @@ pub struct View {
     page: u16,
 }
 
-pub async fn show(Ruling { by, table }: Ruling, Options(view): Options<View>) -> Reply {
+pub async fn show(TableAdmin { by, table }: TableAdmin, Options(view): Options<View>) -> Reply {
     let asked = view.interval.as_deref().map(message::interval).transpose()?;
     let window = asked.map_or(Interval::ALL, |asked| asked.intersect(Interval::ALL));
     let catalog = by.caller.catalog.clone();

@@ -55,7 +55,7 @@ pub async fn list(Admin(by): Admin) -> Reply {
 }
 
 pub async fn create(Admin(by): Admin, Json(NewUser { name }): Json<NewUser>) -> Reply {
-    if by.service.door.is_open(&by.caller.catalog) {
+    if by.service.authenticator.is_open(&by.caller.catalog) {
         let why = "a first user would lock everyone else out; start the brokers with --admin-token-file first";
         return Err(Code::Conflict.because(why));
     }
@@ -81,7 +81,7 @@ async fn issue(by: &Known, name: String, op: fn([u8; 32]) -> UserOp) -> Reply {
 }
 
 pub async fn drop(Admin(by): Admin, Name(name): Name) -> Reply {
-    if by.service.door.opens_without(&name, &by.caller.catalog) {
+    if by.service.authenticator.opens_without(&name, &by.caller.catalog) {
         let why = "without its last user this broker would let everyone in; start it with --admin-token-file first";
         return Err(Code::Conflict.because(why));
     }

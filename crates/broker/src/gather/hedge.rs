@@ -4,7 +4,7 @@ use super::round::{Round, is_easily_repeated, rows};
 use crate::{
     overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
-    route::{Errand, Target},
+    route::{SubRequest, Target},
 };
 use baton_types::NodeId;
 use std::{sync::Arc, time::Duration};
@@ -28,11 +28,11 @@ pub(super) const HOPELESS_SILENCE: Duration = Duration::from_secs(3);
 
 impl<'a> Round<'_, 'a> {
     /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
-    pub async fn until_hedge_is_due(&self, peer: &Arc<Peer>, target: Target, errands: &[Errand<'a>]) {
-        let (peers, rows) = (&self.reader.broker.peers, rows(errands));
-        let factor = if errands.iter().all(Errand::has_other_holder) { 1 } else { LAST_HOLDER_FACTOR };
+    pub async fn until_hedge_is_due(&self, peer: &Arc<Peer>, target: Target, sub_requests: &[SubRequest<'a>]) {
+        let (peers, rows) = (&self.reader.broker.peers, rows(sub_requests));
+        let factor = if sub_requests.iter().all(SubRequest::has_other_holder) { 1 } else { LAST_HOLDER_FACTOR };
         let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
-        let bytes: u64 = if target.read_through { errands.iter().map(Errand::file_bytes).sum() } else { 0 };
+        let bytes: u64 = if target.read_through { sub_requests.iter().map(SubRequest::file_bytes).sum() } else { 0 };
         let slow = async {
             let fetching = Duration::from_millis(bytes / USUAL_BYTES_PER_MS);
             sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * factor + fetching).await;
@@ -45,7 +45,8 @@ impl<'a> Round<'_, 'a> {
             let work = Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS + rows / SLOWEST_ROWS_PER_MS);
             sleep(READ_THROUGH_TIMEOUT + work).await;
             peer.read_poorly();
-            let is_better = |(node, poor): (NodeId, bool)| !poor && errands.iter().any(|it| it.may_read_through(node));
+            let is_better =
+                |(node, poor): (NodeId, bool)| !poor && sub_requests.iter().any(|it| it.may_read_through(node));
             while !self.servers().any(is_better) {
                 sleep(READ_THROUGH_TIMEOUT).await;
             }
@@ -53,7 +54,7 @@ impl<'a> Round<'_, 'a> {
         tokio::select! {
             biased;
             () = cut_off, if target.read_through => {}
-            () = peers.silence(peer, if is_easily_repeated(errands) { SILENCE } else { LONG_SILENCE }) => {}
+            () = peers.silence(peer, if is_easily_repeated(sub_requests) { SILENCE } else { LONG_SILENCE }) => {}
             () = slow => {}
         }
     }

@@ -15,11 +15,11 @@ use crate::{
     busy::{Mirrored, Shortcuts},
     memory::{OwnedReservation, Reservation},
     peers::Peer,
-    route::{Errand, mix},
+    route::{SubRequest, mix},
     rows_gone,
     shapes::ShapeKind,
+    strategy::Strategy,
     trace::Trace,
-    way::Way,
 };
 use arrow_array::RecordBatch;
 use baton_catalog::{Catalog, ScanPlan, Table};
@@ -143,9 +143,9 @@ impl<'a> Reader<'a> {
 
     /// The scan's result, without any cache.
     pub async fn answer(&self, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
-        let mut way = Way::first(self.scan);
+        let mut strategy = Strategy::first(self.scan);
         loop {
-            let (replies, scan) = (self.read(self.plan(intervals), &way).await?, way.scan.clone());
+            let (replies, scan) = (self.read(self.plan(intervals), &strategy).await?, strategy.scan.clone());
             let (bytes, reserved) = (replies.bytes(), self.reservation());
             let conclude = move || {
                 let merged = replies.merge_into(None, &scan, &reserved)?;
@@ -153,7 +153,7 @@ impl<'a> Reader<'a> {
             };
             match self.work(bytes, conclude).await? {
                 Verdict::Exact(rows) => return Ok(rows),
-                Verdict::Again(sieve) => way = way.next(sieve),
+                Verdict::Again(sieve) => strategy = strategy.next(sieve),
             }
         }
     }
@@ -163,9 +163,9 @@ impl<'a> Reader<'a> {
         self.broker.work(bytes, work).await
     }
 
-    pub async fn read(&self, mut plan: ScanPlan<'a>, way: &Way) -> Result<Replies, QueryError> {
+    pub async fn read(&self, mut plan: ScanPlan<'a>, strategy: &Strategy) -> Result<Replies, QueryError> {
         if plan.needs_correction {
-            if way.can_be_whole()
+            if strategy.can_be_whole()
                 && let Some(replies) = Box::pin(self.read_corrected(plan.clone())).await?
             {
                 self.trace.lock().is_corrected = true;
@@ -174,11 +174,11 @@ impl<'a> Reader<'a> {
             metrics::counter!("baton_broker_uncorrected_reads_total").increment(1);
             plan = self.table.replan_uncorrected(plan, self.scan, |summary| self.answers(summary));
         }
-        self.read_pieces(plan, way).await
+        self.read_pieces(plan, strategy).await
     }
 
     /// Reads the pieces as they are, erased rows included.
-    pub async fn read_pieces(&self, mut plan: ScanPlan<'a>, way: &Way) -> Result<Replies, QueryError> {
+    pub async fn read_pieces(&self, mut plan: ScanPlan<'a>, strategy: &Strategy) -> Result<Replies, QueryError> {
         if !plan.gone.is_empty() {
             return Err(rows_gone::error(self.table, self.scan, &plan.gone));
         }
@@ -190,14 +190,14 @@ impl<'a> Reader<'a> {
             Box::pin(self.broker.quotas.repaid(account)).await;
         }
         let may_read_below = !plan.needs_correction;
-        let Shortcuts { mirror, stripes } = self.shortcuts(&plan, way);
+        let Shortcuts { mirror, stripes } = self.shortcuts(&plan, strategy);
         let mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
             Some(mirror) => mirror.take(&mut plan.tails).await,
             None => Mirrored::default(),
         };
-        let errands = self.errands(plan);
-        let rows = rows(&errands) + mirrored.rows;
-        self.trace.lock().read_as(way);
+        let sub_requests = self.sub_requests(plan);
+        let rows = rows(&sub_requests) + mirrored.rows;
+        self.trace.lock().read_as(strategy);
         let priority = match *self.priority.lock() {
             Priority::New if self.options.is_long => Priority::New,
             Priority::New if self.shape == ShapeKind::Dashboard => Priority::Dashboard,
@@ -207,8 +207,9 @@ impl<'a> Reader<'a> {
         if priority.is_protected() {
             self.reserved.0.protect();
         }
-        let round = Round { reader: self, way, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
-        let both = async { futures::try_join!(round.gather(errands), round.scan_mirrored(mirrored)) };
+        let round =
+            Round { reader: self, strategy, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
+        let both = async { futures::try_join!(round.gather(sub_requests), round.scan_mirrored(mirrored)) };
         let (asked, mirrored) = self.broker.gate.admit(priority, rows, both).await?;
         let Gathered { replies, lost } = asked.with(mirrored);
         *self.priority.lock() = priority.continued();
@@ -216,7 +217,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Long queries and probes are neither frequent nor in a hurry, so they take none.
-    fn shortcuts(&self, plan: &ScanPlan, way: &Way) -> Shortcuts {
+    fn shortcuts(&self, plan: &ScanPlan, strategy: &Strategy) -> Shortcuts {
         if self.options.is_long || self.options.verify {
             return Shortcuts::default();
         }
@@ -225,26 +226,26 @@ impl<'a> Reader<'a> {
         let is_plain = || {
             let mut calls_a_function = false;
             self.scan.walk(&mut |expr| calls_a_function |= matches!(expr, Expr::Call(_)));
-            way.partitioned.is_none() && !calls_a_function
+            strategy.partitioned.is_none() && !calls_a_function
         };
         Shortcuts { mirror: mirror.filter(|_| is_plain()), stripes }
     }
 
-    fn errands(&self, plan: ScanPlan<'a>) -> Vec<Errand<'a>> {
+    fn sub_requests(&self, plan: ScanPlan<'a>) -> Vec<SubRequest<'a>> {
         self.trace.lock().planned(&plan);
-        let segments = plan.segments.into_iter().map(|segment| Errand::of_segment(segment, self.table, self.scan));
-        segments.chain(plan.tails.into_iter().map(|tail| Errand::of_tail(tail, self.table))).collect()
+        let segments = plan.segments.into_iter().map(|segment| SubRequest::of_segment(segment, self.table, self.scan));
+        segments.chain(plan.tails.into_iter().map(|tail| SubRequest::of_tail(tail, self.table))).collect()
     }
 
     /// The whole chunks in which the lost pieces have rows.
-    fn missing(&self, lost: &[Errand]) -> QueryError {
+    fn missing(&self, lost: &[SubRequest]) -> QueryError {
         let chunks = Grain::every(self.table.spec.chunk.0);
         let mut by_reason = BTreeMap::<&str, Vec<_>>::new();
-        for errand in lost {
-            let (Piece::File(piece), Some(spans)) = (&errand.piece, errand.spans) else {
+        for sub_request in lost {
+            let (Piece::File(piece), Some(spans)) = (&sub_request.piece, sub_request.spans) else {
                 unreachable!("a tail falls back on its files")
             };
-            let reason = errand.last_failure.as_deref().unwrap_or("no server is running");
+            let reason = sub_request.last_failure.as_deref().unwrap_or("no server is running");
             by_reason.entry(reason).or_default().extend(spans.intersect(&piece.intervals).widen(&chunks).iter());
         }
         let (mut named, mut missing) = (Intervals::default(), Vec::new());

@@ -9,8 +9,8 @@ use crate::{
     busy::{Mirrored, Stripes},
     overload::LIGHT_ROWS,
     peers::Peer,
-    route::{Errand, Target, route, route_by_stripe},
-    way::Way,
+    route::{SubRequest, Target, route, route_by_stripe},
+    strategy::Strategy,
 };
 use baton_catalog::{Role, ScanPlan};
 use baton_scan::Limits;
@@ -34,11 +34,11 @@ use std::{
 };
 use tokio::time::Instant;
 
-/// What became of some errands: each is in one of the replies or among the lost.
+/// What became of some sub-requests: each is in one of the replies or among the lost.
 #[derive(Default)]
 pub(super) struct Gathered<'a> {
     pub replies: Replies,
-    pub lost: Vec<Errand<'a>>,
+    pub lost: Vec<SubRequest<'a>>,
 }
 
 impl Gathered<'_> {
@@ -60,9 +60,9 @@ type Gathering<'a> = Result<Gathered<'a>, QueryError>;
 /// One read of one plan.
 pub(super) struct Round<'r, 'a> {
     pub reader: &'r Reader<'a>,
-    pub way: &'r Way,
+    pub strategy: &'r Strategy,
     pub priority: Priority,
-    /// Of all its errands.
+    /// Of all its sub-requests.
     pub rows: u64,
     /// Not if erased rows will be subtracted from the result: what is below a summary lacks them already.
     pub may_read_below: bool,
@@ -71,7 +71,7 @@ pub(super) struct Round<'r, 'a> {
 }
 
 impl<'a> Round<'_, 'a> {
-    pub fn gather<'s>(&'s self, errands: Vec<Errand<'a>>) -> BoxFuture<'s, Gathering<'a>> {
+    pub fn gather<'s>(&'s self, sub_requests: Vec<SubRequest<'a>>) -> BoxFuture<'s, Gathering<'a>> {
         async move {
             let (peers, now) = (&self.reader.broker.peers, Instant::now());
             let disfavour = |node| Some(peers.disfavour(&peers.get(self.reader.catalog, node)?, now));
@@ -79,14 +79,17 @@ impl<'a> Round<'_, 'a> {
                 let peer = peers.get(self.reader.catalog, node)?;
                 (peers.disfavour(&peer, now) == 0).then(|| peer.outstanding())
             };
-            let (striped, errands) = match &self.stripes {
-                Some(stripes) => route_by_stripe(errands, stripes, self.reader.affinity, load),
-                None => (BTreeMap::new(), errands),
+            let (striped, sub_requests) = match &self.stripes {
+                Some(stripes) => route_by_stripe(sub_requests, stripes, self.reader.affinity, load),
+                None => (BTreeMap::new(), sub_requests),
             };
-            let (mut routed, stranded) = route(errands, self.reader.affinity, disfavour, || self.servers().collect());
-            striped.into_iter().for_each(|(target, errands)| routed.entry(target).or_default().extend(errands));
+            let (mut routed, stranded) =
+                route(sub_requests, self.reader.affinity, disfavour, || self.servers().collect());
+            striped
+                .into_iter()
+                .for_each(|(target, sub_requests)| routed.entry(target).or_default().extend(sub_requests));
             self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
-            let asked = try_join_all(routed.into_iter().map(|(target, errands)| self.ask(target, errands)));
+            let asked = try_join_all(routed.into_iter().map(|(target, sub_requests)| self.ask(target, sub_requests)));
             let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
             Ok(asked.into_iter().fold(rest, Gathered::with))
         }
@@ -102,9 +105,9 @@ impl<'a> Round<'_, 'a> {
         }
         let (trial, priority, grouping) = (self.trial(rows), self.priority, self.grouping());
         let limits = Limits { memory_bytes: broker.node_bytes, trial, priority, grouping };
-        let Ok((partial, stats)) = broker.pool.run(self.way.scan.clone(), inputs, limits).await else {
+        let Ok((partial, stats)) = broker.pool.run(self.strategy.scan.clone(), inputs, limits).await else {
             trace.lock().second_tries += 1;
-            return self.gather(pieces.into_iter().map(|piece| Errand::of_tail(piece, table)).collect()).await;
+            return self.gather(pieces.into_iter().map(|piece| SubRequest::of_tail(piece, table)).collect()).await;
         };
         trace.lock().add_read(baton_holder::rows_read(stats));
         // As for a reply: what is encoded, what that decodes to, and its share of the merged partial.
@@ -116,7 +119,7 @@ impl<'a> Round<'_, 'a> {
     /// For the node that reads so many of the round's rows.
     fn trial(&self, rows: u64) -> Option<Trial> {
         let share = rows as f64 / self.rows.max(1) as f64;
-        self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share)
+        self.strategy.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share)
     }
 
     /// Each with whether it is a poor reader of deep storage, or seems gone.
@@ -129,20 +132,20 @@ impl<'a> Round<'_, 'a> {
 
     /// A tail's rows are also in its files, a summary's in its children, and a copy's in its host.
     /// Those of a raw file or of a rolled-up leaf are nowhere else.
-    async fn fall_back(&self, stranded: Vec<Errand<'a>>) -> Gathering<'a> {
+    async fn fall_back(&self, stranded: Vec<SubRequest<'a>>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
-        for errand in stranded {
-            match (&errand.piece, errand.segment) {
+        for sub_request in stranded {
+            match (&sub_request.piece, sub_request.segment) {
                 (Piece::Tail(tail), _) => {
                     let files = self.reader.table.tail_files(tail);
-                    others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
+                    others.extend(files.map(|(piece, spans)| SubRequest::of_tail_file(piece, spans, &sub_request)));
                 }
                 (Piece::File(piece), Some(segment)) if segment.is_derived() && self.may_read_below => {
                     let Reader { table, scan, .. } = *self.reader;
                     let segments = table.plan_below(segment, scan, &piece.intervals, |it| self.reader.answers(it));
-                    others.extend(self.reader.errands(ScanPlan { segments, ..ScanPlan::default() }));
+                    others.extend(self.reader.sub_requests(ScanPlan { segments, ..ScanPlan::default() }));
                 }
-                _ => lost.push(errand),
+                _ => lost.push(sub_request),
             }
         }
         let lost = Gathered { replies: Replies::default(), lost };
@@ -150,11 +153,11 @@ impl<'a> Round<'_, 'a> {
     }
 
     /// Gets the pieces answered by `target`, or else by other nodes.
-    async fn ask(&self, target: Target, errands: Vec<Errand<'a>>) -> Gathering<'a> {
+    async fn ask(&self, target: Target, sub_requests: Vec<SubRequest<'a>>) -> Gathering<'a> {
         let peer =
             self.reader.broker.peers.get(self.reader.catalog, target.node).expect("routed to a node of this version");
-        match self.race(&peer, target, &errands).await {
-            Winner::First(reply) => self.complete(&peer, target, &errands, reply).await,
+        match self.race(&peer, target, &sub_requests).await {
+            Winner::First(reply) => self.complete(&peer, target, &sub_requests, reply).await,
             Winner::Second { result, first_fell_behind } => {
                 match (first_fell_behind, target.read_through) {
                     (true, true) => peer.read_poorly(),
@@ -168,25 +171,31 @@ impl<'a> Round<'_, 'a> {
     }
 
     /// Does the I/O of a [`Race`]. Returning drops the attempt that lost, which cancels its work on the nodes.
-    async fn race(&self, peer: &Arc<Peer>, target: Target, errands: &[Errand<'a>]) -> Winner<Scanned, Gathered<'a>> {
+    async fn race(
+        &self,
+        peer: &Arc<Peer>,
+        target: Target,
+        sub_requests: &[SubRequest<'a>],
+    ) -> Winner<Scanned, Gathered<'a>> {
         let seemed_alive = !peer.has_failed();
-        let mut first = pin!(self.request(peer, target, errands));
+        let mut first = pin!(self.request(peer, target, sub_requests));
         let mut second = OptionFuture::default();
-        let mut race = Race::FirstOnly { is_cheap_to_repeat: is_easily_repeated(errands) };
+        let mut race = Race::FirstOnly { is_cheap_to_repeat: is_easily_repeated(sub_requests) };
         loop {
             let awaited = race.awaited();
             let event = tokio::select! {
                 biased;
                 reply = &mut first, if awaited.first => Event::FirstEnded(reply),
                 Some(result) = &mut second, if awaited.second => Event::SecondEnded(result),
-                () = self.until_hedge_is_due(peer, target, errands), if awaited.hedge => Event::HedgeIsDue,
+                () = self.until_hedge_is_due(peer, target, sub_requests), if awaited.hedge => Event::HedgeIsDue,
                 () = self.reader.broker.peers.silence(peer, HOPELESS_SILENCE), if awaited.silence => Event::FirstIsSilent,
             };
             race = match race.step(event) {
                 Step::Wait(race) => race,
                 Step::StartSecond(race, Retry { reason, was_unreachable }) => {
                     let reason = format!("{}: {reason}", peer.name);
-                    second = Some(self.second_attempt(target, errands, reason, was_unreachable && seemed_alive)).into();
+                    second =
+                        Some(self.second_attempt(target, sub_requests, reason, was_unreachable && seemed_alive)).into();
                     race
                 }
                 Step::Finish(winner) => return winner,
@@ -198,19 +207,19 @@ impl<'a> Round<'_, 'a> {
     fn second_attempt<'s>(
         &'s self,
         target: Target,
-        errands: &[Errand<'a>],
+        sub_requests: &[SubRequest<'a>],
         reason: String,
         has_gone: bool,
     ) -> BoxFuture<'s, Gathering<'a>> {
         self.reader.trace.lock().second_tries += 1;
         metrics::counter!("baton_broker_second_tries_total").increment(1);
         let reason: Arc<str> = reason.into();
-        let again = |errand: &Errand<'a>| {
-            let mut errand = errand.clone().tried(target, false, reason.clone());
-            errand.outlived_a_node |= has_gone;
-            errand
+        let again = |sub_request: &SubRequest<'a>| {
+            let mut sub_request = sub_request.clone().tried(target, false, reason.clone());
+            sub_request.outlived_a_node |= has_gone;
+            sub_request
         };
-        self.gather(errands.iter().map(again).collect())
+        self.gather(sub_requests.iter().map(again).collect())
     }
 
     /// Takes a node's reply, and asks others for the pieces that the node declined. The reply has no row of those.
@@ -218,7 +227,7 @@ impl<'a> Round<'_, 'a> {
         &self,
         peer: &Arc<Peer>,
         target: Target,
-        errands: &[Errand<'a>],
+        sub_requests: &[SubRequest<'a>],
         reply: Scanned,
     ) -> Gathering<'a> {
         let Scanned { produced, declined, read, recheck, .. } = reply;
@@ -231,7 +240,7 @@ impl<'a> Round<'_, 'a> {
         }
         self.reader.trace.lock().second_tries += 1;
         let again = |(index, why): (u32, String)| {
-            errands[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
+            sub_requests[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
         let rest = self.gather(declined.into_iter().map(again).collect()).await?;
         // If nobody can read a file, that says nothing of this server.
@@ -242,33 +251,40 @@ impl<'a> Round<'_, 'a> {
     }
 
     fn grouping(&self) -> Grouping {
-        self.way.partitioned.unwrap_or(Grouping::Whole { most_groups: self.reader.broker.partitioning.most_groups })
+        self.strategy
+            .partitioned
+            .unwrap_or(Grouping::Whole { most_groups: self.reader.broker.partitioning.most_groups })
     }
 
     /// A reply that accounts for every piece, or an error.
-    async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
+    async fn request(
+        &self,
+        peer: &Peer,
+        target: Target,
+        sub_requests: &[SubRequest<'a>],
+    ) -> Result<Scanned, CallError> {
         let peers = &self.reader.broker.peers;
-        let pieces = errands.iter().map(|errand| errand.piece.clone()).collect();
+        let pieces = sub_requests.iter().map(|sub_request| sub_request.piece.clone()).collect();
         let mut span = Span::request(self.reader.options.trace, "ask node");
         span.set("baton.peer", || peer.name.clone());
-        span.set("baton.pieces", || errands.len() as i64);
+        span.set("baton.pieces", || sub_requests.len() as i64);
         span.set("baton.read_through", || target.read_through);
         let request = RunScan {
             origin: self.reader.options.origin(&span),
             query: self.reader.options.id,
-            scan: self.way.scan.clone(),
+            scan: self.strategy.scan.clone(),
             pieces,
             read_through: target.read_through,
             striping: self.stripes.as_ref().filter(|_| !target.read_through).map(|stripes| stripes.striping),
             memory_bytes: self.reader.broker.node_bytes as u64,
             grouping: self.grouping(),
-            trial: self.trial(rows(errands)),
+            trial: self.trial(rows(sub_requests)),
             priority: self.priority,
             verify: self.reader.options.verify,
         };
-        peers.earn_hedge(rows(errands));
-        let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));
-        let is_suspect = errands.iter().any(|errand| errand.outlived_a_node);
+        peers.earn_hedge(rows(sub_requests));
+        let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));
+        let is_suspect = sub_requests.iter().any(|sub_request| sub_request.outlived_a_node);
         if is_suspect {
             peers.call(peer, Ping).await?;
         }
@@ -285,20 +301,20 @@ impl<'a> Round<'_, 'a> {
         let mut scanned = reply?;
         scanned.declined.sort();
         scanned.declined.dedup_by_key(|(index, _)| *index);
-        let in_range = scanned.declined.last().is_none_or(|(index, _)| (*index as usize) < errands.len());
-        if !in_range || scanned.covered as usize + scanned.declined.len() != errands.len() {
+        let in_range = scanned.declined.last().is_none_or(|(index, _)| (*index as usize) < sub_requests.len());
+        if !in_range || scanned.covered as usize + scanned.declined.len() != sub_requests.len() {
             return Err(CallError::Failed("its reply does not account for every piece".into()));
         }
         Ok(scanned)
     }
 }
 
-pub(super) fn rows(errands: &[Errand]) -> u64 {
-    errands.iter().map(|errand| errand.rows).sum()
+pub(super) fn rows(sub_requests: &[SubRequest]) -> u64 {
+    sub_requests.iter().map(|sub_request| sub_request.rows).sum()
 }
 
-pub(super) fn is_easily_repeated(errands: &[Errand]) -> bool {
-    rows(errands) <= LIGHT_ROWS && errands.iter().all(Errand::has_other_holder)
+pub(super) fn is_easily_repeated(sub_requests: &[SubRequest]) -> bool {
+    rows(sub_requests) <= LIGHT_ROWS && sub_requests.iter().all(SubRequest::has_other_holder)
 }
 
 /// Lists a node until it is dropped.

@@ -8,14 +8,15 @@
 //! by the events that have been saved since. The short edge is read again when `from` moves. A partial is named by the
 //! rows that it stands for (an interval, at some versions), never by files, so seals and compaction do not touch it.
 //!
-//! Between queries, [`tend`] keeps costly bodies usable, and [`prefetch`] reads what a window will need when it next slides.
+//! Between queries, [`background`] keeps costly bodies usable, and [`prefetch`] reads what a window will need when it next slides.
 
+mod background;
 mod prefetch;
-mod tend;
 mod window;
 
-use crate::{gather::Reader, openings::Openings, shapes::ShapeKind, way::Way};
+use crate::{gather::Reader, openings::Openings, shapes::ShapeKind, strategy::Strategy};
 use arrow_array::RecordBatch;
+use background::RefreshQueue;
 use baton_types::{
     Interval, Millis, QueryError, TableId,
     scan::{Priority, Scan},
@@ -26,16 +27,15 @@ use futures::future::try_join;
 use prefetch::Prefetcher;
 use quick_cache::{Weighter, sync::Cache};
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tend::Rota;
 use tokio::{
     sync::{Mutex, OwnedMutexGuard},
     time::Instant,
 };
 use window::{Update, Window};
 
+pub use background::BackgroundRefresh;
+pub(crate) use background::refresh_in_background;
 pub(crate) use prefetch::keep_prefetching;
-pub use tend::Tending;
-pub(crate) use tend::keep_tending;
 
 /// The longest edge, and the step by which scans are staggered so that their anchors do not all move at once.
 const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE, MINUTE), (MINUTE, 1_000)];
@@ -90,7 +90,7 @@ pub(crate) struct Windows {
     cache: Cache<Key, Entry, ByBytes, FixedState>,
     largest: usize,
     openings: Openings,
-    rota: Rota,
+    refresh_queue: RefreshQueue,
     prefetcher: Prefetcher,
 }
 
@@ -117,7 +117,7 @@ fn anchor(
 }
 
 impl Windows {
-    pub fn new(bytes: u64, tending: Tending, least_prefetched_step: Millis, seed: u64) -> Self {
+    pub fn new(bytes: u64, background_refresh: BackgroundRefresh, least_prefetched_step: Millis, seed: u64) -> Self {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
             .estimated_items_capacity((bytes / 8_192) as usize + 1)
@@ -129,7 +129,7 @@ impl Windows {
             cache,
             largest: (bytes / LARGEST_SHARE) as usize,
             openings: Openings::default(),
-            rota: Rota::new(tending),
+            refresh_queue: RefreshQueue::new(background_refresh),
             prefetcher: Prefetcher::new(least_prefetched_step),
         }
     }
@@ -150,7 +150,7 @@ impl Windows {
         if let Some(start_before) = start_before.filter(|_| window.body.is_some()) {
             self.prefetcher.schedule(reader, &key, wanted, wanted.from - start_before, now);
         }
-        self.rota.renew(&key, &entry.window, &mut window.credit);
+        self.refresh_queue.renew(&key, &entry.window, &mut window.credit);
         self.store(key, entry, window);
         Ok(rows)
     }
@@ -190,8 +190,8 @@ impl Windows {
         loop {
             let (edge, body) = (Update::of(&window.edge, edge, reader), Update::of(&window.body, body, reader));
             // Erased rows can be subtracted only from all groups, and both partials must be read in the same way.
-            if (edge.needs_correction() || body.needs_correction()) && !window.way.is_whole() {
-                (window.way, window.edge, window.body) = (Way::whole(reader.scan), None, None);
+            if (edge.needs_correction() || body.needs_correction()) && !window.strategy.is_whole() {
+                (window.strategy, window.edge, window.body) = (Strategy::whole(reader.scan), None, None);
                 continue;
             }
             reader.trace.lock().reused = match (edge.adds, body.adds) {
@@ -207,7 +207,7 @@ impl Windows {
                 let is_costly_again = is_opening && reader.shape == ShapeKind::Costly;
                 *reader.priority.lock() = if is_costly_again { Priority::Foreseen } else { Priority::Refresh };
             }
-            let both = try_join(edge.read(reader, &window.way), body.read(reader, &window.way));
+            let both = try_join(edge.read(reader, &window.strategy), body.read(reader, &window.strategy));
             let (edge, body) = self.openings.pace(is_opening && !has_slid, both).await?;
 
             // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.

@@ -112,8 +112,8 @@ impl Prefetch {
         let (key, _) = Key::of(&reader, self.expected, broker.env.now() + time_left);
         if key == self.key {
             // The lock is not held during the read, since the window's refreshes go on.
-            let way = entry.window.lock().await.way.clone();
-            let edge = PrefetchedEdge::read(&reader, Interval::new(self.expected.from, key.anchor), way).await?;
+            let strategy = entry.window.lock().await.strategy.clone();
+            let edge = PrefetchedEdge::read(&reader, Interval::new(self.expected.from, key.anchor), strategy).await?;
             let mut window = entry.window.clone().lock_owned().await;
             window.next_edge = edge.filter(|edge| edge.bytes() <= windows.largest);
             windows.store(key, entry, window);

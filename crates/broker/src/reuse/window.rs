@@ -1,12 +1,12 @@
 //! What is cached for one scan and anchor, and how it is brought to another interval and version.
 
-use super::tend::Credit;
+use super::background::Credit;
 use crate::{
     corrections::ErasedRows,
     gather::{Reader, Replies},
     memory::Reservation,
     rechecks::Probation,
-    way::Way,
+    strategy::Strategy,
 };
 use arrow_array::RecordBatch;
 use baton_catalog::{CatchUp, ScanPlan};
@@ -101,9 +101,9 @@ impl<'a> Update<ScanPlan<'a>> {
         self.rows.needs_correction
     }
 
-    pub async fn read(self, reader: &Reader<'a>, way: &Way) -> Result<Update<Replies>, QueryError> {
+    pub async fn read(self, reader: &Reader<'a>, strategy: &Strategy) -> Result<Update<Replies>, QueryError> {
         let Self { rows, erased, adds, gained, interval, version } = self;
-        Ok(Update { rows: reader.read(rows, way).await?, erased, adds, gained, interval, version })
+        Ok(Update { rows: reader.read(rows, strategy).await?, erased, adds, gained, interval, version })
     }
 }
 
@@ -139,20 +139,21 @@ impl Update<Replies> {
 /// The edge that a window will have after its next slide.
 pub(super) struct PrefetchedEdge {
     /// It can be merged only with a body that was read in the same way.
-    way: Way,
+    strategy: Strategy,
     partial: Covered<Partial>,
 }
 
 impl PrefetchedEdge {
     /// `None` if it cannot be read in this way.
-    pub async fn read(reader: &Reader<'_>, interval: Interval, way: Way) -> Result<Option<Self>, QueryError> {
+    pub async fn read(reader: &Reader<'_>, interval: Interval, strategy: Strategy) -> Result<Option<Self>, QueryError> {
         let update = Update::of(&None, interval, reader);
-        if update.needs_correction() && !way.is_whole() {
+        if update.needs_correction() && !strategy.is_whole() {
             return Ok(None);
         }
-        let update = update.read(reader, &way).await?;
+        let update = update.read(reader, &strategy).await?;
         let (bytes, reserved) = (update.bytes(), reader.reservation());
-        let merge = move || Ok(update.apply(None, &way.scan, &reserved)?.map(|it| Self { way, partial: it.lean() }));
+        let merge =
+            move || Ok(update.apply(None, &strategy.scan, &reserved)?.map(|it| Self { strategy, partial: it.lean() }));
         reader.work(bytes, merge).await
     }
 
@@ -163,7 +164,7 @@ impl PrefetchedEdge {
 
 pub(super) struct Window {
     /// How both partials were read.
-    pub way: Way,
+    pub strategy: Strategy,
     pub edge: Option<Covered<Partial>>,
     pub body: Option<Covered<Partial>>,
     pub next_edge: Option<PrefetchedEdge>,
@@ -178,14 +179,15 @@ impl Window {
 
     pub fn new(scan: &Arc<Scan>) -> Self {
         let (edge, body, next_edge, latest_start, results, credit) = Default::default();
-        Self { way: Way::first(scan), edge, body, next_edge, latest_start, results, credit }
+        Self { strategy: Strategy::first(scan), edge, body, next_edge, latest_start, results, credit }
     }
 
     /// Makes the prefetched edge the present one, if it is of this interval, and returns whether it did. One that the
     /// window has slid past is dropped.
     pub fn use_prefetched_edge(&mut self, edge: Interval) -> bool {
         let reached = self.next_edge.take_if(|next| next.partial.interval.from <= edge.from);
-        let Some(next) = reached.filter(|it| it.partial.interval == edge && it.way.reads_like(&self.way)) else {
+        let Some(next) = reached.filter(|it| it.partial.interval == edge && it.strategy.reads_like(&self.strategy))
+        else {
             return false;
         };
         self.edge = Some(next.partial);
@@ -203,7 +205,7 @@ impl Window {
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
         let next_edge = self.next_edge.as_ref().map_or(0, PrefetchedEdge::bytes);
-        Self::OVERHEAD + self.partial_bytes() + next_edge + results + self.way.scan.estimated_bytes()
+        Self::OVERHEAD + self.partial_bytes() + next_edge + results + self.strategy.scan.estimated_bytes()
     }
 
     /// A result that still holds.
@@ -225,7 +227,7 @@ impl Window {
         reserved: &Reservation,
     ) -> Result<Option<RecordBatch>, QueryError> {
         let (scan, interval, version) =
-            (self.way.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
+            (self.strategy.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
         let edge = edge.apply(self.edge.take(), &scan, reserved)?;
         let (edge, mut body) = match (edge, body.apply(self.body.take(), &scan, reserved)?) {
             (Some(edge), Some(body)) => (edge, body),
@@ -257,11 +259,11 @@ impl Window {
         let rows = match verdict {
             Verdict::Exact(rows) => rows,
             Verdict::Again(sieve) => {
-                (self.way, self.edge, self.body) = (self.way.next(sieve), None, None);
+                (self.strategy, self.edge, self.body) = (self.strategy.next(sieve), None, None);
                 return Ok(None);
             }
         };
-        self.way.succeeded();
+        self.strategy.succeeded();
         if rows.get_array_memory_size() <= largest {
             self.results.retain(|result| result.interval != interval);
             self.results.insert(0, Covered { interval, versions: version..=version, probation, value: rows.clone() });
@@ -272,7 +274,7 @@ impl Window {
 
     /// Adds to the body alone, or loses it.
     pub fn extend_body(&mut self, update: Update<Replies>, reserved: &Reservation) {
-        let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.way.scan, reserved));
+        let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.strategy.scan, reserved));
         self.body = body.ok().flatten().map(|body| match grew && body.value.heap_bytes() > SMALL_BYTES {
             true => body.lean(),
             false => body,

@@ -1,7 +1,7 @@
 //! What each role is made of.
 
 use super::{Args, admission::Admitted, memory::MemoryPlan};
-use baton_api::{Door, Service};
+use baton_api::{Authenticator, Service};
 use baton_broker::Broker;
 use baton_catalog::{Node, Replica, Role, Snapshots};
 use baton_coordinator::Coordinator;
@@ -111,8 +111,8 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
             let workers = crate::sql_worker::config(plan.sql_worker_bytes())?;
             let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
-            let door = Door::new(settings.security.admin_token()?.as_deref());
-            let service = Service::new(broker.clone(), engine, log(), door);
+            let authenticator = Authenticator::new(settings.security.admin_token()?.as_deref());
+            let service = Service::new(broker.clone(), engine, log(), authenticator);
             tokio::spawn(baton_api::http::keep_taking_over(service.clone()));
             Started { service: Some(service.clone()), ..started(service, |service| service.broker.is_ready()) }
         }

@@ -1,6 +1,6 @@
 //! Answers `COUNT`, `MIN` and `MAX` of a whole file from the bounds of its columns, without reading a row.
 
-use super::Folder;
+use super::Aggregator;
 use crate::{
     error::Result,
     partial::{Body, totals::Targets},
@@ -48,7 +48,7 @@ impl<'a> Bounds<'a> {
     }
 }
 
-impl Folder<'_> {
+impl Aggregator<'_> {
     /// Stands in for so many of the section's rows. Its extremes may be in other rows, but a scan covers those too.
     pub(super) fn add_bounds(&mut self, Bounds(extremes): &Bounds, rows: usize) {
         let Body::Groups(groups) = &mut self.partial.0 else { unreachable!("only groups have bounds") };

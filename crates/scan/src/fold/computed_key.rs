@@ -9,8 +9,8 @@ use crate::{
         batch::Batch,
         cost::RowCost,
         memo::{Inputs, Memo},
+        predicate::Predicate,
         term::{Term, same_kind},
-        test::Test,
     },
     vector::{Cell, Vector},
 };
@@ -21,7 +21,7 @@ pub(super) enum ComputedKey<'a> {
     /// With its id, once a row has had it.
     Constant(Cell<'a>, Option<u32>),
     /// A `CASE` or `COALESCE` of several inputs. Each branch is a key of its own, so a column's codes lead straight to ids.
-    Branches { branches: Vec<(Test<'a>, Key<'a>)>, taken: Box<Batch>, taken_ids: Vec<u32> },
+    Branches { branches: Vec<(Predicate<'a>, Key<'a>)>, taken: Box<Batch>, taken_ids: Vec<u32> },
     /// If it has a single input, the memo has the id for each value of that.
     Values { term: Term<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },
 }
@@ -33,9 +33,9 @@ impl<'a> ComputedKey<'a> {
             let mut branches = Vec::with_capacity(cases.len() + 1);
             for (when, then) in cases {
                 same_kind(then, otherwise)?;
-                branches.push((Test::bind(when, columns)?, Key::bind(then, columns)?));
+                branches.push((Predicate::bind(when, columns)?, Key::bind(then, columns)?));
             }
-            branches.push((Test::Always(true), Key::bind(otherwise, columns)?));
+            branches.push((Predicate::Always(true), Key::bind(otherwise, columns)?));
             return Ok(Self::Branches { branches, taken: Box::default(), taken_ids: Vec::new() });
         }
         Ok(match Term::bind(expr, columns)? {

@@ -16,8 +16,8 @@ use crate::{
         batch::{Batch, compress, nonzero_positions},
         cost::RowCost,
         find_column, full_column,
+        predicate::Predicate,
         term::Term,
-        test::Test,
     },
     summary,
     vector::Vector,
@@ -37,7 +37,7 @@ const SKETCH_NANOS: usize = 50;
 const SKETCH_GROWTH: usize = 4;
 
 pub(super) struct Feed<'a> {
-    filter: Option<Test<'a>>,
+    filter: Option<Predicate<'a>>,
     source: Source<'a>,
 }
 
@@ -170,7 +170,7 @@ impl<'a> Feed<'a> {
                 term => Source::shortcut(function, columns).unwrap_or(Source::Values(term)),
             },
         };
-        Ok(Self { filter: (!filter.is_true()).then(|| Test::bind(filter, columns)).transpose()?, source })
+        Ok(Self { filter: (!filter.is_true()).then(|| Predicate::bind(filter, columns)).transpose()?, source })
     }
 
     /// Adds the most that one row can cost, in the aggregate of `function`.

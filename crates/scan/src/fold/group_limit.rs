@@ -1,4 +1,4 @@
-//! When a folder gives a scan up because another way of running it will be faster.
+//! When an aggregator gives a scan up because another way of running it will be faster.
 
 use crate::{ScanError, error::Result, partial::Groups};
 use baton_types::scan::{Grouping, Trial};
@@ -43,7 +43,7 @@ impl Limit {
 impl GroupLimit {
     pub const ENDLESS: Self = Self { trial: None, whole: None };
 
-    /// For a folder that will meet about so many rows, in a scan that is likely to find at least so many groups.
+    /// For an aggregator that will meet about so many rows, in a scan that is likely to find at least so many groups.
     pub fn new(trial: Option<Trial>, grouping: Grouping, rows: u64, likely_groups: u64) -> Self {
         let Grouping::Whole { most_groups } = grouping else { return Self::ENDLESS };
         let whole = if likely_groups > most_groups {

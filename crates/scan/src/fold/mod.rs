@@ -22,8 +22,8 @@ use crate::{
         batch::Batch,
         cost::{RowCost, StepBudget},
         find_column, full_column,
+        predicate::Predicate,
         term::Term,
-        test::Test,
     },
     sieve::Ranking,
     summary,
@@ -75,7 +75,7 @@ impl AddAssign for Stats {
     }
 }
 
-/// A scan bound to one input. What it has learned of codes and ids ties it to the folder that it is first used with.
+/// A scan bound to one input. What it has learned of codes and ids ties it to the aggregator that it is first used with.
 pub(crate) struct Reading<'a> {
     pub selector: Selector<'a>,
     /// The scan in terms of this input's columns.
@@ -89,7 +89,7 @@ pub(crate) struct Reading<'a> {
     sifted: Option<Sifted<'a>>,
     /// If there are any, no row needs to be read.
     bounds: Option<Bounds<'a>>,
-    /// The [`Folder::bar`] that the selector knows.
+    /// The [`Aggregator::bar`] that the selector knows.
     bar: i64,
 }
 
@@ -154,7 +154,7 @@ impl<'a> Outputs<'a> {
         })
     }
 
-    /// For when the folder's table has been emptied.
+    /// For when the aggregator's table has been emptied.
     fn forget_ids(&mut self) {
         if let Self::Groups { keys, feeds, .. } = self {
             keys.iter_mut().for_each(Key::forget_ids);
@@ -173,7 +173,7 @@ pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
     }
 }
 
-pub(crate) struct Folder<'a> {
+pub(crate) struct Aggregator<'a> {
     scan: &'a Scan,
     partial: Partial,
     pub stats: Stats,
@@ -204,7 +204,7 @@ struct Scratch {
     rows: RowScratch,
 }
 
-impl<'a> Folder<'a> {
+impl<'a> Aggregator<'a> {
     pub fn new(scan: &'a Scan, hashes: &'a CodeHashes, budget: StepBudget, memory_bytes: usize) -> Self {
         let sifter = scan.sieve.as_ref().and_then(|sieve| Some(Sifter::new(sieve, Ranking::of(scan)?, hashes)));
         let (numberings, batch, scratch) = Default::default();
@@ -229,9 +229,9 @@ impl<'a> Folder<'a> {
     /// The keys that have a vocabulary hold its numbers in the partial, until [`spell`].
     pub fn numbered(self, vocabularies: &'a [Option<Arc<Vocabulary>>]) -> Self {
         let numberings = vocabularies.iter().map(|it| it.as_deref().map(Numbering::new)).collect();
-        let mut folder = Self { numberings, ..self };
-        replace_dictionaries(&mut folder.partial, vocabularies, |_, _| Dictionary::new(ColumnType::Long));
-        folder
+        let mut aggregator = Self { numberings, ..self };
+        replace_dictionaries(&mut aggregator.partial, vocabularies, |_, _| Dictionary::new(ColumnType::Long));
+        aggregator
     }
 
     /// Binds the scan to an input.
@@ -245,7 +245,7 @@ impl<'a> Folder<'a> {
         Ok(Reading { selector, scan, outputs: None, output_cost, step, sifted: None, bounds, bar: i64::MAX })
     }
 
-    /// What reading an input holds between steps, beside the folder's own memory.
+    /// What reading an input holds between steps, beside the aggregator's own memory.
     pub fn bytes_to_read(&self, reading: &Reading) -> usize {
         reading.selector.cost.held_bytes(self.budget) + reading.output_cost.held_bytes(self.budget)
     }
@@ -339,7 +339,7 @@ impl<'a> Folder<'a> {
         match find_column(selector.section, name, Kind::Long)? {
             Some(column) if !(order.nulls_first && column.has_nulls()) => {
                 let keys = if order.descending { !self.bar..=i64::MAX } else { i64::MIN..=self.bar };
-                selector.restrict(Test::between(column, keys))
+                selector.restrict(Predicate::between(column, keys))
             }
             _ => Ok(()),
         }
@@ -368,7 +368,7 @@ impl<'a> Folder<'a> {
     }
 }
 
-/// Puts the strings back into what [`Folder::numbered`] made.
+/// Puts the strings back into what [`Aggregator::numbered`] made.
 pub(crate) fn spell(partial: &mut Partial, vocabularies: &[Option<Arc<Vocabulary>>]) {
     replace_dictionaries(partial, vocabularies, Vocabulary::spell);
 }

@@ -1,9 +1,9 @@
-//! A folder whose groups are [partitioned](crate::partitioned): its table is small, and is written out as a run whenever it is full.
+//! An aggregator whose groups are [partitioned](crate::partitioned): its table is small, and is written out as a run whenever it is full.
 //!
 //! In a large input, the table holds the codes of strings in place of the strings. So a string is read from its
 //! dictionary once for each run that has it, and is not hashed before then.
 
-use super::{Folder, Outputs};
+use super::{Aggregator, Outputs};
 use crate::{
     Partial,
     error::Result,
@@ -29,7 +29,7 @@ pub(super) struct Partitioner<'a> {
     longest_keys: usize,
 }
 
-impl<'a> Folder<'a> {
+impl<'a> Aggregator<'a> {
     /// Makes it end with runs. The scan must be a group-by.
     pub fn partitioned(self, writer: RunWriter, most_groups: usize, most_bytes: usize) -> Self {
         let partitioner = Partitioner { writer, most_groups, most_bytes, coded: Vec::new(), longest_keys: 0 };

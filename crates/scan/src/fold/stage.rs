@@ -1,17 +1,17 @@
 //! Folds the rows of a [`Frame`], for the later stages of a scan.
 
-use super::{Folder, Outputs};
+use super::{Aggregator, Outputs};
 use crate::{
     error::Result,
     frame::Frame,
-    select::{Columns, STEP_ROWS, batch::Picked, cost::RowCost, test::Test},
+    select::{Columns, STEP_ROWS, batch::Picked, cost::RowCost, predicate::Predicate},
 };
 use baton_segment::BLOCK;
 use std::ops::Range;
 
 /// A stage bound to a frame, and how far it has got.
 pub(crate) struct FrameReading<'a> {
-    test: Test<'a>,
+    predicate: Predicate<'a>,
     outputs: Outputs<'a>,
     rest: Range<usize>,
     step: usize,
@@ -29,20 +29,21 @@ impl FrameReading<'_> {
     }
 }
 
-impl<'a> Folder<'a> {
+impl<'a> Aggregator<'a> {
     pub fn open_frame<'f>(&mut self, frame: &'f Frame) -> Result<FrameReading<'f>>
     where
         'a: 'f,
     {
         let columns = Columns::Frame(frame);
-        let (mut test, mut outputs) = (Test::bind(&self.scan.filter, columns)?, Outputs::bind(self.scan, columns)?);
+        let (mut predicate, mut outputs) =
+            (Predicate::bind(&self.scan.filter, columns)?, Outputs::bind(self.scan, columns)?);
         self.expect_keys(&outputs);
         let mut cost = RowCost::within(self.budget);
-        test.add_cost(&mut cost);
+        predicate.add_cost(&mut cost);
         outputs.add_cost(self.scan, columns, &mut cost)?;
         cost.check(self.memory_bytes)?;
         Ok(FrameReading {
-            test,
+            predicate,
             outputs,
             rest: 0..frame.rows(),
             step: 1 << cost.rows_within(self.budget).min(STEP_ROWS).ilog2(),
@@ -58,7 +59,7 @@ impl<'a> Folder<'a> {
         reading.rest.start = rows.end;
         let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
         let mut picked: Vec<_> = blocks.map(|block| Picked::among(block, &rows)).collect();
-        reading.test.narrow(&mut picked)?;
+        reading.predicate.narrow(&mut picked)?;
         self.batch.select(&picked);
         while !self.is_satisfied() && self.batch.advance() {
             self.add_batch(&mut reading.outputs)?;

@@ -4,7 +4,7 @@ use super::{RunWriter, Runs, Storage, keys};
 use crate::{
     Partial, ScanError,
     error::Result,
-    fold::Folder,
+    fold::Aggregator,
     frame::Frame,
     partial::{Body, Groups},
     pool::Pace,
@@ -22,7 +22,7 @@ pub(crate) struct Reducer<'a> {
     table_bytes: usize,
     /// The last partition's groups. The next will have about as many.
     expected_groups: usize,
-    pub next: Folder<'a>,
+    pub next: Aggregator<'a>,
 }
 
 /// A partition that is still to be merged, and how often its groups have been partitioned, less one.
@@ -38,7 +38,7 @@ fn groups_of(partial: &mut Partial) -> &mut Groups {
 }
 
 impl<'a> Reducer<'a> {
-    pub fn new(groups: &'a Scan, next: Folder<'a>, storage: &'a Arc<Storage>, table_bytes: usize) -> Self {
+    pub fn new(groups: &'a Scan, next: Aggregator<'a>, storage: &'a Arc<Storage>, table_bytes: usize) -> Self {
         Self { groups, packed: keys::packed_scan(groups), storage, table_bytes, expected_groups: 0, next }
     }
 

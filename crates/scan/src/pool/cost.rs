@@ -48,7 +48,7 @@ const BLIND_SHARE: f64 = 0.05;
 
 /// Prices one scan's work.
 #[derive(Clone, Copy)]
-pub(super) struct Tariff<'a> {
+pub(super) struct CostModel<'a> {
     scan: &'a Scan,
     per_input: f64,
     per_block: f64,
@@ -95,7 +95,7 @@ fn nanos(nanos: f64) -> Duration {
     Duration::from_nanos(nanos as u64)
 }
 
-impl<'a> Tariff<'a> {
+impl<'a> CostModel<'a> {
     pub fn new(scan: &'a Scan) -> Self {
         let price = |function: &Function| match function {
             Function::Rows => 0.2 * PER_VALUE,

@@ -10,7 +10,7 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{
-        Folder, Reading, group_limit::GroupLimit, leading_column, spell, tables::CodeHashes, vocabulary::Vocabulary,
+        Aggregator, Reading, group_limit::GroupLimit, leading_column, spell, tables::CodeHashes, vocabulary::Vocabulary,
     },
     partitioned::Storage,
     select::{STEP_ROWS, cost::StepBudget},
@@ -64,10 +64,15 @@ impl Claim {
     }
 
     /// Folds the rows of one step and takes them off the claim, unless the step turns out to be too long.
-    pub fn step<'a>(&mut self, folder: &mut Folder<'a>, reading: &mut Reading<'a>, backwards: bool) -> Result<()> {
+    pub fn step<'a>(
+        &mut self,
+        aggregator: &mut Aggregator<'a>,
+        reading: &mut Reading<'a>,
+        backwards: bool,
+    ) -> Result<()> {
         let mut rest = self.clone();
         let Self { input, rows } = rest.cut(reading.step, reading.step, backwards);
-        if folder.fold(reading, rows).map_err(|error| error.at(input))? {
+        if aggregator.fold(reading, rows).map_err(|error| error.at(input))? {
             *self = rest;
         }
         Ok(())
@@ -180,10 +185,10 @@ impl Job {
         let Some(mut seat) = self.join() else { return Ok(()) };
         let JobPlan { scan, hashes, step, table_bytes, storage, limits, vocabularies, .. } = &self.plan;
         while !seat.left {
-            let mut folder = limits.folder(scan, hashes, *step, *table_bytes, storage).numbered(vocabularies);
-            folder.group_limit = self.plan.group_limit;
-            seat.work(&mut folder).await?;
-            seat.leave(folder.end()?)?;
+            let mut aggregator = limits.aggregator(scan, hashes, *step, *table_bytes, storage).numbered(vocabularies);
+            aggregator.group_limit = self.plan.group_limit;
+            seat.work(&mut aggregator).await?;
+            seat.leave(aggregator.end()?)?;
         }
         Ok(())
     }
@@ -237,7 +242,7 @@ impl Drop for Job {
 
 impl<'a> Seat<'a> {
     /// Returns when there is nothing left to claim, or when this lane should make room.
-    async fn work(&mut self, folder: &mut Folder<'a>) -> Result<()> {
+    async fn work(&mut self, aggregator: &mut Aggregator<'a>) -> Result<()> {
         let JobPlan { scan, inputs, .. } = &self.job.plan;
         let (backwards, mut slice) = (goes_backwards(scan), Slice::start());
         let mut current: Option<(usize, Reading)> = None;
@@ -245,27 +250,27 @@ impl<'a> Seat<'a> {
             let input = claim.input;
             let mut reading = match current.take() {
                 Some((same, reading)) if same == input => reading,
-                _ => folder.open(&inputs[input]).map_err(|error| error.at(input))?,
+                _ => aggregator.open(&inputs[input]).map_err(|error| error.at(input))?,
             };
             loop {
-                let (lasted, bytes) = (slice.over(), folder.heap_bytes() + folder.bytes_to_read(&reading));
+                let (lasted, bytes) = (slice.over(), aggregator.heap_bytes() + aggregator.bytes_to_read(&reading));
                 if let Some(lasted) = lasted {
                     self.job.charge(lasted)?;
                 }
                 let must_report = lasted.is_some() || bytes > self.bytes + UNREPORTED_BYTES;
-                if must_report && !self.report(folder, bytes, &claim)? {
+                if must_report && !self.report(aggregator, bytes, &claim)? {
                     return Ok(());
                 }
                 if let Some(lasted) = lasted {
                     reading.shorten_step_after(lasted);
-                    folder.stats.cpu += self.take_cpu();
+                    aggregator.stats.cpu += self.take_cpu();
                     slice.renew().await;
                     self.cpu_mark = ThreadUsage::cpu_time();
                 }
-                if claim.rows.is_empty() || reading.selector.is_hopeless() || folder.is_satisfied() {
+                if claim.rows.is_empty() || reading.selector.is_hopeless() || aggregator.is_satisfied() {
                     break;
                 }
-                claim.step(folder, &mut reading, backwards)?;
+                claim.step(aggregator, &mut reading, backwards)?;
             }
             current = Some((input, reading));
         }
@@ -284,17 +289,17 @@ impl<'a> Seat<'a> {
     }
 
     /// Accounts for the lane's memory. Returns whether to go on; if not, `rest` has been given back.
-    fn report(&mut self, folder: &mut Folder, bytes: usize, rest: &Claim) -> Result<bool> {
+    fn report(&mut self, aggregator: &mut Aggregator, bytes: usize, rest: &Claim) -> Result<bool> {
         let Job { plan: JobPlan { limits, done, .. }, memory, .. } = self.job;
         let mut shared = self.job.shared.lock();
         let grew = bytes > self.bytes;
         self.hold(&mut shared, bytes);
-        shared.bar = shared.bar.min(folder.bar);
-        folder.bar = shared.bar;
+        shared.bar = shared.bar.min(aggregator.bar);
+        aggregator.bar = shared.bar;
         if !shared.is_wanted() {
             return Err(ScanError::Internal("nobody is waiting".into()));
         }
-        limits.check(folder.partial_bytes())?;
+        limits.check(aggregator.partial_bytes())?;
         let used = memory.used.load(Relaxed);
         let free = if used > memory.budget + memory.budget / 4 {
             ALWAYS_FREE_BYTES
@@ -312,7 +317,7 @@ impl<'a> Seat<'a> {
         shared.crowded = true;
         let is_over = shared.bytes > limits.memory_bytes;
         let others = shared.bytes - bytes - done.heap_bytes();
-        let is_worth_merging = others > 0 && folder.heap_bytes() >= limits.memory_bytes / LEAST_SHARE;
+        let is_worth_merging = others > 0 && aggregator.heap_bytes() >= limits.memory_bytes / LEAST_SHARE;
         if shared.claiming > 1 || is_over && is_worth_merging {
             shared.claiming -= 1;
             shared.unclaimed_rows += rest.rows.len();
@@ -320,8 +325,8 @@ impl<'a> Seat<'a> {
             return Ok(false);
         }
         // What it adds to a vocabulary is not its own, but must be bounded too.
-        limits.check(folder.heap_bytes() / 2)?;
-        limits.check((bytes - folder.heap_bytes()) / 2)?;
+        limits.check(aggregator.heap_bytes() / 2)?;
+        limits.check((bytes - aggregator.heap_bytes()) / 2)?;
         if pool_is_full && !is_over {
             return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
         }

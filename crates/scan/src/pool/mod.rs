@@ -17,7 +17,7 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{
-        Folder,
+        Aggregator,
         group_limit::GroupLimit,
         leading_column,
         tables::CodeHashes,
@@ -34,7 +34,7 @@ use baton_types::{
     scan::{Expr, Function, Grouping, Output, Priority, Scan, Sieve, Trial},
     work_budget,
 };
-use cost::Tariff;
+use cost::CostModel;
 use disk::Disk;
 use job::{Claim, Job, JobPlan, goes_backwards};
 use queue::Queue;
@@ -101,17 +101,17 @@ impl Limits {
     }
 
     /// If the scan is partitioned, its table is written to `storage` whenever it has `table_bytes`.
-    fn folder<'a>(
+    fn aggregator<'a>(
         &self,
         scan: &'a Scan,
         hashes: &'a CodeHashes,
         step: StepBudget,
         table_bytes: usize,
         storage: &Arc<Storage>,
-    ) -> Folder<'a> {
-        let folder = Folder::new(scan, hashes, step, self.memory_bytes);
-        let Grouping::Partitioned { table_groups } = self.grouping else { return folder };
-        folder.partitioned(RunWriter::new(storage.clone(), 0), table_groups as usize, table_bytes)
+    ) -> Aggregator<'a> {
+        let aggregator = Aggregator::new(scan, hashes, step, self.memory_bytes);
+        let Grouping::Partitioned { table_groups } = self.grouping else { return aggregator };
+        aggregator.partitioned(RunWriter::new(storage.clone(), 0), table_groups as usize, table_bytes)
     }
 
     fn check(&self, bytes: usize) -> Result<()> {
@@ -234,7 +234,7 @@ impl Pool {
         let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
         // It looks at every input's times, which may have to be checked first.
         let draw = move || {
-            let selected = Tariff::new(&scan).estimate(&inputs).unwrap_or_default().selected;
+            let selected = CostModel::new(&scan).estimate(&inputs).unwrap_or_default().selected;
             let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
             Ok((share, sieve::sample(&inputs, share).into_iter().unzip()))
         };
@@ -261,7 +261,7 @@ impl Pool {
         };
         let (limits, bytes) = (threads.fitted(limits), reduction.runs.bytes(&reduction.partitions));
         let cost = Duration::from_nanos((bytes as f64 / REDUCED_BYTES_PER_NANO) as u64);
-        let kind = Tariff::new(&reduction.next).kind(limits.priority);
+        let kind = CostModel::new(&reduction.next).kind(limits.priority);
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let lanes = (1 + (bytes / LANE_RUN_BYTES) as usize).min(threads.count);
         let (sizes, memory) = ((threads.step(limits), threads.table_bytes()), Some(threads.memory.clone()));
@@ -313,13 +313,18 @@ impl Pool {
         let begin = {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
-                let (tariff, cpu_before) = (Tariff::new(&scan), ThreadUsage::cpu_time());
-                let start_on = |inputs| start(&scan, inputs, &hashes, tariff, step, limits);
+                let (cost_model, cpu_before) = (CostModel::new(&scan), ThreadUsage::cpu_time());
+                let start_on = |inputs| start(&scan, inputs, &hashes, cost_model, step, limits);
                 // Nothing can stop this thread, so work that turns out to be long is dropped and left to the lanes.
                 let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs));
                 let (first, mut done) = started.unwrap_or_else(|_| start_on(&[]))?;
                 done.1.cpu += ThreadUsage::cpu_time() - cpu_before;
-                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default(), tariff.kind(limits.priority)))
+                Ok((
+                    first,
+                    done,
+                    cost_model.estimate(&inputs[first..]).unwrap_or_default(),
+                    cost_model.kind(limits.priority),
+                ))
             }
         };
         let (first, done, estimate, kind) = self.briefly(limits.priority, begin).await?;
@@ -419,17 +424,17 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     let hashes = CodeHashes::default();
     let step = StepBudget::of(limits.memory_bytes / STEPS_IN_SCAN);
     let table_bytes = (limits.memory_bytes / TABLES_IN_POOL).min(MAX_TABLE_BYTES);
-    let mut folder = limits.folder(scan, &hashes, step, table_bytes, &unbounded_storage());
+    let mut aggregator = limits.aggregator(scan, &hashes, step, table_bytes, &unbounded_storage());
     let backwards = goes_backwards(scan);
-    folder.group_limit = GroupLimit::new(limits.trial, limits.grouping, 0, 0);
+    aggregator.group_limit = GroupLimit::new(limits.trial, limits.grouping, 0, 0);
     for mut claim in Claim::all(inputs, 0, backwards) {
-        let mut reading = folder.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
+        let mut reading = aggregator.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
         while !claim.rows.is_empty() {
-            claim.step(&mut folder, &mut reading, backwards)?;
-            limits.check(folder.partial_bytes())?;
+            claim.step(&mut aggregator, &mut reading, backwards)?;
+            limits.check(aggregator.partial_bytes())?;
         }
     }
-    conclude(scan, folder.end()?, limits)
+    conclude(scan, aggregator.end()?, limits)
 }
 
 /// Folds the first inputs, for as long as that is cheap. Returns how many.
@@ -437,28 +442,28 @@ fn start(
     scan: &Scan,
     inputs: &[Input],
     hashes: &CodeHashes,
-    tariff: Tariff,
+    cost_model: CostModel,
     step: StepBudget,
     limits: Limits,
 ) -> Result<(usize, (Partial, Stats))> {
     let step = StepBudget { nanos: (ON_CALLER * WORST_ON_CALLER).as_nanos() as usize, ..step };
-    let (mut folder, mut done) = (Folder::new(scan, hashes, step, limits.memory_bytes), 0);
+    let (mut aggregator, mut done) = (Aggregator::new(scan, hashes, step, limits.memory_bytes), 0);
     for input in inputs {
         let is_light =
-            !limits.is_partitioned() && folder.worst_nanos < step.nanos && folder.partial_bytes() < step.bytes;
-        let left = ON_CALLER.checked_sub(tariff.spent(done + 1, &folder.stats));
-        let Some(left) = left.filter(|_| is_light && tariff.is_ready(input)) else { break };
-        let mut reading = folder.open(input).map_err(|error| error.at(done))?;
-        if !tariff.fits(&reading, left, step) {
+            !limits.is_partitioned() && aggregator.worst_nanos < step.nanos && aggregator.partial_bytes() < step.bytes;
+        let left = ON_CALLER.checked_sub(cost_model.spent(done + 1, &aggregator.stats));
+        let Some(left) = left.filter(|_| is_light && cost_model.is_ready(input)) else { break };
+        let mut reading = aggregator.open(input).map_err(|error| error.at(done))?;
+        if !cost_model.fits(&reading, left, step) {
             break;
         }
         let rows = 0..reading.selector.section.rows();
-        if !folder.fold(&mut reading, rows).map_err(|error| error.at(done))? {
+        if !aggregator.fold(&mut reading, rows).map_err(|error| error.at(done))? {
             break;
         }
         done += 1;
     }
-    Ok((done, folder.end()?))
+    Ok((done, aggregator.end()?))
 }
 
 fn conclude(scan: &Scan, (mut partial, stats): (Partial, Stats), limits: Limits) -> Result<(Partial, Stats)> {

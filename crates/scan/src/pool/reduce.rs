@@ -140,8 +140,8 @@ impl ReduceJob {
         let (Reduction { groups, runs, next, .. }, mut claiming) = (&self.reduction, false);
         let Some(first) = self.claim(&mut claiming) else { return Ok(None) };
         let hashes = CodeHashes::default();
-        let folder = self.limits.folder(next, &hashes, self.step, self.table_bytes, &self.storage);
-        let mut reducer = Reducer::new(groups, folder, &self.storage, self.table_bytes);
+        let aggregator = self.limits.aggregator(next, &hashes, self.step, self.table_bytes, &self.storage);
+        let mut reducer = Reducer::new(groups, aggregator, &self.storage, self.table_bytes);
         let mut pace = Pace { job: self, slice: self.memory.as_ref().map(|_| Slice::start()), bytes: 0 };
         let mut partition = Some(first);
         while let Some(claimed) = partition {

@@ -7,10 +7,10 @@ pub(crate) mod cost;
 mod like;
 mod like_codes;
 pub(crate) mod memo;
+pub(crate) mod predicate;
 mod sample;
 pub(crate) mod slots;
 pub(crate) mod term;
-pub(crate) mod test;
 
 use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};
@@ -20,9 +20,9 @@ use baton_types::{
     scan::{Filter, Scan},
 };
 use cost::{RowCost, StepBudget};
+use predicate::Predicate;
 use smallvec::SmallVec;
 use std::{iter::once_with, ops::Range, sync::Arc};
-use test::Test;
 
 /// The rows that are selected from at a time, unless they are costly.
 pub(crate) const STEP_ROWS: usize = 2 * ZONE * BLOCK;
@@ -59,7 +59,7 @@ impl Input {
 pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     static EVERYTHING: Filter = Filter::TRUE;
     let mut selector = Selector::new(input, &EVERYTHING, StepBudget::of(0))?;
-    if matches!(selector.test, Test::Always(true)) {
+    if matches!(selector.predicate, Predicate::Always(true)) {
         return Ok(None);
     }
     let (mut visible, mut batch) = (Vec::new(), Batch::default());
@@ -125,19 +125,19 @@ pub(crate) fn time_column(section: &Section) -> Result<&Column> {
     Ok(time)
 }
 
-fn time_within(time: &Column, interval: Interval) -> Test<'_> {
-    Test::between(time, interval.from..=interval.to.saturating_sub(1))
+fn time_within(time: &Column, interval: Interval) -> Predicate<'_> {
+    Predicate::between(time, interval.from..=interval.to.saturating_sub(1))
 }
 
-fn offset_within(section: &Section, offsets: Offsets) -> Result<Test<'_>> {
+fn offset_within(section: &Section, offsets: Offsets) -> Result<Predicate<'_>> {
     let key = |offset: Offset| i64::try_from(offset.0).unwrap_or(i64::MAX);
-    Ok(Test::between(full_column(section, OFFSET)?, key(offsets.start)..=key(offsets.end) - 1))
+    Ok(Predicate::between(full_column(section, OFFSET)?, key(offsets.start)..=key(offsets.end) - 1))
 }
 
-fn is_hidden<'a>(hidden: &'a HiddenRows, section: &'a Section) -> Result<Test<'a>> {
+fn is_hidden<'a>(hidden: &'a HiddenRows, section: &'a Section) -> Result<Predicate<'a>> {
     let time = once_with(|| Ok(time_within(time_column(section)?, hidden.interval)));
     let below = hidden.below.iter().map(|&below| offset_within(section, Offset(0)..below));
-    Test::all(time.chain(below).chain(once_with(|| Test::bind(&hidden.filter, Columns::Section(section)))))
+    Predicate::all(time.chain(below).chain(once_with(|| Predicate::bind(&hidden.filter, Columns::Section(section)))))
 }
 
 /// What a selector has looked at, after pruning.
@@ -151,11 +151,11 @@ pub(crate) struct Effort {
 
 pub(crate) struct Selector<'a> {
     pub section: &'a Section,
-    test: Test<'a>,
-    /// The most that the test can cost.
+    predicate: Predicate<'a>,
+    /// The most that the predicate can cost.
     pub cost: RowCost,
     budget: StepBudget,
-    /// If there are any, their rows stand in for a part of the test.
+    /// If there are any, their rows stand in for a part of the predicate.
     listings: SmallVec<[Listing<'a>; 1]>,
     listed: Vec<u32>,
     picked: Vec<Picked>,
@@ -165,41 +165,41 @@ impl<'a> Selector<'a> {
     pub fn new(input: &'a Input, filter: &'a Filter, budget: StepBudget) -> Result<Self> {
         let section = input.section()?;
         let time = time_column(section)?;
-        let times = Test::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))));
+        let times = Predicate::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))));
         let offsets = input.offsets.iter().map(|offsets| offset_within(section, offsets.clone()));
         let shown = input
             .hidden
             .iter()
             .filter(|hidden| hidden.blank.is_empty())
-            .map(|hidden| is_hidden(hidden, section).map(Test::not));
+            .map(|hidden| is_hidden(hidden, section).map(Predicate::not));
         // The filter comes last, so that it cannot fail on a row that is not part of the input.
-        let test = Test::all(
+        let predicate = Predicate::all(
             [times]
                 .into_iter()
                 .chain(offsets)
                 .chain(shown)
-                .chain(once_with(|| Test::bind(filter, Columns::Section(section)))),
+                .chain(once_with(|| Predicate::bind(filter, Columns::Section(section)))),
         )?;
         let (listings, listed, picked) = Default::default();
-        let mut selector = Self { section, test, cost: RowCost::within(budget), budget, listings, listed, picked };
+        let mut selector = Self { section, predicate, cost: RowCost::within(budget), budget, listings, listed, picked };
         selector.choose_index()?;
-        selector.test.add_cost(&mut selector.cost);
+        selector.predicate.add_cost(&mut selector.cost);
         Ok(selector)
     }
 
     /// Replaces the condition that has the shortest lists of rows, if any has.
     fn choose_index(&mut self) -> Result<()> {
-        let parts = match &mut self.test {
-            Test::All(parts) => parts.as_mut_slice(),
+        let parts = match &mut self.predicate {
+            Predicate::All(parts) => parts.as_mut_slice(),
             only => std::slice::from_mut(only),
         };
         let (mut fewest, mut replaced) = (self.section.rows() / 16, None);
         for part in parts {
             let (column, keys) = match &*part {
-                Test::Between(column, keys) if keys.start() == keys.end() => {
+                Predicate::Between(column, keys) if keys.start() == keys.end() => {
                     (*column, std::slice::from_ref(keys.start()))
                 }
-                Test::AnyOf(column, keys, _) => (*column, keys.as_slice()),
+                Predicate::AnyOf(column, keys, _) => (*column, keys.as_slice()),
                 _ => continue,
             };
             let Some(index) = column.index()? else { continue };
@@ -213,24 +213,24 @@ impl<'a> Selector<'a> {
             }
         }
         if let Some(part) = replaced {
-            *part = Test::Always(true);
+            *part = Predicate::Always(true);
         }
         Ok(())
     }
 
-    /// Selects only rows that also pass `test`, from now on.
-    pub fn restrict(&mut self, test: Test<'a>) -> Result<()> {
-        let before = std::mem::replace(&mut self.test, Test::Always(false));
-        self.test = Test::all([Ok(test), Ok(before)].into_iter())?;
+    /// Selects only rows that also pass `predicate`, from now on.
+    pub fn restrict(&mut self, predicate: Predicate<'a>) -> Result<()> {
+        let before = std::mem::replace(&mut self.predicate, Predicate::Always(false));
+        self.predicate = Predicate::all([Ok(predicate), Ok(before)].into_iter())?;
         Ok(())
     }
 
     pub fn selects_all(&self) -> bool {
-        matches!(self.test, Test::Always(true)) && self.listings.is_empty()
+        matches!(self.predicate, Predicate::Always(true)) && self.listings.is_empty()
     }
 
     pub fn is_hopeless(&self) -> bool {
-        matches!(self.test, Test::Always(false))
+        matches!(self.predicate, Predicate::Always(false))
     }
 
     /// The share of the section's rows that the index leads to, if one is used.
@@ -243,7 +243,7 @@ impl<'a> Selector<'a> {
     pub fn step(&self) -> usize {
         let affordable = self.cost.rows_within(self.budget);
         let step = match self.indexed_share() {
-            // The listed rows may all be close together, so only a cheap test may rely on how few they are.
+            // The listed rows may all be close together, so only a cheap predicate may rely on how few they are.
             Some(share) if affordable >= STEP_ROWS => {
                 let step = ((LISTED_STEP_ROWS / share) as usize).min(self.section.rows());
                 step.max(STEP_ROWS).next_power_of_two()
@@ -256,12 +256,14 @@ impl<'a> Selector<'a> {
     /// Those of `blocks` that the bounds do not rule out.
     pub fn candidates(&self, blocks: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
         let zones = blocks.start / ZONE..blocks.end.div_ceil(ZONE);
-        zones.filter(|&zone| self.test.may_hold(1, &|column, _| column.zone_bounds(zone)) != 0).flat_map(move |zone| {
-            let near = blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE);
-            let (first, all) = (near.start, u32::MAX.unbounded_shr((ZONE - near.len()) as u32));
-            let left = self.test.may_hold(all, &|column, i| column.block_bounds(first + i));
-            near.filter(move |block| left >> (block - first) & 1 == 1)
-        })
+        zones.filter(|&zone| self.predicate.may_hold(1, &|column, _| column.zone_bounds(zone)) != 0).flat_map(
+            move |zone| {
+                let near = blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE);
+                let (first, all) = (near.start, u32::MAX.unbounded_shr((ZONE - near.len()) as u32));
+                let left = self.predicate.may_hold(all, &|column, i| column.block_bounds(first + i));
+                near.filter(move |block| left >> (block - first) & 1 == 1)
+            },
+        )
     }
 
     /// Replaces the rows that `batch` goes through with those selected among `rows`.
@@ -278,7 +280,7 @@ impl<'a> Selector<'a> {
             effort.rows += (rows.end.min((block + 1) * BLOCK) - rows.start.max(block * BLOCK)) as u64;
             picked.push(Picked::among(block, &rows));
         });
-        self.test.narrow(&mut picked)?;
+        self.predicate.narrow(&mut picked)?;
         batch.select(&picked);
         self.picked = picked;
         Ok(effort)
@@ -289,7 +291,7 @@ impl<'a> Selector<'a> {
         let mut candidates = self.candidates(blocks);
         let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
         drop(candidates);
-        let Self { listings, listed, test, .. } = self;
+        let Self { listings, listed, predicate, .. } = self;
         listed.clear();
         if let Some(near) = near {
             let near = near.start.max(rows.start)..near.end.min(rows.end);
@@ -303,8 +305,8 @@ impl<'a> Selector<'a> {
         batch.select_listed(listed);
         let effort =
             Effort { blocks: batch.selected_blocks() as u64, rows: listed.len() as u64, indexed: listed.len() as u64 };
-        if !matches!(test, Test::Always(true)) {
-            batch.retain(|batch| test.passing(batch, Mask::first(batch.len())))?;
+        if !matches!(predicate, Predicate::Always(true)) {
+            batch.retain(|batch| predicate.passing(batch, Mask::first(batch.len())))?;
         }
         Ok(effort)
     }

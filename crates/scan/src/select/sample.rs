@@ -1,6 +1,6 @@
 //! The functions that define samples, over vectors. [`baton_types::sample`] has their formulas.
 
-use super::{Columns, batch::Batch, cost::RowCost, draw_column, find_column, term::Term, test::Test};
+use super::{Columns, batch::Batch, cost::RowCost, draw_column, find_column, predicate::Predicate, term::Term};
 use crate::{
     ScanError,
     error::Result,
@@ -20,9 +20,9 @@ use std::{
     ops::Bound,
 };
 
-/// Speeds up the `exact` test of a filter, if that is a weighted sample's, by a test on packed keys before it. A kept row
+/// Speeds up the `exact` predicate of a filter, if that is a weighted sample's, by a predicate on packed keys before it. A kept row
 /// has either a weight above half the level, or a draw that makes up the rest, and both are rare.
-pub(super) fn with_shortcut<'a>(exact: Test<'a>, filter: &Filter, columns: Columns<'a>) -> Result<Test<'a>> {
+pub(super) fn with_shortcut<'a>(exact: Predicate<'a>, filter: &Filter, columns: Columns<'a>) -> Result<Predicate<'a>> {
     let (Some(Sampling { method: Method::Rows { weights }, level }), Some(section)) =
         (Sampling::of_condition(filter), columns.section())
     else {
@@ -31,7 +31,7 @@ pub(super) fn with_shortcut<'a>(exact: Test<'a>, filter: &Filter, columns: Colum
     let usual_weight = (level / 2).min(level - FIRST_LEVEL);
     // At the first level any weight keeps a row. Only longs that no double can hold are weighed otherwise than they compare.
     let is_exact = usual_weight == 0 && weights.iter().all(|it| it.scale_log2 < f64::MANTISSA_DIGITS as i16);
-    let mut tests = vec![Test::between(draw_column(section)?, i64::from(level - usual_weight)..=i64::MAX)];
+    let mut predicates = vec![Predicate::between(draw_column(section)?, i64::from(level - usual_weight)..=i64::MAX)];
     for Weight { column, scale_log2 } in weights {
         let Some(values) = find_column(section, &column.name, column.kind.into())? else { continue };
         let usual = (f64::from(scale_log2) + f64::from(usual_weight)).exp2();
@@ -39,11 +39,11 @@ pub(super) fn with_shortcut<'a>(exact: Test<'a>, filter: &Filter, columns: Colum
             ColumnType::Double => [-usual, usual].map(Value::Double),
             _ => [-usual, usual].map(|edge| Value::Long(edge as i64)),
         };
-        tests.push(Test::between(values, values.keys_between(Bound::Unbounded, Bound::Excluded(&low))));
-        tests.push(Test::between(values, values.keys_between(Bound::Excluded(&high), Bound::Unbounded)));
+        predicates.push(Predicate::between(values, values.keys_between(Bound::Unbounded, Bound::Excluded(&low))));
+        predicates.push(Predicate::between(values, values.keys_between(Bound::Excluded(&high), Bound::Unbounded)));
     }
-    let candidates = Test::any(tests.into_iter().map(Ok));
-    if is_exact { candidates } else { Test::all([candidates, Ok(exact)].into_iter()) }
+    let candidates = Predicate::any(predicates.into_iter().map(Ok));
+    if is_exact { candidates } else { Predicate::all([candidates, Ok(exact)].into_iter()) }
 }
 
 pub(crate) struct BoundSampleCall<'a> {

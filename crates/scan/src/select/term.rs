@@ -8,8 +8,8 @@ use super::{
     cost::RowCost,
     draw_column, find_column,
     memo::Memoized,
+    predicate::Predicate,
     sample::BoundSampleCall,
-    test::Test,
     time_column,
 };
 use crate::{
@@ -45,8 +45,8 @@ pub(crate) enum Term<'a> {
         operator: Operator,
         of_doubles: bool,
     },
-    /// The last branch's test always holds.
-    Case(Vec<(Test<'a>, Self)>, ColumnType),
+    /// The last branch's predicate always holds.
+    Case(Vec<(Predicate<'a>, Self)>, ColumnType),
 }
 
 /// Whether evaluating it can be an error.
@@ -109,9 +109,9 @@ impl<'a> Term<'a> {
                 let mut bound = Vec::with_capacity(branches.len() + 1);
                 for (when, then) in branches {
                     same_kind(then, otherwise)?;
-                    bound.push((Test::bind(when, columns)?, Self::bind(then, columns)?));
+                    bound.push((Predicate::bind(when, columns)?, Self::bind(then, columns)?));
                 }
-                bound.push((Test::Always(true), Self::bind(otherwise, columns)?));
+                bound.push((Predicate::Always(true), Self::bind(otherwise, columns)?));
                 Memoized::wrap(Self::Case(bound, expr.kind()), expr, columns)?
             }
         })
@@ -209,7 +209,7 @@ impl<'a> Term<'a> {
 }
 
 /// Evaluates each branch only in the rows that take it.
-fn choose(branches: &mut [(Test, Term)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
+fn choose(branches: &mut [(Predicate, Term)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
     let (mut rest, mut taken, room) = (Mask::first(batch.len()), Batch::default(), &mut [0; BLOCK]);
     // The branches' values end to end, and where among them each row's is.
     let (mut all, mut places) = (Vector::new(kind), vec![0; batch.len()]);

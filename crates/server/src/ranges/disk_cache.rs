@@ -63,7 +63,7 @@ impl Index {
     }
 }
 
-pub struct DiskCache {
+pub struct RangeCache {
     env: Arc<dyn Env>,
     disk: Arc<dyn Store>,
     capacity_bytes: u64,
@@ -73,7 +73,7 @@ pub struct DiskCache {
     index: Mutex<Option<Index>>,
 }
 
-impl DiskCache {
+impl RangeCache {
     pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, capacity_bytes: u64, memory_bytes: u64) -> Arc<Self> {
         let write_memory = Budget::new(memory_bytes);
         let cache = Arc::new(Self { env, disk, capacity_bytes, write_memory, index: Mutex::default() });

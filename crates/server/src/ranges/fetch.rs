@@ -1,6 +1,6 @@
 //! Fetches extents from deep storage in few requests, many at a time. It checks each, and caches those that are good.
 
-use super::{damaged, disk_cache::DiskCache};
+use super::{damaged, disk_cache::RangeCache};
 use baton_holder::{DeepStore, FetchError};
 use baton_segment::{Contents, Extent, Fetched};
 use baton_storage::Store;
@@ -67,7 +67,7 @@ pub struct Fetcher {
     deep: DeepStore,
     footers: Cache<FileRef, Arc<Contents>, BySize, FixedState>,
     extents: Cache<(FileRef, Extent), Bytes, BySize, FixedState>,
-    disk: Arc<DiskCache>,
+    disk: Arc<RangeCache>,
     requests: Semaphore,
 }
 
@@ -77,7 +77,7 @@ impl Fetcher {
         Self {
             footers: cache_of(footer_bytes, BySize),
             extents: cache_of(cache.memory_bytes - footer_bytes - write_bytes, BySize),
-            disk: DiskCache::start(env.clone(), disk, cache.disk_bytes, write_bytes),
+            disk: RangeCache::start(env.clone(), disk, cache.disk_bytes, write_bytes),
             requests: Semaphore::new(REQUESTS_AT_ONCE),
             env,
             deep,

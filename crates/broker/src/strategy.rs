@@ -8,7 +8,7 @@ use std::sync::Arc;
 const MOST_SIEVES: u8 = 2;
 
 #[derive(Clone)]
-pub(crate) struct Way {
+pub(crate) struct Strategy {
     /// With its sieve, if any.
     pub scan: Arc<Scan>,
     on_trial: bool,
@@ -18,7 +18,7 @@ pub(crate) struct Way {
     failures: u8,
 }
 
-impl Way {
+impl Strategy {
     pub fn first(scan: &Arc<Scan>) -> Self {
         Self { scan: scan.clone(), on_trial: true, partitioned: None, failures: 0 }
     }

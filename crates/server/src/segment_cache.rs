@@ -64,7 +64,7 @@ impl Weighter<FileId, Arc<Mapped>> for ByMetadata {
     }
 }
 
-pub struct Shelf {
+pub struct SegmentCache {
     env: Arc<dyn Env>,
     disk: Arc<dyn Store>,
     deep: DeepStore,
@@ -92,12 +92,12 @@ pub struct Shelf {
 /// The order in which holds and releases were decided.
 type Turn = (baton_types::Epoch, u64);
 
-impl Shelf {
+impl SegmentCache {
     pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: DeepStore, config: &Config) -> Arc<Self> {
         let open_files = config.open_files;
         let weighter = ByMetadata { bytes_per_file: (config.open_file_bytes / open_files as u64).max(1) };
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
-        let shelf = Arc::new(Self {
+        let segment_cache = Arc::new(Self {
             env,
             disk,
             deep,
@@ -113,8 +113,8 @@ impl Shelf {
             problem: Mutex::default(),
             extra: ExtraCopies::new(config.open_file_bytes / EXTRA_METADATA_SHARE).into(),
         });
-        shelf.env.start(shelf.clone().list());
-        shelf
+        segment_cache.env.start(segment_cache.clone().list());
+        segment_cache
     }
 
     /// Reads names only, so that a start is quick however many files there are.

@@ -18,20 +18,20 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-const MOST_TENDED: usize = 32_768;
+const MAX_QUEUED_REFRESHES: usize = 32_768;
 const AT_ONCE: usize = 4;
-/// A body that nobody has asked for is tended at most this many times.
+/// A body that nobody has asked for is refreshed in the background at most this many times.
 const MOST_TURNS: u64 = 60;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Tending {
+pub struct BackgroundRefresh {
     /// Less than the ingesters' seal lag.
     pub every: Duration,
     /// A body earns a read for each this many rows that it took, which is several times what such a read costs.
     pub rows_for_a_read: u64,
 }
 
-impl Default for Tending {
+impl Default for BackgroundRefresh {
     fn default() -> Self {
         Self { every: Duration::from_secs(20), rows_for_a_read: 3_000_000 }
     }
@@ -53,20 +53,20 @@ struct Due {
     window: Weak<Mutex<Window>>,
 }
 
-pub(super) struct Rota {
-    tending: Tending,
+pub(super) struct RefreshQueue {
+    background_refresh: BackgroundRefresh,
     /// In order of time.
     queue: parking_lot::Mutex<VecDeque<Due>>,
 }
 
-impl Rota {
-    pub fn new(tending: Tending) -> Self {
-        Self { tending, queue: Default::default() }
+impl RefreshQueue {
+    pub fn new(background_refresh: BackgroundRefresh) -> Self {
+        Self { background_refresh, queue: Default::default() }
     }
 
     /// After a query has used the window.
     pub fn renew(&self, key: &Key, window: &Arc<Mutex<Window>>, credit: &mut Credit) {
-        (credit.reads, credit.turns) = (credit.worth / self.tending.rows_for_a_read, MOST_TURNS);
+        (credit.reads, credit.turns) = (credit.worth / self.background_refresh.rows_for_a_read, MOST_TURNS);
         if credit.reads > 0 && !credit.is_queued {
             credit.is_queued = self.enqueue(key.clone(), window);
         }
@@ -74,18 +74,18 @@ impl Rota {
 
     fn enqueue(&self, key: Key, window: &Arc<Mutex<Window>>) -> bool {
         let (mut queue, window) = (self.queue.lock(), Arc::downgrade(window));
-        let has_room = queue.len() < MOST_TENDED;
-        queue.extend(has_room.then(|| Due { at: Instant::now() + self.tending.every, key, window }));
+        let has_room = queue.len() < MAX_QUEUED_REFRESHES;
+        queue.extend(has_room.then(|| Due { at: Instant::now() + self.background_refresh.every, key, window }));
         has_room
     }
 }
 
-pub(crate) async fn keep_tending(broker: Arc<Broker>) {
-    let rota = &broker.windows.rota;
+pub(crate) async fn refresh_in_background(broker: Arc<Broker>) {
+    let refresh_queue = &broker.windows.refresh_queue;
     loop {
-        sleep(rota.tending.every / 100).await;
+        sleep(refresh_queue.background_refresh.every / 100).await;
         let due: Vec<_> = {
-            let (mut queue, now) = (rota.queue.lock(), Instant::now());
+            let (mut queue, now) = (refresh_queue.queue.lock(), Instant::now());
             std::iter::from_fn(|| queue.pop_front_if(|due| due.at <= now)).collect()
         };
         stream::iter(due).for_each_concurrent(AT_ONCE, |due| take_turn(&broker, due)).await;
@@ -93,10 +93,10 @@ pub(crate) async fn keep_tending(broker: Arc<Broker>) {
 }
 
 async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
-    let (Some(shared), rota) = (window.upgrade(), &broker.windows.rota) else { return };
+    let (Some(shared), refresh_queue) = (window.upgrade(), &broker.windows.refresh_queue) else { return };
     // A query that has it is doing the same.
     let Ok(mut window) = shared.clone().try_lock_owned() else {
-        if !rota.enqueue(key, &shared) {
+        if !refresh_queue.enqueue(key, &shared) {
             shared.lock().await.credit.is_queued = false;
         }
         return;
@@ -109,9 +109,11 @@ async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
     *reader.priority.lock() = Priority::Refresh;
     let Some(update) = Update::extending(body, body.interval, &reader) else { return };
     // A query may be waiting for the lock, so a read that is slow is given up.
-    let Ok(Ok(update)) = timeout(rota.tending.every / 100, update.read(&reader, &window.way)).await else {
+    let Ok(Ok(update)) =
+        timeout(refresh_queue.background_refresh.every / 100, update.read(&reader, &window.strategy)).await
+    else {
         window.credit.turns /= 2;
-        window.credit.is_queued = window.credit.turns > 0 && rota.enqueue(key.clone(), &shared);
+        window.credit.is_queued = window.credit.turns > 0 && refresh_queue.enqueue(key.clone(), &shared);
         return;
     };
     let reads = u64::from(update.bytes() > 0);
@@ -124,5 +126,5 @@ async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
     };
     let credit = &mut reader.work(effort, merge).await.credit;
     (credit.reads, credit.turns) = (credit.reads.saturating_sub(reads), credit.turns.saturating_sub(1));
-    credit.is_queued = credit.reads > 0 && credit.turns > 0 && rota.enqueue(key.clone(), &shared);
+    credit.is_queued = credit.reads > 0 && credit.turns > 0 && refresh_queue.enqueue(key.clone(), &shared);
 }

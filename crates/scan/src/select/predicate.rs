@@ -32,10 +32,10 @@ const BLOCKS_AHEAD: usize = 4;
 /// The most that one row takes, in nanoseconds, where its key is looked up and where its value is.
 const LOOKUP_NANOS: usize = 20;
 const CHECK_NANOS: usize = 50;
-/// What a [`Computed`] test holds whatever its rows: its batch, and the sieve of an `IN`.
+/// What a [`Computed`] predicate holds whatever its rows: its batch, and the sieve of an `IN`.
 const COMPUTED_BYTES: usize = 12 << 10;
 
-pub(crate) enum Test<'a> {
+pub(crate) enum Predicate<'a> {
     Always(bool),
     All(Vec<Self>),
     Any(Vec<Self>),
@@ -91,7 +91,7 @@ impl Verdicts {
     }
 }
 
-impl<'a> Test<'a> {
+impl<'a> Predicate<'a> {
     pub fn bind(filter: &'a Filter, columns: Columns<'a>) -> Result<Self> {
         keep_binding()?;
         let each = |parts: &'a [Filter]| parts.iter().map(|part| Self::bind(part, columns));
@@ -217,7 +217,7 @@ impl<'a> Test<'a> {
     }
 
     /// Lower ones run first: the narrowest share of a column's keys, and last, in the order in which they were written,
-    /// those that can fail. So a test never sees a row that one before it was meant to keep away.
+    /// those that can fail. So a predicate never sees a row that one before it was meant to keep away.
     fn turn(&self) -> f64 {
         let share = |column: &Column, keys: f64| keys / (column.max().abs_diff(column.min()) as f64 + 1.0);
         match self {
