@@ -140,7 +140,7 @@ impl Engine {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         match self.execute(statement, bound, snapshot).await {
-            Err(QueryError::Invalid(message)) if bound.plan.regroups && message.contains("overflows") => {
+            Err(QueryError::Invalid(message)) if bound.plan.regroups => {
                 match Box::pin(self.run_without_regrouping(statement, snapshot)).await {
                     Err(QueryError::TooLarge(_)) => Err(QueryError::Invalid(message)),
                     from_rows => from_rows,

@@ -54,7 +54,7 @@ pub struct OnePartition {
 }
 
 pub(super) async fn count(
-    TableAdmin { by, table }: &TableAdmin,
+    TableAdmin { by, table, .. }: &TableAdmin,
     time: impl Into<Intervals>,
     filter: Filter,
 ) -> Result<i64, ApiError> {

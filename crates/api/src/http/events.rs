@@ -26,7 +26,7 @@ pub struct Target {
 }
 
 pub async fn append(
-    TableWriter { by, table }: TableWriter,
+    TableWriter { by, table, .. }: TableWriter,
     Options(target): Options<Target>,
     headers: HeaderMap,
     body: Body,

@@ -12,7 +12,7 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use baton_catalog::{Op, Right, Table, TableOp};
 use serde_json::{Value, json};
-use std::{net::IpAddr, ops::Deref, sync::Arc};
+use std::{marker::PhantomData, net::IpAddr, ops::Deref, sync::Arc};
 
 /// Keeps the pages of other sites out. A browser names such a page in `Origin`; if the page has pointed its own name
 /// at this machine instead, that name is in `Host`.
@@ -103,25 +103,48 @@ impl FromRequestParts<Arc<Service>> for Admin {
 }
 
 /// A user with a right on the table that the path names.
-pub struct TableAccess<const NEED: u8> {
+pub struct TableAccess<N> {
     pub by: Known,
     pub table: Arc<Table>,
+    need: PhantomData<N>,
 }
 
-pub type TableViewer = TableAccess<0>;
-pub type TableWriter = TableAccess<1>;
-pub type TableAdmin = TableAccess<2>;
+pub type TableViewer = TableAccess<AnyRight>;
+pub type TableWriter = TableAccess<WriteRight>;
+pub type TableAdmin = TableAccess<AdminRight>;
 
-impl<const NEED: u8> FromRequestParts<Arc<Service>> for TableAccess<NEED> {
+/// The right that a route needs on its table.
+pub trait Need {
+    /// `None` if any right will do.
+    const RIGHT: Option<Right>;
+}
+
+pub struct AnyRight;
+pub struct WriteRight;
+pub struct AdminRight;
+
+impl Need for AnyRight {
+    const RIGHT: Option<Right> = None;
+}
+
+impl Need for WriteRight {
+    const RIGHT: Option<Right> = Some(Right::Write);
+}
+
+impl Need for AdminRight {
+    const RIGHT: Option<Right> = Some(Right::Admin);
+}
+
+impl<N: Need> FromRequestParts<Arc<Service>> for TableAccess<N> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
         let by = Known::from_request_parts(parts, service).await?;
         let name = message::variables(parts).await?.swap_remove(0);
-        if NEED > 0 || !by.caller.knows(&name) {
-            by.caller.rows(&name, [Right::Read, Right::Write, Right::Admin][usize::from(NEED)])?;
+        if N::RIGHT.is_some() || !by.caller.knows(&name) {
+            by.caller.rows(&name, N::RIGHT.unwrap_or(Right::Read))?;
         }
-        Ok(Self { table: by.table(&name)?, by })
+        Ok(Self { table: by.table(&name)?, by, need: PhantomData })
     }
 }
 
@@ -146,7 +169,7 @@ impl Known {
     }
 }
 
-impl<const NEED: u8> TableAccess<NEED> {
+impl<N> TableAccess<N> {
     pub async fn change(&self, what: &str, op: TableOp) -> Reply {
         self.change_with_reply(what, op, json!({})).await
     }
@@ -157,7 +180,7 @@ impl<const NEED: u8> TableAccess<NEED> {
     }
 }
 
-impl<const NEED: u8> Deref for TableAccess<NEED> {
+impl<N> Deref for TableAccess<N> {
     type Target = Known;
 
     fn deref(&self) -> &Known {

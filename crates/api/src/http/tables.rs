@@ -135,7 +135,7 @@ pub struct Budget {
     budget: Option<f64>,
 }
 
-pub async fn advice(TableAdmin { by, table }: TableAdmin, Options(Budget { budget }): Options<Budget>) -> Reply {
+pub async fn advice(TableAdmin { by, table, .. }: TableAdmin, Options(Budget { budget }): Options<Budget>) -> Reply {
     if budget.is_some_and(|budget| !(0.0..=100.0).contains(&budget)) {
         return Err(Code::BadRequest.because("budget: give a share of the raw bytes, like 0.5"));
     }

@@ -23,7 +23,7 @@ pub struct View {
     page: u16,
 }
 
-pub async fn show(TableAdmin { by, table }: TableAdmin, Options(view): Options<View>) -> Reply {
+pub async fn show(TableAdmin { by, table, .. }: TableAdmin, Options(view): Options<View>) -> Reply {
     let asked = view.interval.as_deref().map(message::interval).transpose()?;
     let window = asked.map_or(Interval::ALL, |asked| asked.intersect(Interval::ALL));
     let catalog = by.caller.catalog.clone();
