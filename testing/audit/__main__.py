@@ -15,6 +15,8 @@ from . import askers, ending, judge, lost_log, network, questions, s3_proxy, upg
 from .changes import Changer, redefine
 from .cluster import SETTINGS, Cluster
 from .data import MINUTE, SECOND
+from .drills import plants as drill_plants
+from .drills import schedule
 from .episodes import intruders, retention, roll_up, shaping
 from .hostile import campaign
 from .nemesis import Nemesis
@@ -37,6 +39,8 @@ LONG_ESTIMATE_EVIDENCE = ["estimates from stored samples, with weights", "estima
 # The first table declares this ladder. The second has the default one, until tuning chooses another.
 LADDER = dict(weights=[dict(column="v", scale=1000)], orders=[dict(sort_by=["skew"]), dict(sort_by=["country"])], distinct=["uid"])
 SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
+DRILLS = dict(seconds=600, rate=200, partitions=6, ingesters=3, brokers=3, small_memory=None)
+SHORT_DRILLS = dict(seconds=60)
 UPGRADE = dict(redefine_gap=8.0, shaping=1)
 HOSTILE = dict(seconds=3600, rate=100, partitions=2, ingesters=2, servers=2, brokers=2, small_memory=None)
 SHORT_HOSTILE = dict(seconds=40, event_mb=60, trials=4)
@@ -47,6 +51,7 @@ def parse_options():
     add = parser.add_argument
     add("--short", action="store_true", help="a small run that asserts no timings")
     add("--plants", action="store_true", help="plant wrongs instead of faults, and require that each is found")
+    add("--drills", action="store_true", help="cause each kind of fault in turn, under a light load and stricter rules")
     add("--hostile", action="store_true", help="send hostile SQL and events instead of causing faults")
     add("--upgrade-from", type=os.path.abspath, metavar="BINARY", help="start with this older binary, upgrade, roll back and upgrade; then use the new formats")
     add("--replay", type=Path, nargs="+", metavar="FILE", help="with --hostile: only try these attacks, from a failed run's suspects/")
@@ -63,7 +68,7 @@ def parse_options():
     add("--estimates", action="store_true", help="also allow estimates, from tables that store samples")
     add("--no-conditional-writes", dest="conditional_writes", action="store_false", help="S3 answers them with 501; needs --s3 and --etcd")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
-    add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it")
+    add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it. With --drills: their names, with commas")
     add("--set", action="append", default=[], metavar="SETTING=VALUE", help="for every node")
     add("--no-timings", dest="timings", action="store_false", help="for a machine that is busy with other things")
     for name, default, meaning in [
@@ -97,6 +102,8 @@ def parse_options():
         parser.set_defaults(**SHORT)
     if "--plants" in sys.argv:
         parser.set_defaults(estimates=True)
+    if "--drills" in sys.argv:
+        parser.set_defaults(**DRILLS | (SHORT_DRILLS if "--short" in sys.argv else {}))
     if "--upgrade-from" in sys.argv:
         parser.set_defaults(**UPGRADE)
     if "--hostile" in sys.argv:
@@ -198,11 +205,14 @@ class Run:
             plant(table, changer)
             table.insist(questions.census())
         self.finish(threads)
+        drill_plants.plant_all(self)
 
 
 def needed_evidence(options):
     if options.hostile:
         return [] if options.replay else campaign.EVIDENCE
+    if options.drills:
+        return schedule.EVIDENCE
     needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
     needed += upgrade.EVIDENCE * bool(options.upgrade_from)
     needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
@@ -230,12 +240,16 @@ def main():
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)
         settings = campaign.SETTINGS if options.hostile else SETTINGS + roll_up.SETTINGS * bool(options.roll_ups or options.retention)
+        if options.drills:
+            settings = schedule.SETTINGS
         with Cluster(options, settings + ["--sample-rows=10000"] * options.estimates) as cluster:
             if not cluster.network.private:
                 print("no network namespaces here, so no partitions")
             run = Run(cluster)
             if options.hostile:
                 run.guarded(campaign.Campaign(run).conduct)
+            elif options.drills:
+                run.guarded(schedule.Drills(run).conduct)
             else:
                 run.guarded(run.with_plants if options.plants else run.with_faults)
             ending.read_logs(cluster, run.record)
@@ -244,7 +258,7 @@ def main():
     directory = options.judge or options.dir
     findings, counts = judge.judge(directory)
     if options.plants:
-        for plant, promise in PLANTS.items():
+        for plant, promise in (PLANTS | drill_plants.PLANTS).items():
             found = sorted({name for name, entry, _ in findings if entry.get("table") == plant.__name__})
             print(f"planted {plant.__name__}: found {', '.join(found) or 'nothing'}")
             if promise:

@@ -22,6 +22,8 @@ GIVE_UP, GIVE_UP_WITH_OUTAGES = 30, 90
 
 
 class Changer:
+    give_up_seconds = GIVE_UP
+
     def __init__(self, table, rng):
         self.table, self.rng, self.numbers = table, rng, np.random.default_rng(rng.getrandbits(32))
         self.src = LOADED
@@ -107,11 +109,11 @@ class Changer:
         return self.make("rollback", made["window"], [], made["src"], lambda: self.post("rollback", dict(version=made["version"])),
                          lambda before, after: made["src"] not in after)
 
-    def send_rows(self, rows, replace=None, patience=None):
+    def send_rows(self, rows, replace=None, patience=None, last_line=None):
         """The outcome (done, refused or unknown), the version if it is done, and what was said."""
         cluster = self.table.cluster
         file = cluster.dir / f"{self.table.name}.ndjson"
-        file.write_bytes(b"\n".join(data.lines(rows)))
+        file.write_bytes(b"\n".join(self.table.lines(rows) + [last_line] * bool(last_line)))
         binary = random.choice([cluster.options.baton] + [cluster.options.upgrade_from] * cluster.is_upgrading)
         argv = [binary, "load", self.table.name, file, "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
         try:
@@ -131,13 +133,15 @@ class Changer:
         refused = 400 <= status < 500 or reply.get("code") == "unavailable" or "ConnectionRefused" in reply.get("message", "")
         return "done" if status == 200 else "refused" if refused else "unknown", reply.get("version"), json.dumps(reply)
 
-    def make(self, verb, window, where, src, send, shows):
-        def probe():
-            q = questions.question("probe", ["src"], [["MIN", "seq", None]], window=window, where=where)
-            entry = self.table.insist(q, cache=False, summaries=False)
-            return entry, dict(json.loads(entry["rows"]))
+    def probe(self, window, where):
+        """An answer about those rows, and the first `seq` that each `src` has there."""
+        q = questions.question("probe", ["src"], [["MIN", "seq", None]], window=window, where=where)
+        entry = self.table.insist(q, cache=False, summaries=False)
+        return entry, dict(json.loads(entry["rows"]))
 
-        before, firsts = probe()
+    def make(self, verb, window, where, src, send, shows, **facts):
+        """Sends a change, and records it if it was made. Without a reply, `shows` tells that from the probes before and after."""
+        before, firsts = self.probe(window, where)
         if verb == "delete" and not firsts:
             return None
         start = self.table.record.now()
@@ -147,11 +151,11 @@ class Changer:
         if outcome == "refused":
             return None
         options = self.table.cluster.options
-        patience = GIVE_UP_WITH_OUTAGES if options.outages or options.blackouts or options.s3_faults else GIVE_UP
+        patience = GIVE_UP_WITH_OUTAGES if options.outages or options.blackouts or options.s3_faults else self.give_up_seconds
         deadline, not_yet = time.monotonic() + patience, before
         while True:
             last = time.monotonic() > deadline
-            after, survivors = probe()
+            after, survivors = self.probe(window, where)
             if version or shows(firsts, survivors):
                 break
             if last:
@@ -161,7 +165,7 @@ class Changer:
         return self.table.record.add(
             "change", start, table=self.table.name, verb=verb, window=window, where=where, src=src, version=version,
             versions=[version, version] if version else [not_yet["version"] + 1, after["version"]],
-            saved_before=before["offsets"], survivors=list(survivors.items()))
+            saved_before=before["offsets"], survivors=list(survivors.items()), **facts)
 
 
 def with_column(file, **column):

@@ -57,6 +57,7 @@ class Cluster:
         (self.dir / "logs").mkdir(parents=True)
         self.tmpfs = options.rot and Path(tempfile.mkdtemp(prefix="baton-audit-", dir="/dev/shm"))  # Only there can bits flip without a trace.
         self.spare_hosts = {}
+        self.damaged_snapshot = None  # The last snapshot of the catalog that a drill has damaged for good.
         self.is_upgrading = bool(options.upgrade_from)  # Until it is finished, nothing that is new in this release may be used.
         # Three Kafka brokers have a controller of their own ("kraft"), which is never killed, so that two can be down at once.
         counts = dict(etcd=3 * options.etcd, s3=options.s3, kraft=bool(options.kafka_faults),
@@ -132,7 +133,8 @@ class Cluster:
             "controller.listener.names=CONTROLLER", f"log.dirs={node.dir}/topics", f"listeners={','.join(listeners.values())}",
             f"default.replication.factor={brokers}", f"min.insync.replicas={brokers // 2 + 1}",
             f"num.partitions={self.options.partitions}", "log.cleaner.enable=false", "log.retention.ms=-1",
-            "broker.heartbeat.interval.ms=500", "broker.session.timeout.ms=4000"]))
+            "broker.heartbeat.interval.ms=500", "broker.session.timeout.ms=4000",
+            "transaction.state.log.num.partitions=1", "transaction.state.log.min.isr=1", "transaction.state.log.replication.factor=1"]))
         java = ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData",
                 "-cp", Path(self.options.kafka_jars) / "*"]
         subprocess.run([*java, "kafka.tools.StorageTool", "format", "-t", "YXVkaXRhdWRpdGF1ZGl0YQ", "-c", settings],

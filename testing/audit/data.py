@@ -10,7 +10,7 @@ STRINGS = ["country", "skew", "flat"]
 LONGS = ["src", "seq", "batch", "uid", "v", "w", "z"]  # `seq` is the offset that an event must get.
 ROW = np.dtype([("__time", "i8"), *[(c, "i4") for c in STRINGS + LONGS], ("d", "i4"), ("bad", "?")])
 SECOND, MINUTE, HOUR, DAY = 1000, 60_000, 3_600_000, 86_400_000
-BAD_LINES = ['{"__time": 12', '{"v": 1}', '{"__time": 5, "v": "seven"}', "[]"]
+BAD_LINES = ['{"__time": 12', '{"v": 1}', '{"__time": 5, "v": "seven"}', "[]", "not json", '{"__time": "soon"}']
 
 
 def table_file(name, chunk, source, sort_by):

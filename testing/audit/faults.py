@@ -9,6 +9,8 @@ from . import web
 from .cluster import PEER
 from .waiting import wait
 
+FLIP, ZERO, TRUNCATE, DELETE = range(4)  # The ways to spoil a file.
+
 
 def kill(cluster, rng, nodes):
     for node in nodes:
@@ -97,16 +99,16 @@ def deep_is_unreachable(cluster, rng, nodes):
         cluster.network.ip(node.host, f"route del {route}")
 
 
-def spoil(rng, file):
+def spoil(rng, file, how=None):
     """Flips a bit, zeroes a stretch, cuts the file short or deletes it. It may be gone already."""
     with contextlib.suppress(FileNotFoundError), open(file, "r+b") as handle:
-        content, how = handle.read(), rng.randrange(4)
+        content, how = handle.read(), rng.randrange(4) if how is None else how
         at = handle.seek(rng.randrange(len(content) or 1))
-        if how == 0 and content:
+        if how == FLIP and content:
             handle.write(bytes([content[at] ^ 1 << rng.randrange(8)]))
-        elif how == 1:
+        elif how == ZERO:
             handle.write(bytes(min(512, len(content) - at)))
-        elif how == 2:
+        elif how == TRUNCATE:
             handle.truncate(at)
         else:
             file.unlink()

@@ -12,6 +12,7 @@ import numpy as np
 
 from . import estimates, questions, record
 from .data import LOADED
+from .drills import expiry, rules
 from .model import NEVER, Model, differs, millis, parse
 
 ANSWERS, MODELS, PLAUSIBLE_SAMPLES = [], {}, {}  # Shared with the processes that judge answers.
@@ -174,6 +175,7 @@ def judge(directory):
         e["small"] = e.get("broker") == setup["small_broker"]
     findings = [(e["promise"], e, e["what"]) for e in history if e["kind"] == "broken"]
     findings += check_errors(history)
+    findings += expiry.check(history, counts)
     versions = Progress([e for e in history if e["kind"] != "change"], "version")
     for table in [e["table"] for e in history if e["kind"] == "table"]:
         entries = [e for e in history if e.get("table") == table]
@@ -182,6 +184,11 @@ def judge(directory):
         findings += check_service(entries, [e for e in history if e["kind"] == "period" and (setup["timings"] or e.get("always"))], counts)
         seen = {e["version"]: e["offsets"] for e in entries if "version" in e and "offsets" in e}
         MODELS[table] = Model(directory / f"{table}.rows", [e for e in entries if e["kind"] == "change"], seen)
+        if entries[0].get("is_drilled"):
+            drills = [e for e in history if e["kind"] == "drill" and e.get("table", table) == table]
+            has_timings = setup["timings"] or any(e["kind"] == "timed" for e in entries)  # The plants of timing rules say so.
+            findings += rules.check(entries, drills, has_timings, counts)
+            rules.add_columns(MODELS[table], entries)
         counts["rows"] += len(MODELS[table].born)
         findings += estimates.add_draws(MODELS[table], table, entries)
         findings += estimates.check_marks(entries)

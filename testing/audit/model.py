@@ -33,21 +33,22 @@ class Model:
         # A row is there from change `born` until change `died`, but for while a replacement hides it that is then undone.
         self.born = np.where(self.columns["src"] < LOADED, 0, NEVER).astype("i4")
         self.died = np.full(len(rows), NEVER, "i4")
-        self.hidden = {}
+        self.hidden = []  # For each such replacement: the states in which it holds, and the rows that it hides.
+        rollbacks = {change["src"]: k for k, change in enumerate(changes, 1) if change["verb"] == "rollback"}
         for k, change in enumerate(changes, 1):
-            self.apply(k, change, undone=k < len(changes) and changes[k]["verb"] == "rollback")
+            self.apply(k, change, undone_by=rollbacks.get(change["src"]))
 
-    def apply(self, k, change, undone):
+    def apply(self, k, change, undone_by):
         span = self.span(change["window"])
         src, verb = self.columns["src"][span], change["verb"]
         if verb in ("replace", "delete"):
             hit = self.below(span, self.fence(change)) & (self.born[span] < k) & self.matches(span, change["where"])
-            if undone:
-                self.hidden[k] = span.start + np.flatnonzero(hit)
+            if undone_by:
+                self.hidden.append((range(k, undone_by), span.start + np.flatnonzero(hit)))
             else:
                 self.died[span][hit & (self.died[span] > k)] = k
         if verb == "rollback":
-            self.died[span][src == change["src"]] = k
+            self.died[span][(src == change["src"]) & (self.died[span] > k)] = k
         elif verb != "delete":
             self.born[span][src == change["src"]] = k
 
@@ -55,7 +56,9 @@ class Model:
         """The first event that survived, held within what the documents allow: so a wrong fence gives wrong answers."""
         first, last = change["versions"]
         low = change["saved_before"]
-        if change["verb"] == "delete":
+        if "fenced_at" in change:  # The reply to the beginning of a replacement has named the version of its fence.
+            first = last = change["fenced_at"]
+        if change["verb"] == "delete" or "fenced_at" in change:
             low = self.seen[self.versions[bisect.bisect_left(self.versions, first) - 1]]
         high = self.seen[self.versions[bisect.bisect_left(self.versions, last)]]
         survivors = dict(change["survivors"])
@@ -83,9 +86,9 @@ class Model:
     def select(self, window, where, k, offsets, missing):
         span = self.span(window)
         keep = self.below(span, offsets) & (self.born[span] <= k) & (self.died[span] > k) & self.matches(span, where)
-        if k in self.hidden:
-            hidden = self.hidden[k]
-            keep[hidden[(hidden >= span.start) & (hidden < span.stop)] - span.start] = False
+        for states, hidden in self.hidden:
+            if k in states:
+                keep[hidden[(hidden >= span.start) & (hidden < span.stop)] - span.start] = False
         for gap in missing:
             keep[slice(*np.searchsorted(self.columns["__time"][span], gap))] = False
         return span.start + np.flatnonzero(keep)
@@ -155,7 +158,11 @@ def number(keys, length):
 
 def parse(q, rows):
     """An answer's rows as numbers, whichever protocol they came by."""
-    readers = [millis if key in PERIODS else code if key in STRINGS else float for key in q["keys"]] + [float] * len(q["aggs"])
+    readers = [millis if key in PERIODS else code if key in STRINGS else float for key in q["keys"]]
+    if q["kind"] == "listing":
+        readers += [millis if column == "__time" else code if column in STRINGS else float for _, column, _ in q["aggs"]]
+    else:
+        readers += [float] * len(q["aggs"])
     return [tuple(NONE if value is None else float(read(value)) for read, value in zip(readers, row, strict=True))
             for row in json.loads(rows)]
 

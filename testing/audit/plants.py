@@ -49,12 +49,12 @@ def mix(table, changer):
     changer.load(window, 100, replace=True)
 
 
-def through_proxy(table, q, tamper, **how):
+def through_proxy(table, q, tamper, status=200, **how):
     class Proxy(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             reply = json.dumps(tamper(request, lambda r: web.call(table.cluster.brokers[0], self.path, r)[1])).encode()
-            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(reply), reply))
+            self.wfile.write(b"HTTP/1.1 %d Planted\r\nContent-Length: %d\r\n\r\n%s" % (status, len(reply), reply))
 
     with http.server.HTTPServer(("127.0.0.1", 0), Proxy) as proxy:
         threading.Thread(target=proxy.handle_request, daemon=True).start()

@@ -30,6 +30,11 @@ def census(**more):
     return question("census", ["src"], [COUNT, ["MAX", "seq", None], ["SUM", "seq", None], SUM_V], **more)
 
 
+def listing(more_columns, **more):
+    """Raw rows. To the model each row is a group of its own, whose maximum of a column is the row's value."""
+    return question("listing", ["src", "seq"], [["MAX", column, None] for column in ["__time", "country", "uid", "v", *more_columns]], **more)
+
+
 def condition(rng):
     return rng.choice([["country", "=", rng.randrange(6)], ["country", "<>", 1], ["country", "IN", [0, 2, 5]],
                        ["w", ">=", 2], ["v", "<", 0], ["v", ">=", -900], ["uid", "<", 100_000]])
@@ -109,6 +114,9 @@ def sql(table, q):
         call = dict(DISTINCT="COUNT(DISTINCT ", SKETCH="APPROX_COUNT_DISTINCT(").get(function, f"{function}(") + f"{column or '*'})"
         return call + (f" FILTER (WHERE {sql_condition(*only)})" if only else "")
 
+    if q["kind"] == "listing":
+        columns = q["keys"] + [column for _, column, _ in q["aggs"]]
+        return f"SELECT {', '.join(columns)} FROM {table} WHERE {' AND '.join(sql_conditions(q)) or 'TRUE'}"
     columns = [f"TIME_FLOOR(__time, '{PERIODS[key]}')" if key in PERIODS else key for key in q["keys"]]
     calls = [aggregate(*agg) for agg in q["aggs"]]
     if q.get("estimate") == "functions":

@@ -21,10 +21,10 @@ class Record:
             print(json.dumps(entry), file=self.file, flush=True)
         return entry
 
-    def broken(self, promise, what):
+    def broken(self, promise, what, **fields):
         """For what can be judged on the spot."""
         print(f"[{self.now():.0f} s] BROKEN {promise}: {what}", flush=True)
-        self.add("broken", promise=promise, what=what)
+        self.add("broken", promise=promise, what=what, **fields)
 
     def rows(self, table, rows):
         with self.lock, open(self.dir / f"{table}.rows", "ab") as file:

@@ -16,6 +16,9 @@ def now_ms():
 
 
 class Table:
+    is_drilled = False  # Whether the stricter rules of `drills.rules` hold for it too.
+    bad_share = .0005  # Of its events, which must be rejected.
+
     def __init__(self, cluster, record, name, chunk, sort_by, on_kafka=False, **definition):
         self.cluster, self.record, self.name, self.chunk = cluster, record, name, chunk
         self.partitions = cluster.options.partitions
@@ -28,9 +31,18 @@ class Table:
         if on_kafka:
             (self.producer,) = wait("Kafka is up", lambda: kafka.register(cluster.kafka_hosts(), name))
             source = dict(kafka=cluster.addresses("kafka"), topic=name)
-        self.file = data.table_file(name, chunk, source, sort_by) | definition
+        self.file = self.initial_file(source, sort_by) | definition
         wait("the table is made", lambda: web.call(cluster.brokers[0], "/v1/tables", self.file)[0] in (200, 201, 409))
-        record.add("table", table=name, partitions=self.partitions)
+        record.add("table", table=name, partitions=self.partitions, is_drilled=self.is_drilled)
+
+    def initial_file(self, source, sort_by):
+        return data.table_file(self.name, self.chunk, source, sort_by)
+
+    def event_times(self, rng, n):
+        return data.live_times(rng, now_ms(), n)
+
+    def lines(self, rows):
+        return list(data.lines(rows))
 
     def produce(self, partition, rate, seed, stop):
         """Appends one batch at a time, each until it is acknowledged. A batch's number is the second in which it was made."""
@@ -40,13 +52,13 @@ class Table:
             now = self.record.now()
             n, last = 1 + int(rate * min(now - last, 3)), now
             first, number = self.sent[partition], int(now) + 1
-            rows = data.generate(rng, data.live_times(rng, now_ms(), n), partition, first, number)
-            rows["bad"] = rng.random(n) < .0005
+            rows = data.generate(rng, self.event_times(rng, n), partition, first, number)
+            rows["bad"] = rng.random(n) < self.bad_share
             self.bad[partition] += int(rows["bad"].sum())
             self.record.rows(self.name, rows)
             self.sent[partition] += n
             self.unsaved[partition].append((first + n, number))
-            recent.append((first, list(data.lines(rows))))
+            recent.append((first, self.lines(rows)))
             self.append(partition, *recent[-1])
             if rng.random() < .03 and not self.on_kafka:
                 self.append(partition, *random.choice(recent))

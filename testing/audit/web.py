@@ -2,8 +2,15 @@
 
 import http.client
 import json
+import socket
 
 from .cluster import HTTP
+
+
+def listens(host, port):
+    with socket.socket() as probe:
+        probe.settimeout(2)
+        return probe.connect_ex((host, port)) == 0
 
 
 def call(host, path, body=None, timeout=40, port=HTTP, method=None, headers=None, reply_headers=None):
