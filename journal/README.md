@@ -71,6 +71,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [documents](documents.md) | Documents by task, the site, and what is checked in them |
 | [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |
+| [one-audit](one-audit.md) | Two checks of real processes become one: a table of every fault and rule, and where each went |
 | [simulation](simulation.md), [independent-check](independent-check.md), [audit](audit.md), [separate-machines](separate-machines.md) | Four ways of trying to break the promises |
 | [hostile-audit](hostile-audit.md) | The audit meets hostile clients, and services that misbehave |
 | [generated-queries](generated-queries.md) | Generated queries against DuckDB, over summaries, samples, cold rows and large group-bys |

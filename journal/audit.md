@@ -1,6 +1,7 @@
 # The audit: a second check of the promises
 
-[testing/audit/](../testing/audit/README.md) was written from the brief and the documents, without sight of the code or of `check/`.
+[testing/audit/](../testing/audit/README.md) was written from the requirements and the documents, without sight of the code or of [the first check](independent-check.md).
+The two have since [become one](one-audit.md).
 [PROMISES.md](../testing/audit/PROMISES.md) lists what it checks, and what it does not.
 
 ## Why it is built as it is

@@ -1,7 +1,7 @@
 # The independent check on real processes
 
 `scripts/check` was written from the project's requirements and documents, without reading Baton's code or journal.
-[check/PROMISES.md](../check/PROMISES.md) lists the promises, how each is checked, and those that are not.
+It has since [become the drills of the audit](one-audit.md). To repeat the runs below, check out a912676, which still has it.
 
 ## Choices
 

@@ -14,7 +14,7 @@ files may still be on its way. The floor already settles that for files that wer
 that and no tail lists it. The catalog stores nothing about packs. `scripts/plant-bugs pack-deleted-while-in-use` removes the second condition, which the simulation notices at seed 0.
 
 **Repair.** Writing a pack again needs all its files, and no node need have them. Patching one range in would let a late repair undo another node's. So a repaired
-file becomes an object of its own. The price is that a damaged pack stays damaged until it is garbage, which `scripts/check` cannot tell from no repair at all.
+file becomes an object of its own. The price is that a damaged pack stays damaged until it is garbage, which the audit cannot tell from no repair at all.
 An end-to-end test covers the repair.
 
 **Erasure.** One table with a chunk of a day would keep every pack, and so all tables' erased rows, for a day. Sealing everything after a fixed time would
