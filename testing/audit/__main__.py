@@ -167,17 +167,17 @@ class Run:
             changer.history(options.history)
         if options.bulk:
             changers[0].bulk(options.bulk)
-            threads += [self.spawn(askers.wall, tables[0], self.fork(), self.stop) for _ in range(16)]
+            threads += [self.spawn(askers.bulk_dashboard, tables[0], self.fork(), self.stop) for _ in range(16)]
         for table, changer in zip(tables, changers):
             threads += self.feed(table, options.rate) + [self.spawn(changer.run, options.change_gap, self.stop)]
-            for asker in [askers.dashboard] * 14 + [askers.analyst] * 4 + [askers.foreigner] * 5 + [askers.pulse]:
+            for asker in [askers.dashboard] * 14 + [askers.analyst] * 4 + [askers.druid_or_postgres_client] * 5 + [askers.open_loop_client]:
                 threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
-            for asker in [askers.patient, askers.exporter] * 2 * options.long_queries:
+            for asker in [askers.async_client, askers.exporter] * 2 * options.long_queries:
                 threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
         if options.redefine_gap:
             threads += [self.spawn(redefine, table, self.fork(), options.redefine_gap, self.stop) for table in tables]
         for table in tables * options.estimates:
-            for asker in [askers.estimator] * 5 + [askers.foreign_estimator]:
+            for asker in [askers.estimator] * 5 + [askers.druid_or_postgres_estimator]:
                 threads.append(self.spawn(asker, table, self.fork(), min(options.pace, 1), self.stop))
         try:
             nemesis.run(options.seconds)

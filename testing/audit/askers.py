@@ -41,8 +41,8 @@ def dashboard(table, rng, pace, stop):
                 break
 
 
-def wall(table, rng, stop):
-    """A dashboard over the bulk, which is dear to compute, and which is often left for longer than rows stay in the tail."""
+def bulk_dashboard(table, rng, stop):
+    """A dashboard over the bulk, which is expensive to compute, and which is often left for longer than rows stay in the tail."""
     while not stop.is_set():
         q, host, summaries = questions.draw(rng), rng.choice(table.cluster.brokers), rng.random() < .3
         width = rng.choice([5 * DAY - HOUR, 5 * DAY - 5 * HOUR, 6 * DAY])
@@ -53,7 +53,7 @@ def wall(table, rng, stop):
 
 
 def analyst(table, rng, pace, stop):
-    """Asks something new each time, with or without caches and summaries, and sometimes with too little patience."""
+    """Asks something new each time, with or without caches and summaries, and sometimes with too short a timeout."""
     while not stop.wait(rng.expovariate(1 / pace)):
         q = questions.draw(rng) | dict(window=sliding(rng)())
         if rng.random() < .04:
@@ -64,7 +64,7 @@ def analyst(table, rng, pace, stop):
                   timeout=rng.choice([20_000] * 8 + [2000, 15]))
 
 
-def foreigner(table, rng, pace, stop):
+def druid_or_postgres_client(table, rng, pace, stop):
     """Asks as Druid's and PostgreSQL's clients do. Their answers do not say what they have read, so each question is either
     a census, whose answer shows it, or is only about batches that are known to be saved."""
     while not stop.is_set():
@@ -97,8 +97,8 @@ def estimator(table, rng, pace, stop):
                 break
 
 
-def foreign_estimator(table, rng, pace, stop):
-    """Allows estimates as Druid's and PostgreSQL's clients do. As with `foreigner`, it asks only about batches that are known to be saved."""
+def druid_or_postgres_estimator(table, rng, pace, stop):
+    """Allows estimates as Druid's and PostgreSQL's clients do. As with `druid_or_postgres_client`, it asks only about batches that are known to be saved."""
     while not stop.wait(rng.expovariate(1 / pace)):
         q = questions.estimable(rng, named_sample=False)
         q |= dict(window=wide(rng)(), where=q["where"] + [["batch", "<", table.first_unsaved_batch()]])
@@ -106,7 +106,7 @@ def foreign_estimator(table, rng, pace, stop):
         table.ask(q, via=rng.choice(protocols + ["druid-sql"]), cache=rng.random() < .5)
 
 
-def patient(table, rng, pace, stop):
+def async_client(table, rng, pace, stop):
     """Asks asynchronous queries."""
     while not stop.wait(rng.expovariate(1 / pace)):
         q = questions.census() if rng.random() < .3 else questions.draw(rng) | dict(window=sliding(rng)())
@@ -114,7 +114,7 @@ def patient(table, rng, pace, stop):
 
 
 def exporter(table, rng, pace, stop):
-    """Exports raw rows, or all groups of a group-by. As with `foreigner`, the answer does not say what it has read."""
+    """Exports raw rows, or all groups of a group-by. As with `druid_or_postgres_client`, the answer does not say what it has read."""
     hosts = [host for host in table.cluster.brokers if host != table.cluster.small_broker]
     while not stop.wait(rng.expovariate(1 / pace)):
         q = questions.census()
@@ -124,9 +124,9 @@ def exporter(table, rng, pace, stop):
         table.ask(q | dict(window=sliding(rng)()), rng.choice(hosts), "export", cache=False)
 
 
-def pulse(table, rng, pace, stop):
+def open_loop_client(table, rng, pace, stop):
     """Asks without waiting for replies. So a broker that wakes up finds questions that were sent after others had moved on."""
-    def beat(host, offsets):
+    def ask_once(host, offsets):
         if offsets:
             return table.read_offsets()
         table.ask(questions.census(window=[now_ms() - 12 * SECOND, now_ms() + MINUTE]), host, timeout=8000)
@@ -134,7 +134,7 @@ def pulse(table, rng, pace, stop):
     threads = []
     while not stop.is_set():
         threads = [thread for thread in threads if thread.is_alive()]
-        threads.append(threading.Thread(target=beat, args=(rng.choice(table.cluster.brokers), rng.random() < .1), daemon=True))
+        threads.append(threading.Thread(target=ask_once, args=(rng.choice(table.cluster.brokers), rng.random() < .1), daemon=True))
         threads[-1].start()
         time.sleep(pace / 12)
     for thread in threads:

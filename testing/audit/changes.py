@@ -18,18 +18,18 @@ from .waiting import wait
 
 # A change of unknown outcome that has not shown after this many seconds is taken never to happen. It is well above
 # the longest fault of a storm. If it did show later, the audit would fail, not pass.
-GIVE_UP, GIVE_UP_WITH_OUTAGES = 30, 90
+GIVE_UP_SECONDS, GIVE_UP_SECONDS_WITH_OUTAGES = 30, 90
 
 
 class Changer:
-    give_up_seconds = GIVE_UP
+    give_up_seconds = GIVE_UP_SECONDS
 
     def __init__(self, table, rng):
         self.table, self.rng, self.numbers = table, rng, np.random.default_rng(rng.getrandbits(32))
         self.src = LOADED
 
     def history(self, rows):
-        """Two dense hours and two thin days. Then a replacement and a deletion, so that even the shortest run has them."""
+        """Loads two dense hours and two thin days. Then makes a replacement and a deletion, so that even the shortest run has them."""
         now = now_ms()
         for window in [now - 2 * HOUR, now], [now - 2 * DAY, now - 2 * HOUR]:
             wait("history is loaded", lambda: self.load(window, rows // 2, clumps=40))
@@ -38,7 +38,7 @@ class Changer:
         wait("history is deleted", lambda: self.delete([start, start + HOUR], [["country", "=", 9]]))
 
     def bulk(self, rows):
-        """From five days ago to three, where only the widest windows reach."""
+        """Loads rows from five days ago to three, where only the widest windows reach."""
         start, step = now_ms() - 5 * DAY, 2 * DAY // 10
         for i in range(10):
             wait("the bulk is loaded", lambda: self.load([start + i * step, start + (i + 1) * step], rows // 10))
@@ -54,9 +54,9 @@ class Changer:
             whole = [start - start % chunk, start - start % chunk + chunk * rng.randrange(1, 4)]
             kind = rng.choice(["load", "replace", "replace", "delete", "delete"])
             if kind == "load":
-                self.load(ragged, rng.randrange(1, 4000), impatient=rng.random() < .1)
+                self.load(ragged, rng.randrange(1, 4000), is_killed=rng.random() < .1)
             elif kind == "replace":
-                made = self.load(whole, rng.randrange(1, 8000), replace=True, impatient=rng.random() < .1)
+                made = self.load(whole, rng.randrange(1, 8000), replace=True, is_killed=rng.random() < .1)
                 if made and made["version"] and rng.random() < .4 and not stop.wait(rng.uniform(0, 4)):
                     self.rollback(made)
             else:
@@ -73,17 +73,17 @@ class Changer:
         if self.delete(questions.ALL_TIME, [rng.choice([people, people, strings, arriving])]):
             self.table.record.add("count", counts={"erasures from all time": 1})
 
-    def load(self, window, n, replace=False, impatient=False, clumps=None):
+    def load(self, window, n, replace=False, is_killed=False, clumps=None):
         self.src += 1
         times = self.numbers.integers(*window, n)
-        if clumps:  # Or there would be a file for each of thousands of chunks.
+        if clumps:  # Without clumps of rows, there would be a file for each of thousands of chunks.
             starts = self.numbers.integers(window[0], window[1] - 20 * SECOND, clumps)
             times = self.numbers.choice(starts, n) + self.numbers.integers(0, 20 * SECOND, n)
         rows = data.generate(self.numbers, np.sort(times), self.src)
         self.table.record.rows(self.table.name, rows)
-        patience = self.rng.uniform(.05, .4) if impatient else None
+        timeout = self.rng.uniform(.05, .4) if is_killed else None
         made = self.make("replace" if replace else "load", window, [], self.src,
-                         lambda: self.send_rows(rows, replace and window, patience), lambda before, after: self.src in after)
+                         lambda: self.send_rows(rows, replace and window, timeout), lambda before, after: self.src in after)
         if made and self.table.cluster.options.estimates:
             self.read_draws(window, n)
         return made
@@ -109,8 +109,8 @@ class Changer:
         return self.make("rollback", made["window"], [], made["src"], lambda: self.post("rollback", dict(version=made["version"])),
                          lambda before, after: made["src"] not in after)
 
-    def send_rows(self, rows, replace=None, patience=None, last_line=None):
-        """The outcome (done, refused or unknown), the version if it is done, and what was said."""
+    def send_rows(self, rows, replace=None, timeout=None, last_line=None):
+        """Runs `baton load`. Returns the outcome (done, refused or unknown), the version if it is done, and what was printed."""
         cluster = self.table.cluster
         file = cluster.dir / f"{self.table.name}.ndjson"
         file.write_bytes(b"\n".join(self.table.lines(rows) + [last_line] * bool(last_line)))
@@ -118,7 +118,7 @@ class Changer:
         argv = [binary, "load", self.table.name, file, "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
         try:
             ran = subprocess.run(argv + (["--replace", questions.interval(replace)] if replace else []),
-                                 capture_output=True, text=True, timeout=patience or 200, env=cluster.env)
+                                 capture_output=True, text=True, timeout=timeout or 200, env=cluster.env)
         except subprocess.TimeoutExpired:
             return "unknown", None, "killed"
         finally:
@@ -151,8 +151,8 @@ class Changer:
         if outcome == "refused":
             return None
         options = self.table.cluster.options
-        patience = GIVE_UP_WITH_OUTAGES if options.outages or options.blackouts or options.s3_faults else self.give_up_seconds
-        deadline, not_yet = time.monotonic() + patience, before
+        timeout = GIVE_UP_SECONDS_WITH_OUTAGES if options.outages or options.blackouts or options.s3_faults else self.give_up_seconds
+        deadline, not_yet = time.monotonic() + timeout, before
         while True:
             last = time.monotonic() > deadline
             after, survivors = self.probe(window, where)

@@ -15,7 +15,7 @@ from .s3_proxy import S3Proxy
 
 PEER, HTTP, PG = 7100, 7101, 7102
 
-# Everything that is rare in production happens every few seconds.
+# With these settings, everything that is rare in production happens every few seconds.
 SETTINGS = """--checkpoint-interval=400ms --seal-rows=2500 --seal-lag=5s --merge-after=2s --linger=1s --release-after=60s
     --tail-scrub-interval=1s --scrub-pause=50ms --repair-grace=4s --release-delay=1s --garbage-grace=45s
     --rollback-window=15s --load-timeout=20s --snapshot-every=150 --file-rows=60000 --fan-in=4 --summary-rows=1000

@@ -30,7 +30,7 @@ def settle(nemesis):
 
 
 def sweep(table):
-    """Every broker must answer these, with and without caches and summaries."""
+    """Asks every broker a last set of questions, with and without caches and summaries."""
     now = now_ms()
     top = questions.question("top", ["flat"], [questions.SUM_V, questions.COUNT], order=[[1, True]], limit=10)
     distinct = questions.question("distinct", ["country"], [["DISTINCT", "uid", None]])

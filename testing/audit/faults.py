@@ -66,7 +66,7 @@ def cut(cluster, pairs):
 
 
 def isolate(cluster, rng, nodes):
-    """Clients still reach them."""
+    """Cuts the nodes off from all other nodes. Clients still reach them."""
     others = [node for node in cluster.nodes if node not in nodes]
     return cut(cluster, [pair for a in nodes for b in others for pair in ((a, b), (b, a))])
 
@@ -90,7 +90,7 @@ def deep_is_silent(cluster, rng, nodes):
 
 
 def deep_is_unreachable(cluster, rng, nodes):
-    """New connections to it fail at once."""
+    """The nodes' new connections to deep storage fail at once."""
     route = f"unreachable {cluster.of('s3')[0].host}"
     for node in nodes:
         cluster.network.ip(node.host, f"route add {route}")
@@ -134,7 +134,7 @@ def put_back(file, content):
 
 
 def spoil_for_a_while(rng, files):
-    """Puts the files back afterwards, as from a backup: other faults may take the last good copy meanwhile."""
+    """Spoils the files, and puts them back afterwards as if from a backup, because other faults may take the last good copy meanwhile."""
     backup = {}
     for file in files:
         with contextlib.suppress(FileNotFoundError):
@@ -146,7 +146,7 @@ def spoil_for_a_while(rng, files):
 
 
 def damage_deep(cluster, rng, nodes):
-    """Some segments, and some of the newest files, which are checkpoints and seals."""
+    """Damages a few segments in deep storage, and more of the newest files, which are checkpoints and seals."""
     files = segments(cluster.deep)
     return spoil_for_a_while(rng, [file for i, file in enumerate(reversed(files)) if rng.random() < (.2 if i < 200 else .01)])
 
@@ -162,7 +162,7 @@ def damage_every_copy(cluster, rng, nodes):
 
 
 def damage_catalog(cluster, rng, nodes):
-    """The newest snapshot, and one of the two copies of recent commits."""
+    """Damages the catalog's newest snapshot, and one of the two copies of recent commits."""
     commits = sorted(cluster.deep.glob("sequence/commits/*.commit"))[-20:]
     snapshots = sorted(file for file in cluster.deep.glob("catalog/snapshots/*") if file.name.isdigit())
     return spoil_for_a_while(rng, snapshots[1:][-1:] + [file.with_suffix(rng.choice([".claim", ".commit"])) for file in commits])

@@ -22,7 +22,7 @@ PG_FAULTS = ("pg_08", "pg_53", "pg_57", "pg_58")  # Connections, resources, canc
 
 
 class Progress:
-    """What replies had said about `field` by each moment, and what they were still to say."""
+    """Bounds on a version or on offsets at any moment: the highest that earlier replies gave, and the lowest that later ones give."""
 
     def __init__(self, entries, field):
         entries = [e for e in entries if e.get(field) is not None]
@@ -88,7 +88,7 @@ def check_errors(entries):
 
 
 def check_service(entries, periods, counts):
-    """While all is well, or only nodes are ill that may be, queries do not fail. In some such periods, events show within 15 s."""
+    """No query may fail in a period that is healthy, or whose faults Baton must hide. In some such periods, events must show within 15 s."""
     for period in periods:
         inside = [e for e in entries if period["start"] <= e["start"] and e["end"] <= period["end"]]
         answers = [e for e in inside if e["kind"] == "answer" and e["timeout"] >= 8000]
@@ -137,7 +137,7 @@ def check_answer(index):
 
 
 def name_fault(q, got, groups):
-    """A census shows what kind of thing went wrong."""
+    """The promise that a wrong answer breaks. Only a census shows whether rows were lost, doubled or of two versions."""
     if q["kind"] != "census":
         return "exact"
     got, right = {row[0]: row[1] for row in got}, dict(zip(groups[0].tolist(), groups[1].tolist()))

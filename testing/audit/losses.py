@@ -11,7 +11,7 @@ from . import faults, web
 from .waiting import wait
 
 # A server that saw a good file in deep storage just before the loss may delete its own copy within this many seconds.
-RACE = 1
+RACE_SECONDS = 1
 LISTING = "SELECT segment, servers FROM sys.segments"
 
 
@@ -96,7 +96,7 @@ class Loss:
                 if self.rng.random() < .5:
                     for file in set(copies[name]) - {own}:
                         faults.spoil(self.rng, file)
-        time.sleep(RACE)
+        time.sleep(RACE_SECONDS)
         for name, file in witnesses.items():
             if self.lost[name] in (read(file), read(self.deep / name)):
                 self.kept.add(name)

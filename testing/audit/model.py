@@ -53,7 +53,8 @@ class Model:
             self.born[span][src == change["src"]] = k
 
     def fence(self, change):
-        """The first event that survived, held within what the documents allow: so a wrong fence gives wrong answers."""
+        """For each partition, the first offset that a change spares. That is the first event that a probe saw survive, limited to
+        what the documents allow. So if Baton takes a wrong fence, its answers differ from the model's."""
         first, last = change["versions"]
         low = change["saved_before"]
         if "fenced_at" in change:  # The reply to the beginning of a replacement has named the version of its fence.

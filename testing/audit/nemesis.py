@@ -1,4 +1,7 @@
-"""When which fault happens. A round is recovery, some health, faults that users must not notice, losses, and a storm."""
+"""Decides when each fault happens.
+
+A round has a recovery, a healthy stretch, single faults that users must not notice, the episodes, and a storm of overlapping faults.
+"""
 
 import contextlib
 import itertools
@@ -32,7 +35,7 @@ class Nemesis:
         self.episodes = {option: self.deal(kinds) for option, kinds in EPISODES.items()}
 
     def deal(self, cards):
-        """All of them in a random order, again and again."""
+        """Yields all the cards in a random order, again and again."""
         while True:
             yield from reversed(self.rng.sample(cards, len(cards)))
 
@@ -84,7 +87,7 @@ class Nemesis:
         return status == 200 and reply
 
     def recover(self):
-        """Until every node is up, every broker answers, and what had been sent is saved."""
+        """Waits until every node is up, every broker answers, and what had been sent is saved."""
         def all_up():
             self.notice_deaths(self.cluster.nodes)
             status = self.status()

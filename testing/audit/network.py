@@ -20,7 +20,7 @@ def enter():
 
 
 class Network:
-    """Without namespaces, nodes get loopback addresses and cannot be cut off."""
+    """The hosts and the cuts between them. Without namespaces, nodes get loopback addresses and cannot be cut off."""
 
     def __init__(self):
         self.private = INSIDE in os.environ

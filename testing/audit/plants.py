@@ -40,7 +40,7 @@ def mix(table, changer):
     window, send = [start, start + table.chunk], changer.send_rows
     changer.load(window, 100)
 
-    def in_two_steps(rows, replace, patience):
+    def in_two_steps(rows, replace, timeout):
         send(rows)
         table.insist(questions.census())
         return send(rows, replace)

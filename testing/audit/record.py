@@ -22,7 +22,7 @@ class Record:
         return entry
 
     def broken(self, promise, what, **fields):
-        """For what can be judged on the spot."""
+        """Records a broken promise that is evident at once, without the judge's model."""
         print(f"[{self.now():.0f} s] BROKEN {promise}: {what}", flush=True)
         self.add("broken", promise=promise, what=what, **fields)
 

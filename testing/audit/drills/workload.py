@@ -144,11 +144,11 @@ class DrillChanger(Changer):
     def add_rows(self, window):
         return self.load(window, self.rng.choice([1, 50, 400]))
 
-    def replace(self, window, impatient=False):
-        return self.remember(self.load(window, self.rng.choice([1, 50, 400]), replace=True, impatient=impatient))
+    def replace(self, window, is_killed=False):
+        return self.remember(self.load(window, self.rng.choice([1, 50, 400]), replace=True, is_killed=is_killed))
 
     def killed_replace(self, window):
-        self.replace(window, impatient=True)
+        self.replace(window, is_killed=True)
 
     def remember(self, replacement):
         """Returns the replacement if it was acknowledged. Only then is the version known that a rollback needs."""

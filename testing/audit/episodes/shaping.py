@@ -6,7 +6,6 @@ replayed. `shaping_model` says what is right.
 
 import collections
 import contextlib
-import json
 import random
 import threading
 import time
