@@ -70,7 +70,7 @@ The price is that one model now judges everything, so a mistake in it has no sec
 | `errors`: status and code | Only the code | `honest-errors` | `wrong_status` |
 | `crashes`, and status 0 on SIGTERM | Noticed late; the status only in upgrades | `stays-up` | `crash`, `unclean_exit` |
 | `repair` in 60 s | In 300 s, with `--losses` | `restored`, in 60 s | `no_repair` |
-| `recovery` in 120 s, with all copies | In 300 s, with all copies only at the end | `recovers`, in 120 s | None. `check/` planted a last answer that was not complete |
+| `recovery` in 120 s, with all copies | In 300 s, with all copies only at the end | `recovers`, in 120 s | `deleted_file` |
 | `coverage` | Other evidence | `coverage`, and `schedule.EVIDENCE` | `mostly_refused` |
 | `fresh`: every answer | One answer for each append, in quiet stretches | `fresh` | `slow_to_show` |
 | `resumes` | No | `resumes` | `slow_to_resume` |

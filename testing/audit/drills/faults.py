@@ -173,6 +173,17 @@ def damage_catalog_and_kill(cluster, rng, nodes):
     yield from kill(cluster, rng, nodes)
 
 
+def delete_every_copy(cluster, rng, names):
+    """Deletes those segments from deep storage and from all servers, which restart. Nothing mends this."""
+    servers = cluster.of("server")
+    for _ in kill(cluster, rng, servers):
+        for folder in cluster.deep, *(server.dir for server in servers):
+            for file in faults.segments(folder):
+                if file.name in names:
+                    file.unlink(missing_ok=True)
+    poll(lambda: all(map(is_ready, servers)), 5)
+
+
 def isolate(cluster, rng, nodes):
     """Clients still reach the node."""
     calls = [call for node in nodes for other in cluster.nodes for call in ((node, other), (other, node))]

@@ -10,11 +10,12 @@ import numpy as np
 
 from .. import data, questions
 from ..data import MINUTE, SECOND
+from ..episodes.side_table import definite
 from ..plants import through_proxy
 from ..table import now_ms
 from ..waiting import wait
 from . import expiry, rules, schedule
-from .faults import damaged_until_repair, rolling_restart
+from .faults import damaged_until_repair, delete_every_copy, rolling_restart
 from .workload import STEP, DrillChanger, GrowingTable
 
 EVENTS_PER_SECOND = 40
@@ -233,13 +234,22 @@ def crash(drills):
     watcher.join()
 
 
+def deleted_file(drills):
+    """Every copy of a table's only segment is deleted before the last answers. The cluster is never healthy again, so this comes last."""
+    table = GrowingTable(drills.cluster, drills.record, "deleted_file")
+    DrillChanger(table, drills.rng).add_rows([table.old_minutes[0], table.old_minutes[0] + STEP])
+    _, reply = definite(drills.cluster, "/v1/sql", dict(query=f"SELECT segment FROM sys.segments WHERE table_name = '{table.name}'"))
+    delete_every_copy(drills.cluster, drills.rng, {name for name, in reply["rows"]})
+    drills.check_last_answers(table)
+
+
 # Each plant, and the promise that the judge must find broken. The three kinds take different arguments.
 IN_TABLES = {overload: "no-failed-query", wrong_status: "honest-errors", mostly_refused: "coverage", slow_to_show: "fresh",
              slow_to_resume: "resumes", bad_load_accepted: "refused", lost_column: "one-version", zero_for_null: "exact",
              late_loss: "no-loss", lost_replacement: "one-version", late_fence: "no-loss", overstated_gap: "partial", honest_drills: None}
 IN_EXPIRY = {early_expiry: "expiry", no_expiry: "expiry", back_from_expiry: "expiry", expiring_twice: "expiry", aborted_counts: "expiry",
              drop_ignored: "expiry", honest_expiry: None}
-IN_CLUSTER = {no_repair: "restored", unclean_exit: "stays-up", crash: "stays-up"}
+IN_CLUSTER = {no_repair: "restored", unclean_exit: "stays-up", crash: "stays-up", deleted_file: "recovers"}
 PLANTS = IN_TABLES | IN_EXPIRY | IN_CLUSTER
 
 

@@ -200,24 +200,21 @@ class Drills(Nemesis):
         time.sleep(2)  # So that `lag` has seen the last events.
         wait("the cluster has settled after the last drill", is_settled, RECOVERY_TIMEOUT_SECONDS)
         for table in self.tables:
-            answers = [table.ask(questions.census(), host, cache=fast, summaries=fast) for host in self.cluster.brokers for fast in (True, False)]
-            answers.append(table.ask(questions.listing(table.added_columns)))
-            if behind := [answer for answer in answers if answer.get("offsets") != table.sent]:
-                self.record.broken("recovers", f"{table.name} was sent {table.sent}, and a last answer has {behind[0].get('offsets')}")
+            self.check_last_answers(table)
             table.record_definition()
         ending.settle(self)
 
+    def check_last_answers(self, table):
+        answers = [table.ask(questions.census(), host, cache=fast, summaries=fast) for host in self.cluster.brokers for fast in (True, False)]
+        answers.append(table.ask(questions.listing(table.added_columns)))
+        if behind := [answer for answer in answers if answer.get("offsets") != table.sent]:
+            had = behind[0].get("offsets") or behind[0]["error"]
+            self.record.broken("recovers", f"{table.name} was sent {table.sent}, and a last answer has {had}")
+
     def delete_needed_files(self):
         """Deletes every copy of half of the segments. Queries must then fail, or be exact for all but the time that they name."""
-        cluster, start = self.cluster, self.record.now()
-        servers = cluster.of("server")
-        for _ in faults.kill(cluster, self.rng, servers):
-            names = {file.name for file in storm_faults.segments(cluster.deep / "segments")[::2]}
-            for folder in cluster.deep, *(server.dir for server in servers):
-                for file in storm_faults.segments(folder):
-                    if file.name in names:
-                        file.unlink(missing_ok=True)
-        poll(lambda: all(map(faults.is_ready, servers)), 5)
+        start = self.record.now()
+        faults.delete_every_copy(self.cluster, self.rng, {file.name for file in storm_faults.segments(self.cluster.deep / "segments")[::2]})
         for table in self.tables:
             for partial in True, False:
                 answer = table.ask(questions.census(), cache=False, summaries=False, partial=partial, timeout=workload.QUERY_TIMEOUT_MS)
