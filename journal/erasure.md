@@ -132,7 +132,8 @@ No query failed or was refused, and exactly the 19,845 rows were erased. We do n
 were written about twice (40 GB, of 21), and the summaries once.
 
 The simulation catches a cache that keeps erased rows (`scripts/plant-bugs cache-keeps-erased-rows`, at seed 31). In 3,000 seeds it did not catch rows that two concurrent deletions
-both subtract, so only `catalog/tests/erasure.rs` guards that.
+both subtract, so only `catalog/tests/erasure.rs` guards that. Likewise only an end-to-end test guards against subtracting erased rows from the raw rows below a lost summary.
+`scripts/plant-bugs --tests` plants both bugs, and those tests catch them.
 
 ## Left open
 

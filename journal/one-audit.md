@@ -96,4 +96,11 @@ The rule is kept as it was, so `--drills --only damage_tail` fails it too. In a 
 
 ## Runs
 
-RUNS
+Each is `testing/audit/run --drills` with these flags, on a binary of about 3d897fc. The machine was busy, so timings were reported and not enforced.
+Each passed at its first try, and `--plants` found all 31 wrongs. No bug has yet been planted in Baton itself against the drills.
+
+| Flags | Faults | Right answers | Partial among them | Errors or no reply | Longest wait to be visible: healthy, and after a kill or pause |
+|---|--:|--:|--:|--:|---|
+| `--short --seed 1` | 13 | 2,219 | 5 | 282 | 0.8 s, 2.1 s |
+| `--seconds 1 --no-timings --seed 2`, one deck | 62 | 13,899 | 449 | 1,388 | 1.2 s, 2.4 s |
+| The same with `--seed 3 --kafka --etcd --s3` | 75 | 15,920 | 412 | 1,437 | 2.0 s, 2.6 s |
