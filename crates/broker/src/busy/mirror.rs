@@ -7,16 +7,15 @@
 //! them all. So a mirror copies each checkpoint *ahead*, while it is being written to deep storage, and adds it once a
 //! commit lists a file with its checksum.
 
-use super::run::Run;
-use crate::{Broker, peers::SILENCE};
+use super::{fetch, run::Run};
+use crate::{Broker, peers::Peer};
 use baton_catalog::{Catalog, Table, Tail, TailEntry, TailPiece};
 use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch, TailInputs};
 use baton_scan::Input;
-use baton_segment::{Error, Segment};
+use baton_segment::Segment;
 use baton_types::{Budget, EnvExt, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta, TableId};
-use baton_wire::{CopiedBatch, CopyTail, CopyUnsaved};
-use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use baton_wire::{CopyTail, CopyUnsaved};
+use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::RwLock;
 use std::{
     collections::BTreeSet,
@@ -28,20 +27,26 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::Notify,
-    time::{Instant, sleep, timeout, timeout_at},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep, timeout},
 };
 
-/// A query waits this long for offsets that are on their way. Asking the ingester instead is no quicker, and when all
-/// queries do so they hold up the copy itself. This is long enough for a copy to turn from a silent leader to its follower.
-const COPY_WAIT: Duration = SILENCE.saturating_mul(2);
-/// An ingester that answers pings but sends no copy is given up after this long.
-const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A refresh that has waited this long for offsets that are on their way may *bypass* the mirror, and ask the ingesters.
+const BYPASS_AFTER: Duration = Duration::from_millis(30);
+/// Only so many refreshes bypass it at a time. That is enough for hundreds a second. If thousands did, they would
+/// overload the few ingesters that are late, and so hold up the copies that all the others are waiting for.
+const MOST_BYPASSING: usize = 8;
+/// No query waits longer for a copy, and none at all for one that has taken so long already.
+const LONGEST_WAIT: Duration = Duration::from_millis(400);
 /// Before a partition whose copy has failed is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A copy of the newest offsets has at most so many bytes. That is several of the largest checkpoints.
 const NEWEST_COPY_BYTES: u64 = 16 << 20;
-/// A checkpoint is copied ahead if it has at most twice the bytes of the one before, or so many.
+/// A checkpoint is copied ahead if it has at most so many times the bytes of the one before. A new leader's first one
+/// also has the events of the seconds in which nobody led.
+const USUAL_GROWTH: u64 = 2;
+const NEW_LEADERS_GROWTH: u64 = 8;
+/// A checkpoint of so many bytes is always copied ahead.
 const LEAST_AHEAD_BYTES: u64 = 64 << 10;
 /// Older offsets are copied in steps of so many bytes, and for so many partitions at a time, to keep out of the way.
 const OLDER_COPY_BYTES: u64 = 1 << 20;
@@ -87,10 +92,12 @@ pub(crate) struct Mirror {
     table: TableId,
     /// By partition.
     runs: RwLock<Vec<Run>>,
-    /// [`MirrorMemory::bytes`], of which the runs' bytes are a segment.
+    /// [`MirrorMemory::bytes`], of which the runs' bytes are a part.
     all_bytes: Arc<AtomicU64>,
     /// Wakes the queries that wait for the newest offsets.
     changed: Notify,
+    /// Has [`MOST_BYPASSING`] permits.
+    bypassing: Arc<Semaphore>,
     is_stopped: AtomicBool,
     started: Instant,
 }
@@ -102,6 +109,8 @@ pub(crate) struct Mirrored {
     pub inputs: Vec<Input>,
     /// An upper bound on the rows that they read.
     pub rows: u64,
+    /// For a refresh that bypasses the mirror. It must be kept until the ingesters have answered.
+    pub bypass: Option<OwnedSemaphorePermit>,
 }
 
 /// Which end of a run a copy is for.
@@ -118,11 +127,15 @@ impl Drop for Mirror {
 }
 
 impl Mirror {
+    fn new(table: TableId, all_bytes: Arc<AtomicU64>) -> Self {
+        let (runs, changed, is_stopped) = Default::default();
+        let bypassing = Arc::new(Semaphore::new(MOST_BYPASSING));
+        Self { table, runs, all_bytes, changed, bypassing, is_stopped, started: Instant::now() }
+    }
+
     /// It follows the table until it is stopped or the table is dropped.
     pub fn start(broker: &Arc<Broker>, table: TableId) -> Arc<Self> {
-        let (runs, changed, is_stopped) = Default::default();
-        let all_bytes = broker.busy.memory.bytes.clone();
-        let mirror = Arc::new(Self { table, runs, all_bytes, changed, is_stopped, started: Instant::now() });
+        let mirror = Arc::new(Self::new(table, broker.busy.memory.bytes.clone()));
         let (this, owner) = (mirror.clone(), broker.clone());
         broker.env.start(async move {
             tokio::select! {
@@ -138,10 +151,11 @@ impl Mirror {
         self.is_stopped.store(true, Relaxed);
     }
 
-    /// Takes out of `tails` the offsets that the mirror has, and leaves all others there.
-    pub async fn take(&self, tails: &mut Vec<TailPiece>) -> Mirrored {
-        self.wait_for(tails).await;
-        let (runs, mut taken, mut selected) = (self.runs.read(), Mirrored::default(), Vec::new());
+    /// Takes out of `tails` the offsets that the mirror has, and leaves all others there. `may_bypass` is for a read of
+    /// nothing but the tail, which the ingesters can answer quickly.
+    pub async fn take(&self, tails: &mut Vec<TailPiece>, may_bypass: bool) -> Mirrored {
+        let mut taken = Mirrored { bypass: self.wait_for(tails, may_bypass).await, ..Mirrored::default() };
+        let (runs, mut selected) = (self.runs.read(), Vec::new());
         for piece in std::mem::take(tails) {
             let Some((common, batches)) = runs.get(piece.partition.0 as usize).and_then(|it| it.select(&piece.offsets))
             else {
@@ -162,8 +176,8 @@ impl Mirror {
         taken
     }
 
-    /// A query learns of a checkpoint at the same moment as the mirror does, which then needs a round trip to copy it.
-    async fn wait_for(&self, tails: &[TailPiece]) {
+    /// Waits for the newest of these offsets, if they are on their way, or for a turn to bypass the mirror.
+    async fn wait_for(&self, tails: &[TailPiece], may_bypass: bool) -> Option<OwnedSemaphorePermit> {
         let is_coming = || {
             let runs = self.runs.read();
             tails.iter().any(|piece| {
@@ -172,14 +186,25 @@ impl Mirror {
             })
         };
         if !is_coming() {
-            return;
+            return None;
         }
-        let deadline = Instant::now() + COPY_WAIT;
-        loop {
-            let changed = self.changed.notified();
-            if !is_coming() || timeout_at(deadline, changed).await.is_err() {
-                return;
+        let arrival = async {
+            loop {
+                let changed = self.changed.notified();
+                if !is_coming() {
+                    return;
+                }
+                changed.await;
             }
+        };
+        let turn = async {
+            sleep(BYPASS_AFTER).await;
+            self.bypassing.clone().acquire_owned().await.ok()
+        };
+        tokio::select! {
+            biased;
+            _ = timeout(LONGEST_WAIT, arrival) => None,
+            permit = turn, if may_bypass => permit,
         }
     }
 
@@ -208,7 +233,8 @@ impl Mirror {
                     let (catalog, tail) = (catalog.clone(), tail.clone());
                     copies.push(async move {
                         if offsets.is_empty() {
-                            self.copy_ahead(broker, catalog, partition, &tail).await;
+                            drop(catalog);
+                            self.copy_next(broker, partition, tail).await;
                         } else {
                             self.extend(broker, &catalog, partition, &tail, end, offsets).await;
                         }
@@ -241,50 +267,74 @@ impl Mirror {
         }
     }
 
-    /// For a run that reaches `tail.saved`. Returns once more has been saved, and has added that if it could copy it in time.
-    async fn copy_ahead(&self, broker: &Broker, catalog: Arc<Catalog>, partition: Partition, tail: &Tail) {
-        let leader = tail.leader.filter(|_| catalog.format >= Format::V0_3);
-        let leader = leader.and_then(|leader| broker.peers.get(&catalog, leader));
-        drop(catalog);
-        let last_bytes: u64 = tail.entries.last().iter().flat_map(|it| &it.files).map(|it| it.decoded_bytes).sum();
-        let most_bytes = (2 * last_bytes).clamp(LEAST_AHEAD_BYTES, NEWEST_COPY_BYTES);
-        let memory = &broker.busy.memory.ahead;
-        let reserved = memory.try_reserve(most_bytes).filter(|_| most_bytes <= memory.total());
-        let saved = self.next_saved(broker, partition, tail.saved).shared();
-        let Some((leader, _until_added)) = leader.zip(reserved) else { return drop(saved.await) };
-
-        let request = CopyUnsaved { table: self.table, partition, from: tail.saved, most_bytes };
-        let copy = async {
-            let file = broker.peers.call(&leader, request).await.ok()??;
-            metrics::counter!("baton_broker_mirrored_bytes_total").increment(file.len() as u64);
-            broker.work(file.len(), move || verified(file).ok()).await
-        };
-        let overdue = async {
-            saved.clone().await;
-            _ = timeout(COPY_WAIT, broker.peers.silence(&leader, SILENCE)).await;
-        };
-        let copied = tokio::select! {
-            biased;
-            copied = copy => copied,
-            () = overdue => None,
-        };
-        let Some((entry, copied)) = saved.await.zip(copied) else { return };
-        let is_copied = |it: &SegmentMeta| copied.file_ref(it.file.id) == FileRef { packed: None, ..it.file };
-        if matches!(&entry.files[..], [file] if is_copied(file)) {
-            let batch = Arc::new(TailBatch::of(&entry, vec![copied], self.age()));
-            self.change(partition, |run| run.is_late = !run.add(vec![batch]));
-            self.changed.notify_waiters();
+    /// For a run that reaches `tail.saved`. Waits until more has been saved, and copies that, ahead of its commit if it can.
+    async fn copy_next(&self, broker: &Broker, partition: Partition, mut tail: Arc<Tail>) {
+        let (from, mut growth) = (tail.saved, USUAL_GROWTH);
+        loop {
+            let (former, leader) = (tail.leader, unsaved_source(broker, &tail));
+            let has_moved = move |now: &Tail| now.saved > from || now.leader != former;
+            let moved = self.until(broker, partition, has_moved).shared();
+            let most_bytes = (growth * entry_bytes(tail.entries.last())).clamp(LEAST_AHEAD_BYTES, NEWEST_COPY_BYTES);
+            let ahead = async {
+                let memory = &broker.busy.memory.ahead;
+                let _until_added = memory.try_reserve(most_bytes).filter(|_| most_bytes <= memory.total())?;
+                let request = CopyUnsaved { table: self.table, partition, from, most_bytes };
+                let copied = fetch::unsaved(broker, leader.as_ref()?, request).await?;
+                self.add_if_saved(partition, &*moved.clone().await?, from, copied)
+            };
+            let mut ahead = pin!(ahead.fuse());
+            tail = tokio::select! {
+                biased;
+                Some(()) = &mut ahead => return,
+                now = moved.clone() => match now {
+                    Some(now) => now,
+                    None => return,
+                },
+            };
+            if tail.saved <= from {
+                growth = NEW_LEADERS_GROWTH;
+                continue;
+            }
+            let offsets = from.max(tail.cut)..tail.saved;
+            if let Some(leader) = leader.as_ref().filter(|_| !ahead.is_terminated()) {
+                tokio::select! {
+                    biased;
+                    added = &mut ahead => if added.is_some() { return },
+                    () = fetch::doubt(broker, leader, entry_bytes(tail.entries_in(&offsets))) => leader.overtaken(),
+                }
+            }
+            // The first copy may be half here, so it races with the second.
+            let catalog = broker.newest();
+            return tokio::select! {
+                biased;
+                Some(()) = ahead => {}
+                () = self.extend(broker, &catalog, partition, &tail, End::Newest, offsets) => {}
+            };
         }
     }
 
-    /// Waits until the partition has saved the offset `from`. Returns the entry that has it, unless that has left the tail.
-    async fn next_saved(&self, broker: &Broker, partition: Partition, from: Offset) -> Option<Arc<TailEntry>> {
+    /// Waits until the partition's tail is as wanted, and gives it. `None` if the table has been dropped.
+    async fn until(
+        &self,
+        broker: &Broker,
+        partition: Partition,
+        is_wanted: impl Fn(&Tail) -> bool,
+    ) -> Option<Arc<Tail>> {
         let tail = |catalog: &Catalog| catalog.tables.get(&self.table)?.tails.get(partition.0 as usize).cloned();
         let mut versions = broker.replica.watch();
-        let has_moved = |catalog: &Arc<Catalog>| tail(catalog).is_none_or(|tail| tail.saved > from);
-        let catalog = versions.wait_for(has_moved).await.ok()?.clone();
-        let tail = tail(&catalog)?;
-        tail.entries_in(&(from..tail.saved)).first().cloned()
+        let catalog = versions.wait_for(|catalog| tail(catalog).is_none_or(|it| is_wanted(&it))).await.ok()?;
+        tail(&catalog)
+    }
+
+    /// Adds a checkpoint that was copied ahead, if the tail lists that very file for the offsets after `from`.
+    fn add_if_saved(&self, partition: Partition, tail: &Tail, from: Offset, copied: Segment) -> Option<()> {
+        let entry = tail.entries.iter().rfind(|entry| entry.offsets.start == from)?;
+        let is_copied = |it: &SegmentMeta| copied.file_ref(it.file.id) == FileRef { packed: None, ..it.file };
+        matches!(&entry.files[..], [file] if is_copied(file)).then(|| {
+            let batch = Arc::new(TailBatch::of(entry, vec![copied], self.age()));
+            self.change(partition, |run| run.is_late = !run.add(vec![batch]));
+            self.changed.notify_waiters();
+        })
     }
 
     /// Copies the last of `offsets` into the partition's run. If it cannot, it returns only after a pause.
@@ -297,19 +347,17 @@ impl Mirror {
         end: End,
         offsets: Offsets,
     ) {
-        let memory = &broker.busy.memory;
-        let files =
-            || tail.entries_in(&offsets).iter().map(|it| it.files.iter().map(|it| it.decoded_bytes).sum::<u64>());
+        let (memory, entries) = (&broker.busy.memory, tail.entries_in(&offsets));
         // The ingester may still have a seal's rows as checkpoints, which are larger.
         let most_bytes = match end {
-            End::Newest => 2 * files().sum::<u64>(),
-            End::Older => OLDER_COPY_BYTES.max(files().next_back().unwrap_or(0)),
+            End::Newest => 2 * entry_bytes(entries),
+            End::Older => OLDER_COPY_BYTES.max(entry_bytes(entries.last())),
         };
         let most_bytes = most_bytes.min(NEWEST_COPY_BYTES).min(memory.copying.total());
         let request = CopyTail { table: self.table, partition, offsets, most_bytes };
         let mut copy = pin!(async {
             let _until_added = memory.copying.reserve(most_bytes).await;
-            let batches = self.copy(broker, catalog, tail, request).await;
+            let batches = fetch::saved(broker, catalog, tail, request, self.age()).await;
             batches.is_some_and(|batches| self.change(partition, |run| run.add(batches)))
         });
         let note_late = |is_late| {
@@ -318,46 +366,17 @@ impl Mirror {
                 self.changed.notify_waiters();
             }
         };
-        let in_time = timeout(COPY_WAIT, &mut copy).await;
-        note_late(in_time != Ok(true));
-        let is_copied = match in_time {
+        let is_copied = match timeout(LONGEST_WAIT, &mut copy).await {
             Ok(is_copied) => is_copied,
-            Err(_) => copy.await,
+            Err(_) => {
+                note_late(true);
+                copy.await
+            }
         };
+        note_late(!is_copied);
         if !is_copied {
             sleep(RETRY_PAUSE).await;
         }
-    }
-
-    /// Asks the tail's leader and then its follower, unless the leader is out of favour.
-    async fn copy(
-        &self,
-        broker: &Broker,
-        catalog: &Catalog,
-        tail: &Tail,
-        request: CopyTail,
-    ) -> Option<Vec<Arc<TailBatch>>> {
-        let peers = &broker.peers;
-        let mut holders: Vec<_> =
-            tail.leader.into_iter().chain(tail.follower).filter_map(|it| peers.get(catalog, it)).collect();
-        holders.sort_by_cached_key(|peer| peers.disfavour(peer, Instant::now()));
-        for peer in holders {
-            let copied = tokio::select! {
-                biased;
-                copied = timeout(COPY_TIMEOUT, peers.call(&peer, request.clone())) => copied,
-                () = peers.silence(&peer, SILENCE) => continue,
-            };
-            let Ok(Ok(copied)) = copied else { continue };
-            let bytes: usize = copied.iter().flat_map(|batch| &batch.segments).map(|segment| segment.len()).sum();
-            metrics::counter!("baton_broker_mirrored_bytes_total").increment(bytes as u64);
-            let now = self.age();
-            let open = move || copied.into_iter().map(|batch| open(batch, now)).collect::<Result<Vec<_>, _>>();
-            match broker.work(bytes, open).await {
-                Ok(batches) => return Some(batches),
-                Err(error) => tracing::warn!(ingester = peer.name, %error, "a copy of a tail is damaged"),
-            }
-        }
-        None
     }
 
     /// The mirror's steady clock.
@@ -411,52 +430,55 @@ impl Mirror {
     }
 }
 
-fn verified(file: Bytes) -> Result<Segment, Error> {
-    let segment = Segment::from_bytes(file)?;
-    segment.verify().map(|()| segment)
+/// The tail's leader, if checkpoints can be copied from it ahead of their commits.
+fn unsaved_source(broker: &Broker, tail: &Tail) -> Option<Arc<Peer>> {
+    let catalog = broker.newest();
+    broker.peers.get(&catalog, tail.leader.filter(|_| catalog.format >= Format::V0_3)?)
 }
 
-fn open(CopiedBatch { offsets, spans, age, segments }: CopiedBatch, now: Millis) -> Result<Arc<TailBatch>, Error> {
-    let segments: Vec<_> = segments.into_iter().map(verified).collect::<Result<_, _>>()?;
-    let rows = segments.iter().flat_map(Segment::sections).map(|section| section.rows() as u64).sum();
-    Ok(Arc::new(TailBatch { offsets, segments, spans, rows, saved_at: now.saturating_sub(age), place: None }))
+/// What the files of these entries take in memory.
+fn entry_bytes<'a>(entries: impl IntoIterator<Item = &'a Arc<TailEntry>>) -> u64 {
+    entries.into_iter().flat_map(|entry| &entry.files).map(|file| file.decoded_bytes).sum()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use baton_types::Intervals;
+    use futures::future::join_all;
 
     fn batch(offsets: std::ops::Range<u64>) -> Vec<Arc<TailBatch>> {
         let (offsets, spans) = (Offset(offsets.start)..Offset(offsets.end), Intervals::default());
         vec![Arc::new(TailBatch { offsets, segments: Vec::new(), spans, rows: 0, saved_at: 0, place: None })]
     }
 
-    /// The offsets that a query leaves to the ingester, if the copy of its newest ones takes so long.
-    async fn left_after(copying: Duration) -> Vec<Offsets> {
-        let (runs, all_bytes, changed, is_stopped) = Default::default();
-        let mirror = Mirror { table: TableId(1), runs, all_bytes, changed, is_stopped, started: Instant::now() };
-        let (partition, offsets) = (Partition(0), Offset(0)..Offset(20));
+    /// How many of so many simultaneous queries ask an ingester, if the copy of their newest offsets takes so long, and
+    /// an ingester's answer 100 ms.
+    async fn asking_ingesters(queries: usize, may_bypass: bool, copying_ms: u64) -> usize {
+        let (mirror, partition) = (Mirror::new(TableId(1), Arc::default()), Partition(0));
         mirror.change(partition, |run| run.add(batch(0..10)));
-        let mut tails = vec![TailPiece {
-            table: mirror.table,
-            partition,
-            offsets,
-            intervals: Intervals::all(),
-            hidden: Vec::new(),
-        }];
+        let query = async || {
+            let (table, offsets, intervals) = (mirror.table, Offset(0)..Offset(20), Intervals::all());
+            let mut tails = vec![TailPiece { table, partition, offsets, intervals, hidden: Vec::new() }];
+            let _until_answered = mirror.take(&mut tails, may_bypass).await;
+            assert!(tails.iter().all(|piece| piece.offsets == (Offset(10)..Offset(20))));
+            sleep(Duration::from_millis(100)).await;
+            tails.len()
+        };
         let copy = async {
-            sleep(copying).await;
+            sleep(Duration::from_millis(copying_ms)).await;
             mirror.change(partition, |run| run.add(batch(10..20)));
             mirror.changed.notify_waiters();
         };
-        tokio::join!(mirror.take(&mut tails), copy);
-        tails.into_iter().map(|piece| piece.offsets).collect()
+        tokio::join!(join_all((0..queries).map(|_| query())), copy).0.into_iter().sum()
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_query_waits_for_a_copy_that_had_to_turn_to_the_follower_but_not_for_one_that_hangs() {
-        assert_eq!(left_after(SILENCE * 3 / 2 + Duration::from_millis(10)).await, []);
-        assert_eq!(left_after(COPY_TIMEOUT).await, [Offset(10)..Offset(20)]);
+    async fn only_a_few_refreshes_bypass_a_late_copy_and_no_query_waits_for_one_that_hangs() {
+        assert_eq!(asking_ingesters(500, true, 20).await, 0);
+        assert_eq!(asking_ingesters(5, true, 200).await, 5);
+        assert_eq!(asking_ingesters(500, true, 200).await, 2 * MOST_BYPASSING);
+        assert_eq!(asking_ingesters(500, false, 200).await, 0);
+        assert_eq!(asking_ingesters(500, false, 2_000).await, 500);
     }
 }

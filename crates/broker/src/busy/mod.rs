@@ -4,6 +4,7 @@
 //! more machines would only make it dearer. So while a table is busy, this broker keeps a [`mirror`] of its tail, and reads
 //! its newest files from [`stripes`] of servers. Both only offer another place to read a piece of a plan from.
 
+mod fetch;
 mod mirror;
 mod run;
 mod stripes;

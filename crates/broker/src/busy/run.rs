@@ -10,7 +10,7 @@ pub(super) struct Run {
     batches: Vec<Arc<TailBatch>>,
     /// Of the batches, and of their shares of bundles.
     bytes: u64,
-    /// The newest offsets have been slow to come, so queries do not wait for them.
+    /// The newest offsets could not be copied, or not in time, so queries do not wait for them.
     pub is_late: bool,
 }
 

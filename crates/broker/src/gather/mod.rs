@@ -191,10 +191,11 @@ impl<'a> Reader<'a> {
         }
         let may_read_below = !plan.needs_correction;
         let Shortcuts { mirror, stripes } = self.shortcuts(&plan, strategy);
-        let mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
-            Some(mirror) => mirror.take(&mut plan.tails).await,
+        let mut mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
+            Some(mirror) => mirror.take(&mut plan.tails, plan.segments.is_empty()).await,
             None => Mirrored::default(),
         };
+        let _until_answered = mirrored.bypass.take();
         let sub_requests = self.sub_requests(plan);
         let rows = rows(&sub_requests) + mirrored.rows;
         self.trace.lock().read_as(strategy);

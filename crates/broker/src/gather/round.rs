@@ -97,7 +97,7 @@ impl<'a> Round<'_, 'a> {
     }
 
     /// If the scan fails here, for whatever reason, the ingesters are asked for the same pieces.
-    pub async fn scan_mirrored(&self, Mirrored { pieces, inputs, rows }: Mirrored) -> Gathering<'a> {
+    pub async fn scan_mirrored(&self, Mirrored { pieces, inputs, rows, .. }: Mirrored) -> Gathering<'a> {
         let Reader { broker, table, trace, .. } = self.reader;
         trace.lock().mirrored(pieces.len());
         if pieces.is_empty() {
