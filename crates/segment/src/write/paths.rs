@@ -110,11 +110,11 @@ impl<'a> Census<'a> {
 }
 
 impl Found<'_> {
-    /// Numbers can be read as doubles, and as either longs or strings.
+    /// Numbers get a column of strings too, since `JSON_VALUE` gives those unless it is asked for another type.
     fn kinds(&self) -> &'static [ColumnType] {
         let texts = || self.scalars.iter().map(|(_, text)| *text);
         if texts().all(|text| text.parse::<i64>().is_ok()) {
-            &[ColumnType::Long, ColumnType::Double]
+            &[ColumnType::String, ColumnType::Long, ColumnType::Double]
         } else if texts().all(|text| text.starts_with(|first: char| first == '-' || first.is_ascii_digit())) {
             &[ColumnType::String, ColumnType::Double]
         } else {
@@ -225,11 +225,8 @@ pub fn verify(segment: &Segment, json_column: &str, names: &[&str]) -> Result<()
         let place = place.ok_or_else(|| Error::Corrupt(format!("{name:?} is no path column")))?;
         let (found, stored) = (&census.found[place], load(name, kind)?);
         let is_right = found.load(kind, codes, values.distinct()).has_same_values(&stored.load(0)?);
-        check!(
-            is_right && (kind == ColumnType::String || found.kinds().contains(&kind)),
-            "{name:?} differs from its JSON"
-        );
-        has_column[place] |= kind != ColumnType::Double;
+        check!(is_right && found.kinds().contains(&kind), "{name:?} differs from its JSON");
+        has_column[place] |= kind == ColumnType::String;
     }
     let is_complete =
         !census.has_missed_some && census.found.iter().zip(has_column).all(|(it, has)| has || it.rows == 0);

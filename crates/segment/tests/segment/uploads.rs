@@ -42,6 +42,7 @@ fn path_columns_must_say_what_the_json_does() {
         (Arc::new(BooleanArray::from(vec![true])), Arc::new(Float64Array::from(vec![2.0])));
     assert!(with_json(&[
         ("ext($.a) long", long(1)),
+        ("ext($.a) string", text("1")),
         ("ext($.b) string", text("2")),
         ("ext() complete", marker.clone())
     ]));

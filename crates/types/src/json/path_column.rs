@@ -6,14 +6,13 @@
 use super::{BOOLEAN_DIGIT_FUNCTION, DOUBLE_FUNCTION, LONG_FUNCTION, Path, Step, VALUE_FUNCTION};
 use crate::{
     Column, ColumnType, Value,
-    functions::{TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR},
-    scan::{Call, Expr, Filter, Scan},
+    functions::{TEXT_TO_EQUAL_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, TEXT_TO_NUMBER},
+    scan::{Expr, Filter, Scan},
 };
-use std::{collections::BTreeSet, ops::Bound};
+use std::ops::Bound;
 
-/// `kind` is `String` for `JSON_VALUE` itself, and `Long` or `Double` for it read as one. A path has a column of longs
-/// only if all its values are written as longs, and then has none of strings. It has one of doubles only if all its
-/// values are numbers.
+/// `kind` is `String` for `JSON_VALUE` itself, and `Long` or `Double` for it read as one. A path has a column of doubles
+/// only if all its values are numbers, and one of longs only if they are all written as longs.
 pub fn name(json_column: &str, path: &str, kind: ColumnType) -> String {
     format!("{json_column}({path}) {kind}")
 }
@@ -89,8 +88,8 @@ struct Rewriter<'a>(&'a dyn Fn(&str) -> bool);
 
 impl Rewriter<'_> {
     fn filter(self, filter: &Filter) -> Option<Filter> {
-        let on_numbers = self.digits_as_longs(filter).or_else(|| self.longs_as_doubles(filter));
-        on_numbers.or_else(|| filter.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it)))
+        self.longs_as_doubles(filter)
+            .or_else(|| filter.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it)))
     }
 
     fn expr(self, value: &Expr) -> Option<Expr> {
@@ -104,49 +103,22 @@ impl Rewriter<'_> {
     }
 
     fn is_all_null(self, json_column: &str, path: &str) -> bool {
-        let lacks = |kind| self.column(json_column, path, kind).is_none();
-        let is_complete = self.0(&complete_marker(json_column));
-        self.0(&null_marker(json_column, path))
-            || is_complete && lacks(ColumnType::String) && lacks(ColumnType::Long) && has_only_members(path)
+        let is_absent = || self.column(json_column, path, ColumnType::String).is_none() && has_only_members(path);
+        self.0(&null_marker(json_column, path)) || self.0(&complete_marker(json_column)) && is_absent()
     }
 
     /// What gives the same as `value` without reading JSON, if `value` is a path as a string or a number.
     fn stored(self, value: &Expr) -> Option<Expr> {
-        if let Some((json_column, path)) = json_value(value) {
-            if self.is_all_null(json_column, path) {
-                return Some(Expr::Literal(Value::Null, ColumnType::String));
-            }
-            return self.column(json_column, path, ColumnType::String).or_else(|| {
-                let (arguments, kind) = (vec![self.column(json_column, path, ColumnType::Long)?], ColumnType::String);
-                let cast = Call { name: Call::CAST.into(), arguments, kind, zone: None, can_fail: false };
-                Some(Expr::Call(Box::new(cast)))
-            });
-        }
-        let (function, json_column, path) = converted_json_value(value)?;
-        let kind = match function {
-            LONG_FUNCTION | TEXT_TO_LONG | TEXT_TO_LONG_FLOOR | TEXT_TO_LONG_CEIL | TEXT_TO_EQUAL_LONG => {
-                ColumnType::Long
-            }
-            DOUBLE_FUNCTION | TEXT_TO_EQUAL_DOUBLE => ColumnType::Double,
-            _ => return None,
-        };
+        let (json_column, path) = json_value(value).or_else(|| {
+            let (function, json_column, path) = converted_json_value(value)?;
+            let gives_number =
+                [LONG_FUNCTION, DOUBLE_FUNCTION].contains(&function) || TEXT_TO_NUMBER.contains(&function);
+            gives_number.then_some((json_column, path))
+        })?;
         if self.is_all_null(json_column, path) {
-            return Some(Expr::Literal(Value::Null, kind));
+            return Some(Expr::Literal(Value::Null, value.kind()));
         }
-        self.column(json_column, path, kind)
-    }
-
-    /// `JSON_VALUE(...) IN ('12')`, where the path has a column of longs, so that no long need be written out.
-    fn digits_as_longs(self, filter: &Filter) -> Option<Filter> {
-        let Filter::In(value, wanted) = filter else { return None };
-        let (json_column, path) = json_value(value)?;
-        let column = self.column(json_column, path, ColumnType::Long)?;
-        let long = |value: &Value| match value {
-            Value::String(digits) => digits.parse::<i64>().ok().filter(|long| long.to_string() == *digits),
-            _ => None,
-        };
-        let longs: BTreeSet<_> = wanted.iter().filter_map(long).collect();
-        Some(Filter::In(column, longs.into_iter().map(Value::Long).collect()))
+        self.column(json_column, path, value.kind())
     }
 
     /// `JSON_VALUE(...) > 12`, where the path has numbers with fractions, so that none need be parsed and rounded.
