@@ -107,7 +107,7 @@ impl Etcd {
             .args(["--name", &name, "--data-dir", &name, "--initial-cluster", &all.join(",")])
             .args(["--listen-client-urls", &listen, "--advertise-client-urls", &client])
             .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
-            // The timers that docs/guides/catalog.md advises for a LAN.
+            // The timers that docs/guides/catalog.md advises for machines that often stall, as those that run tests do.
             .args(["--heartbeat-interval=30", "--election-timeout=300", "--pre-vote"]);
         self.members[member].process = Some(Process::start(command, &self.dir.path().join(name + ".log")));
     }
