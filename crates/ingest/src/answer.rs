@@ -1,22 +1,25 @@
-//! Answers for exactly the offsets that are asked for (rule 3), or declines (rules 4 and 5).
+//! Answers scans of the tails, and gives copies of them to brokers' mirrors. It answers for exactly the offsets that are
+//! asked for (rule 3 of ARCHITECTURE.md), or declines (rules 4 and 5).
 
 use crate::{
-    Ingester,
+    context::Context,
     held::{Held, Lack},
 };
 use baton_catalog::TailPiece;
 use baton_holder::{
-    ScanAnswer, refusal,
+    Exchange, ScanAnswer, refusal,
     tail::{TailBatch, TailInputs},
 };
+use baton_scan::Pool;
 use baton_types::{Partition, TableId};
 use baton_wire::{CallError, CopiedBatch, CopyTail, CopyUnsaved, Piece, RunScan};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 
-/// A broker can hear of a commit a moment before an ingester does. One request waits this long in all.
-const BRIEFLY: Duration = Duration::from_millis(100);
+/// How long one request waits, in all, for offsets that have not arrived. A broker can hear of a commit a moment before
+/// an ingester does.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How long a mirror's request for the next checkpoint is kept. A partition with fewer checkpoints is cheap to copy later.
 const NEXT_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,19 +29,30 @@ fn collect<'a>(held: &Held, piece: &'a TailPiece, inputs: &mut TailInputs<'a>) -
     held.select(&piece.offsets).map(|batches| inputs.add(piece, batches))
 }
 
-impl Ingester {
-    pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
-        let (mut answer, mut inputs, mut deadline) = (ScanAnswer::new(&request), TailInputs::default(), None);
+/// Answers the requests that read this node's tails.
+pub struct Responder {
+    pub context: Arc<Context>,
+    pub pool: Arc<Pool>,
+    pub exchange: Arc<Exchange>,
+}
+
+impl Responder {
+    /// Scans the pieces that this node holds in full, and declines the others.
+    pub async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
+        let mut answer = ScanAnswer::new(&request);
+        let mut inputs = TailInputs::default();
+        let mut deadline = None;
         for (position, piece) in request.pieces.iter().enumerate() {
             if let Err(why) = self.find(piece, &mut inputs, &mut deadline).await {
                 answer.decline(position, why);
             }
         }
         let scanned = answer.scan(&self.pool, inputs.finish()).await.map_err(refusal)?;
-        answer.add(&*self.env, &self.pool, scanned).await?;
+        answer.add(&*self.context.env, &self.pool, scanned).await?;
         answer.finish(&self.exchange, None).await
     }
 
+    /// Adds the piece's rows to `inputs`, or gives the reason for declining it, which is sent to the broker.
     async fn find<'a>(
         &self,
         piece: &'a Piece,
@@ -49,9 +63,10 @@ impl Ingester {
         self.look_up(piece.table, piece.partition, deadline, |held| collect(held, piece, inputs)).await
     }
 
-    /// The batches for a broker's mirror of the tail.
-    pub(crate) async fn copy_tail(&self, request: CopyTail) -> Result<Vec<CopiedBatch>, String> {
-        let (CopyTail { table, partition, offsets, most_bytes }, now) = (request, self.clock().steady);
+    /// The newest of the wanted batches that fit in `most_bytes`, for a broker's mirror of the tail.
+    pub async fn copy_tail(&self, request: CopyTail) -> Result<Vec<CopiedBatch>, CallError> {
+        let CopyTail { table, partition, offsets, most_bytes } = request;
+        let now = self.context.clock().steady;
         let copy = |batch: &Arc<TailBatch>| CopiedBatch {
             offsets: batch.offsets.clone(),
             spans: batch.spans.clone(),
@@ -59,20 +74,21 @@ impl Ingester {
             segments: batch.segments.iter().map(|segment| segment.bytes().clone()).collect(),
         };
         let last_that_fit = |held: &Held| {
-            let (batches, mut bytes) = (held.select(&offsets)?, 0);
+            let batches = held.select(&offsets)?;
+            let mut bytes = 0;
             let too_large = batches.iter().rposition(|batch| {
                 bytes += batch.decoded_bytes();
                 bytes > most_bytes
             });
             Ok(batches[too_large.map_or(0, |position| position + 1)..].iter().map(copy).collect())
         };
-        self.look_up(table, partition, &mut None, last_that_fit).await
+        self.look_up(table, partition, &mut None, last_that_fit).await.map_err(CallError::Failed)
     }
 
     /// The next checkpoint's file, so that a mirror can have it by the time of its commit.
-    pub(crate) async fn copy_unsaved(&self, request: CopyUnsaved) -> Option<Bytes> {
+    pub async fn copy_unsaved(&self, request: CopyUnsaved) -> Option<Bytes> {
         let CopyUnsaved { table, partition, from, most_bytes } = request;
-        let slot = self.slots.read().get(&(table, partition)).cloned()?;
+        let slot = self.context.slots.read().get(&(table, partition)).cloned()?;
         let encoded = slot.until(|held| match &held.unsaved {
             Some((offsets, file)) if offsets.start == from => Some(file.clone()),
             Some((offsets, _)) if offsets.start > from => Some(None),
@@ -90,7 +106,8 @@ impl Ingester {
         deadline: &mut Option<Instant>,
         mut look: impl FnMut(&Held) -> Result<T, Lack>,
     ) -> Result<T, String> {
-        let (name, slot) = (&self.config.node.name, self.slots.read().get(&(table, partition)).cloned());
+        let name = &self.context.config.node.name;
+        let slot = self.context.slots.read().get(&(table, partition)).cloned();
         let slot = slot.ok_or_else(|| format!("{name} does not have partition {partition}"))?;
         let mut found = look(&slot.held.borrow());
         if let Err(Lack::NotYet(_)) = found {
@@ -98,7 +115,7 @@ impl Ingester {
                 found = look(held);
                 (!matches!(found, Err(Lack::NotYet(_)))).then_some(())
             });
-            _ = timeout_at(*deadline.get_or_insert_with(|| Instant::now() + BRIEFLY), settled).await;
+            _ = timeout_at(*deadline.get_or_insert_with(|| Instant::now() + ARRIVAL_TIMEOUT), settled).await;
         }
         found.map_err(|lack| match lack {
             Lack::Dropped(end) => format!("{name} has dropped partition {partition} up to offset {end}"),

@@ -1,56 +1,58 @@
 //! Keeps the batches of the tails in bundles, which [`baton_holder::tail`] explains.
 
-use crate::{Ingester, held::Held, slot::Slot};
+use crate::{context::Context, held::Held, slot::Slot};
 use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch};
 use baton_types::Millis;
 use futures::{StreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::sleep;
 
+/// How many times in each checkpoint interval the policy is asked, so that new batches are bundled soon after they come.
 const LOOKS_A_CHECKPOINT: u32 = 10;
+/// How many groups of partitions are bundled at once. Each takes a thread from queries.
 const BUNDLED_AT_ONCE: usize = 2;
 
-impl Ingester {
-    /// Partitions are bundled with those that have the same leader, since queries ask for those together.
-    pub(crate) async fn bundle(self: Arc<Self>) {
-        loop {
-            sleep(self.config.checkpoint_interval / LOOKS_A_CHECKPOINT).await;
-            let mut groups = BTreeMap::<_, Vec<Arc<Slot>>>::new();
-            for slot in self.slots.read().values() {
-                let held = slot.held.borrow();
-                let group = (held.epoch_led().is_none(), slot.table, held.tail.leader);
-                groups.entry(group).or_default().push(slot.clone());
-            }
-            stream::iter(groups.into_values()).for_each_concurrent(BUNDLED_AT_ONCE, |it| self.tidy(it)).await;
-        }
-    }
-
-    async fn tidy(&self, slots: Vec<Arc<Slot>>) {
-        let mut members = Vec::new();
-        for slot in &slots {
+/// Bundles batches for as long as the node runs. A partition is grouped with those of its table that have the same
+/// leader, since queries ask for those together.
+pub async fn run(context: Arc<Context>) {
+    loop {
+        sleep(context.config.checkpoint_interval / LOOKS_A_CHECKPOINT).await;
+        let mut groups = BTreeMap::<_, Vec<Arc<Slot>>>::new();
+        for slot in context.slots.read().values() {
             let held = slot.held.borrow();
-            let member = |batch: &Arc<TailBatch>| BundleMember {
-                batch: batch.clone(),
-                sealed: batch.offsets.start < held.tail.sealed,
-                owner: slot.clone(),
-            };
-            members.extend(held.batches().iter().map(member));
+            let group = (held.epoch_led().is_none(), slot.table, held.tail.leader);
+            groups.entry(group).or_default().push(slot.clone());
         }
-        let now: Millis = self.clock().steady;
-        let budget = &self.budgets.checkpoints;
-        let policy = BundlePolicy::new(self.config.checkpoint_interval, self.config.merge_after, budget);
-        let mut bundling = policy.next_step(slots.len(), members, now);
-        if !bundling.gather.is_empty() && !self.usage().has_room_for_copies() {
-            bundling.gather.clear();
-        }
-        // Nobody waits for a change of place, so none is announced.
-        let place = |member: &BundleMember<Arc<Slot>>, place| {
-            member.owner.held.send_if_modified(|held: &mut Held| {
-                held.place(&member.batch.offsets, place);
-                false
-            });
-        };
-        let spec = slots[0].held.borrow().spec.clone();
-        bundling.carry_out(&*self.env, &spec, budget, place).await;
+        stream::iter(groups.into_values()).for_each_concurrent(BUNDLED_AT_ONCE, |it| bundle_group(&context, it)).await;
     }
+}
+
+/// Takes the policy's next step for one group of partitions.
+async fn bundle_group(context: &Context, slots: Vec<Arc<Slot>>) {
+    let mut members = Vec::new();
+    for slot in &slots {
+        let held = slot.held.borrow();
+        let member = |batch: &Arc<TailBatch>| BundleMember {
+            batch: batch.clone(),
+            sealed: batch.offsets.start < held.tail.sealed,
+            owner: slot.clone(),
+        };
+        members.extend(held.batches().iter().map(member));
+    }
+    let now: Millis = context.clock().steady;
+    let budget = &context.memory.budgets.checkpoints;
+    let policy = BundlePolicy::new(context.config.checkpoint_interval, context.config.merge_after, budget);
+    let mut bundling = policy.next_step(slots.len(), members, now);
+    if !bundling.gather.is_empty() && !context.memory.usage().has_room_for_copies() {
+        bundling.gather.clear();
+    }
+    // No task waits for a batch to change its bundle, so none is woken.
+    let place = |member: &BundleMember<Arc<Slot>>, place| {
+        member.owner.held.send_if_modified(|held: &mut Held| {
+            held.place(&member.batch.offsets, place);
+            false
+        });
+    };
+    let spec = slots[0].held.borrow().spec.clone();
+    bundling.carry_out(&*context.env, &spec, budget, place).await;
 }

@@ -1,7 +1,7 @@
-//! The rows of one partition's tail that are in memory. Pure.
+//! The rows of one partition's tail that are in memory. This module does no I/O.
 //!
-//! Rows enter in one way only: the catalog's tail lists a file of which this node has a copy. So all that is held is
-//! saved, whoever wrote it and whatever became of this node's own commits.
+//! Rows enter in one way only: the catalog's tail lists a file of which this node has a copy. So every row that is held
+//! has been saved, whoever wrote it and whatever became of this node's own commits.
 
 use crate::{
     memory::{HeldBytes, TailCharge},
@@ -17,15 +17,15 @@ use std::{
     sync::Arc,
 };
 
-/// Times that only policies look at.
+/// The current time. Only policies use it, so a wrong clock cannot change an answer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
-    /// Since this node started.
+    /// The time since this node started, which never goes back.
     pub steady: Millis,
     pub wall: Millis,
 }
 
-/// The things that a leader writes. It has at most one of each under way.
+/// The kinds of files that a leader writes. A partition has at most one write of each kind under way.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Checkpoint,
@@ -33,42 +33,46 @@ pub enum Kind {
     Merge,
 }
 
-/// Why a range of offsets cannot be answered for.
+/// Why a range of offsets cannot be answered for. The rules are those of ARCHITECTURE.md.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Lack {
-    /// Rule 4: the rows before this are gone for good.
+    /// Rule 4: the rows before this offset have been dropped for good.
     Dropped(Offset),
-    /// Rule 5: the rows from this on have not arrived.
+    /// Rule 5: the rows from this offset on have not arrived yet.
     NotYet(Offset),
 }
 
+/// The share of one partition's tail that is in this node's memory.
 pub struct Held {
     pub spec: Arc<TableSpec>,
     layouts: Arc<[(LayoutId, Layout)]>,
     earlier_definitions: Vec<Arc<EarlierDefinition>>,
     /// Events with an earlier time are too old for the table.
     pub accepted_from: Millis,
-    /// The newest that this node has heard of.
+    /// The newest version of the tail that this node has heard of.
     pub tail: Arc<Tail>,
     /// The last epoch in which the catalog named this node the leader, unless it has since named another.
     leads_in: Option<Epoch>,
     /// Invariant: in order, without overlaps, and none beyond `tail.saved`. There may be gaps.
     batches: Vec<Arc<TailBatch>>,
-    /// Invariant: at most `tail.cut`.
+    /// The rows before this offset have been dropped after their handoff. Invariant: it is at most `tail.cut`.
     dropped: Offset,
     /// Verified copies of files that the tail lists.
     copies: BTreeMap<FileId, Segment>,
-    /// By [`Kind`]: files of ours whose commit may be under way.
+    /// The files that this node has written and whose commit may be under way, indexed by [`Kind`].
     offered: [Vec<(FileId, Segment)>; 3],
-    /// The last checkpoint that this node has encoded, until it or another is saved. It is for mirrors, and is not held.
+    /// The last checkpoint that this node has encoded, until it or another is saved. Mirrors copy it ahead of its commit.
+    /// No query is answered from it.
     pub unsaved: Option<(Offsets, Option<Segment>)>,
-    /// Where `cut` has been, and since when.
+    /// Earlier values of `cut`, each with a time by which it had been reached, oldest first.
     cuts: VecDeque<(Millis, Offset)>,
+    /// This tail's share of the node's memory.
     charge: TailCharge,
 }
 
-/// Of the positions of `cut`, one is remembered for each this many milliseconds, and at most [`CUTS_KEPT`].
+/// One value of `cut` is remembered for each this many milliseconds.
 const CUT_GRAIN: Millis = 1_000;
+/// How many values of `cut` are remembered. They cover over an hour, far more than the default `release_after`.
 const CUTS_KEPT: usize = 4_096;
 
 impl Held {
@@ -90,10 +94,12 @@ impl Held {
         }
     }
 
+    /// The tail's current epoch, if this node leads the partition in it.
     pub fn epoch_led(&self) -> Option<Epoch> {
         self.leads_in.filter(|epoch| *epoch == self.tail.epoch)
     }
 
+    /// This node's verified copy of one of the tail's files.
     pub fn copy(&self, file: FileId) -> Option<&Segment> {
         self.copies.get(&file)
     }
@@ -108,33 +114,39 @@ impl Held {
         layout.map_or_else(|| self.spec.clone(), |(_, layout)| Arc::new(self.spec.with_layout(layout.clone())))
     }
 
-    /// The definitions by which some of the partition's `offsets` became rows, in order, each with its share of them.
+    /// The table definitions that turned the events at `offsets` into rows, in order, each with the offsets that it covers.
     pub fn definitions_of(&self, partition: Partition, offsets: &Offsets) -> Vec<(Offsets, Arc<TableSpec>)> {
         let earlier = self.earlier_definitions.iter().map(|it| (it.end(partition), &it.spec));
+        let mut definitions = Vec::new();
         let mut start = offsets.start;
-        let share = |(end, spec): (Offset, &Arc<TableSpec>)| {
+        for (end, spec) in earlier.chain([(offsets.end, &self.spec)]) {
             let end = end.clamp(start, offsets.end);
-            (start < end).then(|| (std::mem::replace(&mut start, end)..end, spec.clone()))
-        };
-        earlier.chain([(offsets.end, &self.spec)]).filter_map(share).collect()
+            if start < end {
+                definitions.push((start..end, spec.clone()));
+                start = end;
+            }
+        }
+        definitions
     }
 
-    /// Returns whether anything changed.
+    /// Takes note of the coordinator's assignment. Returns whether the leader, the definition or the tail has changed.
     pub fn assign(&mut self, table: &AssignedTable, assigned: &AssignedPartition, now: Clock) -> bool {
         let leads_in = assigned.leads.then_some(assigned.tail.epoch);
         let changed = self.leads_in != leads_in || self.spec != table.spec;
-        (self.leads_in, self.spec) = (leads_in, table.spec.clone());
+        self.leads_in = leads_in;
+        self.spec = table.spec.clone();
         self.layouts = table.layouts.clone();
         self.earlier_definitions = table.earlier_definitions.clone();
         self.accepted_from = table.accepted_from;
         let has_learnt = self.learn(&assigned.tail, now);
+        // The same bytes now count as led or as followed.
         self.set_bytes(self.charge.bytes());
         has_learnt || changed
     }
 
     /// Takes note of a committed tail, unless a later one is known. Returns whether anything changed.
     pub fn learn(&mut self, tail: &Arc<Tail>, now: Clock) -> bool {
-        // All five only rise, so they order any two versions of a tail.
+        // None of these five ever decreases, so they order any two versions of a tail.
         let progress = |tail: &Tail| (tail.epoch, tail.saved, tail.sealed, tail.cut, tail.merges);
         if progress(tail) <= progress(&self.tail) {
             return false;
@@ -165,7 +177,7 @@ impl Held {
         }
     }
 
-    /// An offset that `cut` had reached by `time`.
+    /// An offset that `cut` had reached by `time`. It may be lower than `cut` really was then, but never higher.
     pub fn cut_at(&self, time: Millis) -> Offset {
         let later = self.cuts.partition_point(|(since, _)| *since <= time);
         later.checked_sub(1).map_or_else(Offset::default, |last| self.cuts[last].1)
@@ -190,7 +202,7 @@ impl Held {
         self.tail.entries_in(&whole).iter().filter(|entry| self.select(&entry.offsets).is_err())
     }
 
-    /// Makes batches of the missing tail entries whose files are all here.
+    /// Makes batches of the missing tail entries whose files are all here. `saved_at` says when an entry was saved.
     fn absorb(&mut self, saved_at: impl Fn(&TailEntry) -> Millis) {
         // A seal displaces the batches that it overlaps, which can uncover its neighbours. Each round adds a tail entry.
         loop {
@@ -198,11 +210,13 @@ impl Held {
             let overlapped = self.overlapping(&batch.offsets);
             self.batches.splice(overlapped, [Arc::new(batch)]);
         }
+        debug_assert!(self.batches.is_sorted_by(|one, next| one.offsets.end <= next.offsets.start), "batches overlap");
         self.follow_merges();
         self.count_bytes();
     }
 
-    /// Makes one batch of those whose checkpoints have been merged. It has all their segments until the merged file is here.
+    /// Joins the batches whose checkpoints have been merged. The joined batch keeps all their segments until the merged
+    /// file is here.
     fn follow_merges(&mut self) {
         let tail = self.tail.clone();
         for entry in tail.entries_in(&(tail.sealed..tail.saved)) {
@@ -221,7 +235,7 @@ impl Held {
         }
     }
 
-    /// The merged checkpoints whose rows are here only in the segments that they had before.
+    /// The merged checkpoints whose rows are here only in the segments from before the merge.
     pub fn merged_elsewhere(&self) -> impl Iterator<Item = &Arc<TailEntry>> {
         let joined = self.batches.iter().filter(|it| it.segments.len() > 1 && it.offsets.start >= self.tail.sealed);
         joined.flat_map(|batch| self.tail.entries_in(&batch.offsets))
@@ -237,18 +251,20 @@ impl Held {
         held.collect()
     }
 
-    /// The batches that follow on from `sealed`, without those that are only the start of a merged checkpoint.
+    /// The batches that follow on from `sealed` without a gap, less those that are only the start of a merged checkpoint.
     pub fn sealable(&self) -> &[Arc<TailBatch>] {
         let (run, reach) = (self.run_from(self.tail.sealed), self.reach(self.tail.sealed));
         let unfinished = self.tail.entries_in(&(reach..self.tail.saved)).first();
         &run[..run.partition_point(|batch| unfinished.is_none_or(|it| batch.offsets.end <= it.offsets.start))]
     }
 
+    /// A batch of the entry's files, if this node has copies of them all.
     fn batch_of(&self, entry: &TailEntry, saved_at: Millis) -> Option<TailBatch> {
         let segments = entry.files.iter().map(|it| self.copy(it.file.id).cloned()).collect::<Option<_>>()?;
         Some(TailBatch::of(entry, segments, saved_at))
     }
 
+    /// The positions of the batches that hold any of `offsets`.
     fn overlapping(&self, offsets: &Offsets) -> std::ops::Range<usize> {
         let first = self.batches.partition_point(|batch| batch.offsets.end <= offsets.start);
         first..first + self.batches[first..].partition_point(|batch| batch.offsets.start < offsets.end)
@@ -259,7 +275,7 @@ impl Held {
         unbroken(&self.batches[self.batches.partition_point(|batch| batch.offsets.end <= from)..], from)
     }
 
-    /// Where the first gap after `from` is.
+    /// The offset up to which all rows after `from` are in memory.
     pub fn reach(&self, from: Offset) -> Offset {
         self.run_from(from).last().map_or(from, |batch| batch.offsets.end)
     }
@@ -277,7 +293,7 @@ impl Held {
         Ok(run)
     }
 
-    /// Lets go of the rows that had been handed off by `time`. Returns whether there were any.
+    /// Drops the rows that had been handed off by `time`. Returns whether there were any.
     pub fn drop_handed_off(&mut self, time: Millis) -> bool {
         let cut = self.cut_at(time);
         if cut <= self.dropped {
@@ -298,7 +314,7 @@ impl Held {
         self.count_bytes();
     }
 
-    /// Lets go of the copies of seals whose rows are also here as checkpoints, from which a repair can write them again.
+    /// Drops the copies of seals whose rows are also here as checkpoints, from which a repair can write them again.
     /// Returns whether there were any.
     pub fn drop_spare_copies(&mut self) -> bool {
         if self.tail.cut == self.tail.sealed {
@@ -322,7 +338,7 @@ impl Held {
         &self.batches
     }
 
-    /// Notes the bundle that has the rows of exactly these offsets, if they are still a batch.
+    /// Notes which bundle has the rows of exactly these offsets, if they are still a batch.
     pub fn place(&mut self, offsets: &Offsets, place: Option<BundlePlace>) {
         let found = self.overlapping(offsets);
         if let [batch] = &mut self.batches[found]
@@ -336,6 +352,7 @@ impl Held {
         }
     }
 
+    /// Recounts this tail's memory. A segment that is both in a batch and a copy counts once.
     fn count_bytes(&mut self) {
         let segments = self.batches.iter().flat_map(|batch| &batch.segments).chain(self.copies.values());
         let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.decoded_bytes() as usize)).collect();
@@ -347,8 +364,14 @@ impl Held {
     }
 }
 
+/// The leading `batches` that cover the offsets after `from` without a gap.
 fn unbroken(batches: &[Arc<TailBatch>], from: Offset) -> &[Arc<TailBatch>] {
     let mut reach = from;
-    let joins = |batch: &&Arc<TailBatch>| batch.offsets.start <= std::mem::replace(&mut reach, batch.offsets.end);
-    &batches[..batches.iter().take_while(joins).count()]
+    for (position, batch) in batches.iter().enumerate() {
+        if batch.offsets.start > reach {
+            return &batches[..position];
+        }
+        reach = batch.offsets.end;
+    }
+    batches
 }

@@ -1,14 +1,20 @@
-//! A term as a partition's leader.
+//! All that this node does for a partition while it leads it: saving checkpoints, sealing, and releasing the log.
 //!
 //! Reading runs one checkpoint ahead of saving. When a checkpoint is not saved, for whatever reason, all that was read
-//! is thrown away and reading starts again at `saved`: the one way to recover, from a crash too.
+//! is thrown away and reading starts again at `saved`. That is the only way to recover, from a crash too.
 
 use crate::{
-    Ingester, RETRY_PAUSE,
+    config::RETRY_PAUSE,
+    context::Context,
     held::{Held, Kind},
-    pack::{Packing, Unwritten},
-    read::Unsaved,
+    pack::Unwritten,
+    policy::Packing,
+    read::{Checkpointer, Unsaved},
+    save::{SaveError, Saver},
+    seal::Sealer,
     slot::Slot,
+    source::LogSource,
+    stop,
     write::Unstored,
 };
 use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
@@ -16,49 +22,61 @@ use baton_log::{LogError, Stream};
 use baton_types::{Epoch, FileId, Format, Millis, Offset};
 use metrics::counter;
 use serde::Serialize;
+use std::sync::Arc;
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 
+/// The log is told what it may delete this many times in each `release_after`, so it keeps little more than it must.
 const RELEASES_PER_DELAY: u32 = 8;
 
-impl Ingester {
-    pub(crate) async fn lead(&self, slot: &Slot) {
+/// The duties of a leader, shared by all the partitions that this node leads.
+pub struct PartitionLeader {
+    pub context: Arc<Context>,
+    pub source: Arc<LogSource>,
+    pub checkpointer: Checkpointer,
+    pub sealer: Sealer,
+    pub saver: Arc<Saver>,
+}
+
+impl PartitionLeader {
+    /// Leads the partition in every epoch in which the catalog names this node. A new epoch cancels all the work of the last.
+    pub async fn run(&self, slot: &Slot) {
         loop {
             let epoch = slot.until(Held::epoch_led).await;
             tracing::info!(table = %slot.table, partition = %slot.partition, %epoch, "leading");
-            let work = async { tokio::join!(self.ingest(slot, epoch), self.seal(slot, epoch), self.release(slot)) };
+            let work =
+                async { tokio::join!(self.ingest(slot, epoch), self.sealer.run(slot, epoch), self.release(slot)) };
             tokio::select! {
                 biased;
                 () = slot.until(|held| (held.epoch_led() != Some(epoch)).then_some(())) => {}
                 _ = work => {}
             }
-            let mut status = slot.status.lock();
-            (status.log_end, status.reading, status.saving, status.sealing) = (None, None, None, None);
-            status.seal_from = None;
+            slot.status.lock().end_leading();
         }
     }
 
+    /// Reads and saves checkpoints, and starts again from `saved` after every failure.
     async fn ingest(&self, slot: &Slot, epoch: Epoch) {
         loop {
             let (tail, spec) = (slot.held.borrow().tail.clone(), slot.held.borrow().spec.clone());
             if !tail.log_partition(&spec, slot.partition).is_read_by(&spec) {
-                // Its topic has been taken out of the table's source, so nothing is waiting to be read.
+                // The partition's topic has been taken out of the table's source, so nothing is waiting to be read.
                 slot.status.lock().log_end = Some((tail.saved, Instant::now()));
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
             if let Some(stop) = &tail.stop {
-                self.review_stop(slot, epoch, &tail, stop).await;
+                stop::review(&self.source, &self.saver, slot, epoch, &tail, stop).await;
                 continue;
             }
             let (made, mut to_save) = mpsc::channel(1);
             let reading = async {
-                let lost = self.read(slot, &tail, &made).await;
+                let error = self.checkpointer.read(slot, &tail, &made).await;
                 // What the log gave before it failed is still saved.
                 drop(made);
-                lost
+                error
             };
             let saving = async {
                 while let Some(unsaved) = to_save.recv().await {
@@ -66,43 +84,45 @@ impl Ingester {
                 }
                 Ok(())
             };
-            match tokio::try_join!(biased; saving, async { Ok::<_, String>(reading.await) }) {
+            match tokio::try_join!(biased; saving, async { Ok::<_, SaveError>(reading.await) }) {
                 Ok(((), LogError::Lost { reason, resume, log, bookmarks, is_expired }))
                     if slot.held.borrow().tail.saved == tail.saved =>
                 {
                     if is_expired && tail.saved == Offset::default() && tail.log.is_none() {
                         // Nothing of ours is lost: the table is younger than the start of its topic.
                         let skip = TableOp::Skip { partition: slot.partition, saved: tail.saved, resume, log };
-                        self.commit(slot, skip, |now| now.epoch != epoch).await;
+                        self.saver.commit(slot, skip, |now| now.epoch != epoch).await;
                     } else {
-                        self.stop(slot, epoch, &tail, Stop { reason, resume, log, bookmarks }).await;
+                        stop::commit(&self.saver, slot, epoch, &tail, Stop { reason, resume, log, bookmarks }).await;
                     }
                 }
                 Ok(((), error)) => slot.status.lock().cannot_read(error.to_string()),
-                Err(why) => tracing::warn!(table = %slot.table, partition = %slot.partition, why, "reading again"),
+                Err(error) => {
+                    tracing::warn!(table = %slot.table, partition = %slot.partition, why = error.to_string(), "reading again");
+                }
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), String> {
+    async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), SaveError> {
         let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge: _until_saved } =
             unsaved;
-        let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
+        let rows = file.as_ref().map_or(0, |(file, _)| file.rows());
         let Unstored { rejected, samples, mut records, filtered, too_old } = unstored;
-        if self.leader.format() < Format::V0_3 {
+        if self.saver.format() < Format::V0_3 {
+            // Nodes of release 0.2 cannot read a checkpoint that keeps its rejected records.
             records.clear();
         }
-        let segments = self.store_segments(slot, Kind::Checkpoint, Packing::Prompt, Vec::from_iter(file));
+        let segments = self.saver.store_segments(slot, Kind::Checkpoint, Packing::Prompt, Vec::from_iter(file));
         let (files, rejects, records) =
             tokio::join!(biased; segments, self.store_rejects(slot, samples), self.store_rejects(slot, records));
-        self.save(slot, Kind::Checkpoint, &offsets, files, |mut files| {
-            let (offsets, file) = (offsets.clone(), files.pop());
+        let checkpoint = |mut files: Vec<_>| {
             TableOp::Checkpoint(Checkpoint {
-                partition,
+                partition: slot.partition,
                 epoch,
-                offsets,
-                file,
+                offsets: offsets.clone(),
+                file: files.pop(),
                 log,
                 bookmarks,
                 columns,
@@ -114,8 +134,8 @@ impl Ingester {
                 accepted_from,
                 digest,
             })
-        })
-        .await?;
+        };
+        self.saver.save(slot, Kind::Checkpoint, &offsets, files, checkpoint).await?;
         counter!("baton_ingest_checkpoints_total").increment(1);
         counter!("baton_ingest_rows_total").increment(rows);
         counter!("baton_ingest_rejected_total").increment(rejected);
@@ -130,24 +150,24 @@ impl Ingester {
         }
         let (RejectFile { file, events }, bytes) = RejectFile::encode(&rejects, FileId::default());
         let file = Unwritten { checksum: file.checksum, bytes };
-        let file = self.store(slot, Kind::Checkpoint, Packing::WithRejects, file).await;
+        let file = self.saver.store(slot, Kind::Checkpoint, Packing::WithRejects, file).await;
         Some(RejectFile { file, events })
     }
 
-    /// Tells the log what it may forget, well behind `cut`.
+    /// Tells the log that it may delete the events that were handed off at least `release_after` ago.
     async fn release(&self, slot: &Slot) {
-        let delay = self.config.release_after;
+        let delay = self.context.config.release_after;
         loop {
             sleep(delay / RELEASES_PER_DELAY).await;
             let (stream, offset, has_stopped) = {
                 let held = slot.held.borrow();
-                let cut = held.cut_at(self.clock().steady - delay.as_millis() as Millis);
+                let cut = held.cut_at(self.context.clock().steady - delay.as_millis() as Millis);
                 let (stream, _) = Stream::of_partition(slot.table, &held.spec, slot.partition, &held.tail);
                 (stream, held.tail.log_offset(cut), held.tail.stop.is_some())
             };
             // While reading fails, the log may be another one, in which this offset means something else.
             if offset > Offset::default() && !has_stopped && slot.status.lock().reading.is_none() {
-                _ = timeout(delay, self.log.release(&stream, slot.partition, offset)).await;
+                _ = timeout(delay, self.source.log.release(&stream, slot.partition, offset)).await;
             }
         }
     }

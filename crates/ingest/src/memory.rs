@@ -1,15 +1,57 @@
-//! Counts the bytes that the policies bound.
+//! Accounts for the ingester's memory: the bytes that the tails hold, and the budgets for the work on them.
 
-use crate::{Ingester, policy::Usage};
-use baton_types::{Budget, Millis, Reservation};
+use crate::{config::Config, policy::Usage};
+use baton_types::{Budget, Reservation};
 use parking_lot::{Mutex, MutexGuard};
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-/// The memory for work on the tails. Each kind has its own, so that checkpoints never wait for seals, and nothing that
-/// waits for deep storage holds up what can be done without it.
+/// All of a node's accounts of memory.
+pub struct Memory {
+    /// The most bytes for the tails, and for what is on its way into them.
+    limit: usize,
+    /// The bytes on their way into tails that this node leads: events that have been read, and files being fetched.
+    unsaved_bytes: AtomicUsize,
+    /// The bytes of the files that are being fetched for tails that this node follows.
+    following_bytes: AtomicUsize,
+    pub held_bytes: Arc<HeldBytes>,
+    pub budgets: Budgets,
+}
+
+impl Memory {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            limit: config.memory_bytes,
+            unsaved_bytes: AtomicUsize::default(),
+            following_bytes: AtomicUsize::default(),
+            held_bytes: Arc::default(),
+            budgets: Budgets::new(config.work_bytes),
+        }
+    }
+
+    /// An empty charge, for bytes on their way into a tail that this node leads.
+    pub fn charge(&self) -> Charge<'_> {
+        Charge { total: &self.unsaved_bytes, bytes: 0 }
+    }
+
+    /// An empty charge, for a file of a tail that this node follows.
+    pub fn charge_following(&self) -> Charge<'_> {
+        Charge { total: &self.following_bytes, bytes: 0 }
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage {
+            limit: self.limit,
+            led: self.unsaved_bytes.load(Relaxed) + self.held_bytes.led.load(Relaxed),
+            followed: self.following_bytes.load(Relaxed) + self.held_bytes.followed.load(Relaxed),
+        }
+    }
+}
+
+/// The memory for work on the tails. Each kind of work has its own budget, so that checkpoints never wait for seals, and
+/// nothing that waits for deep storage holds up what can be done without it.
 #[derive(Clone)]
 pub struct Budgets {
     /// Replies of the built-in log that are on their way.
@@ -40,8 +82,9 @@ impl Budgets {
     }
 }
 
-/// The memory of a checkpoint whose rows may be far larger than its records, which shows only while they are parsed. It grows
-/// while the budget has room. Beyond that, one checkpoint at a time goes on, since each that waits holds some of the budget.
+/// The memory of a checkpoint whose rows may be far larger than its records, which shows only while they are parsed. The
+/// reservation grows while the budget has room. Beyond that, one checkpoint at a time may overdraw the budget. Waiting for
+/// room could deadlock, since each checkpoint that waits holds some of the budget.
 pub struct Headroom<'a> {
     budget: &'a Budget,
     overdraft: &'a Mutex<()>,
@@ -57,7 +100,7 @@ impl<'a> Headroom<'a> {
         Self { budget, overdraft, covered_bytes, reservations: Vec::new(), overdrawn: None }
     }
 
-    /// Blocks the thread until so many bytes in all may be used.
+    /// Blocks the thread until this many bytes in all may be used.
     pub fn cover(&mut self, bytes: u64) {
         if bytes <= self.covered_bytes || self.overdrawn.is_some() {
             return;
@@ -71,14 +114,14 @@ impl<'a> Headroom<'a> {
     }
 }
 
-/// What all tails hold. It is kept as a running sum, since every partition asks for it many times a second.
+/// The bytes that all tails hold. They are kept as running sums, since every partition asks many times a second.
 #[derive(Default)]
 pub struct HeldBytes {
     led: AtomicUsize,
     followed: AtomicUsize,
 }
 
-/// One tail's part of [`HeldBytes`], until this is dropped.
+/// One tail's share of [`HeldBytes`], which counts until this is dropped.
 pub struct TailCharge {
     totals: Arc<HeldBytes>,
     is_led: bool,
@@ -128,37 +171,6 @@ impl Charge<'_> {
 impl Drop for Charge<'_> {
     fn drop(&mut self) {
         self.set(0);
-    }
-}
-
-impl Ingester {
-    pub(crate) fn charge(&self) -> Charge<'_> {
-        Charge { total: &self.unsaved_bytes, bytes: 0 }
-    }
-
-    /// For a file of a tail that this node follows.
-    pub(crate) fn charge_following(&self) -> Charge<'_> {
-        Charge { total: &self.following_bytes, bytes: 0 }
-    }
-
-    /// Whether more may be read. Rows that have been handed off linger only while that holds up no new ones: a query that
-    /// still wants them reads their files.
-    pub(crate) fn make_room(&self) -> bool {
-        if self.usage().may_read() {
-            return true;
-        }
-        for slot in self.slots.read().values() {
-            slot.held.send_if_modified(|held| held.drop_handed_off(Millis::MAX) | held.drop_spare_copies());
-        }
-        self.usage().may_read()
-    }
-
-    pub(crate) fn usage(&self) -> Usage {
-        Usage {
-            limit: self.config.memory_bytes,
-            led: self.unsaved_bytes.load(Relaxed) + self.held_bytes.led.load(Relaxed),
-            followed: self.following_bytes.load(Relaxed) + self.held_bytes.followed.load(Relaxed),
-        }
     }
 }
 

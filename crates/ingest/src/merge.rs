@@ -4,9 +4,10 @@
 //! only when none of its files is in use, so one slow partition could keep other tables' erased rows in deep storage.
 
 use crate::{
-    Ingester,
+    context::Context,
     held::Kind,
     policy::{self, Merging},
+    save::{SaveError, Saver},
     slot::Slot,
     write,
 };
@@ -14,33 +15,35 @@ use baton_catalog::{Merge, TableOp};
 use baton_holder::tail;
 use baton_types::{Epoch, FileId};
 
-impl Ingester {
-    /// Makes the merge that is due, if there is one. Returns whether it did.
-    pub(crate) async fn merge(&self, slot: &Slot, epoch: Epoch) -> Result<bool, String> {
-        let (due, spec, merges) = {
-            let held = slot.held.borrow();
-            (policy::merge(&self.config, &held.checkpoints(), self.clock().steady), held.spec.clone(), held.tail.merges)
-        };
-        let Some(Merging { batches, packing }) = due else { return Ok(false) };
-        let offsets = batches[0].offsets.start..batches[batches.len() - 1].offsets.end;
-        let (wanted, memory) = (offsets.clone(), tail::output_limit(&batches).writing_memory());
-        let _until_saved = self.budgets.unsaved_seals.reserve(tail::size_of(&batches).bytes).await;
-        let encoded = self.encode(memory, move || {
-            let segments = write::encode(&write::gather(&spec, &batches, &wanted)?, Kind::Merge)?;
-            assert!(segments.len() <= 1, "merged checkpoints outgrew one file");
-            segments
-                .into_iter()
-                .map(|segment| Ok((segment.describe(FileId::default())?, segment)))
-                .collect::<Result<_, _>>()
-        });
-        let files = encoded.await.map_err(|error| slot.encoding_failed(&offsets, &error))?;
-        let files = self.store_segments(slot, Kind::Merge, packing, files).await;
-        self.save(slot, Kind::Merge, &offsets, files, |mut files| {
-            let (partition, offsets) = (slot.partition, offsets.clone());
-            TableOp::MergeCheckpoints(Merge { partition, epoch, merges, offsets, file: files.pop() })
-        })
-        .await?;
-        metrics::counter!("baton_ingest_merges_total").increment(1);
-        Ok(true)
-    }
+/// Makes the merge that is due, if there is one. Returns whether it did.
+pub async fn run_if_due(context: &Context, saver: &Saver, slot: &Slot, epoch: Epoch) -> Result<bool, SaveError> {
+    let (due, spec, merges) = {
+        let held = slot.held.borrow();
+        (
+            policy::merge(&context.config, &held.checkpoints(), context.clock().steady),
+            held.spec.clone(),
+            held.tail.merges,
+        )
+    };
+    let Some(Merging { batches, packing }) = due else { return Ok(false) };
+    let offsets = batches[0].offsets.start..batches[batches.len() - 1].offsets.end;
+    let wanted = offsets.clone();
+    let _until_saved = context.memory.budgets.unsaved_seals.reserve(tail::size_of(&batches).bytes).await;
+    let encoded = context.encode(tail::output_limit(&batches).writing_memory(), move || {
+        let segments = write::encode(&write::gather(&spec, &batches, &wanted)?, Kind::Merge)?;
+        assert!(segments.len() <= 1, "merged checkpoints outgrew one file");
+        segments
+            .into_iter()
+            .map(|segment| Ok((segment.describe(FileId::default())?, segment)))
+            .collect::<Result<_, _>>()
+    });
+    let files = encoded.await.inspect_err(|error| slot.discard_if_damaged(&offsets, error))?;
+    let files = saver.store_segments(slot, Kind::Merge, packing, files).await;
+    let merge = |mut files: Vec<_>| {
+        let offsets = offsets.clone();
+        TableOp::MergeCheckpoints(Merge { partition: slot.partition, epoch, merges, offsets, file: files.pop() })
+    };
+    saver.save(slot, Kind::Merge, &offsets, files, merge).await?;
+    metrics::counter!("baton_ingest_merges_total").increment(1);
+    Ok(true)
 }

@@ -1,9 +1,9 @@
 //! Writes the checkpoints of one tick, of all the partitions that this node leads, to deep storage as one pack.
 //!
-//! Each is still committed by itself, and only after the whole pack has been written. Their rejected events last
-//! much longer than checkpoints do, so they go into a second pack, which keeps no rows from being deleted.
+//! Each checkpoint is still committed by itself, and only after the whole pack has been written. Rejected events are kept
+//! much longer than checkpoints, so they go into a second pack, where they keep no rows from being deleted.
 
-use crate::Ingester;
+use crate::{context::Context, policy::Packing};
 use baton_holder::Pack;
 use baton_storage::StoreError;
 use baton_types::{EnvExt, FileId, FileRef};
@@ -15,31 +15,18 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-/// A larger file is an object of its own: its request costs little beside its bytes.
+/// A file larger than this is an object of its own, since its request costs little beside its bytes.
 const LARGEST_PACKED_BYTES: usize = 1 << 20;
 /// A pack takes no more files once it has this many bytes.
 const FULL_PACK_BYTES: usize = 16 << 20;
-/// In hundredths of the checkpoint interval: the time for the partitions that one tick wakes to begin encoding.
+/// The time for the partitions that one tick wakes to begin encoding, in percent of the checkpoint interval.
 const SETTLING_PERCENT: u32 = 1;
-/// And the longest that a checkpoint then waits for those that are being encoded.
+/// The longest that a checkpoint waits for those that are still being encoded, in percent of the checkpoint interval.
 const STRAGGLERS_PERCENT: u32 = 25;
-/// And the longest that a merge waits for a checkpoint to share a pack with.
+/// The longest that a merge waits for a checkpoint to share a pack with, in percent of the checkpoint interval.
 const UNHURRIED_PERCENT: u32 = 150;
 
-/// How a file is written.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Packing {
-    /// As an object of its own.
-    Alone,
-    /// In a pack, as soon as the other checkpoints of this tick are ready.
-    Prompt,
-    /// In the next pack. No query waits for it.
-    Unhurried,
-    /// As promptly as a checkpoint, in a pack that has only rejected events.
-    WithRejects,
-}
-
-/// A file that has no id yet.
+/// A file that has not been written, and so has no id yet.
 #[derive(Clone)]
 pub struct Unwritten {
     pub bytes: Bytes,
@@ -52,31 +39,39 @@ impl Unwritten {
     }
 }
 
+/// A file that waits for its pack.
 struct Queued {
     file: Unwritten,
     has_rejects: bool,
     written: oneshot::Sender<Result<FileRef, StoreError>>,
 }
 
+/// What decides when the next pack is written.
 #[derive(Default)]
 struct Demand {
     has_files: bool,
     is_prompt: bool,
-    /// The checkpoints that are being encoded.
+    /// How many checkpoints are being encoded.
     encoding: usize,
 }
 
-#[derive(Default)]
+/// Writes files to deep storage, and gathers the small ones into packs.
 pub struct Packer {
-    /// A partition has at most one checkpoint, its rejected events and one merge here.
+    context: Arc<Context>,
+    /// The queue is bounded: a partition has at most one checkpoint, its rejected events and one merge here.
     queue: Mutex<Vec<Queued>>,
     demand: watch::Sender<Demand>,
 }
 
-/// While it lives, the next pack waits a little for one more checkpoint.
+/// While this guard lives, the next pack waits a little for one more checkpoint.
 pub struct Expected<'a>(&'a Packer);
 
 impl Packer {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, queue: Mutex::default(), demand: watch::Sender::default() }
+    }
+
+    /// Announces a checkpoint that is about to be encoded.
     pub fn expect(&self) -> Expected<'_> {
         self.demand.send_modify(|demand| demand.encoding += 1);
         Expected(self)
@@ -85,49 +80,41 @@ impl Packer {
     async fn wait_for(&self, longest: Duration, is_met: impl Fn(&Demand) -> bool) {
         _ = timeout(longest, self.demand.subscribe().wait_for(is_met)).await;
     }
-}
 
-impl Drop for Expected<'_> {
-    fn drop(&mut self) {
-        self.0.demand.send_modify(|demand| demand.encoding -= 1);
-    }
-}
-
-impl Ingester {
     /// Writes a file to deep storage under a new id.
-    pub(crate) async fn write_file(&self, file: &Unwritten, packing: Packing) -> Result<FileRef, StoreError> {
+    pub async fn write_file(&self, file: &Unwritten, packing: Packing) -> Result<FileRef, StoreError> {
         if packing == Packing::Alone || file.bytes.len() > LARGEST_PACKED_BYTES {
             return self.write_alone(file).await;
         }
         let (written, outcome) = oneshot::channel();
-        self.packer.queue.lock().push(Queued {
-            file: file.clone(),
-            has_rejects: packing == Packing::WithRejects,
-            written,
-        });
-        self.packer.demand.send_modify(|demand| {
+        self.queue.lock().push(Queued { file: file.clone(), has_rejects: packing == Packing::WithRejects, written });
+        self.demand.send_modify(|demand| {
             demand.has_files = true;
             demand.is_prompt |= packing != Packing::Unhurried;
         });
         outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("this node is stopping".into())))
     }
 
-    pub(crate) async fn write_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
-        let id = self.new_file();
-        self.deep.put_object(id, file.bytes.clone()).await.map(|()| file.named(id))
+    async fn write_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
+        let id = self.context.new_file();
+        self.context.deep.put_object(id, file.bytes.clone()).await.map(|()| file.named(id))
     }
 
-    pub(crate) async fn write_packs(self: Arc<Self>) {
-        let (packer, hundredth) = (&self.packer, self.config.checkpoint_interval / 100);
+    /// Writes the queued files in packs, for as long as the node runs.
+    pub async fn run(self: Arc<Self>) {
+        let hundredth = self.context.config.checkpoint_interval / 100;
         loop {
-            packer.wait_for(Duration::MAX, |demand| demand.has_files).await;
-            packer.wait_for(hundredth * UNHURRIED_PERCENT, |demand| demand.is_prompt).await;
+            self.wait_for(Duration::MAX, |demand| demand.has_files).await;
+            self.wait_for(hundredth * UNHURRIED_PERCENT, |demand| demand.is_prompt).await;
             sleep(hundredth * SETTLING_PERCENT).await;
-            packer.wait_for(hundredth * STRAGGLERS_PERCENT, |demand| demand.encoding == 0).await;
-            // The last one to be encoded is still on its way to the queue.
+            self.wait_for(hundredth * STRAGGLERS_PERCENT, |demand| demand.encoding == 0).await;
+            // The last checkpoint to be encoded is still on its way to the queue.
             sleep(hundredth * SETTLING_PERCENT).await;
-            packer.demand.send_modify(|demand| (demand.has_files, demand.is_prompt) = (false, false));
-            let mut queued = std::mem::take(&mut *packer.queue.lock());
+            self.demand.send_modify(|demand| {
+                demand.has_files = false;
+                demand.is_prompt = false;
+            });
+            let mut queued = std::mem::take(&mut *self.queue.lock());
             queued.retain(|file| !file.written.is_closed());
             queued.sort_by_key(|file| file.has_rejects);
             while !queued.is_empty() {
@@ -138,26 +125,35 @@ impl Ingester {
                 });
                 let rest = queued.split_off(fitting.count());
                 // A write that hangs must not hold up the next tick's.
-                self.env.start(self.clone().write_pack(std::mem::replace(&mut queued, rest)));
+                self.context.env.start(self.clone().write_pack(std::mem::replace(&mut queued, rest)));
             }
         }
     }
 
     async fn write_pack(self: Arc<Self>, files: Vec<Queued>) {
         let files = match <[_; 1]>::try_from(files) {
-            Ok([only]) => return drop(only.written.send(self.write_alone(&only.file).await)),
+            Ok([only]) => {
+                _ = only.written.send(self.write_alone(&only.file).await);
+                return;
+            }
             Err(files) => files,
         };
-        let mut pack = Pack::new(self.new_file());
+        let mut pack = Pack::new(self.context.new_file());
         let place = |Queued { file, written, .. }| {
-            let id = FileId { nonce: self.env.random(), ..pack.id() };
+            let id = FileId { nonce: self.context.env.random(), ..pack.id() };
             (FileRef { packed: Some(pack.add(&file.bytes)), ..file.named(id) }, written)
         };
         let placed: Vec<_> = files.into_iter().map(place).collect();
-        let outcome = self.deep.put_pack(pack).await;
+        let outcome = self.context.deep.put_pack(pack).await;
         metrics::counter!("baton_ingest_packs_total").increment(u64::from(outcome.is_ok()));
         for (file, written) in placed {
             _ = written.send(outcome.clone().map(|()| file));
         }
+    }
+}
+
+impl Drop for Expected<'_> {
+    fn drop(&mut self) {
+        self.0.demand.send_modify(|demand| demand.encoding -= 1);
     }
 }

@@ -1,6 +1,6 @@
-//! When to seal or merge, and when memory is short. Pure. None of it can change an answer.
+//! Decides when to seal or merge, and when memory is short. This module does no I/O, and cannot change an answer.
 
-use crate::{Config, pack::Packing};
+use crate::config::Config;
 use baton_holder::tail::TailBatch;
 use baton_types::{FileLimits, Millis, Partition, TableId};
 use std::sync::Arc;
@@ -10,8 +10,8 @@ const THIN: FileLimits = FileLimits { rows: 1_000, bytes: 128 << 10 };
 /// A merge ends with the checkpoint that reaches this size.
 const MERGED: FileLimits = FileLimits { rows: 100_000, bytes: 4 << 20 };
 
-/// The most that one event adds to a checkpoint beside its own bytes, if the table has so many columns. A column with a
-/// few values in a block of 1,024 rows can take 768 bytes there.
+/// The most bytes that one event adds to a checkpoint beside its own, in a table with this many columns. A column with
+/// only a few values in a block of 1,024 rows can take 768 bytes there.
 pub fn sparse_bytes(columns: usize) -> usize {
     columns * 3 / 4
 }
@@ -27,8 +27,8 @@ pub fn first_seal_share(table: TableId, partition: Partition) -> f64 {
     1.0 - (f64::from(partition.0) * GOLDEN_RATIO + table.0.saturating_sub(1) as f64 * TABLE_STEP).fract()
 }
 
-/// The first of the unsealed batches, if it is time to seal them. They end with the one that reaches a limit.
-/// The limits, and the wait beyond the lag, are cut to `share`.
+/// The oldest of the unsealed batches, if it is time to seal them. They end with the batch that reaches one of `limits`.
+/// The limits, and the wait beyond the lag, are multiplied by `share`. If `pressed`, even the newest batches are due.
 pub fn seal<'a>(
     config: &Config,
     limits: FileLimits,
@@ -57,13 +57,27 @@ pub struct Unsealed<'a> {
     pub is_packed: bool,
 }
 
+/// How a file is written to deep storage.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Packing {
+    /// The file is an object of its own.
+    Alone,
+    /// The file goes into a pack, as soon as the other checkpoints of this tick are ready.
+    Prompt,
+    /// The file goes into whichever pack is written next, since no query waits for it.
+    Unhurried,
+    /// The file is written as promptly as a checkpoint, in a pack that has only rejected events.
+    WithRejects,
+}
+
 /// Consecutive checkpoints that are to become one.
 pub struct Merging {
     pub batches: Vec<Arc<TailBatch>>,
     pub packing: Packing,
 }
 
-/// Checkpoints that have outlived their packs go first. Thin ones wait for half the lag of a seal, as caches read their deltas.
+/// The merge that is due, if any. Checkpoints that are older than a pack's lifetime go first. Thin ones wait for half
+/// of `seal_lag`, because cached results are updated from them until then.
 pub fn merge(config: &Config, checkpoints: &[Unsealed], now: Millis) -> Option<Merging> {
     let is_older = |it: &Unsealed, age: std::time::Duration| now - it.batch.saved_at >= age.as_millis() as Millis;
     let is_expired = |it: &Unsealed| is_older(it, config.pack_lifetime);
@@ -73,7 +87,8 @@ pub fn merge(config: &Config, checkpoints: &[Unsealed], now: Millis) -> Option<M
         let (mut rows, mut bytes) = (0, 0);
         let batches = run.iter().map(|it| it.batch.clone()).take_while(|batch| {
             let has_room = rows < MERGED.rows && bytes < MERGED.bytes;
-            (rows, bytes) = (rows + batch.rows, bytes + batch.decoded_bytes());
+            rows += batch.rows;
+            bytes += batch.decoded_bytes();
             has_room
         });
         Merging { batches: batches.collect(), packing }
@@ -88,8 +103,8 @@ pub fn merge(config: &Config, checkpoints: &[Unsealed], now: Millis) -> Option<M
     runs.find(|run| run.len() >= config.merged_checkpoints.max(2)).map(|run| merging(run, Packing::Unhurried))
 }
 
-/// A node's memory. Followed tails get half at most, and led ones all that those leave. So a leader never waits for
-/// memory that only another node's seal could free.
+/// A node's use of memory, in bytes. Followed tails get half of the limit at most, and led tails get all the rest. So a
+/// leader never waits for memory that only another node's seal could free.
 #[derive(Clone, Copy, Debug)]
 pub struct Usage {
     pub limit: usize,
@@ -111,7 +126,7 @@ impl Usage {
         self.led < self.room_to_lead() + self.limit / 8
     }
 
-    /// Bundles and second copies of seals are done without when memory is wanted for rows.
+    /// Whether there is memory to spare for bundles and extra copies of seals. Rows come first.
     pub fn has_room_for_copies(self) -> bool {
         self.led + self.followed < self.limit / 4 * 3
     }
@@ -120,7 +135,7 @@ impl Usage {
         self.followed < self.limit / 2 && self.led + self.followed < self.limit
     }
 
-    /// Seal at once. It holds whenever reading has had to stop, so reading starts again.
+    /// Whether to seal at once. This holds whenever reading has had to stop, so that reading always starts again.
     pub fn is_pressed(self) -> bool {
         self.led >= self.room_to_lead() / 2
     }
@@ -140,7 +155,7 @@ mod tests {
         Config::new(node, Vec::new())
     }
 
-    /// One a second, from time 0.
+    /// One batch a second from time 0, with these numbers of rows.
     fn batches(rows: impl IntoIterator<Item = u64>) -> Vec<Arc<TailBatch>> {
         let batch = |(i, rows)| {
             let (offsets, saved_at) = (Offset(i)..Offset(i + 1), i as Millis * SECOND);

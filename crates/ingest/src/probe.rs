@@ -1,24 +1,31 @@
 //! Finds out whether this node can reach deep storage, also while it has no work that would show it.
 //!
-//! It asks for files that do not exist, so that no one bad file can make a node look cut off. It stays with a name until
-//! that is answered, so a store of which only a segment is out of reach is found too, and is not forgotten in between.
+//! The probe asks for files that do not exist, so that no one bad file can make a node look cut off. It repeats a name
+//! until that is answered. So it also finds a store that is out of reach only for some names, and does not forget that.
 
-use crate::{Ingester, RETRY_PAUSE};
+use crate::{config::RETRY_PAUSE, context::Context};
 use baton_storage::{Store, StoreError};
 use baton_wire::Reach;
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
+/// The pause between an answer and the next probe.
 const PAUSE: Duration = Duration::from_secs(1);
+/// The timeout of one request, after which the same name is asked for again.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A probe that takes this long puts the node's reach in doubt.
 const DOUBTFUL_AFTER: Duration = Duration::from_secs(1);
-/// Over `PAUSE + DOUBTFUL_AFTER`: when it fails for everybody, no node is still fine by the time that one is cut off.
+/// A probe that takes this long makes the node cut off. This is more than `PAUSE + DOUBTFUL_AFTER`, so that when deep
+/// storage fails for everybody, no node is still fine by the time that the first is cut off.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
-/// So many must be answered promptly after one that was not. When everybody's trouble ends, no node is still cut off by then.
+/// After a slow probe, this many must be answered promptly before the node is fine. So when an outage for everybody
+/// ends, no node is still cut off by the time that the first is fine.
 const PROOFS: u8 = 5;
 
+/// What the probes so far have shown.
 #[derive(Default)]
-pub struct Probes {
+struct Probes {
     unanswered_since: Option<Instant>,
     answered_at: Option<Instant>,
     proofs_owed: u8,
@@ -31,8 +38,8 @@ impl Probes {
         self.answered_at = Some(now);
     }
 
-    /// Only a recent answer makes it fine, so a node that has just started or woken is not.
-    pub fn reach(&self, now: Instant) -> Reach {
+    /// The node is fine only after a recent answer, so one that has just started or been paused is not.
+    fn reach(&self, now: Instant) -> Reach {
         if self.unanswered_since.is_some_and(|since| now - since >= CUT_OFF_AFTER) {
             Reach::CutOff
         } else if self.proofs_owed == 0 && self.answered_at.is_some_and(|at| now - at < PAUSE + DOUBTFUL_AFTER) {
@@ -43,14 +50,25 @@ impl Probes {
     }
 }
 
-impl Ingester {
-    pub(crate) fn is_cut_off(&self) -> bool {
-        self.probes.lock().reach(Instant::now()) == Reach::CutOff
+/// Probes deep storage, and keeps the results.
+#[derive(Default)]
+pub struct Prober {
+    probes: Mutex<Probes>,
+}
+
+impl Prober {
+    pub fn reach(&self) -> Reach {
+        self.probes.lock().reach(Instant::now())
     }
 
-    pub(crate) async fn probe(self: Arc<Self>, store: Arc<dyn Store>) {
+    pub fn is_cut_off(&self) -> bool {
+        self.reach() == Reach::CutOff
+    }
+
+    /// Probes for as long as the node runs.
+    pub async fn run(self: Arc<Self>, context: Arc<Context>, store: Arc<dyn Store>) {
         loop {
-            let path = self.new_file().path();
+            let path = context.new_file().path();
             self.probes.lock().unanswered_since = Some(Instant::now());
             while !matches!(timeout(TIMEOUT, store.get(&path)).await, Ok(Err(StoreError::NotFound(_)))) {
                 sleep(RETRY_PAUSE).await;

@@ -1,93 +1,76 @@
-//! From the log to checkpoints that are ready to be saved.
+//! Reads a partition's events from the log, and encodes them as checkpoints that are ready to be saved.
 
 use crate::{
-    Ingester, RETRY_PAUSE,
+    config::RETRY_PAUSE,
+    context::Context,
     held::Kind,
     memory::{Charge, Headroom},
+    pack::Packer,
     policy,
     slot::Slot,
+    source::{Cursor, FETCH_TIMEOUT, LogSource},
     write::{self, Parser, Unstored},
 };
 use baton_catalog::{Bookmarks, Cutoff, LogIdentity, LogPartition, RowDigest, Tail};
-use baton_decode::{RegistryError, Schemas};
-use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, Stream};
+use baton_decode::Schemas;
+use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, Reservation, SegmentMeta, Source, TableSpec};
+use baton_types::{EnvExt, FileId, Millis, Offsets, Reservation, SegmentMeta, Source, TableSpec};
 use baton_wire::Ingestion;
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep, timeout, timeout_at},
+    sync::{Semaphore, mpsc},
+    time::{Instant, sleep, timeout_at},
 };
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// Longer than other pauses, since every partition of every table asks the same registry.
+/// How many checkpoints are encoded at once. Each takes a thread, and one tick wakes every partition.
+const PARSERS: usize = 16;
+/// The pause after a schema registry has failed. It is longer than other pauses, since every partition asks the same registry.
 const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// A reader that was at the log's end so recently can have little to fetch.
+/// A reader that was at the log's end within this time can have little to fetch, so it reserves no memory for it.
 const RECENTLY: Duration = Duration::from_millis(500);
-/// Parsing and encoding events takes up to this many times what they are charged, beside the events themselves.
+/// Parsing and encoding events takes up to this many times the bytes that they are charged, beside the events themselves.
 const ENCODING_COPIES: u64 = 4;
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
 /// with the fetch that takes it beyond that.
 const EXPECTED_GROWTH: usize = 2;
 
+/// A checkpoint that has been encoded, and not yet written or committed.
 pub struct Unsaved<'a> {
     pub offsets: Offsets,
     pub log: LogIdentity,
     pub bookmarks: Bookmarks,
+    /// How many columns the table had when the rows were encoded.
     pub columns: u32,
     pub accepted_from: Millis,
+    /// The rows, unless none of the events gave any.
     pub file: Option<(SegmentMeta, Segment)>,
     pub digest: RowDigest,
     pub unstored: Unstored,
     pub charge: Charge<'a>,
 }
 
-/// Reads a partition in our own offsets.
-pub struct Cursor<'a> {
-    reader: Box<dyn Reader>,
-    tail: &'a Tail,
-    /// As of the last fetch.
-    pub log: Option<LogIdentity>,
-    pub position: Offset,
-    /// When the last fetch ended, if it reached the end of the log.
-    caught_up: Option<Instant>,
-    /// How far the log reaches.
-    pub end: Offset,
+/// Makes the checkpoints of all the partitions that this node leads.
+pub struct Checkpointer {
+    context: Arc<Context>,
+    source: Arc<LogSource>,
+    packer: Arc<Packer>,
+    parsers: Arc<Semaphore>,
 }
 
-impl Cursor<'_> {
-    /// The records from `position` to where it is afterwards, in our offsets. It may be dropped unfinished.
-    pub async fn fetch(&mut self) -> Result<Fetched, LogError> {
-        let fetched = timeout(FETCH_TIMEOUT, self.reader.fetch()).await;
-        let mut fetched = fetched.map_err(|_| LogError::Unavailable("the log does not answer".into()))??;
-        if self.tail.our_offset(fetched.offsets.start) != self.position {
-            return Err(LogError::Invalid("the log's reader lost its place".into()));
-        }
-        self.log = Some(fetched.log);
-        fetched.offsets = self.position..self.tail.our_offset(fetched.offsets.end);
-        (self.position, self.end) = (fetched.offsets.end, self.tail.our_offset(fetched.end));
-        self.caught_up = (self.position >= self.end).then(Instant::now);
-        fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.tail.our_offset(*offset));
-        Ok(fetched)
-    }
-}
-
-impl Ingester {
-    pub(crate) fn cursor<'a>(&self, slot: &Slot, tail: &'a Tail, from: Offset, spec: &TableSpec) -> Cursor<'a> {
-        let (stream, partition) = Stream::of_partition(slot.table, spec, slot.partition, tail);
-        // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
-        let known = if from == tail.saved { tail.bookmarks.clone() } else { Bookmarks::default() };
-        let reader = self.log.reader(&stream, partition, tail.log_offset(from), tail.log, known);
-        Cursor { reader, tail, log: tail.log, position: from, caught_up: None, end: from }
+impl Checkpointer {
+    pub fn new(context: Arc<Context>, source: Arc<LogSource>, packer: Arc<Packer>) -> Self {
+        Self { context, source, packer, parsers: Arc::new(Semaphore::new(PARSERS)) }
     }
 
-    /// Makes checkpoints from `tail.saved` on, until reading cannot go on from where it is.
-    pub(crate) async fn read<'a>(&'a self, slot: &Slot, tail: &Tail, made: &mpsc::Sender<Unsaved<'a>>) -> LogError {
+    /// Sends checkpoints from `tail.saved` on to `made`, until reading cannot go on from where it is. Returns the reason.
+    pub async fn read<'a>(&'a self, slot: &Slot, tail: &Tail, made: &mpsc::Sender<Unsaved<'a>>) -> LogError {
         let spec = slot.held.borrow().spec.clone();
-        let (mut cursor, log) = (self.cursor(slot, tail, tail.saved, &spec), tail.log_partition(&spec, slot.partition));
+        let mut cursor = self.source.cursor(slot, tail, tail.saved, &spec);
+        let log = tail.log_partition(&spec, slot.partition);
         loop {
-            let (mut fetches, mut charge) = (VecDeque::new(), self.charge());
+            let mut fetches = VecDeque::new();
+            let mut charge = self.context.memory.charge();
             let ready = || made.capacity() > 0;
             let gathered = self.gather(slot, &mut cursor, &mut fetches, &mut charge, ready).await;
             let schemas = self.wait_for_schemas(slot, &spec.source, &log, fetches.make_contiguous()).await;
@@ -110,7 +93,7 @@ impl Ingester {
         }
     }
 
-    /// Reads until a checkpoint is due: it is large, or a tick has come and the saver is `ready`.
+    /// Adds to `fetches` until a checkpoint is due: it is large, memory is full, or a tick has come and the saver is `ready`.
     async fn gather(
         &self,
         slot: &Slot,
@@ -119,8 +102,9 @@ impl Ingester {
         charge: &mut Charge<'_>,
         ready: impl Fn() -> bool,
     ) -> Result<(), LogError> {
-        let (start, mut tick) = (cursor.position, self.next_tick());
-        while charge.bytes() < self.config.checkpoint_bytes {
+        let start = cursor.position;
+        let mut tick = self.next_tick();
+        while charge.bytes() < self.context.config.checkpoint_bytes {
             let has_some = cursor.position > start;
             if Instant::now() >= tick {
                 if has_some && ready() {
@@ -128,7 +112,7 @@ impl Ingester {
                 }
                 tick = self.next_tick();
             }
-            if !self.make_room() {
+            if !self.context.make_room() {
                 if has_some {
                     break;
                 }
@@ -139,7 +123,7 @@ impl Ingester {
             }
             let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_TIMEOUT };
             let Ok(turn) = timeout_at(deadline, self.turn_to_fetch(slot, cursor)).await else { continue };
-            if turn.is_some() && !self.make_room() {
+            if turn.is_some() && !self.context.make_room() {
                 continue;
             }
             let fetched = timeout_at(deadline, cursor.fetch()).await;
@@ -149,12 +133,16 @@ impl Ingester {
                 tick = self.next_tick();
             }
             match fetched {
+                // The deadline has passed. The next turn of the loop decides whether a checkpoint is due.
                 Err(_) => {}
                 Ok(Ok(more)) => {
                     charge.set(charge.bytes() + charged_bytes(&more, &slot.held.borrow().spec));
-                    fetches.extend(Some(more).filter(|more| !more.offsets.is_empty()));
+                    if !more.offsets.is_empty() {
+                        fetches.push_back(more);
+                    }
                     let mut status = slot.status.lock();
-                    (status.log_end, status.reading) = (Some((cursor.end, Instant::now())), None);
+                    status.log_end = Some((cursor.end, Instant::now()));
+                    status.reading = None;
                 }
                 Ok(Err(LogError::Unavailable(why))) => {
                     slot.status.lock().cannot_read(format!("the log cannot be read: {why}"));
@@ -166,39 +154,29 @@ impl Ingester {
         Ok(())
     }
 
-    /// Partitions that are behind the built-in log take turns, or hundreds of them would fetch into the same free memory.
-    /// The others can get only what has just been appended. Kafka's readers bound their own buffers.
+    /// Reserves the memory for a fetch, if the partition is behind the built-in log. Otherwise hundreds of partitions would
+    /// fetch into the same free memory. One that has caught up gets little, and Kafka's readers bound their own buffers.
     async fn turn_to_fetch(&self, slot: &Slot, cursor: &mut Cursor<'_>) -> Option<Reservation> {
         let spec = slot.held.borrow().spec.clone();
         if spec.source.kafka.is_some() || cursor.caught_up.is_some_and(|at| at.elapsed() < RECENTLY) {
             return None;
         }
         let bytes = FETCH_BYTES + FETCH_RECORDS * policy::sparse_bytes(spec.columns.len());
-        Some(self.budgets.fetches.reserve(bytes as u64).await)
+        Some(self.context.memory.budgets.fetches.reserve(bytes as u64).await)
     }
 
     /// Ticks fall on the wall clock's multiples of the interval, so that all partitions' checkpoints share packs and commits.
     fn next_tick(&self) -> Instant {
-        let interval = (self.config.checkpoint_interval.as_millis() as Millis).max(1);
-        let wait = interval - self.env.now().rem_euclid(interval);
+        let interval = (self.context.config.checkpoint_interval.as_millis() as Millis).max(1);
+        let wait = interval - self.context.env.now().rem_euclid(interval);
         // A timer that fired a little early by the wall clock must not tick twice.
         Instant::now() + Duration::from_millis(if wait * 20 < interval { wait + interval } else { wait } as u64)
     }
 
-    /// The schemas that the fetched records name, if the source has a registry.
-    pub(crate) async fn schemas(
-        &self,
-        source: &Source,
-        log: &LogPartition,
-        fetches: &[Fetched],
-    ) -> Result<Schemas, RegistryError> {
-        let fetches = if *log == LogPartition::Builtin { &[] } else { fetches };
-        self.registry.schemas(source, fetches.iter().flat_map(|it| &it.records).map(|(_, payload)| &payload[..])).await
-    }
-
+    /// The schemas that the fetched records name. This waits for as long as the registry fails.
     async fn wait_for_schemas(&self, slot: &Slot, source: &Source, log: &LogPartition, fetches: &[Fetched]) -> Schemas {
         loop {
-            match self.schemas(source, log, fetches).await {
+            match self.source.schemas(source, log, fetches).await {
                 Ok(schemas) => return schemas,
                 Err(error) => slot.status.lock().cannot_read(error.to_string()),
             }
@@ -206,7 +184,8 @@ impl Ingester {
         }
     }
 
-    /// Makes a checkpoint of the first of the `fetches`, and of as many more as fit. `charge` is left with the others.
+    /// Makes a checkpoint of the first of the `fetches`, and of as many more as fit. The others stay in `fetches`, and
+    /// `charge` is reduced to their size.
     async fn checkpoint<'a>(
         &'a self,
         slot: &Slot,
@@ -215,17 +194,22 @@ impl Ingester {
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
     ) -> Result<Unsaved<'a>, baton_segment::Error> {
-        let (spec, partition) = (slot.held.borrow().spec.clone(), slot.partition);
-        let (columns, accepted_from) = (spec.columns.len() as u32, slot.held.borrow().accepted_from);
+        let partition = slot.partition;
+        let spec = slot.held.borrow().spec.clone();
+        let accepted_from = slot.held.borrow().accepted_from;
+        let columns = spec.columns.len() as u32;
         let may_grow = spec.is_shaped() || !spec.source.format.is_json();
         let expected_bytes = charge.bytes() * if may_grow { EXPECTED_GROWTH } else { 1 };
-        let (budgets, reserved_bytes) = (self.budgets.clone(), ENCODING_COPIES * expected_bytes as u64);
+        let reserved_bytes = ENCODING_COPIES * expected_bytes as u64;
+        let budgets = self.context.memory.budgets.clone();
         let memory = budgets.checkpoints.reserve(reserved_bytes).await;
         let thread = self.parsers.clone().acquire_owned().await;
-        let (log, schemas, mut left) = (log.clone(), schemas.clone(), std::mem::take(fetches));
-        let most_bytes = if may_grow { expected_bytes.max(self.config.checkpoint_bytes) } else { usize::MAX };
-        let encoded = self.env.compute(move || {
-            let (_until_encoded, mut rows) = ((memory, thread), Rows::of_partition(&spec, partition));
+        let (log, schemas) = (log.clone(), schemas.clone());
+        let mut left = std::mem::take(fetches);
+        let most_bytes = if may_grow { expected_bytes.max(self.context.config.checkpoint_bytes) } else { usize::MAX };
+        let encoded = self.context.env.compute(move || {
+            let _until_encoded = (memory, thread);
+            let mut rows = Rows::of_partition(&spec, partition);
             let mut headroom = Headroom::new(&budgets, reserved_bytes);
             let all = left[0].offsets.start..left[left.len() - 1].offsets.end;
             let cutoffs = vec![Cutoff { offsets: all.clone(), accepted_from }];
@@ -249,13 +233,13 @@ impl Ingester {
         let (Taken { offsets, log, bookmarks }, file, digest, unstored, (left, left_bytes)) = encoded.await?;
         *fetches = left;
         charge.set(left_bytes);
-        let mut charge = self.charge();
+        let mut charge = self.context.memory.charge();
         charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + unstored.memory());
         Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge })
     }
 }
 
-/// The fetches that one checkpoint stands for.
+/// What a checkpoint records about the fetches that went into it.
 #[derive(Default)]
 struct Taken {
     offsets: Offsets,
@@ -265,14 +249,17 @@ struct Taken {
 
 impl Taken {
     fn add(&mut self, fetched: &Fetched) {
-        (self.offsets.end, self.log) = (fetched.offsets.end, fetched.log);
+        // A gap would lose events, and an overlap would count them twice.
+        debug_assert_eq!(self.offsets.end, fetched.offsets.start, "a checkpoint's fetches must follow each other");
+        self.offsets.end = fetched.offsets.end;
+        self.log = fetched.log;
         if let Some(bookmark) = fetched.bookmark {
             self.bookmarks.advance(bookmark);
         }
     }
 }
 
-/// What fetched records count for in the node's memory, until they are in a checkpoint.
+/// The bytes that fetched records count for in the node's memory, until they are in a checkpoint.
 fn charged_bytes(fetched: &Fetched, spec: &TableSpec) -> usize {
     let sparse = policy::sparse_bytes(spec.columns.len());
     let records = fetched.records.iter().map(|record| size_of_val(record) + record.1.len() + sparse);

@@ -1,32 +1,69 @@
-//! Writes the files of a checkpoint, a merge or a seal to deep storage, commits them, and finds out what became of that (rule 1).
+//! Writes the files of a checkpoint, a merge or a seal to deep storage, commits them, and finds out whether that commit
+//! took effect (rule 1 of ARCHITECTURE.md).
 
 use crate::{
-    Ingester, RETRY_PAUSE,
+    config::RETRY_PAUSE,
+    context::Context,
     held::Kind,
-    pack::{Packing, Unwritten},
+    pack::{Packer, Unwritten},
+    policy::Packing,
     slot::Slot,
 };
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
-use baton_types::{FileRef, Offsets, SegmentMeta};
-use baton_wire::{CallError, Save};
-use std::time::Duration;
+use baton_storage::StoreError;
+use baton_types::{FileRef, Format, Offsets, SegmentMeta};
+use baton_wire::{CallError, Leader, Save};
+use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
+/// The timeout of one attempt at a commit. Sending it again is safe, since the catalog takes an offset only once.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// After a refusal, how long to wait for the news that explains it.
+/// After a refusal, how long to wait for the newer version of the tail that explains it.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
-/// Saving that takes longer than this is reported.
+/// A write or a commit that takes longer than this is reported as the partition's problem.
 const SLOW: Duration = Duration::from_secs(3);
 
 type Files = Vec<(SegmentMeta, Segment)>;
 
-impl Ingester {
+/// Why a checkpoint, a merge or a seal was not saved.
+#[derive(Debug, thiserror::Error)]
+pub enum SaveError {
+    #[error(transparent)]
+    Encoding(#[from] baton_segment::Error),
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("another commit came first")]
+    Superseded,
+}
+
+/// Writes and commits the files of all this node's partitions.
+pub struct Saver {
+    context: Arc<Context>,
+    coordinator: Arc<Leader>,
+    packer: Arc<Packer>,
+}
+
+impl Saver {
+    pub fn new(context: Arc<Context>, coordinator: Arc<Leader>, packer: Arc<Packer>) -> Self {
+        Self { context, coordinator, packer }
+    }
+
+    /// The newest format that commits may use.
+    pub fn format(&self) -> Format {
+        self.coordinator.format()
+    }
+
+    /// Makes one attempt to write a file as an object of its own.
+    pub async fn try_store_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
+        self.packer.write_file(file, Packing::Alone).await
+    }
+
     /// Writes a file until that succeeds, each time under a new id.
-    pub(crate) async fn store(&self, slot: &Slot, kind: Kind, packing: Packing, file: Unwritten) -> FileRef {
+    pub async fn store(&self, slot: &Slot, kind: Kind, packing: Packing, file: Unwritten) -> FileRef {
         let say = |problem| slot.status.lock().note_saving(kind, Some(problem));
         loop {
-            match noting_delay(self.write_file(&file, packing), || say("deep storage is slow".into())).await {
+            match noting_delay(self.packer.write_file(&file, packing), || say("deep storage is slow".into())).await {
                 Ok(written) => return written,
                 Err(error) => say(format!("deep storage cannot be written: {error}")),
             }
@@ -34,8 +71,8 @@ impl Ingester {
         }
     }
 
-    /// Gives the files with the ids under which they were written.
-    pub(crate) async fn store_segments(&self, slot: &Slot, kind: Kind, packing: Packing, mut files: Files) -> Files {
+    /// Writes all the `files`, and returns them with the ids under which they were written.
+    pub async fn store_segments(&self, slot: &Slot, kind: Kind, packing: Packing, mut files: Files) -> Files {
         for (described, segment) in &mut files {
             let file = Unwritten { bytes: segment.bytes().clone(), checksum: described.file.checksum };
             described.file = self.store(slot, kind, packing, file).await;
@@ -43,15 +80,16 @@ impl Ingester {
         files
     }
 
-    /// Commits files that have been stored. `Ok` only if the tail has been seen to hold these very files for these offsets.
-    pub(crate) async fn save(
+    /// Commits files that have been stored. Returns `Ok` only if the tail has been seen to hold these very files for these
+    /// offsets, since a reply may be lost and another leader may have saved the same offsets.
+    pub async fn save(
         &self,
         slot: &Slot,
         kind: Kind,
         offsets: &Offsets,
         files: Files,
         op: impl FnOnce(Vec<SegmentMeta>) -> TableOp,
-    ) -> Result<(), String> {
+    ) -> Result<(), SaveError> {
         let say = |problem| slot.status.lock().note_saving(kind, problem);
         let (files, copies): (Vec<_>, _) = files.into_iter().map(|(it, copy)| (it.clone(), (it.file.id, copy))).unzip();
         slot.held.send_modify(|held| held.offer(kind, copies));
@@ -72,29 +110,29 @@ impl Ingester {
             [entry] if entry.offsets == *offsets && are_ours(&entry.files) => Ok(()),
             // A seal that has been handed off already is in the tail no more. Who wrote it makes no difference.
             _ if kind == Kind::Seal && tail.cut >= offsets.end => Ok(()),
-            _ => Err(refusal.map_or_else(|| "another commit came first".into(), |refusal| refusal.to_string())),
+            _ => Err(refusal.map_or(SaveError::Superseded, SaveError::Refused)),
         }
     }
 
-    /// Sends `op` until the tail has `moved_on`, by this op or another, or the op is refused. A refusal says little:
-    /// an earlier attempt may have been carried out.
-    pub(crate) async fn commit(&self, slot: &Slot, op: TableOp, moved_on: impl Fn(&Tail) -> bool) -> Option<Refusal> {
+    /// Sends `op` until the tail has `moved_on`, by this op or another, or the op is refused. A refusal does not show that
+    /// the op had no effect: an earlier attempt may have been carried out.
+    pub async fn commit(&self, slot: &Slot, op: TableOp, moved_on: impl Fn(&Tail) -> bool) -> Option<Refusal> {
         let news = || slot.until(|held| moved_on(&held.tail).then_some(()));
         let save = Save { table: slot.table, partition: slot.partition, op };
         loop {
             let reply = tokio::select! {
                 biased;
                 () = news() => return None,
-                reply = self.leader.call(save.clone(), COMMIT_TIMEOUT) => reply,
+                reply = self.coordinator.call(save.clone(), COMMIT_TIMEOUT) => reply,
             };
             match reply {
                 Ok(tail) => {
-                    slot.held.send_if_modified(|held| held.learn(&tail, self.clock()));
+                    slot.held.send_if_modified(|held| held.learn(&tail, self.context.clock()));
                     return None;
                 }
                 Err(CallError::Refused(Refusal::Fenced)) => {
                     tracing::warn!(table = %slot.table, partition = %slot.partition, "fenced");
-                    // The news of the next epoch ends this term.
+                    // Another leader has been named. This task is cancelled as soon as this node hears of the new epoch.
                     return std::future::pending().await;
                 }
                 Err(CallError::Refused(refusal)) => {
@@ -107,6 +145,7 @@ impl Ingester {
     }
 }
 
+/// Awaits `work`, and calls `note` if it takes longer than [`SLOW`].
 async fn noting_delay<T>(work: impl Future<Output = T>, note: impl FnOnce()) -> T {
     let mut work = std::pin::pin!(work);
     match timeout(SLOW, &mut work).await {

@@ -1,4 +1,4 @@
-//! One partition that this node leads or follows: what its tasks share.
+//! The state of one partition that this node leads or follows, which all the partition's tasks share.
 
 use crate::{
     held::{Held, Kind},
@@ -17,14 +17,17 @@ use std::{
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
+/// A heartbeat names at most this many of a partition's lost files, so that it stays small.
 const LOST_REPORTED: usize = 1_024;
 
 /// The lag counts as unknown when the log has not been heard from for this long.
 const LOG_END_MAX_AGE: Duration = Duration::from_secs(5);
 
+/// One partition that is assigned to this node.
 pub struct Slot {
     pub table: TableId,
     pub partition: Partition,
+    /// The rows in memory. Tasks wait on this channel for changes of the tail.
     pub held: watch::Sender<Held>,
     pub status: Mutex<Status>,
     /// The files that the scrub has last chosen to check in deep storage.
@@ -33,16 +36,20 @@ pub struct Slot {
     pub closed: CancellationToken,
 }
 
-/// What each task last had to say. It informs operators, and can change no answer.
+/// The latest progress and problems of the partition's tasks, for heartbeats. Nothing here can change an answer.
 #[derive(Default)]
 pub struct Status {
     /// How far the log reaches, in our offsets, and when it said so.
     pub log_end: Option<(Offset, Instant)>,
+    /// Why reading is slow or has paused.
     pub reading: Option<Ingestion>,
+    /// The problem with saving checkpoints, if there is one.
     pub saving: Option<String>,
+    /// The problem with seals or merges, if there is one.
     pub sealing: Option<String>,
+    /// The problem with fetching the tail's files, if there is one.
     pub fetching: Option<String>,
-    /// Where the seal starts that is being encoded. The coordinator is told, in case this node dies of it.
+    /// The first offset of the seal that is being encoded. The coordinator is told, in case the seal kills this node.
     pub seal_from: Option<Offset>,
     /// How many other ingesters began the next seal and never finished it.
     pub failed_seals: u32,
@@ -51,6 +58,7 @@ pub struct Status {
 }
 
 impl Status {
+    /// Sets or clears the problem with saving files of this kind.
     pub fn note_saving(&mut self, kind: Kind, problem: Option<String>) {
         match kind {
             Kind::Checkpoint => self.saving = problem,
@@ -58,11 +66,22 @@ impl Status {
         }
     }
 
+    /// Notes why the log cannot be read. Its end is unknown from then on.
     pub fn cannot_read(&mut self, why: String) {
-        (self.reading, self.log_end) = (Some(Ingestion::Slowed(why)), None);
+        self.reading = Some(Ingestion::Slowed(why));
+        self.log_end = None;
     }
 
-    /// Those that are still in the tail, oldest first.
+    /// Forgets what only a leader reports.
+    pub fn end_leading(&mut self) {
+        self.log_end = None;
+        self.reading = None;
+        self.saving = None;
+        self.sealing = None;
+        self.seal_from = None;
+    }
+
+    /// The lost files that are still in the tail, oldest first.
     pub fn lost<'a>(&'a self, tail: &'a Tail) -> impl Iterator<Item = (&'a FileId, &'a String)> {
         let entries = if self.lost.is_empty() { &[] } else { &tail.entries[..] };
         entries.iter().flat_map(|it| &it.files).filter_map(|it| self.lost.get_key_value(&it.file.id))
@@ -76,7 +95,7 @@ impl Slot {
         Self { table, partition, held, status: Mutex::default(), to_check, closed: CancellationToken::new() }
     }
 
-    /// Waits until `look` finds something.
+    /// Waits until `look` finds something in the held tail. It is called now, and after each change.
     pub async fn until<T>(&self, mut look: impl FnMut(&Held) -> Option<T>) -> T {
         let mut held = self.held.subscribe();
         loop {
@@ -87,7 +106,7 @@ impl Slot {
         }
     }
 
-    /// Keeps [`Status::lost`] up to date. Storage that does not answer says nothing about a file.
+    /// Keeps [`Status::lost`] up to date after a fetch. A store that does not answer says nothing about the file.
     pub fn note_fetch(&self, file: FileId, error: Option<&FetchError>) {
         let (held, mut status) = (self.held.borrow(), self.status.lock());
         match error {
@@ -100,13 +119,12 @@ impl Slot {
         }
     }
 
-    /// Describes why batches could not be written again. If they are damaged, they are dropped, to be fetched anew.
-    pub fn encoding_failed(&self, offsets: &Offsets, error: &baton_segment::Error) -> String {
+    /// Drops the batches of `offsets` if encoding has found them damaged, so that they are fetched again.
+    pub fn discard_if_damaged(&self, offsets: &Offsets, error: &baton_segment::Error) {
         if matches!(error, baton_segment::Error::Corrupt(_)) {
             tracing::error!(table = %self.table, partition = %self.partition, %error, "damage in memory");
             self.held.send_modify(|held| held.discard(offsets));
         }
-        error.to_string()
     }
 
     /// Whether a file that is still in the tail is lost.
@@ -115,6 +133,7 @@ impl Slot {
         self.status.lock().lost(&held.tail).next().is_some()
     }
 
+    /// This partition's share of a heartbeat.
     pub fn report(&self) -> PartitionReport {
         let (held, status) = (self.held.borrow(), self.status.lock());
         let (state, lag) = match held.epoch_led() {
@@ -131,6 +150,7 @@ impl Slot {
         PartitionReport { table: self.table, partition: self.partition, held, lag, state, lost }
     }
 
+    /// The partition's most serious problem, worded for an operator.
     pub fn problem(&self) -> Option<String> {
         let (held, status) = (self.held.borrow(), self.status.lock());
         let lost = status.lost(&held.tail).next().map(|(_, why)| format!("a file of its tail is lost: {why}"));

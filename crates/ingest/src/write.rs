@@ -1,4 +1,5 @@
-//! The heavy, pure work: records into rows, rows into a segment, and batches into one. The same input gives the same bytes.
+//! The CPU-heavy work, which does no I/O: parsing records into rows, gathering the rows of batches, and encoding rows as
+//! segments. The same input gives the same bytes, which a repair relies on.
 
 use crate::held::Kind;
 use baton_catalog::{Checkpoint, Cutoff, LogPartition, RejectedRecord};
@@ -17,30 +18,30 @@ const STEP_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub struct Unstored {
     pub rejected: u64,
-    /// The first of the `rejected`.
+    /// The first few rejected records, shortened and with their reasons, for operators to look at.
     pub samples: Vec<Reject>,
-    /// All of the `rejected`.
+    /// All the rejected records in full, so that they can be replayed.
     pub records: Vec<RejectedRecord>,
-    /// Those that had nothing to explode, or did not meet the table's `where`.
+    /// How many records had nothing to explode, or did not meet the table's `where`.
     pub filtered: u64,
-    /// The rows that were valid, but before their cutoff.
+    /// How many rows were valid, but older than the table accepted.
     pub too_old: u64,
 }
 
 impl Unstored {
-    /// What its records take in memory, and again while their file is being written.
+    /// The bytes that the rejected records take in memory, counted twice for the time in which their file is written.
     pub fn memory(&self) -> usize {
         let heap = |it: &RejectedRecord| it.payload.len() + it.envelope.as_ref().map_or(0, |it| it.heap_bytes());
         self.records.iter().map(|record| size_of_val(record) + 2 * heap(record)).sum()
     }
 }
 
-/// Turns one partition's records into rows, by one definition.
+/// Turns one partition's records into rows, by one definition of the table.
 pub struct Parser {
     shaper: Shaper,
     partition: Partition,
     is_from_kafka: bool,
-    /// In the order of their offsets.
+    /// The earliest time that was accepted for each range of offsets, in the order of the offsets.
     cutoffs: Vec<Cutoff>,
     pub unstored: Unstored,
 }
@@ -90,7 +91,8 @@ impl Parser {
         while !rest.is_empty() {
             let (mut count, mut bytes) = (0, 0);
             while count < rest.len() && bytes < STEP_BYTES {
-                (count, bytes) = (count + 1, bytes + rest[count].payload.len());
+                bytes += rest[count].payload.len();
+                count += 1;
             }
             make_room(rows, baton_decode::most_memory(bytes));
             self.parse_records(rows, &rest[..count]);
@@ -107,7 +109,7 @@ impl Parser {
                 unstored.rejected += 1;
                 let Record { offset, payload, envelope, .. } = records[position];
                 unstored.records.push(RejectedRecord {
-                    // A copy, or it would keep all that was fetched with it in memory.
+                    // The payload is copied, since a slice would keep all that was fetched with it in memory.
                     payload: Bytes::copy_from_slice(payload),
                     envelope: envelope.cloned(),
                     is_from_kafka: *is_from_kafka,
@@ -135,6 +137,7 @@ pub fn gather(spec: &TableSpec, batches: &[Arc<TailBatch>], offsets: &Offsets) -
     Ok(rows)
 }
 
+/// The positions of the section's rows whose offsets are `wanted`.
 fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
     let offsets = section.column(OFFSET)?.ok_or_else(|| Error::Corrupt("its rows have no offsets".into()))?;
     let mut rows = Vec::new();
@@ -145,7 +148,8 @@ fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
     Ok(rows)
 }
 
-/// A checkpoint is one file. A seal has a second for all its late and future rows, so that the first stays short in time.
+/// Encodes rows as segments. A checkpoint is one segment. A seal has a second for all its late and future rows, so that
+/// the first covers only a short time.
 pub fn encode(rows: &Rows, kind: Kind) -> Result<Vec<Segment>, Error> {
     rows.write(&Split { strays_apart: kind == Kind::Seal, ..Split::default() })
 }

@@ -1,0 +1,78 @@
+//! Where events come from: the log, read in the table's own offsets, and the registry of the records' schemas.
+//!
+//! A table's offsets are the log's, unless an operator has skipped to a log that started again. [`Tail`] converts them.
+
+use crate::slot::Slot;
+use baton_catalog::{Bookmarks, LogIdentity, LogPartition, Tail};
+use baton_decode::{Registry, RegistryError, Schemas};
+use baton_log::{Fetched, Log, LogError, Reader, Stream};
+use baton_types::{Offset, Source, TableSpec};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout};
+
+/// A fetch that takes longer than this counts as a log that is unavailable. An idle log answers far sooner.
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The log and the schema registry, shared by all partitions.
+pub struct LogSource {
+    pub log: Arc<dyn Log>,
+    registry: Registry,
+}
+
+impl LogSource {
+    pub fn new(log: Arc<dyn Log>) -> Self {
+        Self { log, registry: Registry::default() }
+    }
+
+    /// Starts to read a partition at the table's offset `from`.
+    pub fn cursor<'a>(&self, slot: &Slot, tail: &'a Tail, from: Offset, spec: &TableSpec) -> Cursor<'a> {
+        let (stream, partition) = Stream::of_partition(slot.table, spec, slot.partition, tail);
+        // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
+        let known = if from == tail.saved { tail.bookmarks.clone() } else { Bookmarks::default() };
+        let reader = self.log.reader(&stream, partition, tail.log_offset(from), tail.log, known);
+        Cursor { reader, tail, log: tail.log, position: from, caught_up: None, end: from }
+    }
+
+    /// The schemas that the fetched records name, if the source has a registry.
+    pub async fn schemas(
+        &self,
+        source: &Source,
+        log: &LogPartition,
+        fetches: &[Fetched],
+    ) -> Result<Schemas, RegistryError> {
+        let fetches = if *log == LogPartition::Builtin { &[] } else { fetches };
+        self.registry.schemas(source, fetches.iter().flat_map(|it| &it.records).map(|(_, payload)| &payload[..])).await
+    }
+}
+
+/// Reads one partition in the table's own offsets.
+pub struct Cursor<'a> {
+    reader: Box<dyn Reader>,
+    tail: &'a Tail,
+    /// The identity of the log, as of the last fetch.
+    pub log: Option<LogIdentity>,
+    /// The next offset to be read.
+    pub position: Offset,
+    /// When the last fetch ended, if it reached the end of the log.
+    pub caught_up: Option<Instant>,
+    /// How far the log reaches.
+    pub end: Offset,
+}
+
+impl Cursor<'_> {
+    /// Fetches the next records, and moves `position` past them. Cancelling the call loses none.
+    pub async fn fetch(&mut self) -> Result<Fetched, LogError> {
+        let fetched = timeout(FETCH_TIMEOUT, self.reader.fetch()).await;
+        let mut fetched = fetched.map_err(|_| LogError::Unavailable("the log does not answer".into()))??;
+        if self.tail.our_offset(fetched.offsets.start) != self.position {
+            return Err(LogError::Invalid("the log's reader lost its place".into()));
+        }
+        self.log = Some(fetched.log);
+        fetched.offsets = self.position..self.tail.our_offset(fetched.offsets.end);
+        self.position = fetched.offsets.end;
+        self.end = self.tail.our_offset(fetched.end);
+        self.caught_up = (self.position >= self.end).then(Instant::now);
+        fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.tail.our_offset(*offset));
+        Ok(fetched)
+    }
+}
