@@ -3,7 +3,7 @@
 
 use crate::{
     context::Context,
-    held::{Held, Lack},
+    held::{HeldTail, MissingRows},
 };
 use baton_catalog::TailPiece;
 use baton_holder::{
@@ -25,7 +25,7 @@ const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(100);
 const NEXT_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Adds the inputs that have the piece's rows: all of them, or none.
-fn collect<'a>(held: &Held, piece: &'a TailPiece, inputs: &mut TailInputs<'a>) -> Result<(), Lack> {
+fn collect<'a>(held: &HeldTail, piece: &'a TailPiece, inputs: &mut TailInputs<'a>) -> Result<(), MissingRows> {
     held.select(&piece.offsets).map(|batches| inputs.add(piece, batches))
 }
 
@@ -73,7 +73,7 @@ impl Responder {
             age: now - batch.saved_at,
             segments: batch.segments.iter().map(|segment| segment.bytes().clone()).collect(),
         };
-        let last_that_fit = |held: &Held| {
+        let last_that_fit = |held: &HeldTail| {
             let batches = held.select(&offsets)?;
             let mut bytes = 0;
             let too_large = batches.iter().rposition(|batch| {
@@ -88,8 +88,8 @@ impl Responder {
     /// The next checkpoint's file, so that a mirror can have it by the time of its commit.
     pub async fn copy_unsaved(&self, request: CopyUnsaved) -> Option<Bytes> {
         let CopyUnsaved { table, partition, from, most_bytes } = request;
-        let slot = self.context.slots.read().get(&(table, partition)).cloned()?;
-        let encoded = slot.until(|held| match &held.unsaved {
+        let state = self.context.partitions.read().get(&(table, partition)).cloned()?;
+        let encoded = state.until(|held| match &held.unsaved {
             Some((offsets, file)) if offsets.start == from => Some(file.clone()),
             Some((offsets, _)) if offsets.start > from => Some(None),
             _ => (held.tail.saved > from).then_some(None),
@@ -104,22 +104,22 @@ impl Responder {
         table: TableId,
         partition: Partition,
         deadline: &mut Option<Instant>,
-        mut look: impl FnMut(&Held) -> Result<T, Lack>,
+        mut look: impl FnMut(&HeldTail) -> Result<T, MissingRows>,
     ) -> Result<T, String> {
         let name = &self.context.config.node.name;
-        let slot = self.context.slots.read().get(&(table, partition)).cloned();
-        let slot = slot.ok_or_else(|| format!("{name} does not have partition {partition}"))?;
-        let mut found = look(&slot.held.borrow());
-        if let Err(Lack::NotYet(_)) = found {
-            let settled = slot.until(|held| {
+        let state = self.context.partitions.read().get(&(table, partition)).cloned();
+        let state = state.ok_or_else(|| format!("{name} does not have partition {partition}"))?;
+        let mut found = look(&state.held.borrow());
+        if let Err(MissingRows::NotYet(_)) = found {
+            let settled = state.until(|held| {
                 found = look(held);
-                (!matches!(found, Err(Lack::NotYet(_)))).then_some(())
+                (!matches!(found, Err(MissingRows::NotYet(_)))).then_some(())
             });
             _ = timeout_at(*deadline.get_or_insert_with(|| Instant::now() + ARRIVAL_TIMEOUT), settled).await;
         }
         found.map_err(|lack| match lack {
-            Lack::Dropped(end) => format!("{name} has dropped partition {partition} up to offset {end}"),
-            Lack::NotYet(from) => format!("{name} does not have partition {partition} from offset {from} yet"),
+            MissingRows::Dropped(end) => format!("{name} has dropped partition {partition} up to offset {end}"),
+            MissingRows::NotYet(from) => format!("{name} does not have partition {partition} from offset {from} yet"),
         })
     }
 }

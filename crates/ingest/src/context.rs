@@ -1,6 +1,6 @@
 //! What every duty of an ingester shares: its settings, partitions, memory, clock and deep storage. It knows none of the duties.
 
-use crate::{config::Config, held::Clock, memory::Memory, slot::Slot};
+use crate::{config::Config, held::Clock, memory::Memory, partition::PartitionState};
 use baton_holder::DeepStore;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileId, Millis, Partition, TableId, Version};
@@ -14,14 +14,14 @@ use std::{
 };
 use tokio::{sync::Semaphore, time::Instant};
 
-/// Whoever holds several locks takes them in this order: `slots`, a partition's `held`, its `status`.
+/// Whoever holds several locks takes them in this order: `partitions`, a partition's `held`, its `status`.
 pub struct Context {
     pub env: Arc<dyn Env>,
     pub config: Config,
     pub deep: DeepStore,
     pub memory: Memory,
     /// The partitions that this node leads or follows.
-    pub slots: RwLock<BTreeMap<(TableId, Partition), Arc<Slot>>>,
+    pub partitions: RwLock<BTreeMap<(TableId, Partition), Arc<PartitionState>>>,
     /// The catalog version of the newest assignments.
     version: AtomicU64,
     /// Bounds the seals, merges and rebuilt files that are encoded at once.
@@ -35,7 +35,7 @@ impl Context {
             deep: DeepStore::new(env.clone(), deep),
             memory: Memory::new(&config),
             encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
-            slots: RwLock::default(),
+            partitions: RwLock::default(),
             version: AtomicU64::default(),
             started: Instant::now(),
             env,
@@ -67,8 +67,8 @@ impl Context {
         if self.memory.usage().may_read() {
             return true;
         }
-        for slot in self.slots.read().values() {
-            slot.held.send_if_modified(|held| {
+        for state in self.partitions.read().values() {
+            state.held.send_if_modified(|held| {
                 let dropped_rows = held.drop_handed_off(Millis::MAX);
                 let dropped_copies = held.drop_spare_copies();
                 dropped_rows || dropped_copies

@@ -3,12 +3,12 @@
 use crate::{
     config::RETRY_PAUSE,
     context::Context,
-    held::Held,
+    held::HeldTail,
     memory::Charge,
-    policy::Usage,
+    partition::PartitionState,
+    policy::MemoryUsage,
     probe::Prober,
     repair::{Rebuilt, Repairer},
-    slot::Slot,
 };
 use baton_catalog::TailEntry;
 use baton_holder::{FetchError, WantedFile};
@@ -26,18 +26,18 @@ const REBUILD_PAUSE: Duration = Duration::from_secs(10);
 
 /// The files that this node lacks. The newest come first, since queries read those most. But a leader that is short of
 /// memory starts with the oldest, which it must seal to free any.
-fn wanted(held: &Held, usage: Usage) -> Vec<(&Arc<TailEntry>, &SegmentMeta)> {
+fn wanted(held: &HeldTail, usage: MemoryUsage) -> Vec<(&Arc<TailEntry>, &SegmentMeta)> {
     let merged = held.merged_elsewhere().filter(|_| usage.has_room_for_copies());
     let files = held.missing().rev().chain(merged).flat_map(|it| it.files.iter().map(move |file| (it, file)));
     let mut files: Vec<_> = files.filter(|(_, file)| held.copy(file.file.id).is_none()).collect();
-    if held.epoch_led().is_some() && usage.is_pressed() {
+    if held.epoch_led().is_some() && usage.is_under_pressure() {
         files.reverse();
     }
     files
 }
 
 /// Whether there is enough memory to fetch a file of this tail entry.
-fn is_affordable(held: &Held, usage: Usage, entry: &TailEntry) -> bool {
+fn is_affordable(held: &HeldTail, usage: MemoryUsage, entry: &TailEntry) -> bool {
     if held.epoch_led().is_none() {
         return usage.may_follow();
     }
@@ -56,8 +56,8 @@ pub struct Follower {
 
 impl Follower {
     /// Fetches every file of the partition's tail that this node lacks, as far as memory allows.
-    pub async fn run(&self, slot: &Slot) {
-        let mut changes = slot.held.subscribe();
+    pub async fn run(&self, state: &PartitionState) {
+        let mut changes = state.held.subscribe();
         let mut under_way = BTreeSet::new();
         let mut fetches = FuturesUnordered::new();
         loop {
@@ -66,7 +66,7 @@ impl Follower {
                 let held = changes.borrow_and_update();
                 // Lost files come last, or a few of them would keep all older ones from ever being fetched.
                 let mut files = wanted(&held, usage);
-                let status = slot.status.lock();
+                let status = state.status.lock();
                 files.sort_by_key(|(_, file)| status.lost.contains_key(&file.file.id));
                 for (entry, file) in files {
                     let may_start = fetches.len() < FETCHES_AT_ONCE && is_affordable(&held, usage, entry);
@@ -80,12 +80,12 @@ impl Follower {
                     };
                     charge.set(file.decoded_bytes as usize);
                     *used += charge.bytes();
-                    fetches.push(self.fetch(slot, entry.clone(), file.file, charge));
+                    fetches.push(self.fetch(state, entry.clone(), file.file, charge));
                 }
                 held.missing().next().is_some()
             };
             if fetches.is_empty() {
-                slot.status.lock().fetching = behind.then(|| "there is not enough memory to hold its tail".into());
+                state.status.lock().fetching = behind.then(|| "there is not enough memory to hold its tail".into());
             }
             tokio::select! {
                 biased;
@@ -100,24 +100,30 @@ impl Follower {
     }
 
     /// Makes one attempt to get a file, from deep storage or else from the log. Returns `file`, whatever came of it.
-    async fn fetch(&self, slot: &Slot, entry: Arc<TailEntry>, file: FileRef, _until_held: Charge<'_>) -> FileRef {
+    async fn fetch(
+        &self,
+        state: &PartitionState,
+        entry: Arc<TailEntry>,
+        file: FileRef,
+        _until_held: Charge<'_>,
+    ) -> FileRef {
         tokio::select! {
             biased;
-            () = self.ask_deep_storage(slot, &entry, file) => {}
-            () = self.do_without_deep_storage(slot, &entry, file) => {}
+            () = self.ask_deep_storage(state, &entry, file) => {}
+            () = self.do_without_deep_storage(state, &entry, file) => {}
         }
         file
     }
 
     /// Fetches the file, and repairs it if it is damaged. While this node is cut off from deep storage this keeps trying,
     /// since returning would cancel the rebuild that runs beside it.
-    async fn ask_deep_storage(&self, slot: &Slot, entry: &TailEntry, file: FileRef) {
+    async fn ask_deep_storage(&self, state: &PartitionState, entry: &TailEntry, file: FileRef) {
         loop {
             let fetched = self.context.deep.fetch(WantedFile::Exactly(file)).await;
-            let Err(error) = self.repairer.keep_or_repair(slot, entry, file, fetched).await else { return };
-            slot.status.lock().fetching = Some(format!("its tail cannot be fetched: {error}"));
+            let Err(error) = self.repairer.keep_or_repair(state, entry, file, fetched).await else { return };
+            state.status.lock().fetching = Some(format!("its tail cannot be fetched: {error}"));
             sleep(if matches!(error, FetchError::Damaged(_)) { DAMAGED_PAUSE } else { RETRY_PAUSE }).await;
-            if !self.prober.is_cut_off() || !slot.held.borrow().missing().any(|it| **it == *entry) {
+            if !self.prober.is_cut_off() || !state.held.borrow().missing().any(|it| **it == *entry) {
                 return;
             }
         }
@@ -125,15 +131,15 @@ impl Follower {
 
     /// Rebuilds the file from the log while deep storage is out of reach. Otherwise an outage would leave each tail with
     /// fewer holders after every death of an ingester. Returns only if that works.
-    async fn do_without_deep_storage(&self, slot: &Slot, entry: &TailEntry, file: FileRef) {
+    async fn do_without_deep_storage(&self, state: &PartitionState, entry: &TailEntry, file: FileRef) {
         loop {
             while !self.prober.is_cut_off() {
                 sleep(RETRY_PAUSE).await;
             }
-            let tail = slot.held.borrow().tail.clone();
-            match self.repairer.rebuild(slot, &tail, entry, file).await {
+            let tail = state.held.borrow().tail.clone();
+            match self.repairer.rebuild(state, &tail, entry, file).await {
                 Ok(Rebuilt::SameFile(segment)) => {
-                    return slot.held.send_modify(|held| held.supply(file.id, segment, self.context.clock()));
+                    return state.held.send_modify(|held| held.supply(file.id, segment, self.context.clock()));
                 }
                 // Files with other bytes count only once they are in deep storage and committed.
                 Ok(Rebuilt::SameRows(_) | Rebuilt::OtherRows) => return std::future::pending().await,

@@ -5,7 +5,7 @@
 
 use crate::{
     memory::{HeldBytes, TailCharge},
-    policy::Unsealed,
+    policy::HeldCheckpoint,
 };
 use baton_catalog::{EarlierDefinition, Tail, TailEntry};
 use baton_holder::tail::{BundlePlace, TailBatch};
@@ -27,7 +27,7 @@ pub struct Clock {
 
 /// The kinds of files that a leader writes. A partition has at most one write of each kind under way.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Kind {
+pub enum WriteKind {
     Checkpoint,
     Seal,
     Merge,
@@ -35,7 +35,7 @@ pub enum Kind {
 
 /// Why a range of offsets cannot be answered for. The rules are those of ARCHITECTURE.md.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Lack {
+pub enum MissingRows {
     /// Rule 4: the rows before this offset have been dropped for good.
     Dropped(Offset),
     /// Rule 5: the rows from this offset on have not arrived yet.
@@ -43,7 +43,7 @@ pub enum Lack {
 }
 
 /// The share of one partition's tail that is in this node's memory.
-pub struct Held {
+pub struct HeldTail {
     pub spec: Arc<TableSpec>,
     layouts: Arc<[(LayoutId, Layout)]>,
     earlier_definitions: Vec<Arc<EarlierDefinition>>,
@@ -59,7 +59,7 @@ pub struct Held {
     dropped: Offset,
     /// Verified copies of files that the tail lists.
     copies: BTreeMap<FileId, Segment>,
-    /// The files that this node has written and whose commit may be under way, indexed by [`Kind`].
+    /// The files that this node has written and whose commit may be under way, indexed by [`WriteKind`].
     offered: [Vec<(FileId, Segment)>; 3],
     /// The last checkpoint that this node has encoded, until it or another is saved. Mirrors copy it ahead of its commit.
     /// No query is answered from it.
@@ -75,7 +75,7 @@ const CUT_GRAIN: Millis = 1_000;
 /// How many values of `cut` are remembered. They cover over an hour, far more than the default `release_after`.
 const CUTS_KEPT: usize = 4_096;
 
-impl Held {
+impl HeldTail {
     pub fn new(spec: Arc<TableSpec>, totals: Arc<HeldBytes>) -> Self {
         Self {
             spec,
@@ -184,7 +184,7 @@ impl Held {
     }
 
     /// Keeps files that are about to be committed, so that they need not be fetched if they are.
-    pub fn offer(&mut self, kind: Kind, files: Vec<(FileId, Segment)>) {
+    pub fn offer(&mut self, kind: WriteKind, files: Vec<(FileId, Segment)>) {
         self.offered[kind as usize] = files;
     }
 
@@ -242,11 +242,11 @@ impl Held {
     }
 
     /// The checkpoints that are wholly in memory, oldest first. There may be gaps.
-    pub fn checkpoints(&self) -> Vec<Unsealed<'_>> {
+    pub fn checkpoints(&self) -> Vec<HeldCheckpoint<'_>> {
         let entries = self.tail.entries_in(&(self.tail.sealed..self.tail.saved)).iter();
         let held = entries.filter_map(|entry| {
             let Ok([batch]) = self.select(&entry.offsets) else { return None };
-            Some(Unsealed { batch, is_packed: entry.files.iter().any(|it| it.file.packed.is_some()) })
+            Some(HeldCheckpoint { batch, is_packed: entry.files.iter().any(|it| it.file.packed.is_some()) })
         });
         held.collect()
     }
@@ -281,14 +281,14 @@ impl Held {
     }
 
     /// The batches that hold all of `offsets`. The first and the last may hold more.
-    pub fn select(&self, offsets: &Offsets) -> Result<&[Arc<TailBatch>], Lack> {
+    pub fn select(&self, offsets: &Offsets) -> Result<&[Arc<TailBatch>], MissingRows> {
         if offsets.start < self.dropped {
-            return Err(Lack::Dropped(self.dropped));
+            return Err(MissingRows::Dropped(self.dropped));
         }
         let run = unbroken(&self.batches[self.overlapping(offsets)], offsets.start);
         let reach = run.last().map_or(offsets.start, |batch| batch.offsets.end);
         if reach < offsets.end {
-            return Err(Lack::NotYet(reach));
+            return Err(MissingRows::NotYet(reach));
         }
         Ok(run)
     }

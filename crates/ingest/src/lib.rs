@@ -10,7 +10,7 @@
 //! do no I/O. This module creates the duties and gives each what it needs. A module uses only those to its right:
 //!
 //! ```text
-//! lead ───► stop, read, seal ► merge ─┬─► save ► pack ──┬─► context ► slot ► held ► memory ► policy ► config
+//! lead ───► stop, read, seal ► merge ─┬─► save ► pack ──┬─► context ► partition ► held ► memory ► policy ► config
 //! follow, scrub ► repair ─────────────┴─► source, write │
 //! answer, bundle, probe ────────────────────────────────┘
 //! ```
@@ -25,6 +25,7 @@ mod lead;
 mod memory;
 mod merge;
 mod pack;
+mod partition;
 mod policy;
 mod probe;
 mod read;
@@ -32,7 +33,6 @@ mod repair;
 mod save;
 mod scrub;
 mod seal;
-mod slot;
 mod source;
 mod stop;
 mod write;
@@ -56,12 +56,12 @@ use context::Context;
 use follow::Follower;
 use lead::PartitionLeader;
 use pack::Packer;
+use partition::PartitionState;
 use probe::Prober;
 use read::Checkpointer;
 use repair::Repairer;
 use save::Saver;
 use seal::Sealer;
-use slot::Slot;
 use source::LogSource;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -147,40 +147,40 @@ impl Ingester {
     fn assign(self: &Arc<Self>, Assignments { version, tables }: Assignments) {
         let context = &self.context;
         context.set_version(version);
-        let mut former = context.slots.read().clone();
-        let mut slots = BTreeMap::new();
+        let mut former = context.partitions.read().clone();
+        let mut partitions = BTreeMap::new();
         for table in tables {
             for assigned in &table.partitions {
                 let key = (table.id, assigned.partition);
-                let slot = former.remove(&key).unwrap_or_else(|| {
+                let state = former.remove(&key).unwrap_or_else(|| {
                     let totals = context.memory.held_bytes.clone();
-                    let slot = Arc::new(Slot::new(table.id, assigned.partition, table.spec.clone(), totals));
-                    context.env.start(self.clone().run_partition(slot.clone()));
-                    slot
+                    let state = Arc::new(PartitionState::new(table.id, assigned.partition, table.spec.clone(), totals));
+                    context.env.start(self.clone().run_partition(state.clone()));
+                    state
                 });
-                slot.held.send_if_modified(|held| held.assign(&table, assigned, context.clock()));
+                state.held.send_if_modified(|held| held.assign(&table, assigned, context.clock()));
                 let others = assigned.sealers.iter().filter(|sealer| **sealer != self.coordinator.incarnation);
-                slot.status.lock().failed_seals = others.count() as u32;
-                slots.insert(key, slot);
+                state.status.lock().failed_seals = others.count() as u32;
+                partitions.insert(key, state);
             }
         }
-        *context.slots.write() = slots;
-        former.values().for_each(|slot| slot.closed.cancel());
+        *context.partitions.write() = partitions;
+        former.values().for_each(|state| state.closed.cancel());
     }
 
     /// Does all the work for one partition, for as long as this node leads or follows it.
-    async fn run_partition(self: Arc<Self>, slot: Arc<Slot>) {
+    async fn run_partition(self: Arc<Self>, state: Arc<PartitionState>) {
         let work = async {
             tokio::join!(
-                self.partition_leader.run(&slot),
-                self.follower.run(&slot),
-                seal::drop_handed_off(&self.context, &slot),
-                scrub::check_files(&self.context, &self.repairer, &slot),
+                self.partition_leader.run(&state),
+                self.follower.run(&state),
+                seal::drop_handed_off(&self.context, &state),
+                scrub::check_files(&self.context, &self.repairer, &state),
             )
         };
         tokio::select! {
             biased;
-            () = slot.closed.cancelled() => {}
+            () = state.closed.cancelled() => {}
             _ = work => {}
         }
     }
@@ -188,15 +188,22 @@ impl Ingester {
 
 /// What a heartbeat tells the coordinator about this node.
 fn report(context: &Context, deep_storage: Reach, store: &dyn Store) -> Report {
-    let slots = context.slots.read().clone();
+    let partitions = context.partitions.read().clone();
     let usage = context.memory.usage();
     metrics::gauge!("baton_ingest_memory_bytes").set((usage.led + usage.followed) as f64);
     let cut_off = || (deep_storage == Reach::CutOff).then(|| "it cannot reach deep storage".into());
     Report {
-        partitions: slots.values().map(|slot| slot.report()).collect(),
-        problem: slots.values().find_map(|slot| slot.problem()).or_else(cut_off).or_else(|| store.problems().pop()),
+        partitions: partitions.values().map(|state| state.report()).collect(),
+        problem: partitions
+            .values()
+            .find_map(|state| state.problem())
+            .or_else(cut_off)
+            .or_else(|| store.problems().pop()),
         deep_storage,
-        sealing: slots.values().filter_map(|it| Some((it.table, it.partition, it.status.lock().seal_from?))).collect(),
+        sealing: partitions
+            .values()
+            .filter_map(|it| Some((it.table, it.partition, it.status.lock().seal_from?)))
+            .collect(),
         ..Report::default()
     }
 }

@@ -1,6 +1,6 @@
 //! Accounts for the ingester's memory: the bytes that the tails hold, and the budgets for the work on them.
 
-use crate::{config::Config, policy::Usage};
+use crate::{config::Config, policy::MemoryUsage};
 use baton_types::{Budget, Reservation};
 use parking_lot::{Mutex, MutexGuard};
 use std::sync::{
@@ -41,8 +41,8 @@ impl Memory {
         Charge { total: &self.following_bytes, bytes: 0 }
     }
 
-    pub fn usage(&self) -> Usage {
-        Usage {
+    pub fn usage(&self) -> MemoryUsage {
+        MemoryUsage {
             limit: self.limit,
             led: self.unsaved_bytes.load(Relaxed) + self.held_bytes.led.load(Relaxed),
             followed: self.following_bytes.load(Relaxed) + self.held_bytes.followed.load(Relaxed),
@@ -151,7 +151,7 @@ impl Drop for TailCharge {
     }
 }
 
-/// Bytes that count in [`Usage`] until this is dropped.
+/// Bytes that count in [`MemoryUsage`] until this is dropped.
 pub struct Charge<'a> {
     total: &'a AtomicUsize,
     bytes: usize,

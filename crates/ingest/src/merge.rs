@@ -5,10 +5,10 @@
 
 use crate::{
     context::Context,
-    held::Kind,
-    policy::{self, Merging},
+    held::WriteKind,
+    partition::PartitionState,
+    policy::{self, PlannedMerge},
     save::{SaveError, Saver},
-    slot::Slot,
     write,
 };
 use baton_catalog::{Merge, TableOp};
@@ -16,34 +16,39 @@ use baton_holder::tail;
 use baton_types::{Epoch, FileId};
 
 /// Makes the merge that is due, if there is one. Returns whether it did.
-pub async fn run_if_due(context: &Context, saver: &Saver, slot: &Slot, epoch: Epoch) -> Result<bool, SaveError> {
+pub async fn run_if_due(
+    context: &Context,
+    saver: &Saver,
+    state: &PartitionState,
+    epoch: Epoch,
+) -> Result<bool, SaveError> {
     let (due, spec, merges) = {
-        let held = slot.held.borrow();
+        let held = state.held.borrow();
         (
             policy::merge(&context.config, &held.checkpoints(), context.clock().steady),
             held.spec.clone(),
             held.tail.merges,
         )
     };
-    let Some(Merging { batches, packing }) = due else { return Ok(false) };
+    let Some(PlannedMerge { batches, packing }) = due else { return Ok(false) };
     let offsets = batches[0].offsets.start..batches[batches.len() - 1].offsets.end;
     let wanted = offsets.clone();
     let _until_saved = context.memory.budgets.unsaved_seals.reserve(tail::size_of(&batches).bytes).await;
     let encoded = context.encode(tail::output_limit(&batches).writing_memory(), move || {
-        let segments = write::encode(&write::gather(&spec, &batches, &wanted)?, Kind::Merge)?;
+        let segments = write::encode(&write::gather(&spec, &batches, &wanted)?, WriteKind::Merge)?;
         assert!(segments.len() <= 1, "merged checkpoints outgrew one file");
         segments
             .into_iter()
             .map(|segment| Ok((segment.describe(FileId::default())?, segment)))
             .collect::<Result<_, _>>()
     });
-    let files = encoded.await.inspect_err(|error| slot.discard_if_damaged(&offsets, error))?;
-    let files = saver.store_segments(slot, Kind::Merge, packing, files).await;
+    let files = encoded.await.inspect_err(|error| state.discard_if_damaged(&offsets, error))?;
+    let files = saver.store_segments(state, WriteKind::Merge, packing, files).await;
     let merge = |mut files: Vec<_>| {
         let offsets = offsets.clone();
-        TableOp::MergeCheckpoints(Merge { partition: slot.partition, epoch, merges, offsets, file: files.pop() })
+        TableOp::MergeCheckpoints(Merge { partition: state.partition, epoch, merges, offsets, file: files.pop() })
     };
-    saver.save(slot, Kind::Merge, &offsets, files, merge).await?;
+    saver.save(state, WriteKind::Merge, &offsets, files, merge).await?;
     metrics::counter!("baton_ingest_merges_total").increment(1);
     Ok(true)
 }

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 /// A file larger than this is an object of its own, since its request costs little beside its bytes.
-const LARGEST_PACKED_BYTES: usize = 1 << 20;
+const MAX_PACKED_BYTES: usize = 1 << 20;
 /// A pack takes no more files once it has this many bytes.
 const FULL_PACK_BYTES: usize = 16 << 20;
 /// The time for the partitions that one tick wakes to begin encoding, in percent of the checkpoint interval.
@@ -24,16 +24,16 @@ const SETTLING_PERCENT: u32 = 1;
 /// The longest that a checkpoint waits for those that are still being encoded, in percent of the checkpoint interval.
 const STRAGGLERS_PERCENT: u32 = 25;
 /// The longest that a merge waits for a checkpoint to share a pack with, in percent of the checkpoint interval.
-const UNHURRIED_PERCENT: u32 = 150;
+const MERGE_WAIT_PERCENT: u32 = 150;
 
 /// A file that has not been written, and so has no id yet.
 #[derive(Clone)]
-pub struct Unwritten {
+pub struct UnwrittenFile {
     pub bytes: Bytes,
     pub checksum: u64,
 }
 
-impl Unwritten {
+impl UnwrittenFile {
     fn named(&self, id: FileId) -> FileRef {
         FileRef { id, bytes: self.bytes.len() as u64, checksum: self.checksum, packed: None }
     }
@@ -41,7 +41,7 @@ impl Unwritten {
 
 /// A file that waits for its pack.
 struct Queued {
-    file: Unwritten,
+    file: UnwrittenFile,
     has_rejects: bool,
     written: oneshot::Sender<Result<FileRef, StoreError>>,
 }
@@ -50,7 +50,7 @@ struct Queued {
 #[derive(Default)]
 struct Demand {
     has_files: bool,
-    is_prompt: bool,
+    is_urgent: bool,
     /// How many checkpoints are being encoded.
     encoding: usize,
 }
@@ -82,20 +82,20 @@ impl Packer {
     }
 
     /// Writes a file to deep storage under a new id.
-    pub async fn write_file(&self, file: &Unwritten, packing: Packing) -> Result<FileRef, StoreError> {
-        if packing == Packing::Alone || file.bytes.len() > LARGEST_PACKED_BYTES {
+    pub async fn write_file(&self, file: &UnwrittenFile, packing: Packing) -> Result<FileRef, StoreError> {
+        if packing == Packing::Alone || file.bytes.len() > MAX_PACKED_BYTES {
             return self.write_alone(file).await;
         }
         let (written, outcome) = oneshot::channel();
         self.queue.lock().push(Queued { file: file.clone(), has_rejects: packing == Packing::WithRejects, written });
         self.demand.send_modify(|demand| {
             demand.has_files = true;
-            demand.is_prompt |= packing != Packing::Unhurried;
+            demand.is_urgent |= packing != Packing::NextPack;
         });
         outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("this node is stopping".into())))
     }
 
-    async fn write_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
+    async fn write_alone(&self, file: &UnwrittenFile) -> Result<FileRef, StoreError> {
         let id = self.context.new_file();
         self.context.deep.put_object(id, file.bytes.clone()).await.map(|()| file.named(id))
     }
@@ -105,14 +105,14 @@ impl Packer {
         let hundredth = self.context.config.checkpoint_interval / 100;
         loop {
             self.wait_for(Duration::MAX, |demand| demand.has_files).await;
-            self.wait_for(hundredth * UNHURRIED_PERCENT, |demand| demand.is_prompt).await;
+            self.wait_for(hundredth * MERGE_WAIT_PERCENT, |demand| demand.is_urgent).await;
             sleep(hundredth * SETTLING_PERCENT).await;
             self.wait_for(hundredth * STRAGGLERS_PERCENT, |demand| demand.encoding == 0).await;
             // The last checkpoint to be encoded is still on its way to the queue.
             sleep(hundredth * SETTLING_PERCENT).await;
             self.demand.send_modify(|demand| {
                 demand.has_files = false;
-                demand.is_prompt = false;
+                demand.is_urgent = false;
             });
             let mut queued = std::mem::take(&mut *self.queue.lock());
             queued.retain(|file| !file.written.is_closed());

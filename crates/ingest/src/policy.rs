@@ -28,7 +28,7 @@ pub fn first_seal_share(table: TableId, partition: Partition) -> f64 {
 }
 
 /// The oldest of the unsealed batches, if it is time to seal them. They end with the batch that reaches one of `limits`.
-/// The limits, and the wait beyond the lag, are multiplied by `share`. If `pressed`, even the newest batches are due.
+/// The limits, and the wait beyond the lag, are multiplied by `share`. If `under_pressure`, even the newest batches are due.
 pub fn seal<'a>(
     config: &Config,
     limits: FileLimits,
@@ -36,23 +36,23 @@ pub fn seal<'a>(
     share: f64,
     unsealed: &'a [Arc<TailBatch>],
     now: Millis,
-    pressed: bool,
+    under_pressure: bool,
 ) -> Option<&'a [Arc<TailBatch>]> {
     let lag = (config.seal_lag.as_millis() as Millis).min(chunk / 2);
-    let ripe = unsealed.iter().take_while(|batch| pressed || now - batch.saved_at >= lag).count();
+    let old_enough = unsealed.iter().take_while(|batch| under_pressure || now - batch.saved_at >= lag).count();
     let (mut rows, mut bytes) = (0, 0);
-    let full = unsealed[..ripe].iter().position(|batch| {
+    let full = unsealed[..old_enough].iter().position(|batch| {
         rows += batch.rows;
         bytes += batch.decoded_bytes();
         rows as f64 >= limits.rows as f64 * share || bytes as f64 >= limits.bytes as f64 * share
     });
     let longest_wait = lag + ((chunk - lag) as f64 * share) as Millis;
-    let overdue = ripe > 0 && (pressed || now - unsealed[0].saved_at >= longest_wait);
-    full.map(|last| last + 1).or(overdue.then_some(ripe)).map(|count| &unsealed[..count])
+    let overdue = old_enough > 0 && (under_pressure || now - unsealed[0].saved_at >= longest_wait);
+    full.map(|last| last + 1).or(overdue.then_some(old_enough)).map(|count| &unsealed[..count])
 }
 
 /// A checkpoint that is in memory.
-pub struct Unsealed<'a> {
+pub struct HeldCheckpoint<'a> {
     pub batch: &'a Arc<TailBatch>,
     pub is_packed: bool,
 }
@@ -63,27 +63,27 @@ pub enum Packing {
     /// The file is an object of its own.
     Alone,
     /// The file goes into a pack, as soon as the other checkpoints of this tick are ready.
-    Prompt,
+    ThisTick,
     /// The file goes into whichever pack is written next, since no query waits for it.
-    Unhurried,
+    NextPack,
     /// The file is written as promptly as a checkpoint, in a pack that has only rejected events.
     WithRejects,
 }
 
 /// Consecutive checkpoints that are to become one.
-pub struct Merging {
+pub struct PlannedMerge {
     pub batches: Vec<Arc<TailBatch>>,
     pub packing: Packing,
 }
 
 /// The merge that is due, if any. Checkpoints that are older than a pack's lifetime go first. Thin ones wait for half
 /// of `seal_lag`, because cached results are updated from them until then.
-pub fn merge(config: &Config, checkpoints: &[Unsealed], now: Millis) -> Option<Merging> {
-    let is_older = |it: &Unsealed, age: std::time::Duration| now - it.batch.saved_at >= age.as_millis() as Millis;
-    let is_expired = |it: &Unsealed| is_older(it, config.pack_lifetime);
-    let is_ripe = |it: &Unsealed| is_older(it, config.seal_lag / 2) || is_expired(it);
-    let follows = |one: &Unsealed, next: &Unsealed| one.batch.offsets.end == next.batch.offsets.start;
-    let merging = |run: &[Unsealed], packing| {
+pub fn merge(config: &Config, checkpoints: &[HeldCheckpoint], now: Millis) -> Option<PlannedMerge> {
+    let is_older = |it: &HeldCheckpoint, age: std::time::Duration| now - it.batch.saved_at >= age.as_millis() as Millis;
+    let is_expired = |it: &HeldCheckpoint| is_older(it, config.pack_lifetime);
+    let is_old_enough = |it: &HeldCheckpoint| is_older(it, config.seal_lag / 2) || is_expired(it);
+    let follows = |one: &HeldCheckpoint, next: &HeldCheckpoint| one.batch.offsets.end == next.batch.offsets.start;
+    let merging = |run: &[HeldCheckpoint], packing| {
         let (mut rows, mut bytes) = (0, 0);
         let batches = run.iter().map(|it| it.batch.clone()).take_while(|batch| {
             let has_room = rows < MERGED.rows && bytes < MERGED.bytes;
@@ -91,28 +91,29 @@ pub fn merge(config: &Config, checkpoints: &[Unsealed], now: Millis) -> Option<M
             bytes += batch.decoded_bytes();
             has_room
         });
-        Merging { batches: batches.collect(), packing }
+        PlannedMerge { batches: batches.collect(), packing }
     };
     if let Some(first) = checkpoints.iter().position(|it| it.is_packed && is_expired(it)) {
-        let mut runs = checkpoints[first..].chunk_by(|one, next| follows(one, next) && next.is_packed && is_ripe(next));
+        let mut runs =
+            checkpoints[first..].chunk_by(|one, next| follows(one, next) && next.is_packed && is_old_enough(next));
         return runs.next().map(|run| merging(run, Packing::Alone));
     }
-    let is_thin = |it: &Unsealed| it.batch.rows <= THIN.rows && it.batch.decoded_bytes() <= THIN.bytes;
-    let may_merge = |it: &Unsealed| is_thin(it) && is_ripe(it) && !is_expired(it);
+    let is_thin = |it: &HeldCheckpoint| it.batch.rows <= THIN.rows && it.batch.decoded_bytes() <= THIN.bytes;
+    let may_merge = |it: &HeldCheckpoint| is_thin(it) && is_old_enough(it) && !is_expired(it);
     let mut runs = checkpoints.chunk_by(|one, next| follows(one, next) && may_merge(one) && may_merge(next));
-    runs.find(|run| run.len() >= config.merged_checkpoints.max(2)).map(|run| merging(run, Packing::Unhurried))
+    runs.find(|run| run.len() >= config.merged_checkpoints.max(2)).map(|run| merging(run, Packing::NextPack))
 }
 
 /// A node's use of memory, in bytes. Followed tails get half of the limit at most, and led tails get all the rest. So a
 /// leader never waits for memory that only another node's seal could free.
 #[derive(Clone, Copy, Debug)]
-pub struct Usage {
+pub struct MemoryUsage {
     pub limit: usize,
     pub led: usize,
     pub followed: usize,
 }
 
-impl Usage {
+impl MemoryUsage {
     fn room_to_lead(self) -> usize {
         self.limit - self.followed.min(self.limit / 2)
     }
@@ -136,7 +137,7 @@ impl Usage {
     }
 
     /// Whether to seal at once. This holds whenever reading has had to stop, so that reading always starts again.
-    pub fn is_pressed(self) -> bool {
+    pub fn is_under_pressure(self) -> bool {
         self.led >= self.room_to_lead() / 2
     }
 }
@@ -175,9 +176,9 @@ mod tests {
     fn seals_leave_the_newest_rows_unless_memory_is_short() {
         let config = config();
         let limits = FileLimits { rows: config.seal_rows, bytes: u64::MAX };
-        let sealed = |rows, seconds: usize, chunk, pressed| {
+        let sealed = |rows, seconds: usize, chunk, under_pressure| {
             let unsealed = batches(vec![rows; seconds + 1]);
-            seal(&config, limits, chunk, 1.0, &unsealed, seconds as Millis * SECOND, pressed).map(<[_]>::len)
+            seal(&config, limits, chunk, 1.0, &unsealed, seconds as Millis * SECOND, under_pressure).map(<[_]>::len)
         };
         assert_eq!(sealed(10_000, 78, 10 * MINUTE, false), None);
         assert_eq!(sealed(10_000, 79, 10 * MINUTE, false), Some(50));
@@ -213,26 +214,27 @@ mod tests {
     #[test]
     fn thin_checkpoints_are_merged_and_old_ones_leave_their_packs() {
         let due = |batches: &[Arc<TailBatch>], unpacked: usize, seconds: Millis| {
-            let unsealed = batches.iter().enumerate().map(|(i, batch)| Unsealed { batch, is_packed: i >= unpacked });
-            let Merging { batches, packing } = merge(&config(), &unsealed.collect::<Vec<_>>(), seconds * SECOND)?;
+            let unsealed =
+                batches.iter().enumerate().map(|(i, batch)| HeldCheckpoint { batch, is_packed: i >= unpacked });
+            let PlannedMerge { batches, packing } = merge(&config(), &unsealed.collect::<Vec<_>>(), seconds * SECOND)?;
             Some((batches[0].offsets.start.0, batches.len(), packing))
         };
         let mut thin = batches([1; 40]);
         assert_eq!(due(&thin, 0, 29), None);
-        assert_eq!(due(&thin, 0, 30), Some((0, 16, Packing::Unhurried)));
+        assert_eq!(due(&thin, 0, 30), Some((0, 16, Packing::NextPack)));
         assert_eq!(due(&batches([5_000; 40]), 0, 899), None);
         assert_eq!(due(&batches([5_000; 40]), 3, 903), Some((3, 20, Packing::Alone)));
         assert_eq!(due(&thin[..1], 0, 900), Some((0, 1, Packing::Alone)));
         assert_eq!(due(&thin, 40, 2_000), None, "what has left its pack does not go back into one");
         thin.remove(10);
-        assert_eq!(due(&thin, 0, 100), Some((11, 29, Packing::Unhurried)), "no merge spans a gap");
+        assert_eq!(due(&thin, 0, 100), Some((11, 29, Packing::NextPack)), "no merge spans a gap");
     }
 
     #[test]
     fn a_leader_that_cannot_read_is_sealing_and_followers_cannot_starve_it() {
         for (led, followed) in (0..120).flat_map(|led| (0..120).map(move |followed| (led, followed))) {
-            let usage = Usage { limit: 100, led, followed };
-            assert!(usage.may_read() || usage.is_pressed());
+            let usage = MemoryUsage { limit: 100, led, followed };
+            assert!(usage.may_read() || usage.is_under_pressure());
             assert!(usage.may_read() || led >= 50);
         }
     }

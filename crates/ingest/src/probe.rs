@@ -21,20 +21,20 @@ const DOUBTFUL_AFTER: Duration = Duration::from_secs(1);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 /// After a slow probe, this many must be answered promptly before the node is fine. So when an outage for everybody
 /// ends, no node is still cut off by the time that the first is fine.
-const PROOFS: u8 = 5;
+const PROBES_TO_RECOVER: u8 = 5;
 
 /// What the probes so far have shown.
 #[derive(Default)]
 struct Probes {
     unanswered_since: Option<Instant>,
     answered_at: Option<Instant>,
-    proofs_owed: u8,
+    probes_to_recover: u8,
 }
 
 impl Probes {
     fn answered(&mut self, now: Instant) {
         let was_prompt = self.unanswered_since.take().is_some_and(|since| now - since < DOUBTFUL_AFTER);
-        self.proofs_owed = if was_prompt { self.proofs_owed.saturating_sub(1) } else { PROOFS };
+        self.probes_to_recover = if was_prompt { self.probes_to_recover.saturating_sub(1) } else { PROBES_TO_RECOVER };
         self.answered_at = Some(now);
     }
 
@@ -42,7 +42,7 @@ impl Probes {
     fn reach(&self, now: Instant) -> Reach {
         if self.unanswered_since.is_some_and(|since| now - since >= CUT_OFF_AFTER) {
             Reach::CutOff
-        } else if self.proofs_owed == 0 && self.answered_at.is_some_and(|at| now - at < PAUSE + DOUBTFUL_AFTER) {
+        } else if self.probes_to_recover == 0 && self.answered_at.is_some_and(|at| now - at < PAUSE + DOUBTFUL_AFTER) {
             Reach::Fine
         } else {
             Reach::Doubtful

@@ -3,13 +3,13 @@
 use crate::{
     config::RETRY_PAUSE,
     context::Context,
-    held::Kind,
+    held::WriteKind,
     memory::{Charge, Headroom},
     pack::Packer,
+    partition::PartitionState,
     policy,
-    slot::Slot,
     source::{Cursor, FETCH_TIMEOUT, LogSource},
-    write::{self, Parser, Unstored},
+    write::{self, Parser, UnstoredRecords},
 };
 use baton_catalog::{Bookmarks, Cutoff, LogIdentity, LogPartition, RowDigest, Tail};
 use baton_decode::Schemas;
@@ -28,7 +28,7 @@ const PARSERS: usize = 16;
 /// The pause after a schema registry has failed. It is longer than other pauses, since every partition asks the same registry.
 const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A reader that was at the log's end within this time can have little to fetch, so it reserves no memory for it.
-const RECENTLY: Duration = Duration::from_millis(500);
+const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(500);
 /// Parsing and encoding events takes up to this many times the bytes that they are charged, beside the events themselves.
 const ENCODING_COPIES: u64 = 4;
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
@@ -36,7 +36,7 @@ const ENCODING_COPIES: u64 = 4;
 const EXPECTED_GROWTH: usize = 2;
 
 /// A checkpoint that has been encoded, and not yet written or committed.
-pub struct Unsaved<'a> {
+pub struct UnsavedCheckpoint<'a> {
     pub offsets: Offsets,
     pub log: LogIdentity,
     pub bookmarks: Bookmarks,
@@ -46,7 +46,7 @@ pub struct Unsaved<'a> {
     /// The rows, unless none of the events gave any.
     pub file: Option<(SegmentMeta, Segment)>,
     pub digest: RowDigest,
-    pub unstored: Unstored,
+    pub unstored: UnstoredRecords,
     pub charge: Charge<'a>,
 }
 
@@ -64,24 +64,29 @@ impl Checkpointer {
     }
 
     /// Sends checkpoints from `tail.saved` on to `made`, until reading cannot go on from where it is. Returns the reason.
-    pub async fn read<'a>(&'a self, slot: &Slot, tail: &Tail, made: &mpsc::Sender<Unsaved<'a>>) -> LogError {
-        let spec = slot.held.borrow().spec.clone();
-        let mut cursor = self.source.cursor(slot, tail, tail.saved, &spec);
-        let log = tail.log_partition(&spec, slot.partition);
+    pub async fn read<'a>(
+        &'a self,
+        state: &PartitionState,
+        tail: &Tail,
+        made: &mpsc::Sender<UnsavedCheckpoint<'a>>,
+    ) -> LogError {
+        let spec = state.held.borrow().spec.clone();
+        let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
+        let log = tail.log_partition(&spec, state.partition);
         loop {
             let mut fetches = VecDeque::new();
             let mut charge = self.context.memory.charge();
             let ready = || made.capacity() > 0;
-            let gathered = self.gather(slot, &mut cursor, &mut fetches, &mut charge, ready).await;
-            let schemas = self.wait_for_schemas(slot, &spec.source, &log, fetches.make_contiguous()).await;
+            let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, ready).await;
+            let schemas = self.wait_for_schemas(state, &spec.source, &log, fetches.make_contiguous()).await;
             while !fetches.is_empty() {
                 let expected = self.packer.expect();
-                let encoded = self.checkpoint(slot, &log, &schemas, &mut fetches, &mut charge).await;
+                let encoded = self.checkpoint(state, &log, &schemas, &mut fetches, &mut charge).await;
                 drop(expected);
                 match encoded {
                     Ok(unsaved) => {
                         let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
-                        slot.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
+                        state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
                         _ = made.send(unsaved).await;
                     }
                     Err(error) => return LogError::Invalid(error.to_string()),
@@ -96,7 +101,7 @@ impl Checkpointer {
     /// Adds to `fetches` until a checkpoint is due: it is large, memory is full, or a tick has come and the saver is `ready`.
     async fn gather(
         &self,
-        slot: &Slot,
+        state: &PartitionState,
         cursor: &mut Cursor<'_>,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'_>,
@@ -117,12 +122,12 @@ impl Checkpointer {
                     break;
                 }
                 let why = "the ingester's memory is full, until what it holds is sealed and handed to servers";
-                slot.status.lock().reading = Some(Ingestion::Full(why.into()));
+                state.status.lock().reading = Some(Ingestion::Full(why.into()));
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
             let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_TIMEOUT };
-            let Ok(turn) = timeout_at(deadline, self.turn_to_fetch(slot, cursor)).await else { continue };
+            let Ok(turn) = timeout_at(deadline, self.turn_to_fetch(state, cursor)).await else { continue };
             if turn.is_some() && !self.context.make_room() {
                 continue;
             }
@@ -136,16 +141,16 @@ impl Checkpointer {
                 // The deadline has passed. The next turn of the loop decides whether a checkpoint is due.
                 Err(_) => {}
                 Ok(Ok(more)) => {
-                    charge.set(charge.bytes() + charged_bytes(&more, &slot.held.borrow().spec));
+                    charge.set(charge.bytes() + charged_bytes(&more, &state.held.borrow().spec));
                     if !more.offsets.is_empty() {
                         fetches.push_back(more);
                     }
-                    let mut status = slot.status.lock();
+                    let mut status = state.status.lock();
                     status.log_end = Some((cursor.end, Instant::now()));
                     status.reading = None;
                 }
                 Ok(Err(LogError::Unavailable(why))) => {
-                    slot.status.lock().cannot_read(format!("the log cannot be read: {why}"));
+                    state.status.lock().cannot_read(format!("the log cannot be read: {why}"));
                     sleep(RETRY_PAUSE).await;
                 }
                 Ok(Err(error)) => return Err(error),
@@ -156,9 +161,9 @@ impl Checkpointer {
 
     /// Reserves the memory for a fetch, if the partition is behind the built-in log. Otherwise hundreds of partitions would
     /// fetch into the same free memory. One that has caught up gets little, and Kafka's readers bound their own buffers.
-    async fn turn_to_fetch(&self, slot: &Slot, cursor: &mut Cursor<'_>) -> Option<Reservation> {
-        let spec = slot.held.borrow().spec.clone();
-        if spec.source.kafka.is_some() || cursor.caught_up.is_some_and(|at| at.elapsed() < RECENTLY) {
+    async fn turn_to_fetch(&self, state: &PartitionState, cursor: &mut Cursor<'_>) -> Option<Reservation> {
+        let spec = state.held.borrow().spec.clone();
+        if spec.source.kafka.is_some() || cursor.caught_up.is_some_and(|at| at.elapsed() < CAUGHT_UP_WITHIN) {
             return None;
         }
         let bytes = FETCH_BYTES + FETCH_RECORDS * policy::sparse_bytes(spec.columns.len());
@@ -174,11 +179,17 @@ impl Checkpointer {
     }
 
     /// The schemas that the fetched records name. This waits for as long as the registry fails.
-    async fn wait_for_schemas(&self, slot: &Slot, source: &Source, log: &LogPartition, fetches: &[Fetched]) -> Schemas {
+    async fn wait_for_schemas(
+        &self,
+        state: &PartitionState,
+        source: &Source,
+        log: &LogPartition,
+        fetches: &[Fetched],
+    ) -> Schemas {
         loop {
             match self.source.schemas(source, log, fetches).await {
                 Ok(schemas) => return schemas,
-                Err(error) => slot.status.lock().cannot_read(error.to_string()),
+                Err(error) => state.status.lock().cannot_read(error.to_string()),
             }
             sleep(REGISTRY_RETRY_PAUSE).await;
         }
@@ -188,15 +199,15 @@ impl Checkpointer {
     /// `charge` is reduced to their size.
     async fn checkpoint<'a>(
         &'a self,
-        slot: &Slot,
+        state: &PartitionState,
         log: &LogPartition,
         schemas: &Schemas,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
-    ) -> Result<Unsaved<'a>, baton_segment::Error> {
-        let partition = slot.partition;
-        let spec = slot.held.borrow().spec.clone();
-        let accepted_from = slot.held.borrow().accepted_from;
+    ) -> Result<UnsavedCheckpoint<'a>, baton_segment::Error> {
+        let partition = state.partition;
+        let spec = state.held.borrow().spec.clone();
+        let accepted_from = state.held.borrow().accepted_from;
         let columns = spec.columns.len() as u32;
         let may_grow = spec.is_shaped() || !spec.source.format.is_json();
         let expected_bytes = charge.bytes() * if may_grow { EXPECTED_GROWTH } else { 1 };
@@ -214,7 +225,7 @@ impl Checkpointer {
             let all = left[0].offsets.start..left[left.len() - 1].offsets.end;
             let cutoffs = vec![Cutoff { offsets: all.clone(), accepted_from }];
             let mut parser = Parser::new(&spec, &rows, &schemas, (partition, &log), cutoffs)?;
-            let mut taken = Taken { offsets: all.start..all.start, ..Taken::default() };
+            let mut taken = CheckpointRange { offsets: all.start..all.start, ..CheckpointRange::default() };
             while let Some(fetched) = left.pop_front_if(|_| taken.offsets.is_empty() || rows.memory() < most_bytes) {
                 parser.parse(&mut rows, &fetched, &all, |rows, step_bytes| {
                     if may_grow {
@@ -224,30 +235,30 @@ impl Checkpointer {
                 taken.add(&fetched);
             }
             let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));
-            let mut segments = write::encode(&rows, Kind::Checkpoint)?;
+            let mut segments = write::encode(&rows, WriteKind::Checkpoint)?;
             assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
             let file = segments.pop().map(described).transpose()?;
             let left_bytes: usize = left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
             Ok((taken, file, RowDigest(rows.digest()), parser.unstored, (left, left_bytes)))
         });
-        let (Taken { offsets, log, bookmarks }, file, digest, unstored, (left, left_bytes)) = encoded.await?;
+        let (CheckpointRange { offsets, log, bookmarks }, file, digest, unstored, (left, left_bytes)) = encoded.await?;
         *fetches = left;
         charge.set(left_bytes);
         let mut charge = self.context.memory.charge();
         charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + unstored.memory());
-        Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge })
+        Ok(UnsavedCheckpoint { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge })
     }
 }
 
 /// What a checkpoint records about the fetches that went into it.
 #[derive(Default)]
-struct Taken {
+struct CheckpointRange {
     offsets: Offsets,
     log: LogIdentity,
     bookmarks: Bookmarks,
 }
 
-impl Taken {
+impl CheckpointRange {
     fn add(&mut self, fetched: &Fetched) {
         // A gap would lose events, and an overlap would count them twice.
         debug_assert_eq!(self.offsets.end, fetched.offsets.start, "a checkpoint's fetches must follow each other");

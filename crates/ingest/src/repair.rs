@@ -7,10 +7,10 @@
 
 use crate::{
     context::Context,
-    held::Kind,
-    pack::Unwritten,
+    held::WriteKind,
+    pack::UnwrittenFile,
+    partition::PartitionState,
     save::Saver,
-    slot::Slot,
     source::LogSource,
     write::{self, Parser},
 };
@@ -25,7 +25,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::timeout};
 
 /// The most tail entries that are read from the log again at once. Each has all its rows in memory, uncompressed.
-const MOST_REREADS_AT_ONCE: u64 = 4;
+const MAX_REREADS_AT_ONCE: u64 = 4;
 /// A node with little memory for work reads only one tail entry again for each this many bytes of it.
 const WORK_BYTES_PER_REREAD: u64 = 256 << 20;
 /// The time allowed for reading all the events of one tail entry again, which may be a whole seal.
@@ -72,7 +72,7 @@ pub struct Repairer {
 
 impl Repairer {
     pub fn new(context: Arc<Context>, source: Arc<LogSource>, saver: Arc<Saver>) -> Self {
-        let rereads_at_once = (context.config.work_bytes / WORK_BYTES_PER_REREAD).clamp(1, MOST_REREADS_AT_ONCE);
+        let rereads_at_once = (context.config.work_bytes / WORK_BYTES_PER_REREAD).clamp(1, MAX_REREADS_AT_ONCE);
         Self { context, source, saver, rereaders: Semaphore::new(rereads_at_once as usize) }
     }
 
@@ -80,28 +80,33 @@ impl Repairer {
     /// if the tail still lists it.
     pub async fn keep_or_repair(
         &self,
-        slot: &Slot,
+        state: &PartitionState,
         entry: &TailEntry,
         file: FileRef,
         fetched: Result<Segment, FetchError>,
     ) -> Result<(), FetchError> {
         let segment = match fetched {
-            Err(FetchError::Damaged(damage)) => self.repair(slot, entry, file).await.map_err(|why| {
+            Err(FetchError::Damaged(damage)) => self.repair(state, entry, file).await.map_err(|why| {
                 FetchError::Damaged(format!("{damage}, and it cannot be rebuilt: {why}; see docs/guides/failures.md"))
             }),
             fetched => fetched.map(Some),
         };
-        slot.note_fetch(file.id, segment.as_ref().err());
+        state.note_fetch(file.id, segment.as_ref().err());
         if let Some(segment) = segment? {
-            slot.held.send_modify(|held| held.supply(file.id, segment, self.context.clock()));
+            state.held.send_modify(|held| held.supply(file.id, segment, self.context.clock()));
         }
         Ok(())
     }
 
     /// Returns the restored file, or `None` if other files have taken its place.
-    async fn repair(&self, slot: &Slot, entry: &TailEntry, file: FileRef) -> Result<Option<Segment>, RepairError> {
+    async fn repair(
+        &self,
+        state: &PartitionState,
+        entry: &TailEntry,
+        file: FileRef,
+    ) -> Result<Option<Segment>, RepairError> {
         let (copy, tail) = {
-            let held = slot.held.borrow();
+            let held = state.held.borrow();
             (held.copy(file.id).cloned(), held.tail.clone())
         };
         if !is_listed(&tail, entry) {
@@ -109,9 +114,9 @@ impl Repairer {
         }
         let good = match copy {
             Some(copy) => copy,
-            None => match self.rebuild(slot, &tail, entry, file).await? {
+            None => match self.rebuild(state, &tail, entry, file).await? {
                 Rebuilt::SameFile(segment) => segment,
-                Rebuilt::SameRows(segments) => return self.rewrite(slot, entry, file, segments).await.map(|()| None),
+                Rebuilt::SameRows(segments) => return self.rewrite(state, entry, file, segments).await.map(|()| None),
                 Rebuilt::OtherRows => return Err(RepairError::OtherRows),
             },
         };
@@ -124,7 +129,7 @@ impl Repairer {
     /// Replaces the files of a tail entry, of which one is `damaged`, with `new` ones that have the same rows.
     async fn rewrite(
         &self,
-        slot: &Slot,
+        state: &PartitionState,
         entry: &TailEntry,
         damaged: FileRef,
         new: Vec<Segment>,
@@ -132,12 +137,13 @@ impl Repairer {
         let mut files = Vec::new();
         for segment in new {
             let described = segment.describe(FileId::default())?;
-            let unwritten = Unwritten { bytes: segment.bytes().clone(), checksum: described.file.checksum };
+            let unwritten = UnwrittenFile { bytes: segment.bytes().clone(), checksum: described.file.checksum };
             let file = self.saver.try_store_alone(&unwritten).await?;
             files.push(SegmentMeta { file, ..described });
         }
-        let rewrite = Rewrite { partition: slot.partition, damaged: damaged.id, offsets: entry.offsets.clone(), files };
-        match self.saver.commit(slot, TableOp::Rewrite(rewrite), |tail| !is_listed(tail, entry)).await {
+        let rewrite =
+            Rewrite { partition: state.partition, damaged: damaged.id, offsets: entry.offsets.clone(), files };
+        match self.saver.commit(state, TableOp::Rewrite(rewrite), |tail| !is_listed(tail, entry)).await {
             Some(refusal) => Err(RepairError::Refused(refusal)),
             None => Ok(()),
         }
@@ -146,13 +152,13 @@ impl Repairer {
     /// Encodes a tail entry's rows again, from memory or else from the log, and compares the result with `file`.
     pub async fn rebuild(
         &self,
-        slot: &Slot,
+        state: &PartitionState,
         tail: &Tail,
         entry: &TailEntry,
         file: FileRef,
     ) -> Result<Rebuilt, RepairError> {
         let offsets = &entry.offsets;
-        let kind = if offsets.end <= tail.sealed { Kind::Seal } else { Kind::Checkpoint };
+        let kind = if offsets.end <= tail.sealed { WriteKind::Seal } else { WriteKind::Checkpoint };
         let is_same_file = |segment: &&Segment| FileRef { packed: file.packed, ..segment.file_ref(file.id) } == file;
         let compare = |segments: Vec<Segment>, has_same_rows: bool| match segments.iter().find(is_same_file) {
             Some(same) => Rebuilt::SameFile(same.clone()),
@@ -160,7 +166,7 @@ impl Repairer {
             None => Rebuilt::OtherRows,
         };
         let (spec, batches) = {
-            let held = slot.held.borrow();
+            let held = state.held.borrow();
             (held.spec_of(tail, file.id), held.select(offsets).map(<[_]>::to_vec))
         };
         if let Ok(batches) = batches {
@@ -173,11 +179,11 @@ impl Repairer {
         }
         let _turn = self.rereaders.acquire().await;
         let reread = timeout(REREAD_TIMEOUT, async {
-            let definitions = slot.held.borrow().definitions_of(slot.partition, offsets);
-            let mut rows = Rows::of_partition(&spec, slot.partition);
+            let definitions = state.held.borrow().definitions_of(state.partition, offsets);
+            let mut rows = Rows::of_partition(&spec, state.partition);
             for (share, definition) in definitions {
                 let definition = Arc::new(definition.connected_as(&spec));
-                rows = self.reread(slot, tail, share, offsets.end, definition, rows).await?;
+                rows = self.reread(state, tail, share, offsets.end, definition, rows).await?;
             }
             Ok::<_, RepairError>(rows)
         });
@@ -192,15 +198,15 @@ impl Repairer {
     /// Adds the rows that the log's records at `offsets` give by one `definition`. Their tail entry ends at `entry_end`.
     async fn reread(
         &self,
-        slot: &Slot,
+        state: &PartitionState,
         tail: &Tail,
         offsets: Offsets,
         entry_end: Offset,
         definition: Arc<TableSpec>,
         mut rows: Rows,
     ) -> Result<Rows, RepairError> {
-        let partition = slot.partition;
-        let mut cursor = self.source.cursor(slot, tail, offsets.start, &definition);
+        let partition = state.partition;
+        let mut cursor = self.source.cursor(state, tail, offsets.start, &definition);
         let log = tail.log_partition(&definition, partition);
         while cursor.position < offsets.end {
             match cursor.fetch().await {
@@ -220,7 +226,7 @@ impl Repairer {
                 Err(LogError::Lost { resume, .. })
                     if (cursor.position.0 + 1..entry_end.0).contains(&tail.our_offset(resume).0) =>
                 {
-                    cursor = self.source.cursor(slot, tail, tail.our_offset(resume), &definition);
+                    cursor = self.source.cursor(state, tail, tail.our_offset(resume), &definition);
                 }
                 Err(error) => return Err(error.into()),
             }

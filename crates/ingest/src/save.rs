@@ -4,10 +4,10 @@
 use crate::{
     config::RETRY_PAUSE,
     context::Context,
-    held::Kind,
-    pack::{Packer, Unwritten},
+    held::WriteKind,
+    pack::{Packer, UnwrittenFile},
+    partition::PartitionState,
     policy::Packing,
-    slot::Slot,
 };
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
@@ -20,9 +20,9 @@ use tokio::time::{sleep, timeout};
 /// The timeout of one attempt at a commit. Sending it again is safe, since the catalog takes an offset only once.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a refusal, how long to wait for the newer version of the tail that explains it.
-const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
+const NEWER_TAIL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A write or a commit that takes longer than this is reported as the partition's problem.
-const SLOW: Duration = Duration::from_secs(3);
+const SLOW_AFTER: Duration = Duration::from_secs(3);
 
 type Files = Vec<(SegmentMeta, Segment)>;
 
@@ -55,27 +55,41 @@ impl Saver {
     }
 
     /// Makes one attempt to write a file as an object of its own.
-    pub async fn try_store_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
+    pub async fn try_store_alone(&self, file: &UnwrittenFile) -> Result<FileRef, StoreError> {
         self.packer.write_file(file, Packing::Alone).await
     }
 
     /// Writes a file until that succeeds, each time under a new id.
-    pub async fn store(&self, slot: &Slot, kind: Kind, packing: Packing, file: Unwritten) -> FileRef {
-        let say = |problem| slot.status.lock().note_saving(kind, Some(problem));
+    pub async fn store(
+        &self,
+        state: &PartitionState,
+        kind: WriteKind,
+        packing: Packing,
+        file: UnwrittenFile,
+    ) -> FileRef {
+        let note_problem = |problem| state.status.lock().note_saving(kind, Some(problem));
         loop {
-            match noting_delay(self.packer.write_file(&file, packing), || say("deep storage is slow".into())).await {
+            match noting_delay(self.packer.write_file(&file, packing), || note_problem("deep storage is slow".into()))
+                .await
+            {
                 Ok(written) => return written,
-                Err(error) => say(format!("deep storage cannot be written: {error}")),
+                Err(error) => note_problem(format!("deep storage cannot be written: {error}")),
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
     /// Writes all the `files`, and returns them with the ids under which they were written.
-    pub async fn store_segments(&self, slot: &Slot, kind: Kind, packing: Packing, mut files: Files) -> Files {
+    pub async fn store_segments(
+        &self,
+        state: &PartitionState,
+        kind: WriteKind,
+        packing: Packing,
+        mut files: Files,
+    ) -> Files {
         for (described, segment) in &mut files {
-            let file = Unwritten { bytes: segment.bytes().clone(), checksum: described.file.checksum };
-            described.file = self.store(slot, kind, packing, file).await;
+            let file = UnwrittenFile { bytes: segment.bytes().clone(), checksum: described.file.checksum };
+            described.file = self.store(state, kind, packing, file).await;
         }
         files
     }
@@ -84,15 +98,15 @@ impl Saver {
     /// offsets, since a reply may be lost and another leader may have saved the same offsets.
     pub async fn save(
         &self,
-        slot: &Slot,
-        kind: Kind,
+        state: &PartitionState,
+        kind: WriteKind,
         offsets: &Offsets,
         files: Files,
         op: impl FnOnce(Vec<SegmentMeta>) -> TableOp,
     ) -> Result<(), SaveError> {
-        let say = |problem| slot.status.lock().note_saving(kind, problem);
+        let note_problem = |problem| state.status.lock().note_saving(kind, problem);
         let (files, copies): (Vec<_>, _) = files.into_iter().map(|(it, copy)| (it.clone(), (it.file.id, copy))).unzip();
-        slot.held.send_modify(|held| held.offer(kind, copies));
+        state.held.send_modify(|held| held.offer(kind, copies));
 
         let op = op(files.clone());
         let moved_on = |tail: &Tail| match &op {
@@ -100,43 +114,48 @@ impl Saver {
             TableOp::Seal { .. } => offsets.start < tail.sealed,
             _ => offsets.start < tail.saved,
         };
-        let commit = self.commit(slot, op.clone(), moved_on);
-        let refusal = noting_delay(commit, || say(Some("no coordinator commits".into()))).await;
-        say(None);
-        let tail = slot.held.borrow().tail.clone();
+        let commit = self.commit(state, op.clone(), moved_on);
+        let refusal = noting_delay(commit, || note_problem(Some("no coordinator commits".into()))).await;
+        note_problem(None);
+        let tail = state.held.borrow().tail.clone();
         // The catalog does not keep all of a file's description, so only the files themselves are compared.
         let are_ours = |listed: &[SegmentMeta]| listed.iter().map(|it| it.file).eq(files.iter().map(|it| it.file));
         match tail.entries_in(offsets) {
             [entry] if entry.offsets == *offsets && are_ours(&entry.files) => Ok(()),
             // A seal that has been handed off already is in the tail no more. Who wrote it makes no difference.
-            _ if kind == Kind::Seal && tail.cut >= offsets.end => Ok(()),
+            _ if kind == WriteKind::Seal && tail.cut >= offsets.end => Ok(()),
             _ => Err(refusal.map_or(SaveError::Superseded, SaveError::Refused)),
         }
     }
 
     /// Sends `op` until the tail has `moved_on`, by this op or another, or the op is refused. A refusal does not show that
     /// the op had no effect: an earlier attempt may have been carried out.
-    pub async fn commit(&self, slot: &Slot, op: TableOp, moved_on: impl Fn(&Tail) -> bool) -> Option<Refusal> {
-        let news = || slot.until(|held| moved_on(&held.tail).then_some(()));
-        let save = Save { table: slot.table, partition: slot.partition, op };
+    pub async fn commit(
+        &self,
+        state: &PartitionState,
+        op: TableOp,
+        moved_on: impl Fn(&Tail) -> bool,
+    ) -> Option<Refusal> {
+        let newer_tail = || state.until(|held| moved_on(&held.tail).then_some(()));
+        let save = Save { table: state.table, partition: state.partition, op };
         loop {
             let reply = tokio::select! {
                 biased;
-                () = news() => return None,
+                () = newer_tail() => return None,
                 reply = self.coordinator.call(save.clone(), COMMIT_TIMEOUT) => reply,
             };
             match reply {
                 Ok(tail) => {
-                    slot.held.send_if_modified(|held| held.learn(&tail, self.context.clock()));
+                    state.held.send_if_modified(|held| held.learn(&tail, self.context.clock()));
                     return None;
                 }
                 Err(CallError::Refused(Refusal::Fenced)) => {
-                    tracing::warn!(table = %slot.table, partition = %slot.partition, "fenced");
+                    tracing::warn!(table = %state.table, partition = %state.partition, "fenced");
                     // Another leader has been named. This task is cancelled as soon as this node hears of the new epoch.
                     return std::future::pending().await;
                 }
                 Err(CallError::Refused(refusal)) => {
-                    _ = timeout(NEWS_TIMEOUT, news()).await;
+                    _ = timeout(NEWER_TAIL_TIMEOUT, newer_tail()).await;
                     return Some(refusal);
                 }
                 Err(_) => sleep(RETRY_PAUSE).await,
@@ -145,10 +164,10 @@ impl Saver {
     }
 }
 
-/// Awaits `work`, and calls `note` if it takes longer than [`SLOW`].
+/// Awaits `work`, and calls `note` if it takes longer than [`SLOW_AFTER`].
 async fn noting_delay<T>(work: impl Future<Output = T>, note: impl FnOnce()) -> T {
     let mut work = std::pin::pin!(work);
-    match timeout(SLOW, &mut work).await {
+    match timeout(SLOW_AFTER, &mut work).await {
         Ok(done) => done,
         Err(_) => {
             note();

@@ -1,6 +1,6 @@
 //! The scrub of the tails: it checks their files in deep storage a few at a time, and has the damaged ones repaired.
 
-use crate::{context::Context, repair::Repairer, slot::Slot};
+use crate::{context::Context, partition::PartitionState, repair::Repairer};
 use baton_catalog::TailEntry;
 use baton_holder::{FetchError, WantedFile};
 use baton_types::{FileId, SegmentMeta};
@@ -31,12 +31,13 @@ impl Pass {
 pub async fn choose_files(context: Arc<Context>) {
     let (mut waiting_pass, mut other_pass) = (Pass::default(), Pass::default());
     loop {
-        let slots = context.slots.read().clone();
-        let before: Vec<_> = slots.into_values().map(|slot| (slot.held.borrow().tail.clone(), slot.clone())).collect();
+        let partitions = context.partitions.read().clone();
+        let before: Vec<_> =
+            partitions.into_values().map(|state| (state.held.borrow().tail.clone(), state.clone())).collect();
         sleep(context.config.scrub_interval).await;
         let (mut waiting, mut others) = (BTreeSet::new(), BTreeSet::new());
-        for (before, slot) in &before {
-            let tail = slot.held.borrow().tail.clone();
+        for (before, state) in &before {
+            let tail = state.held.borrow().tail.clone();
             // Files from this interval are left out. Most are gone within a minute, and a follower has just read them.
             for entry in tail.entries_in(&(tail.cut..before.saved)) {
                 let is_waiting = entry.offsets.start == tail.cut && entry.offsets.end <= before.sealed;
@@ -45,25 +46,25 @@ pub async fn choose_files(context: Arc<Context>) {
             }
         }
         let chosen = [waiting_pass.next(waiting), other_pass.next(others)].concat();
-        for (_, slot) in &before {
-            let tail = slot.held.borrow().tail.clone();
+        for (_, state) in &before {
+            let tail = state.held.borrow().tail.clone();
             let files = tail.entries.iter().flat_map(|it| &it.files).map(|it| it.file);
-            slot.to_check.send_replace(files.filter(|it| chosen.contains(&it.object())).map(|it| it.id).collect());
+            state.to_check.send_replace(files.filter(|it| chosen.contains(&it.object())).map(|it| it.id).collect());
         }
     }
 }
 
 /// Checks one partition's chosen files. It checks them all at once, so that the reads of one pack share a request.
-pub async fn check_files(context: &Context, repairer: &Repairer, slot: &Slot) {
-    let mut to_check = slot.to_check.subscribe();
+pub async fn check_files(context: &Context, repairer: &Repairer, state: &PartitionState) {
+    let mut to_check = state.to_check.subscribe();
     while to_check.changed().await.is_ok() {
         let chosen = to_check.borrow_and_update().clone();
-        let tail = slot.held.borrow().tail.clone();
+        let tail = state.held.borrow().tail.clone();
         let files = tail.entries.iter().flat_map(|entry| entry.files.iter().map(move |it| (entry, it)));
         let files = files.filter(|(_, it)| chosen.contains(&it.file.id));
-        let checks: Vec<_> = files.map(|(entry, file)| check(context, repairer, slot, entry, file)).collect();
+        let checks: Vec<_> = files.map(|(entry, file)| check(context, repairer, state, entry, file)).collect();
         for error in join_all(checks).await.into_iter().filter_map(Result::err) {
-            tracing::warn!(table = %slot.table, partition = %slot.partition, %error, "a check failed");
+            tracing::warn!(table = %state.table, partition = %state.partition, %error, "a check failed");
         }
     }
 }
@@ -72,7 +73,7 @@ pub async fn check_files(context: &Context, repairer: &Repairer, slot: &Slot) {
 async fn check(
     context: &Context,
     repairer: &Repairer,
-    slot: &Slot,
+    state: &PartitionState,
     entry: &TailEntry,
     file: &SegmentMeta,
 ) -> Result<(), FetchError> {
@@ -80,8 +81,8 @@ async fn check(
     let fetched = context.deep.fetch(WantedFile::Exactly(file.file)).await;
     drop(memory);
     if fetched.is_ok() && !context.memory.usage().has_room_for_copies() {
-        slot.note_fetch(file.file.id, None);
+        state.note_fetch(file.file.id, None);
         return Ok(());
     }
-    repairer.keep_or_repair(slot, entry, file.file, fetched).await
+    repairer.keep_or_repair(state, entry, file.file, fetched).await
 }

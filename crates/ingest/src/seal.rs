@@ -3,11 +3,11 @@
 
 use crate::{
     context::Context,
-    held::Kind,
+    held::WriteKind,
     merge,
+    partition::PartitionState,
     policy::{self, Packing},
     save::{SaveError, Saver},
-    slot::Slot,
     write,
 };
 use baton_catalog::TableOp;
@@ -19,15 +19,15 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// How often each partition checks whether a seal, a merge or a drop is due.
-const LOOK: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The largest seal, in decoded bytes. A seal is fetched whole, by servers whose memory this node does not know.
-const MOST_SEAL_BYTES: u64 = 64 << 20;
+const MAX_SEAL_BYTES: u64 = 64 << 20;
 /// After each ingester that has died while it sealed, seals are this many times smaller.
 const SHRINK_PER_FAILURE: u64 = 4;
 /// Seals that were made smaller double in size again after each this many that succeed.
 const SEALS_PER_DOUBLING: u64 = 8;
 /// The pause before a seal that other ingesters have failed at doubles with each of them, up to eight seconds.
-const MOST_PAUSE_DOUBLINGS: u32 = 4;
+const MAX_PAUSE_DOUBLINGS: u32 = 4;
 
 /// Makes the seals and merges of the partitions that this node leads.
 pub struct Sealer {
@@ -37,50 +37,57 @@ pub struct Sealer {
 
 impl Sealer {
     /// Seals and merges whatever is due, until it is cancelled at the end of `epoch`.
-    pub async fn run(&self, slot: &Slot, epoch: Epoch) {
-        let largest = FileLimits { rows: self.context.config.seal_rows, bytes: MOST_SEAL_BYTES }
+    pub async fn run(&self, state: &PartitionState, epoch: Epoch) {
+        let largest = FileLimits { rows: self.context.config.seal_rows, bytes: MAX_SEAL_BYTES }
             .within(self.context.memory.budgets.seals.total());
         // Seals are this many times smaller than the largest.
         let mut divisor = 1;
         let mut sealed_in_term = 0u64;
-        let mut changes = slot.held.subscribe();
+        let mut changes = state.held.subscribe();
         loop {
-            let failures = slot.status.lock().failed_seals;
+            let failures = state.status.lock().failed_seals;
             divisor = divisor.max(SHRINK_PER_FAILURE.saturating_pow(failures));
             let limits = FileLimits { rows: largest.rows / divisor, bytes: largest.bytes / divisor };
             // A lost file can be given up only when all before it has been handed off.
-            let pressed = self.context.memory.usage().is_pressed() || slot.has_lost();
+            let under_pressure = self.context.memory.usage().is_under_pressure() || state.has_lost();
             let (due, is_fetching) = {
                 let held = changes.borrow_and_update();
                 let sealed = held.tail.sealed;
                 let now = self.context.clock().steady;
                 let share =
-                    if sealed_in_term == 0 { policy::first_seal_share(slot.table, slot.partition) } else { 1.0 };
-                let batches =
-                    policy::seal(&self.context.config, limits, held.spec.chunk.0, share, held.sealable(), now, pressed);
+                    if sealed_in_term == 0 { policy::first_seal_share(state.table, state.partition) } else { 1.0 };
+                let batches = policy::seal(
+                    &self.context.config,
+                    limits,
+                    held.spec.chunk.0,
+                    share,
+                    held.sealable(),
+                    now,
+                    under_pressure,
+                );
                 let due = batches.map(|batches| (held.spec.clone(), batches.to_vec(), sealed));
                 (due, held.reach(sealed) < held.tail.saved)
             };
             if due.is_none() {
-                match merge::run_if_due(&self.context, &self.saver, slot, epoch).await {
+                match merge::run_if_due(&self.context, &self.saver, state, epoch).await {
                     Ok(true) => continue,
                     Ok(false) => {}
                     Err(error) => {
-                        tracing::warn!(table = %slot.table, partition = %slot.partition, why = error.to_string(), "not merged");
-                        sleep(LOOK).await;
+                        tracing::warn!(table = %state.table, partition = %state.partition, why = error.to_string(), "not merged");
+                        sleep(POLL_INTERVAL).await;
                     }
                 }
             }
             if due.is_none() && is_fetching {
                 // An inherited tail that does not fit is fetched and sealed in turns, so each turn must be quick.
-                _ = timeout(LOOK, changes.changed()).await;
+                _ = timeout(POLL_INTERVAL, changes.changed()).await;
                 continue;
             }
             if let Some((spec, batches, from)) = due {
                 if sealed_in_term == 0 {
-                    announce(slot, from, failures).await;
+                    announce(state, from, failures).await;
                 }
-                match self.seal_batches(slot, epoch, spec, batches, from).await {
+                match self.seal_batches(state, epoch, spec, batches, from).await {
                     Ok(()) => {
                         sealed_in_term += 1;
                         if sealed_in_term.is_multiple_of(SEALS_PER_DOUBLING) {
@@ -89,18 +96,18 @@ impl Sealer {
                         continue;
                     }
                     Err(error) => {
-                        tracing::warn!(table = %slot.table, partition = %slot.partition, why = error.to_string(), "not sealed");
+                        tracing::warn!(table = %state.table, partition = %state.partition, why = error.to_string(), "not sealed");
                     }
                 }
             }
-            sleep(LOOK).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
     /// Encodes, stores and commits one seal. It takes fewer of the batches if they come out much larger together than apart.
     async fn seal_batches(
         &self,
-        slot: &Slot,
+        state: &PartitionState,
         epoch: Epoch,
         spec: Arc<TableSpec>,
         mut batches: Vec<Arc<TailBatch>>,
@@ -110,27 +117,27 @@ impl Sealer {
         let (offsets, files) = loop {
             let offsets = from..batches[batches.len() - 1].offsets.end;
             let (spec, taken, wanted) = (spec.clone(), batches.clone(), offsets.clone());
-            slot.status.lock().seal_from = Some(from);
+            state.status.lock().seal_from = Some(from);
             let encoded = self.context.encode(output_limit(&batches).writing_memory(), move || {
                 let mut rows = write::gather(&spec, &taken, &wanted)?;
                 limit_output(&mut rows, &taken);
                 let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
-                write::encode(&rows, Kind::Seal)?.into_iter().map(described).collect()
+                write::encode(&rows, WriteKind::Seal)?.into_iter().map(described).collect()
             });
             let encoded = encoded.await;
-            slot.status.lock().seal_from = None;
+            state.status.lock().seal_from = None;
             match encoded {
                 Err(Error::TooLarge) => batches.truncate(batches.len() / 2),
                 Err(error) => {
-                    slot.discard_if_damaged(&offsets, &error);
+                    state.discard_if_damaged(&offsets, &error);
                     return Err(error.into());
                 }
                 Ok(files) => break (offsets, files),
             }
         };
-        let seal = |files| TableOp::Seal { partition: slot.partition, epoch, offsets: offsets.clone(), files };
-        let files = self.saver.store_segments(slot, Kind::Seal, Packing::Alone, files).await;
-        self.saver.save(slot, Kind::Seal, &offsets, files, seal).await?;
+        let seal = |files| TableOp::Seal { partition: state.partition, epoch, offsets: offsets.clone(), files };
+        let files = self.saver.store_segments(state, WriteKind::Seal, Packing::Alone, files).await;
+        self.saver.save(state, WriteKind::Seal, &offsets, files, seal).await?;
         self.context.make_room();
         counter!("baton_ingest_seals_total").increment(1);
         Ok(())
@@ -138,19 +145,19 @@ impl Sealer {
 }
 
 /// Drops the partition's rows once they have been handed off for longer than `linger`.
-pub async fn drop_handed_off(context: &Context, slot: &Slot) {
+pub async fn drop_handed_off(context: &Context, state: &PartitionState) {
     loop {
-        sleep(LOOK).await;
+        sleep(POLL_INTERVAL).await;
         let lingered = context.clock().steady - context.config.linger.as_millis() as Millis;
-        slot.held.send_if_modified(|held| held.drop_handed_off(lingered));
+        state.held.send_if_modified(|held| held.drop_handed_off(lingered));
     }
 }
 
 /// Waits before the first seal of an epoch, which may be what killed the last leader. The wait gives a heartbeat time to
 /// tell the coordinator that this node is trying the seal too, and it grows with each failure.
-async fn announce(slot: &Slot, from: Offset, failures: u32) {
+async fn announce(state: &PartitionState, from: Offset, failures: u32) {
     {
-        let mut status = slot.status.lock();
+        let mut status = state.status.lock();
         status.seal_from = Some(from);
         if failures > 1 {
             status.sealing = Some(format!(
@@ -159,5 +166,5 @@ async fn announce(slot: &Slot, from: Offset, failures: u32) {
             ));
         }
     }
-    sleep(LOOK * 2u32.pow(failures.min(MOST_PAUSE_DOUBLINGS))).await;
+    sleep(POLL_INTERVAL * 2u32.pow(failures.min(MAX_PAUSE_DOUBLINGS))).await;
 }

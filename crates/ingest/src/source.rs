@@ -2,7 +2,7 @@
 //!
 //! A table's offsets are the log's, unless an operator has skipped to a log that started again. [`Tail`] converts them.
 
-use crate::slot::Slot;
+use crate::partition::PartitionState;
 use baton_catalog::{Bookmarks, LogIdentity, LogPartition, Tail};
 use baton_decode::{Registry, RegistryError, Schemas};
 use baton_log::{Fetched, Log, LogError, Reader, Stream};
@@ -25,8 +25,8 @@ impl LogSource {
     }
 
     /// Starts to read a partition at the table's offset `from`.
-    pub fn cursor<'a>(&self, slot: &Slot, tail: &'a Tail, from: Offset, spec: &TableSpec) -> Cursor<'a> {
-        let (stream, partition) = Stream::of_partition(slot.table, spec, slot.partition, tail);
+    pub fn cursor<'a>(&self, state: &PartitionState, tail: &'a Tail, from: Offset, spec: &TableSpec) -> Cursor<'a> {
+        let (stream, partition) = Stream::of_partition(state.table, spec, state.partition, tail);
         // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
         let known = if from == tail.saved { tail.bookmarks.clone() } else { Bookmarks::default() };
         let reader = self.log.reader(&stream, partition, tail.log_offset(from), tail.log, known);

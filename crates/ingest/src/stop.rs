@@ -1,7 +1,7 @@
 //! Stops a partition whose log does not go on from `saved`, because events were deleted or the log was replaced.
 //! Its leader commits a [`Stop`], which only an operator's skip ends.
 
-use crate::{config::RETRY_PAUSE, save::Saver, slot::Slot, source::LogSource};
+use crate::{config::RETRY_PAUSE, partition::PartitionState, save::Saver, source::LogSource};
 use baton_catalog::{Stop, TableOp, Tail};
 use baton_log::LogError;
 use baton_types::Epoch;
@@ -14,26 +14,26 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 const REVIEW_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Records in the catalog that the partition has stopped, and where a skip would resume.
-pub async fn commit(saver: &Saver, slot: &Slot, epoch: Epoch, tail: &Tail, stop: Stop) {
-    tracing::error!(table = %slot.table, partition = %slot.partition, reason = stop.reason, "stopped");
-    slot.status.lock().cannot_read(stop.reason.clone());
-    let op = TableOp::Stop { partition: slot.partition, epoch, saved: tail.saved, stop };
-    saver.commit(slot, op, |now| now.epoch != epoch).await;
+pub async fn commit(saver: &Saver, state: &PartitionState, epoch: Epoch, tail: &Tail, stop: Stop) {
+    tracing::error!(table = %state.table, partition = %state.partition, reason = stop.reason, "stopped");
+    state.status.lock().cannot_read(stop.reason.clone());
+    let op = TableOp::Stop { partition: state.partition, epoch, saved: tail.saved, stop };
+    saver.commit(state, op, |now| now.epoch != epoch).await;
 }
 
 /// Updates the offset at which a skip would resume, since the log's retention moves on, and a log may be put right.
-pub async fn review(source: &LogSource, saver: &Saver, slot: &Slot, epoch: Epoch, tail: &Tail, stop: &Stop) {
+pub async fn review(source: &LogSource, saver: &Saver, state: &PartitionState, epoch: Epoch, tail: &Tail, stop: &Stop) {
     sleep(REVIEW_INTERVAL).await;
-    let Ok(found) = timeout(REVIEW_TIMEOUT, look_at_log(source, slot, tail)).await else { return };
+    let Ok(found) = timeout(REVIEW_TIMEOUT, look_at_log(source, state, tail)).await else { return };
     if replaces(tail, stop, &found) {
-        commit(saver, slot, epoch, tail, found).await;
+        commit(saver, state, epoch, tail, found).await;
     }
 }
 
 /// Finds where a skip would resume, as the log is now.
-async fn look_at_log(source: &LogSource, slot: &Slot, tail: &Tail) -> Stop {
-    let spec = slot.held.borrow().spec.clone();
-    let mut cursor = source.cursor(slot, tail, tail.saved, &spec);
+async fn look_at_log(source: &LogSource, state: &PartitionState, tail: &Tail) -> Stop {
+    let spec = state.held.borrow().spec.clone();
+    let mut cursor = source.cursor(state, tail, tail.saved, &spec);
     loop {
         match (cursor.fetch().await, cursor.log) {
             (Err(LogError::Lost { reason, resume, log, bookmarks, .. }), _) => {

@@ -1,7 +1,7 @@
 //! The CPU-heavy work, which does no I/O: parsing records into rows, gathering the rows of batches, and encoding rows as
 //! segments. The same input gives the same bytes, which a repair relies on.
 
-use crate::held::Kind;
+use crate::held::WriteKind;
 use baton_catalog::{Checkpoint, Cutoff, LogPartition, RejectedRecord};
 use baton_decode::{Outcome, Record, Schemas, Shaper};
 use baton_holder::tail::{TailBatch, known_section};
@@ -16,7 +16,7 @@ const STEP_BYTES: usize = 64 << 10;
 
 /// The records that were read and not stored.
 #[derive(Default)]
-pub struct Unstored {
+pub struct UnstoredRecords {
     pub rejected: u64,
     /// The first few rejected records, shortened and with their reasons, for operators to look at.
     pub samples: Vec<Reject>,
@@ -28,7 +28,7 @@ pub struct Unstored {
     pub too_old: u64,
 }
 
-impl Unstored {
+impl UnstoredRecords {
     /// The bytes that the rejected records take in memory, counted twice for the time in which their file is written.
     pub fn memory(&self) -> usize {
         let heap = |it: &RejectedRecord| it.payload.len() + it.envelope.as_ref().map_or(0, |it| it.heap_bytes());
@@ -43,7 +43,7 @@ pub struct Parser {
     is_from_kafka: bool,
     /// The earliest time that was accepted for each range of offsets, in the order of the offsets.
     cutoffs: Vec<Cutoff>,
-    pub unstored: Unstored,
+    pub unstored: UnstoredRecords,
 }
 
 impl Parser {
@@ -65,7 +65,7 @@ impl Parser {
             partition,
             is_from_kafka: *log != LogPartition::Builtin,
             cutoffs,
-            unstored: Unstored::default(),
+            unstored: UnstoredRecords::default(),
         })
     }
 
@@ -150,6 +150,6 @@ fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
 
 /// Encodes rows as segments. A checkpoint is one segment. A seal has a second for all its late and future rows, so that
 /// the first covers only a short time.
-pub fn encode(rows: &Rows, kind: Kind) -> Result<Vec<Segment>, Error> {
-    rows.write(&Split { strays_apart: kind == Kind::Seal, ..Split::default() })
+pub fn encode(rows: &Rows, kind: WriteKind) -> Result<Vec<Segment>, Error> {
+    rows.write(&Split { strays_apart: kind == WriteKind::Seal, ..Split::default() })
 }

@@ -1,7 +1,7 @@
 //! The state of one partition that this node leads or follows, which all the partition's tasks share.
 
 use crate::{
-    held::{Held, Kind},
+    held::{HeldTail, WriteKind},
     memory::HeldBytes,
 };
 use baton_catalog::Tail;
@@ -18,18 +18,18 @@ use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 /// A heartbeat names at most this many of a partition's lost files, so that it stays small.
-const LOST_REPORTED: usize = 1_024;
+const MAX_LOST_REPORTED: usize = 1_024;
 
 /// The lag counts as unknown when the log has not been heard from for this long.
 const LOG_END_MAX_AGE: Duration = Duration::from_secs(5);
 
 /// One partition that is assigned to this node.
-pub struct Slot {
+pub struct PartitionState {
     pub table: TableId,
     pub partition: Partition,
     /// The rows in memory. Tasks wait on this channel for changes of the tail.
-    pub held: watch::Sender<Held>,
-    pub status: Mutex<Status>,
+    pub held: watch::Sender<HeldTail>,
+    pub status: Mutex<PartitionStatus>,
     /// The files that the scrub has last chosen to check in deep storage.
     pub to_check: watch::Sender<BTreeSet<FileId>>,
     /// Cancelled when the partition is taken away.
@@ -38,7 +38,7 @@ pub struct Slot {
 
 /// The latest progress and problems of the partition's tasks, for heartbeats. Nothing here can change an answer.
 #[derive(Default)]
-pub struct Status {
+pub struct PartitionStatus {
     /// How far the log reaches, in our offsets, and when it said so.
     pub log_end: Option<(Offset, Instant)>,
     /// Why reading is slow or has paused.
@@ -57,12 +57,12 @@ pub struct Status {
     pub lost: BTreeMap<FileId, String>,
 }
 
-impl Status {
+impl PartitionStatus {
     /// Sets or clears the problem with saving files of this kind.
-    pub fn note_saving(&mut self, kind: Kind, problem: Option<String>) {
+    pub fn note_saving(&mut self, kind: WriteKind, problem: Option<String>) {
         match kind {
-            Kind::Checkpoint => self.saving = problem,
-            Kind::Seal | Kind::Merge => self.sealing = problem,
+            WriteKind::Checkpoint => self.saving = problem,
+            WriteKind::Seal | WriteKind::Merge => self.sealing = problem,
         }
     }
 
@@ -88,15 +88,15 @@ impl Status {
     }
 }
 
-impl Slot {
+impl PartitionState {
     pub fn new(table: TableId, partition: Partition, spec: Arc<TableSpec>, totals: Arc<HeldBytes>) -> Self {
-        let held = watch::Sender::new(Held::new(spec, totals));
+        let held = watch::Sender::new(HeldTail::new(spec, totals));
         let to_check = watch::Sender::default();
         Self { table, partition, held, status: Mutex::default(), to_check, closed: CancellationToken::new() }
     }
 
     /// Waits until `look` finds something in the held tail. It is called now, and after each change.
-    pub async fn until<T>(&self, mut look: impl FnMut(&Held) -> Option<T>) -> T {
+    pub async fn until<T>(&self, mut look: impl FnMut(&HeldTail) -> Option<T>) -> T {
         let mut held = self.held.subscribe();
         loop {
             if let Some(found) = look(&held.borrow_and_update()) {
@@ -106,7 +106,7 @@ impl Slot {
         }
     }
 
-    /// Keeps [`Status::lost`] up to date after a fetch. A store that does not answer says nothing about the file.
+    /// Keeps [`PartitionStatus::lost`] up to date after a fetch. A store that does not answer says nothing about the file.
     pub fn note_fetch(&self, file: FileId, error: Option<&FetchError>) {
         let (held, mut status) = (self.held.borrow(), self.status.lock());
         match error {
@@ -145,7 +145,7 @@ impl Slot {
                 (Ingestion::stopped(&held.tail).or(state).unwrap_or(Ingestion::Reading), lag)
             }
         };
-        let lost = status.lost(&held.tail).map(|(file, _)| *file).take(LOST_REPORTED).collect();
+        let lost = status.lost(&held.tail).map(|(file, _)| *file).take(MAX_LOST_REPORTED).collect();
         let held = held.reach(held.tail.cut);
         PartitionReport { table: self.table, partition: self.partition, held, lag, state, lost }
     }
