@@ -1,4 +1,4 @@
-//! The reply to a scan, while it is put together.
+//! Builds the reply to a scan request, from one or more rounds of scanning.
 
 use crate::Exchange;
 use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
@@ -8,10 +8,11 @@ use bytes::Bytes;
 use metrics::counter;
 use std::sync::Arc;
 
-/// Its user either adds all the rows of a piece, or none and declines it.
+/// The answer to one [`RunScan`]. For each piece, the caller must either add all its rows, or add none and decline it.
 pub struct ScanAnswer {
     query: QueryId,
     scan: Arc<Scan>,
+    /// How many pieces the request has.
     asked: usize,
     limits: Limits,
     verify: bool,
@@ -23,14 +24,13 @@ pub struct ScanAnswer {
 
 impl ScanAnswer {
     pub fn new(request: &RunScan) -> Self {
-        let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
         let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);
         let limits =
             Limits { memory_bytes, trial: request.trial, priority: request.priority, grouping: request.grouping };
         Self {
-            query,
-            scan,
-            asked,
+            query: request.query,
+            scan: request.scan.clone(),
+            asked: request.pieces.len(),
             limits,
             verify: request.verify,
             partial: None,
@@ -44,20 +44,21 @@ impl ScanAnswer {
         self.verify.then_some(&self.scan)
     }
 
+    /// Tells the broker that the piece at this position of the request is not in the answer, and why.
     pub fn decline(&mut self, position: usize, why: String) {
         tracing::debug!(query = %self.query, why, "declined a piece");
         counter!("baton_pieces_declined_total").increment(1);
         self.declined.push((position as u32, why));
     }
 
-    /// The result counts only once it is given to [`Self::add`].
+    /// Scans one round of inputs. The result counts only once it is given to [`Self::add`].
     pub async fn scan(&self, pool: &Pool, inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
         let limits = self.partial.as_ref().map_or(self.limits, |(_, held)| pool.limits_beside(held, self.limits));
         let scanned = pool.run(self.scan.clone(), inputs, limits).await;
         scanned.inspect_err(|error| tracing::debug!(query = %self.query, %error, "a scan failed"))
     }
 
-    /// Fails if the rounds together are too large. The answer must then be dropped.
+    /// Adds a round's result. This fails if the rounds together need too much memory, and the answer must then be dropped.
     pub async fn add(&mut self, env: &dyn Env, pool: &Pool, scanned: (Partial, Stats)) -> Result<(), CallError> {
         let (mut partial, stats) = scanned;
         self.stats += stats;
@@ -83,25 +84,20 @@ impl ScanAnswer {
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
         let read = rows_read(stats);
-        exchange
-            .reply::<RunScan>(partial, limits.grouping, move |produced| Scanned {
-                produced,
-                covered,
-                declined,
-                read,
-                recheck,
-            })
-            .await
+        let wrap = move |produced| Scanned { produced, covered, declined, read, recheck };
+        exchange.reply::<RunScan>(partial, limits.grouping, wrap).await
     }
 }
 
+/// A scan's statistics in the form in which they are sent.
 pub fn rows_read(Stats { raw, summarised, indexed, selected, cpu, .. }: Stats) -> RowsRead {
     RowsRead { raw, summarised, indexed, selected, cpu_us: cpu.as_micros() as u64 }
 }
 
-/// Damage is this node's own trouble, so another may do better. The rest is the query's.
+/// Converts a scan's error for the broker. Damaged data is this node's own problem, so the broker tries another holder.
+/// Any other error is the query's, and fails it.
 ///
-/// Only for a scan whose inputs are known not to have changed.
+/// Use this only for a scan whose inputs are known not to have changed under it.
 pub fn refusal(error: ScanError) -> CallError {
     match error {
         ScanError::Corrupt { .. } => CallError::Failed(error.to_string()),

@@ -9,19 +9,21 @@ use metrics::counter;
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::timeout};
 
-/// A call is given up after this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its file.
+/// A call times out after this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its file.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
-/// Assumed for a file whose size is not known.
-const LARGE_FILE: u64 = 256 << 20;
-/// Checking a file takes a thread, and one pack can bring hundreds at the same moment.
+/// The size that is assumed, for the timeout, of a file whose size is not known.
+const ASSUMED_FILE_BYTES: u64 = 256 << 20;
+/// How many packed files are verified at once. Each takes a thread, and one pack can bring hundreds at the same moment.
 const PACK_CHECKS_AT_ONCE: usize = 4;
 
+/// Why a file could not be fetched.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum FetchError {
-    /// Asking again will not help until somebody restores it.
+    /// The file is missing or fails its checksums. Asking again will not help until somebody restores it.
     #[error("{0}")]
     Damaged(String),
+    /// The store failed or did not answer, which says nothing about the file.
     #[error("{0}")]
     Unavailable(String),
 }
@@ -35,10 +37,12 @@ impl From<StoreError> for FetchError {
     }
 }
 
-/// A file, and as much as is known of what it must hold. A server that has restarted knows only names.
+/// A file to fetch, and as much as is known of its contents. A server that has restarted knows only its files' names.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum WantedFile {
+    /// The file must have this size and checksum.
     Exactly(FileRef),
+    /// The file must be a segment that matches its own checksums.
     Named(FileId),
 }
 
@@ -56,9 +60,9 @@ impl WantedFile {
         }
     }
 
-    /// Reads its own object from any store, and checks every byte.
+    /// Reads the file from an object of its own in any store, and checks every byte.
     pub async fn read(self, env: &dyn Env, store: &dyn Store) -> Result<Segment, FetchError> {
-        let (id, size) = (self.id(), self.size().unwrap_or(LARGE_FILE));
+        let (id, size) = (self.id(), self.size().unwrap_or(ASSUMED_FILE_BYTES));
         self.verify(env, with_timeout(size, store.get(&id.path())).await?).await
     }
 
@@ -74,6 +78,7 @@ impl WantedFile {
     }
 }
 
+/// Reads and writes segments and packs in deep storage.
 #[derive(Clone)]
 pub struct DeepStore {
     env: Arc<dyn Env>,
@@ -88,17 +93,17 @@ impl DeepStore {
         Self { packs: PackReader::new(env.clone(), store.clone()), pack_checks, env, store }
     }
 
-    /// After a failure, write the segment under a new id: the old write may yet happen.
+    /// Writes a segment. After a failure, the caller must use a new id, since the old write may yet take effect.
     pub async fn put(&self, id: FileId, segment: &Segment) -> Result<(), StoreError> {
         self.put_object(id, segment.bytes().clone()).await
     }
 
-    /// After a failure, make a new pack.
+    /// Writes a pack. After a failure, the caller must make a new pack, with a new id.
     pub async fn put_pack(&self, pack: Pack) -> Result<(), StoreError> {
         self.put_object(pack.id(), pack.into_bytes()).await
     }
 
-    /// For a file that need not be a segment. After a failure, write it under a new id.
+    /// Writes a file that need not be a segment. After a failure, the caller must use a new id.
     pub async fn put_object(&self, id: FileId, bytes: Bytes) -> Result<(), StoreError> {
         let size = bytes.len() as u64;
         with_timeout(size, self.store.create(&id.path(), bytes)).await?;
@@ -106,6 +111,7 @@ impl DeepStore {
         Ok(())
     }
 
+    /// Fetches a whole segment, and verifies every byte of it.
     pub async fn fetch(&self, wanted: WantedFile) -> Result<Segment, FetchError> {
         let segment = match wanted {
             WantedFile::Exactly(file) if file.packed.is_some() => self.fetch_packed(file).await,
@@ -134,12 +140,12 @@ impl DeepStore {
         }
     }
 
-    /// A small file that is no segment. The caller must check it.
+    /// Fetches a small file that is not a segment. The caller must check its checksum.
     pub async fn fetch_unchecked(&self, file: FileRef) -> Result<Bytes, FetchError> {
         Ok(self.packs.read(file).await?)
     }
 
-    /// Exactly these bytes of a file. The caller must compare them with their checksums.
+    /// Fetches exactly this range of a file. The caller must compare the bytes with their checksums.
     pub async fn fetch_range(&self, id: FileId, range: Range<u64>) -> Result<Bytes, FetchError> {
         let (path, size) = (id.path(), range.end - range.start);
         let bytes = with_timeout(size, self.store.get_range(&path, range.start as usize..range.end as usize)).await?;
@@ -152,7 +158,7 @@ impl DeepStore {
     /// Puts our copy in the place of a file that [`Self::fetch`] found damaged. If the file was garbage and had
     /// been deleted, it is garbage again, and the next sweep deletes it.
     pub async fn restore(&self, id: FileId, ours: &Segment) -> Result<(), StoreError> {
-        // Ours may have rotted since it was checked, or do so under the write. So a verified copy of it is written.
+        // Our copy may have been damaged on disk since it was checked, or during the write. So it is copied and verified first.
         let ours = ours.clone();
         let copied = self.env.background(move || {
             let copy = Segment::open(ours.bytes().to_vec().into(), &ours.file_ref(id))?;
@@ -166,6 +172,7 @@ impl DeepStore {
     }
 }
 
+/// Gives a call to deep storage the timeout that suits a file of `size` bytes.
 pub(crate) async fn with_timeout<T>(
     size: u64,
     call: impl Future<Output = Result<T, StoreError>>,

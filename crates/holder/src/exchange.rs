@@ -1,5 +1,8 @@
-//! A data node's segment in large group-bys: it keeps runs for as long as their query lasts, hands out their partitions, and
-//! merges the partitions that a broker gives it. Also turns what a scan gave into its reply.
+//! A server's or ingester's share of a large group-by, which is shuffled between nodes.
+//!
+//! A scan leaves its groups here as *runs*, which are split into partitions by the hash of the key. The exchange keeps them
+//! for as long as their query lasts, hands out their partitions, and merges the partitions that a broker assigns to this
+//! node. It also encodes the reply to every scan.
 
 use crate::refusal;
 use baton_scan::{
@@ -17,17 +20,18 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
-/// Runs that no broker has asked to keep within this time are dropped. Those of a hedge that lost never are asked for.
+/// Runs that no broker has asked to keep within this time are dropped. Nobody ever asks for those of a hedge that lost.
 const UNCLAIMED_TIMEOUT: Duration = Duration::from_secs(1);
 /// A reply to a fetch ends with the run that takes it past this many bytes.
 const FETCH_BYTES: u64 = 1 << 20;
 /// How many other nodes one reduction fetches from at a time.
 const FETCHES_AT_ONCE: usize = 8;
-/// Only a backstop: the broker notices a silent node far sooner, and drops the reduction.
+/// The timeout of one fetch. It is only a backstop: the broker notices a silent node far sooner, and cancels the reduction.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
-/// A larger partial is encoded off the threads that answer requests, and counts in the pool's memory meanwhile.
+/// A partial larger than this is encoded off the threads that answer requests, and counts in the pool's memory meanwhile.
 const LARGE_BYTES: usize = 1 << 20;
 
+/// Keeps this node's runs, and answers the requests that fetch or reduce them.
 pub struct Exchange {
     env: Arc<dyn Env>,
     pool: Arc<Pool>,
@@ -37,11 +41,11 @@ pub struct Exchange {
 
 struct Kept {
     runs: Runs,
-    /// Whether a [`KeepRuns`] has come, and will drop them.
+    /// Whether a [`KeepRuns`] call has come. The runs are then dropped when that call ends.
     is_claimed: bool,
 }
 
-/// Drops the runs with the call that keeps them.
+/// Drops the runs when the call that keeps them ends or is cancelled.
 struct Claim<'a>(&'a Exchange, RunsId);
 
 impl Drop for Claim<'_> {
@@ -58,6 +62,7 @@ fn gone() -> CallError {
     CallError::Failed("a node no longer has its part of the query's groups".into())
 }
 
+/// A range of partitions from a request, or an error if it is empty or out of bounds.
 fn checked(partitions: &Range<u16>) -> Result<Range<usize>, CallError> {
     let partitions = usize::from(partitions.start)..usize::from(partitions.end);
     if partitions.is_empty() || partitions.end > PARTITIONS {
@@ -82,7 +87,7 @@ impl Exchange {
         }
     }
 
-    /// The encoded reply that `wrap` makes of what a scan gave. A large one counts in the pool's memory until it has been sent.
+    /// Encodes the reply that `wrap` makes of a scan's result. A large reply counts in the pool's memory until it has been sent.
     pub(crate) async fn reply<C: Call>(
         self: &Arc<Self>,
         partial: Partial,
@@ -101,16 +106,18 @@ impl Exchange {
         if heap_bytes <= LARGE_BYTES {
             return encode();
         }
-        // The encoded partial is made beside it, and the reply beside that.
+        // For a moment the partial, its encoding and the reply are all in memory.
         let held = self.pool.hold(heap_bytes + decoded_bytes);
         let (bytes, _held) = self.env.compute(move || (encode(), held)).await;
         Ok(self.unsent(bytes?))
     }
 
+    /// Makes `bytes` count in the pool's memory until the transport drops them.
     fn unsent(&self, bytes: Bytes) -> Bytes {
         Bytes::from_owner(Unsent { _held: self.pool.hold(bytes.len()), bytes })
     }
 
+    /// Keeps a scan's runs until a broker claims them or [`UNCLAIMED_TIMEOUT`] has passed, and describes them.
     fn offer(self: &Arc<Self>, runs: Runs) -> Produced {
         let id = RunsId(self.env.random());
         let (bytes, bytes_on_disk) = (runs.bytes(&(0..PARTITIONS)), runs.bytes_on_disk());
@@ -128,6 +135,7 @@ impl Exchange {
         Produced::Runs { id, bytes, bytes_on_disk }
     }
 
+    /// Keeps the runs for as long as this call lasts. The broker cancels it when the query ends.
     async fn keep(&self, KeepRuns { id, at_most }: KeepRuns) -> Result<(), CallError> {
         let was_claimed = self.kept.lock().get_mut(&id).map(|kept| std::mem::replace(&mut kept.is_claimed, true));
         // A repeat of the request must not end what the first one keeps.
@@ -140,10 +148,13 @@ impl Exchange {
         self.kept.lock().get(&id).map(|kept| kept.runs.clone()).ok_or_else(gone)
     }
 
+    /// Replies with some partitions of as many runs as fit in [`FETCH_BYTES`], and with where to go on.
     async fn hand_out(&self, FetchRuns { id, partitions, first_run }: FetchRuns) -> Result<Bytes, CallError> {
         let (runs, partitions) = (self.runs(id)?, checked(&partitions)?);
         let read = move || {
-            let (mut slices, mut bytes, mut run) = (Vec::new(), 0, first_run as usize);
+            let mut slices = Vec::new();
+            let mut bytes = 0;
+            let mut run = first_run as usize;
             while run < runs.len() && bytes < FETCH_BYTES {
                 let Slice { chunk_bytes, chunks } = runs.slice(run, &partitions).map_err(refusal)?;
                 bytes += chunks.len() as u64;
@@ -157,7 +168,8 @@ impl Exchange {
 
     /// Copies another node's chunks of some partitions into this node's memory, or onto its disk.
     async fn fetch(&self, address: &str, id: RunsId, partitions: Range<u16>) -> Result<Runs, CallError> {
-        let (mut copier, mut next_run) = (self.pool.run_copier(), Some(0));
+        let mut copier = self.pool.run_copier();
+        let mut next_run = Some(0);
         while let Some(first_run) = next_run {
             let request = FetchRuns { id, partitions: partitions.clone(), first_run };
             // The broker must not take this for a failure to reach the node that it asked.
@@ -178,6 +190,7 @@ impl Exchange {
         Ok(copier.finish())
     }
 
+    /// Fetches some partitions of the runs from every source, and merges their groups.
     async fn reduce(self: &Arc<Self>, request: Reduce) -> Result<Bytes, CallError> {
         let Reduce { query, groups, sources, partitions: asked, next, grouping, memory_bytes, priority, .. } = request;
         let partitions = checked(&asked)?;
@@ -190,7 +203,8 @@ impl Exchange {
                 }
             }
         };
-        let (mut runs, mut arriving) = (Runs::default(), stream::iter(sources).map(get).buffered(FETCHES_AT_ONCE));
+        let mut runs = Runs::default();
+        let mut arriving = stream::iter(sources).map(get).buffered(FETCHES_AT_ONCE);
         while let Some(more) = arriving.try_next().await? {
             runs.append(&more);
         }
@@ -201,6 +215,7 @@ impl Exchange {
     }
 }
 
+/// A reply that counts in the pool's memory until it is dropped.
 struct Unsent {
     bytes: Bytes,
     _held: Held,

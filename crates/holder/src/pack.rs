@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tokio::{sync::oneshot, time::sleep};
 
-/// A read waits this long for others of the same pack. One commit makes a follower want all of its files there.
+/// A read waits this long for other reads of the same pack. One commit makes a follower want all its files in that pack.
 const GATHER_TIME: Duration = Duration::from_millis(3);
 /// Up to this many unwanted bytes between two files are fetched, to save a request.
 const LARGEST_GAP_BYTES: usize = 256 << 10;
@@ -31,7 +31,7 @@ impl Pack {
         self.id
     }
 
-    /// Appends a file. Its id must have the stamp of the pack's.
+    /// Appends a file, and returns where it is. The file's id must have the same stamp as the pack's.
     pub fn add(&mut self, file: &[u8]) -> PackSlot {
         let start = self.bytes.len().try_into().expect("packs are far smaller than 4 GiB");
         self.bytes.extend_from_slice(file);
@@ -43,6 +43,7 @@ impl Pack {
     }
 }
 
+/// One caller's wait for a range of a pack.
 struct Read {
     range: Range<usize>,
     reply: oneshot::Sender<Result<Bytes, StoreError>>,
@@ -60,7 +61,7 @@ impl PackReader {
         Arc::new(Self { env, store, waiting: Mutex::default() })
     }
 
-    /// As much of the file as its pack has, unchecked.
+    /// Reads as much of the file as its pack has. The bytes are not checked.
     pub async fn read(self: &Arc<Self>, file: FileRef) -> Result<Bytes, StoreError> {
         let pack = file.object();
         let (reply, bytes) = oneshot::channel();
@@ -76,6 +77,7 @@ impl PackReader {
         bytes.await.unwrap_or_else(|_| Err(StoreError::Failed("this node is stopping".into())))
     }
 
+    /// Waits for more reads of the pack, and then serves them all with as few requests as possible.
     async fn serve(self: Arc<Self>, pack: FileId) {
         sleep(GATHER_TIME).await;
         let reads = self.waiting.lock().remove(&pack).unwrap_or_default();
@@ -85,7 +87,7 @@ impl PackReader {
     async fn fetch(&self, pack: FileId, span: Range<usize>, reads: Vec<Read>) {
         let fetched = with_timeout(span.len() as u64, self.store.get_range(&pack.path(), span.clone())).await;
         for Read { range, reply } in reads {
-            // A copy, or one file that stays in memory would keep all its neighbours there.
+            // Each file is copied, or one that stays in memory would keep all its neighbours there.
             let copy = |bytes: Bytes| {
                 let [start, end] = [range.start, range.end].map(|at| (at - span.start).min(bytes.len()));
                 Bytes::copy_from_slice(&bytes[start..end])
@@ -95,7 +97,7 @@ impl PackReader {
     }
 }
 
-/// Groups the reads that one request serves, each group with its range.
+/// Groups the reads that lie close enough for one request to serve them, and gives each group's range.
 fn neighbours(mut reads: Vec<Read>) -> Vec<(Range<usize>, Vec<Read>)> {
     reads.sort_by_key(|read| read.range.start);
     let mut groups = Vec::<(Range<usize>, Vec<Read>)>::new();

@@ -1,38 +1,43 @@
 //! Bundles: the rows of many small batches, of any partitions, sorted and indexed together.
 //!
-//! A scan pays for each input that it opens, and a second brings a checkpoint from every partition. With bundles it
+//! Opening an input costs a scan time, and each second brings a checkpoint from every partition. With bundles a scan
 //! opens one input for each second. A bundle is only a copy: which rows count is still decided batch by batch, and each
-//! row is labelled with its batch, so that any choice of them can be read.
+//! row is labelled with its batch, so that any choice of batches can be read.
 
 use super::{TailBatch, known_section, limit_output, output_limit};
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{Budget, Env, EnvExt, Intervals, Millis, TableSpec};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// Beyond this many rows, what a scan spends on opening a batch matters little.
+/// A batch with more rows is not bundled, since opening it costs a scan little beside reading it.
 const SMALL_BATCH_ROWS: u64 = 50_000;
+/// A batch with more decoded bytes is not bundled, for the same reason.
 const SMALL_BATCH_BYTES: u64 = 4 << 20;
+/// The most rows in a new bundle, which keeps it quick to write.
 const BUNDLE_ROWS: u64 = 1_000_000;
+/// The most batches in any bundle, which bounds the filter that selects some of them.
 const BUNDLE_BATCHES: usize = 4_096;
-/// So many bundles are merged at a time, if they have at most `MERGED_ROWS`.
+/// How many small bundles are merged at a time.
 const MERGE_WIDTH: usize = 8;
+/// Bundles are merged only if they have at most this many rows together.
 const MERGED_ROWS: u64 = 200_000;
 /// A bundle is given up once it has this many times the rows that are still held, or a slow partition could keep all
 /// its neighbours' rows in memory.
-const MOST_WASTE: u64 = 3;
-/// So that writing a bundle takes about half of its budget, at most.
+const MAX_WASTE: u64 = 3;
+/// The budget is this many times the largest bundle, so that writing one takes about half of the budget at most.
 const BUDGET_PER_BUNDLE_BYTE: u64 = 16;
 
+/// A copy of the rows of several batches, in one segment.
 #[derive(Debug)]
 pub struct Bundle {
     pub segment: Segment,
     pub spans: Intervals,
-    /// Its rows are labelled from 0 up to this.
+    /// How many batches it was made of. Their labels count from 0.
     pub batches: usize,
     pub rows: u64,
 }
 
-/// Invariant: the rows of the bundle that have this label are exactly those of the batch that holds the place.
+/// Where a batch's rows are in a bundle. Invariant: the bundle's rows with this label are exactly those of the batch.
 #[derive(Clone, Debug)]
 pub struct BundlePlace {
     pub bundle: Arc<Bundle>,
@@ -40,7 +45,7 @@ pub struct BundlePlace {
 }
 
 impl Bundle {
-    /// Each batch must be one segment. Its label is its position.
+    /// Encodes the batches as one bundle. Each must have one segment, and its label is its position.
     fn write(spec: &TableSpec, batches: &[Arc<TailBatch>]) -> Result<Self, Error> {
         let mut rows = Rows::with_labels(spec);
         for batch in batches {
@@ -50,7 +55,7 @@ impl Bundle {
         }
         limit_output(&mut rows, batches);
         let [segment] = <[_; 1]>::try_from(rows.write(&Split::default())?).expect("the policy bounds its rows");
-        // Checking a column is left to its first reader, who would be a dashboard.
+        // Columns and indexes are checked when they are first read. That is done now, so that no query waits for it.
         let section = &segment.sections()[0];
         for (name, _) in section.columns() {
             section.column(name)?.map(|column| column.index()).transpose()?;
@@ -63,15 +68,17 @@ impl Bundle {
 /// A batch of one of the partitions that are bundled together.
 pub struct BundleMember<T> {
     pub batch: Arc<TailBatch>,
-    /// It will soon be dropped.
+    /// Whether the batch has been sealed, and so will soon be dropped.
     pub sealed: bool,
+    /// What the caller needs to find the batch's partition again.
     pub owner: T,
 }
 
+/// One step that [`BundlePolicy`] has decided on.
 pub struct Bundling<T> {
-    /// They leave their bundles.
+    /// The batches that leave their bundles.
     pub dissolve: Vec<BundleMember<T>>,
-    /// They make one new bundle, oldest first. Each has one segment.
+    /// The batches that make one new bundle, oldest first. Each has one segment.
     pub gather: Vec<BundleMember<T>>,
 }
 
@@ -90,12 +97,19 @@ impl<T> Bundling<T> {
             return;
         }
         let bundle = loop {
-            let (spec, batches): (_, Vec<_>) = (spec.clone(), gather.iter().map(|it| it.batch.clone()).collect());
+            let spec = spec.clone();
+            let batches: Vec<_> = gather.iter().map(|it| it.batch.clone()).collect();
             let memory = budget.reserve(output_limit(&batches).writing_memory()).await;
-            // Not in the background: if queries could starve it, each of them would cost more, and starve it further.
-            match env.compute(move || (Bundle::write(&spec, &batches), memory).0).await {
+            let write = move || {
+                let _until_written = memory;
+                Bundle::write(&spec, &batches)
+            };
+            // This is not background work: if queries could starve it, each would cost more, and starve it further.
+            match env.compute(write).await {
                 Ok(bundle) => break Arc::new(bundle),
-                Err(Error::TooLarge) => drop(gather.drain(..gather.len() / 2)),
+                Err(Error::TooLarge) => {
+                    gather.drain(..gather.len() / 2);
+                }
                 Err(_) => return,
             }
         };
@@ -114,7 +128,7 @@ fn bytes_of<T>(members: &[BundleMember<T>]) -> u64 {
     members.iter().map(|member| member.batch.decoded_bytes()).sum()
 }
 
-/// What to bundle, and when. Pure. None of it can change an answer.
+/// Decides what to bundle, and when. It does no I/O, and cannot change an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct BundlePolicy {
     /// How often each partition gets a new batch.
@@ -135,13 +149,18 @@ impl BundlePolicy {
     pub fn next_step<T>(self, partitions: usize, mut members: Vec<BundleMember<T>>, now: Millis) -> Bundling<T> {
         let Self { checkpoint_interval, merge_after, most_bytes } = self;
         members.sort_by_key(|member| member.batch.saved_at);
-        // In the order of their oldest batches.
-        let (mut bundles, mut positions, mut loose) = (Vec::<(u64, Vec<_>)>::new(), BTreeMap::new(), Vec::new());
+        // Each bundle's number of rows and remaining members, in the order of their oldest batches.
+        let mut bundles = Vec::<(u64, Vec<_>)>::new();
+        let mut positions = BTreeMap::new();
+        // The batches that could be bundled and are not.
+        let mut loose = Vec::new();
         for member in members {
             let TailBatch { place, segments, rows, .. } = &*member.batch;
             if let Some(place) = place {
                 let position = *positions.entry(Arc::as_ptr(&place.bundle)).or_insert(bundles.len());
-                bundles.extend((position == bundles.len()).then(|| (place.bundle.rows, Vec::new())));
+                if position == bundles.len() {
+                    bundles.push((place.bundle.rows, Vec::new()));
+                }
                 bundles[position].1.push(member);
             } else if !member.sealed
                 && segments.len() == 1
@@ -151,7 +170,7 @@ impl BundlePolicy {
                 loose.push(member);
             }
         }
-        let wasteful = bundles.extract_if(.., |(rows, members)| rows_of(members) * MOST_WASTE < *rows);
+        let wasteful = bundles.extract_if(.., |(rows, members)| rows_of(members) * MAX_WASTE < *rows);
         let dissolve = wasteful.flat_map(|(_, members)| members).collect();
 
         // Checkpoints come in rounds, one from each partition. Half an interval is long enough to wait for the last.
@@ -167,7 +186,8 @@ impl BundlePolicy {
             return Bundling { dissolve, gather: loose.split_off(loose.len() - newest.count()) };
         }
 
-        // Small neighbours. None has over a third of their rows, so a row is rewritten only a few times.
+        // Otherwise small neighbouring bundles are merged. None may have over a third of their rows, so that a row is
+        // rewritten only a few times.
         bundles.retain(|(_, members)| members.iter().all(|it| !it.sealed && is_older(it, merge_after)));
         let first = bundles.windows(MERGE_WIDTH).position(|run| {
             let (rows, batches) = run.iter().fold((0, 0), |sum, (rows, members)| (sum.0 + rows, sum.1 + members.len()));
@@ -187,7 +207,7 @@ mod tests {
     use baton_types::{Offset, time::SECOND};
     use std::ops::Range;
 
-    /// A round of checkpoints at each of `seconds`, bundled if `bundled` says of how many rows.
+    /// A round of checkpoints at each of `seconds`. With `bundled`, each round is in a bundle of that many rows.
     fn rounds(seconds: Range<Millis>, partitions: usize, rows: u64, bundled: Option<u64>) -> Vec<BundleMember<Millis>> {
         let spec =
             TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#).unwrap();

@@ -1,4 +1,4 @@
-//! From pieces of tails to the inputs of a scan, which have exactly the offsets that were asked for (rule 3).
+//! Turns pieces of tails into the inputs of a scan, with exactly the offsets that were asked for (rule 3 of ARCHITECTURE.md).
 
 use super::{Bundle, BundlePlace, TailBatch};
 use baton_catalog::TailPiece;
@@ -10,15 +10,16 @@ use baton_types::{
 };
 use std::{ops::Bound::Included, sync::Arc};
 
-/// What has the rows of the pieces that have been found so far.
+/// Collects the segments and bundles that have the rows of one request's pieces.
 #[derive(Default)]
 pub struct TailInputs<'a> {
+    /// The batches that are read from their own segments.
     plain: Vec<Input>,
-    /// A piece stands for all that differ from it only in partition and offsets.
+    /// The batches that are read from bundles. Each piece here stands for all that differ from it only in partition and offsets.
     bundled: Vec<(&'a TailPiece, Vec<Chosen>)>,
 }
 
-/// Some batches of a bundle.
+/// The batches of one bundle that are to be read, by their labels.
 struct Chosen {
     bundle: Arc<Bundle>,
     labels: Vec<usize>,
@@ -33,10 +34,13 @@ impl<'a> TailInputs<'a> {
     pub fn add(&mut self, piece: &'a TailPiece, batches: &[Arc<TailBatch>]) {
         let Self { plain, bundled } = self;
         let alike = bundled.iter().position(|(it, _)| it.intervals == piece.intervals && it.hidden == piece.hidden);
-        let alike = alike.unwrap_or(bundled.len());
-        bundled.extend((alike == bundled.len()).then(|| (piece, Vec::new())));
-        let (chosen, mut last) = (&mut bundled[alike].1, 0);
-        // A bundle's rows have no offsets.
+        let alike = alike.unwrap_or_else(|| {
+            bundled.push((piece, Vec::new()));
+            bundled.len() - 1
+        });
+        let chosen = &mut bundled[alike].1;
+        let mut last = 0;
+        // A bundle's rows have no offsets, so it cannot serve a piece whose tombstones depend on offsets.
         let is_fenced = piece.hidden.iter().any(|hidden| hidden.below.is_some());
         for batch in batches {
             let offsets = batch.exceeds(&piece.offsets).then(|| piece.offsets.clone());
@@ -44,20 +48,22 @@ impl<'a> TailInputs<'a> {
                 Some(BundlePlace { bundle, label }) if offsets.is_none() && !is_fenced => {
                     // Partitions meet their bundles in the same order, so the search is short.
                     let known = (last..chosen.len()).chain(0..last).find(|&i| Arc::ptr_eq(&chosen[i].bundle, bundle));
-                    last = known.unwrap_or(chosen.len());
-                    let new = || Chosen { bundle: bundle.clone(), labels: Vec::with_capacity(bundle.batches) };
-                    chosen.extend(known.is_none().then(new));
+                    last = known.unwrap_or_else(|| {
+                        chosen.push(Chosen { bundle: bundle.clone(), labels: Vec::with_capacity(bundle.batches) });
+                        chosen.len() - 1
+                    });
                     chosen[last].labels.push(*label);
                 }
                 _ if batch.spans.meets(&piece.intervals) => {
-                    plain
-                        .extend(batch.segments.iter().map(|it| Input { offsets: offsets.clone(), ..input(it, piece) }));
+                    let inputs = batch.segments.iter().map(|it| Input { offsets: offsets.clone(), ..input(it, piece) });
+                    plain.extend(inputs);
                 }
                 _ => {}
             }
         }
     }
 
+    /// The scan's inputs. Each bundle is one input, with the batches that were not asked for hidden.
     pub fn finish(mut self) -> Vec<Input> {
         for (piece, chosen) in self.bundled {
             for mut chosen in chosen.into_iter().filter(|it| it.bundle.spans.meets(&piece.intervals)) {
@@ -71,7 +77,7 @@ impl<'a> TailInputs<'a> {
 }
 
 impl Chosen {
-    /// The rest of the bundle, if there is any.
+    /// A filter that hides the bundle's other batches, if it has any.
     fn others(&mut self) -> Option<HiddenRows> {
         self.labels.sort_unstable();
         self.labels.dedup();

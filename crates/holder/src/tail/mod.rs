@@ -11,21 +11,22 @@ use baton_segment::{Error, Rows, Section, Segment};
 use baton_types::{DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, SegmentMeta, TableSpec};
 use std::sync::Arc;
 
-/// Exactly the valid events of `offsets`: what is, or once was, one tail entry.
+/// The rows of a checkpoint or a seal, in memory. They are exactly the valid events of `offsets`.
 #[derive(Clone, Debug)]
 pub struct TailBatch {
     pub offsets: Offsets,
     pub segments: Vec<Segment>,
+    /// The event times that the rows cover.
     pub spans: Intervals,
     pub rows: u64,
     /// When it was saved, by its holder's steady clock.
     pub saved_at: Millis,
-    /// Where its rows can be read together with other batches'.
+    /// The bundle that has a copy of the rows, if there is one.
     pub place: Option<BundlePlace>,
 }
 
 impl TailBatch {
-    /// `segments` must have exactly the rows of the tail entry.
+    /// The batch of a tail entry. `segments` must have exactly the entry's rows.
     pub fn of(TailEntry { offsets, files, .. }: &TailEntry, segments: Vec<Segment>, saved_at: Millis) -> Self {
         Self {
             offsets: offsets.clone(),
@@ -46,13 +47,14 @@ impl TailBatch {
         self.segments.iter().map(Segment::decoded_bytes).sum()
     }
 
-    /// Its share of its bundle.
+    /// The bytes of the batch's bundle that count as its own, in proportion to its rows.
     pub fn bundled_bytes(&self) -> usize {
         let share = |it: &BundlePlace| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
         self.place.as_ref().map_or(0, share) as usize
     }
 }
 
+/// The rows and decoded bytes of all the batches.
 pub fn size_of(batches: &[Arc<TailBatch>]) -> FileLimits {
     let sum = |size: fn(&TailBatch) -> u64| batches.iter().map(|batch| size(batch)).sum();
     FileLimits { rows: sum(|batch| batch.rows), bytes: sum(TailBatch::decoded_bytes) }
@@ -73,7 +75,8 @@ pub fn limit_output(rows: &mut Rows, batches: &[Arc<TailBatch>]) {
     }
 }
 
-/// News of a checkpoint can outrun news of its new column, which must not be dropped.
+/// The rows of a batch's segment, unless it has a column that `spec` lacks. A node can hear of a checkpoint before it
+/// hears of its new column, and writing the rows again by the old definition would drop that column.
 pub fn known_section<'a>(spec: &TableSpec, segment: &'a Segment) -> Result<&'a Section, Error> {
     let section = &segment.sections()[0];
     match section.columns().find(|(name, _)| ![OFFSET, DRAW].contains(name) && spec.column(name).is_none()) {
