@@ -1,6 +1,6 @@
-//! Goes round the cold files, which no server's scrub covers, and has a server read each from deep storage.
+//! The scrub of cold files. No server holds them, so this goes through them all and has a server read each from deep storage.
 //!
-//! Nothing can mend the only copy of a file. The point is to tell the operator while a backup still has it. A round takes
+//! Nothing can repair the only copy of a file. The point is to tell the operator while a backup still has it. A round takes
 //! months, so its position and its findings are kept in the catalog.
 
 use crate::{members::Liveness, term::Term};
@@ -11,24 +11,27 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// However long a round may take, a file is checked this often, plus the time for its bytes at [`LEAST_BYTES_PER_SECOND`].
-/// That costs cents a month, and takes a small cluster round in hours.
+/// That costs cents a month, and checks all of a small cluster within hours.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
-/// A new leader repeats at most this much of the round.
+/// How often the scrub's position is committed. A new leader repeats at most this much of the round.
 const RECORD_POSITION_EVERY: Duration = Duration::from_secs(600);
 /// A file counts as unreadable after so many failures in a row, since one may be a fault of the network.
 const ATTEMPTS: usize = 3;
+/// The pause between two attempts at one file, and between two rounds over the unreadable files.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The timeout for a server to read and verify one file, which may be gigabytes.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// What the check of one file has found.
 enum Finding {
     Intact,
     Damaged(String),
-    /// Deep storage does not give it out.
+    /// Deep storage refused the file, or failed.
     Unavailable(String),
 }
 
-/// The first cold segment after `position`, going round.
+/// The first cold segment after `position`, wrapping round at the end.
 fn next_cold(catalog: &Catalog, position: (TableId, FileId)) -> Option<(TableId, &Arc<SegmentEntry>)> {
     let first_after = |(after_table, after_file): (TableId, FileId)| {
         let mut tables = catalog.tables.range(after_table..).filter(|(_, table)| cold_bytes(table) > 0);
@@ -50,11 +53,14 @@ fn time_for(file_bytes: u64, all_bytes: u64, period: Duration) -> Duration {
     share.min(LONGEST_PAUSE + Duration::from_secs(file_bytes / LEAST_BYTES_PER_SECOND))
 }
 
+/// Checks every cold file once in each `cold_scrub_period`, going on from the position that the catalog has.
 pub(crate) async fn go_round(term: Arc<Term>) {
     let period = term.config.cold_scrub_period;
-    let (mut position, mut next_recording) = (term.catalog().cold_scrubbed, Instant::now());
+    let mut position = term.catalog().cold_scrubbed;
+    let mut next_recording = Instant::now();
     loop {
-        let (started, catalog) = (Instant::now(), term.catalog());
+        let started = Instant::now();
+        let catalog = term.catalog();
         let Some((table, segment)) = next_cold(&catalog, position).map(|(table, segment)| (table, segment.clone()))
         else {
             sleep(LONGEST_PAUSE.min(period).max(RETRY_PAUSE)).await;
@@ -86,7 +92,7 @@ pub(crate) async fn revisit(term: Arc<Term>) {
     }
 }
 
-/// Commits what is new about the segment. The commit is refused if the segment has gone meanwhile.
+/// Checks one segment, and commits the result if it is news. The commit is refused if the segment has gone meanwhile.
 async fn check(term: &Term, table: TableId, segment: &SegmentEntry) {
     let finding = read(term, segment.file.file).await;
     metrics::counter!("baton_cold_scrubbed_bytes_total").increment(segment.file.file.bytes);
@@ -103,9 +109,10 @@ async fn check(term: &Term, table: TableId, segment: &SegmentEntry) {
     _ = term.commit(table, vec![op]).await;
 }
 
-/// Asks the servers in turn, and waits for as long as none answers.
+/// Has a server read the file. This asks the servers in turn, and waits for as long as none answers.
 async fn read(term: &Term, file: FileRef) -> Finding {
-    let (mut turn, mut failures) = (term.env.random() as usize, 0);
+    let mut turn = term.env.random() as usize;
+    let mut failures = 0;
     loop {
         let mut servers = term.members(Role::Server);
         servers.retain(|server| server.liveness == Liveness::Up);

@@ -1,7 +1,8 @@
 //! Group commit: the one task that appends to the sequence.
 //!
-//! A refusal is judged on a draft, and told only once that draft has been committed, or, if it is empty, once its base
-//! has proved to be the head. So a deposed leader never refuses what its successor has accepted.
+//! Each change is checked against a draft of the next version. Its caller hears of a refusal only once that draft has been
+//! committed or, if the draft is empty, once its base has proved to be the head. So a deposed leader never refuses what its
+//! successor has accepted.
 
 use crate::context::Context;
 use baton_catalog::{Catalog, CatalogError, Draft, Op, Refusal, TableOp};
@@ -14,16 +15,17 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-/// Those who find the queue full wait.
+/// How many changes may be queued. Callers that find the queue full wait.
 const QUEUE: usize = 4_096;
 /// A commit takes no more changes once it has this many bytes.
 const FULL_BYTES: usize = 256 << 10;
-/// With `FULL_BYTES`, this stays below what etcd takes in one request.
+/// The largest single change. Together with `FULL_BYTES`, it stays below what etcd takes in one request.
 const LARGEST_CHANGE_BYTES: usize = 1 << 20;
 /// A leader whose commit takes longer than this, and much longer than usual, lets the nodes look for another.
 const STALL: Duration = Duration::from_millis(1_500);
+/// The pause between two attempts to read the head.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// An urgent change waits this part of the linger, in which the other checkpoints of its tick arrive.
+/// An urgent change waits for `commit_linger` divided by this, so that the other checkpoints of its tick can arrive.
 const URGENT_LINGER_DIVISOR: u32 = 16;
 
 /// Ops that are committed together or not at all.
@@ -33,6 +35,7 @@ pub(crate) struct Change {
     outcome: oneshot::Sender<Result<Arc<Catalog>, Refusal>>,
 }
 
+/// The handle through which duties commit. [`run`] does the work.
 pub(crate) struct Committer {
     queue: mpsc::Sender<Change>,
     timing: Mutex<Timing>,
@@ -40,17 +43,20 @@ pub(crate) struct Committer {
     catalog: watch::Sender<Arc<Catalog>>,
 }
 
-/// What the duties that clean up after commits are told of each, before anybody can see its version.
+/// What the duties that clean up after commits are told of each commit, before anybody can see its version.
 pub(crate) struct Committed {
     pub version: Version,
-    /// The files that it let go of.
+    /// The files that the catalog no longer refers to after this commit.
     pub retired: Vec<FileRef>,
-    /// Roughly how many segments a replica touches when it replays it.
+    /// Roughly how many segments a replica touches when it replays this commit.
     pub weight: u64,
 }
 
+/// How long commits take, to tell a stalled one from a sequence that is always slow.
 struct Timing {
+    /// When the commit that is under way began.
     busy_since: Option<Instant>,
+    /// A moving average of the time that a commit takes.
     usual: Duration,
 }
 
@@ -70,7 +76,8 @@ impl Committer {
         _ = self.catalog.subscribe().wait_for(|catalog| catalog.version > seen).await;
     }
 
-    /// Gives the version that has all of `ops`. If the call is dropped or the term ends, the outcome is unknown.
+    /// Commits `ops`, all or none, and returns the version that has them. If the call is dropped or the term ends, the
+    /// outcome is unknown.
     pub async fn commit(&self, ops: Vec<Op>) -> Result<Arc<Catalog>, CallError> {
         let bytes = baton_catalog::encode(&ops).len();
         if bytes > LARGEST_CHANGE_BYTES {
@@ -81,17 +88,21 @@ impl Committer {
         Ok(known.await.map_err(|_| CallError::NotLeader)??)
     }
 
+    /// Whether the commit under way has taken so long that this coordinator is probably cut off from the sequence.
     pub fn is_stalled(&self) -> bool {
         let timing = self.timing.lock();
         timing.busy_since.is_some_and(|since| since.elapsed() > STALL.max(4 * timing.usual))
     }
 }
 
+/// For each change of a draft: where to send its outcome, and whether the draft accepted it.
 type Verdicts = Vec<(oneshot::Sender<Result<Arc<Catalog>, Refusal>>, Result<(), Refusal>)>;
 
-/// Takes changes from the front of `waiting`, and leaves there those that must wait for the next commit.
+/// Adds changes from the front of `waiting` to the draft, and leaves there those that must wait for the next commit.
 fn fill(draft: &mut Draft, waiting: &mut VecDeque<Change>) -> Verdicts {
-    let (mut verdicts, mut deferred, mut bytes) = (Verdicts::new(), Vec::new(), 0);
+    let mut verdicts = Verdicts::new();
+    let mut deferred = Vec::new();
+    let mut bytes = 0;
     while bytes < FULL_BYTES
         && let Some(change) = waiting.pop_front()
     {
@@ -110,7 +121,7 @@ fn fill(draft: &mut Draft, waiting: &mut VecDeque<Change>) -> Verdicts {
     verdicts
 }
 
-/// Roughly how many segments a replica touches when it replays this.
+/// Roughly how many segments a replica touches when it replays this op.
 fn weight(op: &Op) -> u64 {
     match op {
         Op::Table(_, TableOp::Stage { files, .. }) => files.len() as u64,
@@ -121,7 +132,7 @@ fn weight(op: &Op) -> u64 {
     }
 }
 
-/// Whether no client waits for it, nor for the events that it saves.
+/// Whether the op is background work: no client waits for it, and it makes no new events visible.
 fn is_upkeep(op: &Op) -> bool {
     use TableOp::*;
     matches!(
@@ -132,14 +143,16 @@ fn is_upkeep(op: &Op) -> bool {
     )
 }
 
-/// Takes in changes until one is urgent, for at most `longest`.
+/// Collects more changes into `waiting` until one is urgent, for at most `longest`.
 async fn linger(longest: Duration, waiting: &mut VecDeque<Change>, changes: &mut mpsc::Receiver<Change>) {
     let can_wait = |change: &Change| change.ops.iter().all(is_upkeep);
-    let (deadline, mut all_can_wait) = (Instant::now() + longest, waiting.iter().all(can_wait));
+    let deadline = Instant::now() + longest;
+    let mut all_can_wait = waiting.iter().all(can_wait);
     let mut bytes: usize = waiting.iter().map(|change| change.bytes).sum();
     while all_can_wait && bytes < FULL_BYTES {
         let Ok(Some(change)) = timeout_at(deadline, changes.recv()).await else { return };
-        (all_can_wait, bytes) = (can_wait(&change), bytes + change.bytes);
+        all_can_wait = can_wait(&change);
+        bytes += change.bytes;
         waiting.push_back(change);
     }
     if bytes < FULL_BYTES {
@@ -147,14 +160,15 @@ async fn linger(longest: Duration, waiting: &mut VecDeque<Change>, changes: &mut
     }
 }
 
-/// Returns when another coordinator has written.
+/// Commits the queued changes in groups. Returns only when another coordinator has written to the sequence.
 pub(crate) async fn run(
     context: &Context,
     committer: &Committer,
     mut changes: mpsc::Receiver<Change>,
     notify: impl Fn(Committed),
 ) {
-    let (mut waiting, mut next) = (VecDeque::new(), Instant::now());
+    let mut waiting = VecDeque::new();
+    let mut next = Instant::now();
     loop {
         if waiting.is_empty() {
             waiting.extend(changes.recv().await);
@@ -185,14 +199,17 @@ pub(crate) async fn run(
     }
 }
 
+/// Appends the draft to the sequence, and publishes the new version to this term.
 async fn append(
     context: &Context,
     committer: &Committer,
     draft: Draft,
     notify: &impl Fn(Committed),
 ) -> Result<Arc<Catalog>, CatalogError> {
-    let (started, retired) = (Instant::now(), draft.retired().to_vec());
-    let (ops, weight) = (draft.ops().len(), draft.ops().iter().map(weight).sum());
+    let started = Instant::now();
+    let retired = draft.retired().to_vec();
+    let ops = draft.ops().len();
+    let weight = draft.ops().iter().map(weight).sum();
     let catalog = context.replica.commit(draft).await?;
     notify(Committed { version: catalog.version, retired, weight });
     committer.catalog.send_replace(catalog.clone());
@@ -202,6 +219,7 @@ async fn append(
     Ok(catalog)
 }
 
+/// Confirms that `base` is still the head, so that the refusals which were judged on it may be sent.
 async fn confirm(context: &Context, base: Arc<Catalog>) -> Result<Arc<Catalog>, CatalogError> {
     loop {
         match context.replica.head().await {

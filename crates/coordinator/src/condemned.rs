@@ -8,28 +8,37 @@ use std::{
 };
 use tokio::time::Instant;
 
+/// The least time between two sweeps, however short the grace period is.
 const SHORTEST_SWEEP_INTERVAL: Duration = Duration::from_millis(500);
-/// Beyond this, files are left for a later sweep.
+/// At most this many files wait for deletion, to bound memory. Any more are left for a later sweep.
 const MOST_CONDEMNED: usize = 2_000_000;
 /// Each this many files in deep storage add half a grace period between sweeps.
 const FILES_A_STEP: usize = 100_000;
 
+/// The queue of files to delete, and the record of versions that says how far the floor may rise. It does no I/O.
 pub(crate) struct Garbage {
     grace: Duration,
-    /// With when they were condemned and by which version, oldest first. Invariant: these and `leased` are `known`.
+    /// The files in their grace period, with when they were condemned and by which version, oldest first.
     condemned: VecDeque<(Instant, FileId, Version)>,
-    /// Those whose grace is over. A long query may still read them.
+    /// The files whose grace period is over. A long query may still read them.
     leased: Vec<(FileId, Version)>,
+    /// All the files of `condemned` and `leased`.
     known: BTreeSet<FileId>,
-    /// Versions and when they were the head, from the last that is a grace period old.
+    /// Versions and when each was the head, starting with the newest that is at least a grace period old.
     heads: VecDeque<(Instant, Version)>,
     pub next_sweep: Instant,
 }
 
 impl Garbage {
     pub fn new(grace: Duration, now: Instant) -> Self {
-        let (condemned, leased, known, heads) = Default::default();
-        Self { grace, condemned, leased, known, heads, next_sweep: now + grace / 2 }
+        Self {
+            grace,
+            condemned: VecDeque::new(),
+            leased: Vec::new(),
+            known: BTreeSet::new(),
+            heads: VecDeque::new(),
+            next_sweep: now + grace / 2,
+        }
     }
 
     /// How many files wait to be deleted.
@@ -41,10 +50,12 @@ impl Garbage {
         self.known.contains(file)
     }
 
+    /// Schedules the next sweep, after one that has listed this many files.
     pub fn note_sweep(&mut self, files: usize, now: Instant) {
         self.next_sweep = now + (self.grace / 2).max(SHORTEST_SWEEP_INTERVAL) * (1 + (files / FILES_A_STEP) as u32);
     }
 
+    /// Queues files for deletion after the grace period. No version from `unused_since` on refers to them.
     pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version, now: Instant) {
         for file in files {
             if self.known.len() < MOST_CONDEMNED && self.known.insert(file) {
@@ -53,19 +64,23 @@ impl Garbage {
         }
     }
 
-    /// For files that have been unused for a grace period already.
+    /// Like [`Self::condemn`], for files that have been unused for a grace period already.
     pub fn condemn_at_once(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version) {
         let new = files.into_iter().filter(|file| self.known.insert(*file));
         self.leased.extend(new.map(|file| (file, unused_since)));
     }
 
+    /// Removes and returns the files whose grace period is over, and that no long query may still read.
     pub fn take_due(&mut self, catalog: &Catalog, now: Instant) -> Vec<FileId> {
         let due = self.condemned.partition_point(|(since, ..)| now - *since >= self.grace);
         self.leased.extend(self.condemned.drain(..due).map(|(_, file, unused_since)| (file, unused_since)));
         let leases: Vec<_> = catalog.long_queries.values().filter(|query| query.is_running()).collect();
         let is_free = |(file, since): &mut (FileId, Version)| !leases.iter().any(|query| query.may_read(*file, *since));
-        let free = self.leased.extract_if(.., is_free).map(|(file, _)| file);
-        free.inspect(|file| _ = self.known.remove(file)).collect()
+        let free: Vec<_> = self.leased.extract_if(.., is_free).map(|(file, _)| file).collect();
+        for file in &free {
+            self.known.remove(file);
+        }
+        free
     }
 
     pub fn note_head(&mut self, version: Version, now: Instant) {

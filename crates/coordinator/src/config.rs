@@ -1,20 +1,23 @@
-//! What an operator may tune. None of it carries correctness.
+//! The coordinator's settings and their defaults. No value of them can make an answer wrong.
 
 use crate::{BackfillPace, Pace, upkeep::Policy};
 use baton_catalog::Node;
 use std::time::Duration;
 
+/// The settings of one coordinator.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub node: Node,
     /// The addresses of all coordinators.
     pub coordinators: Vec<String>,
-    /// The least time between the starts of two commits. What arrives meanwhile shares the next.
+    /// The least time between the starts of two commits. The changes that arrive meanwhile share the next commit.
     pub commit_interval: Duration,
-    /// How long upkeep's changes may wait for a commit that somebody is waiting for. It is for a sequence that charges for each.
+    /// How long background changes, such as compactions, may wait to share a commit with an urgent one. This saves money
+    /// where the sequence is in an object store, which charges for each commit.
     pub commit_linger: Duration,
     /// How long a server may be silent before its segments are copied elsewhere. It doubles each time the server flaps.
     pub repair_grace: Duration,
+    /// How fast repair and balancing may copy segments.
     pub pace: Pace,
     /// How long a server keeps a segment that a commit has taken off it, for the queries that pinned an earlier version.
     pub release_delay: Duration,
@@ -29,15 +32,18 @@ pub struct Config {
     pub cold_scrub_period: Duration,
     /// A load that stages nothing for this long is aborted.
     pub load_timeout: Duration,
-    /// Commits between snapshots of a small catalog. A large one gets them less often.
+    /// The number of commits between two snapshots of a small catalog. A large catalog gets them less often.
     pub snapshot_every: u64,
     /// The most compaction and summary jobs that one server runs at once, however many cores it has. Zero turns both off.
     pub job_slots: usize,
+    /// The share of the servers' cores for jobs that rework existing data.
     pub backfill: BackfillPace,
+    /// When to compact, summarise and sample, and how large files may be.
     pub policy: Policy,
 }
 
 impl Config {
+    /// The default settings.
     pub fn new(node: Node, coordinators: Vec<String>) -> Self {
         Self {
             node,

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::time::Instant;
 
+/// The state that outlasts terms of leadership.
 pub(crate) struct Context {
     pub env: Arc<dyn Env>,
     pub config: Config,
@@ -18,12 +19,13 @@ pub(crate) struct Context {
     pub deep: Arc<dyn Store>,
     pub log: Arc<dyn Log>,
     pub members: Mutex<Members>,
-    /// It outlasts terms, or frequent elections would keep every file for ever.
+    /// The files that wait for deletion. They are kept across terms, or frequent elections would keep every file for ever.
     pub garbage: Mutex<Garbage>,
     pub node_problems: Mutex<NodeProblems>,
 }
 
 impl Context {
+    /// The problems that concern the whole cluster rather than one table, worded for an operator.
     pub fn cluster_problems(&self) -> Vec<String> {
         let mut problems = Vec::from_iter(self.replica.problem());
         problems.extend(self.deep.problems());

@@ -1,4 +1,4 @@
-//! Getting a new file onto servers before the commit that makes it a segment. This is never paced.
+//! Loads a new file onto servers before the commit that adds it to the timeline. No rate limit applies to this.
 
 use crate::{placement::Key, placer::Placer};
 use baton_catalog::{Holders, TableOp};
@@ -11,29 +11,38 @@ use std::{
 };
 use tokio::time::{Instant, timeout_at};
 
-/// How many servers may fail to load one file before we settle for what we have.
+/// How many servers may fail to load one file before it is committed with the copies that it has.
 const SPARE_TRIES: usize = 3;
 /// Once one server has the file, the others get this long, and as long again as the first took. Repair does the rest.
 const STRAGGLING: Duration = Duration::from_secs(2);
 
-/// Keeps the servers from being told to release the file, until it is dropped.
+/// The copies of a new file. Until this is dropped, their servers are not told to release them.
 pub(crate) struct Copies {
     placer: Weak<Placer>,
     key: Key,
     bytes: u64,
+    /// The servers that have been asked to load the file, each of which has a reservation.
     asked: Holders,
+    /// The servers that have loaded it.
     holders: Holders,
 }
 
 impl Copies {
     /// Makes as many copies as the table asks for and the servers allow, and at least one.
     pub async fn make(placer: &Arc<Placer>, table: TableId, file: &SegmentMeta) -> Result<Self, CallError> {
-        let (key, started) = (Key::of(table, file), Instant::now());
-        let (asked, holders) = Default::default();
-        let mut copies = Self { placer: Arc::downgrade(placer), key, bytes: file.file.bytes, asked, holders };
+        let started = Instant::now();
+        let mut copies = Self {
+            placer: Arc::downgrade(placer),
+            key: Key::of(table, file),
+            bytes: file.file.bytes,
+            asked: Holders::new(),
+            holders: Holders::new(),
+        };
         // A cold file is loaded too, and released after the commit: that checks what deep storage has of it.
         let wanted = placer.term.catalog().tables.get(&table).map_or(1, |table| table.copies_wanted(file).max(1));
-        let (mut loading, mut hopeful) = (FuturesUnordered::new(), Holders::new());
+        let mut loading = FuturesUnordered::new();
+        // The servers that are loading the file, or have loaded it.
+        let mut hopeful = Holders::new();
         let mut deadline = started + time_limit(file.file.bytes);
         let mut failure = CallError::Failed("no server is up, or all are full".into());
         loop {
@@ -64,7 +73,7 @@ impl Copies {
                 }
             }
         }
-        // In the order in which they were chosen, not that in which they finished.
+        // The holders are listed in the order in which they were chosen, not that in which they finished.
         copies.holders = copies.asked.iter().copied().filter(|it| copies.holders.contains(it)).collect();
         if copies.holders.is_empty() {
             return Err(failure);
@@ -73,6 +82,7 @@ impl Copies {
         Ok(copies)
     }
 
+    /// The op that records these copies in the catalog.
     pub fn place(&self) -> TableOp {
         TableOp::Place { segment: self.key.id, holders: self.holders.clone() }
     }
@@ -86,11 +96,12 @@ impl Drop for Copies {
     }
 }
 
-/// Allows for a server that reads only a megabyte a second.
+/// The timeout for loading a file. It allows for a server that reads only a megabyte a second.
 pub(crate) fn time_limit(bytes: u64) -> Duration {
     Duration::from_secs(20 + (bytes >> 20))
 }
 
+/// Has a server load a file. A server that fails is avoided for a while.
 pub(crate) async fn hold(placer: &Placer, server: NodeId, file: FileRef) -> Result<(), CallError> {
     let term = &placer.term;
     let held = term

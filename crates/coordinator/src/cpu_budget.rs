@@ -1,13 +1,14 @@
-//! Holds the jobs that rework existing data to a share of the servers' cores. Pure: the caller gives it the time.
+//! Limits the jobs that rework existing data to a share of the servers' cores. This module does no I/O: the time is passed in.
 
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// The share of the servers' cores for jobs that rework existing data.
 #[derive(Clone, Copy, Debug)]
 pub struct BackfillPace {
-    /// Of all servers' threads.
+    /// The share, in percent of all servers' threads.
     pub cpu_percent: usize,
-    /// The share of this much time can be saved up, and spent at once.
+    /// The share can be saved up for this long, and then spent at once.
     pub burst: Duration,
 }
 
@@ -17,7 +18,7 @@ impl Default for BackfillPace {
     }
 }
 
-/// A token bucket. Jobs pay when they end, with the CPU time that they took, so it can be overdrawn.
+/// A token bucket of CPU time. A job is charged only when it ends, so the bucket can be overdrawn.
 #[derive(Default)]
 pub(crate) struct CpuBudget {
     /// The CPU seconds that have been spent and not yet earned back.
@@ -30,6 +31,7 @@ impl CpuBudget {
         self.spent += cpu.as_secs_f64();
     }
 
+    /// Whether another paced job may start, if the servers have this many `threads` in all.
     pub fn allows_job(&mut self, pace: BackfillPace, threads: u32, now: Instant) -> bool {
         let cores = f64::from(threads) * pace.cpu_percent as f64 / 100.0;
         let elapsed = self.updated.replace(now).map_or(Duration::ZERO, |earlier| now - earlier);

@@ -1,5 +1,5 @@
-//! When to claim the leadership. Any claim is safe, because the sequence fences the last leader; all this is about
-//! not claiming in vain.
+//! Decides when to claim the leadership. Any claim is safe, because the sequence fences the last leader. The rules here
+//! only avoid needless claims.
 //!
 //! The nodes vote with their heartbeats, by saying whether any leader welcomes them. So it does not matter whether a
 //! standby can hear the leader, and a leader that is alive but of no use to anybody loses its place.
@@ -11,28 +11,34 @@ use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
+/// How often a standby counts the votes.
 const TICK: Duration = Duration::from_millis(50);
-/// How long the vote must stand, and how much longer for each standby that goes before this one.
+/// How long most of the nodes that a standby hears must be without a leader before it claims. One late reply is not enough.
 const CONFIRMATION: Duration = Duration::from_millis(400);
+/// How much longer it waits for each standby that ranks before it, so that they do not claim at the same time.
 const STAGGER: Duration = Duration::from_millis(500);
-/// The time that a new leader gets to welcome the nodes.
+/// The time that a new leader gets to welcome the nodes, before votes count against it.
 const HONEYMOON: Duration = Duration::from_secs(1);
-/// How long the catalog must stand still before a standby with few votes claims. It doubles with each such claim.
+/// How long the catalog must stand still before a standby without a majority claims. It doubles with each such claim.
 const STANDSTILL: Duration = Duration::from_millis(1_500);
+/// [`STANDSTILL`] doubles at most this often, to about six minutes.
 const MOST_DOUBLINGS: u32 = 8;
 
 impl Poll {
-    /// Without one, the head must confirm the standstill: to a standby that is cut off from it, any catalog stands still.
+    /// Whether most registered nodes have no leader. Without that, a standby must confirm the standstill by reading the
+    /// head, since to a standby that is cut off from the sequence any catalog seems to stand still.
     fn is_majority(self) -> bool {
         2 * self.unled > self.registered
     }
 }
 
+/// What a standby has seen of the catalog and the votes, and since when. It does no I/O.
 struct Candidate {
     epoch: Epoch,
     epoch_since: Instant,
     version: Version,
     version_since: Instant,
+    /// Since when most of the nodes that are heard have been without a leader.
     wanted_since: Option<Instant>,
     /// Claims made without a majority since this coordinator last saw one.
     doubtful_claims: u32,
@@ -40,16 +46,25 @@ struct Candidate {
 
 impl Candidate {
     fn new(now: Instant) -> Self {
-        let (epoch, version) = Default::default();
-        Self { epoch, epoch_since: now, version, version_since: now, wanted_since: None, doubtful_claims: 0 }
+        Self {
+            epoch: Epoch::default(),
+            epoch_since: now,
+            version: Version::default(),
+            version_since: now,
+            wanted_since: None,
+            doubtful_claims: 0,
+        }
     }
 
     fn should_claim(&mut self, epoch: Epoch, version: Version, poll: Poll, now: Instant) -> bool {
         if epoch != self.epoch {
-            (self.epoch, self.epoch_since, self.wanted_since) = (epoch, now, None);
+            self.epoch = epoch;
+            self.epoch_since = now;
+            self.wanted_since = None;
         }
         if version != self.version {
-            (self.version, self.version_since) = (version, now);
+            self.version = version;
+            self.version_since = now;
         }
         if 2 * poll.heard > poll.registered {
             self.doubtful_claims = 0;
@@ -64,7 +79,7 @@ impl Candidate {
         if poll.is_majority() {
             return true;
         }
-        // The nodes that we do not hear may be dead, or happy with a leader on the other side of a cut.
+        // The nodes that this standby does not hear may be dead, or may have a leader on the other side of a network partition.
         let claims = now - self.version_since >= STANDSTILL * (1 << self.doubtful_claims);
         self.doubtful_claims = (self.doubtful_claims + u32::from(claims)).min(MOST_DOUBLINGS);
         claims
@@ -77,7 +92,8 @@ pub(crate) async fn run(context: Arc<Context>, current: Arc<Mutex<Option<Arc<Lea
     let is_vacant = |catalog: &Catalog| catalog.leader.as_ref().is_none_or(|leader| leader == address);
     let mut candidate = Candidate::new(Instant::now());
     loop {
-        let (seen, now) = (context.replica.newest(), Instant::now());
+        let seen = context.replica.newest();
+        let now = Instant::now();
         let poll = context.members.lock().poll(&seen, now);
         if (is_vacant(&seen) || candidate.should_claim(seen.epoch, seen.version, poll, now))
             && let Ok(head) = context.replica.head().await

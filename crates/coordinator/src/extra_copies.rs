@@ -7,13 +7,13 @@ use baton_wire::{CopyAhead, Striping};
 use futures::future::join_all;
 use std::time::Duration;
 
-/// The commit of a new file waits this long for its extra copies, and a millisecond more for each so many of its bytes.
+/// The commit of a new file waits this long for its extra copies, plus the time for its bytes at the rate below.
 /// Copies that are late are finished afterwards.
 const COPY_AHEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const SLOWEST_BYTES_PER_MS: u64 = 10_000;
 
 impl Placer {
-    /// What a server may keep of extra copies. They give way as its own files fill its disk.
+    /// How many bytes of extra copies a server may keep. They give way as its own files fill its disk.
     fn room_of(&self, server: &Member) -> u64 {
         let offered = self.term.members.lock().beat(&server.node.name).map_or(0, |beat| beat.report.extra_copy_bytes);
         match server.capacity_bytes {

@@ -1,11 +1,12 @@
-//! Deleting from deep storage (rule 7).
+//! Deletes unused files from deep storage (rule 7 of ARCHITECTURE.md).
 //!
-//! A file is condemned only on the evidence of a *committed* version: either that commit let go of it, or the version
-//! does not refer to it and has a floor above its stamp. Both stay true for ever, so a leader that is deposed or paused
-//! at any point can do no harm. The grace period only lets queries on earlier versions finish. A long query
-//! holds a lease instead, and the files of its version wait until that has ended.
+//! A file is *condemned*, which is to say queued for deletion, only on the evidence of a committed version. Either that
+//! commit removed the file from the catalog, or the version does not refer to it and has a floor above the file's stamp, so
+//! that it can never be committed. Both stay true for ever, so a leader that is deposed or paused at any point can do no
+//! harm. The grace period only lets queries on earlier versions finish. A long query holds a lease instead, and the files
+//! of its version wait until that has ended.
 //!
-//! A pack always needs the second kind of evidence: when a commit lets go of its last file, the commit of another of its
+//! A pack always needs the second kind of evidence: when a commit removes its last file, the commit of another of its
 //! files may still be on its way.
 
 use crate::{context::Context, jobs::Scheduler, lost_files, term::Term};
@@ -19,14 +20,17 @@ use std::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+/// The shortest pause between two rounds of any loop here, however short the grace period is.
 const PAUSE: Duration = Duration::from_millis(500);
 /// The most files that S3 deletes for one request.
 const DELETE_BATCH: usize = 1_000;
+/// The timeout of one request that deletes a batch.
 const DELETE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often in a grace period garbage is deleted. Each time costs a few requests, however few files are due.
 const DELETIONS_PER_GRACE: u32 = 60;
+/// The timeout of one listing of all files, which takes a request for each thousand.
 const LIST_TIMEOUT: Duration = Duration::from_secs(600);
-/// With no file waiting for it, the floor is raised only to forget old requests, once it is this far behind.
+/// While no file waits for the floor, it is raised only to forget old requests, once it is this many versions behind.
 const FLOOR_LAG: u64 = 1_000;
 /// How often in a grace period the packs are looked at. Each look may cost a commit.
 const PACK_LOOKS_PER_GRACE: u32 = 10;
@@ -43,7 +47,7 @@ pub(crate) struct Collector {
     term: Arc<Term>,
     /// The floor must stay below the files that running jobs are writing.
     scheduler: Arc<Scheduler>,
-    /// Packs, and when a commit last let go of one of their files. Only within a term are all such commits seen.
+    /// For each pack, when a commit last removed one of its files. Only within a term are all such commits seen.
     released_packs: Mutex<BTreeMap<FileId, Instant>>,
 }
 
@@ -53,7 +57,7 @@ impl Collector {
     }
 }
 
-/// Takes note of the files that the commit of `version` let go of. Repaired copies of packed files are left to the sweep.
+/// Takes note of the files that the commit of `version` removed. Repaired copies of packed files are left to the sweep.
 pub(crate) fn retire(collector: &Collector, files: &[FileRef], version: Version) {
     let term = &collector.term;
     let now = Instant::now();
@@ -70,7 +74,8 @@ pub(crate) async fn free_packs(collector: Arc<Collector>) {
         sleep((grace / PACK_LOOKS_PER_GRACE).max(PAUSE)).await;
         let is_waiting = {
             // The catalog is read first, and every commit notes its packs before it is published.
-            let (catalog, mut released) = (term.catalog(), collector.released_packs.lock());
+            let catalog = term.catalog();
+            let mut released = collector.released_packs.lock();
             let may_be_packed = catalog.tables.values().flat_map(|table| table.files_outside_timeline());
             let used: BTreeSet<_> = may_be_packed.filter_map(|file| file.pack()).collect();
             let is_unused = |pack: &FileId, at: &Instant| at.elapsed() >= grace && !used.contains(pack);
@@ -87,16 +92,20 @@ pub(crate) async fn free_packs(collector: Arc<Collector>) {
 /// Raises the floor as far as is safe, if that is at least `least_rise` versions.
 async fn raise_floor(collector: &Collector, least_rise: u64) {
     let term = &collector.term;
-    let (floor, safe) = (term.catalog().floor, term.garbage.lock().safe_floor(Instant::now()));
-    let safe = safe
-        .map(|safe| collector.scheduler.jobs.lock().oldest_stamp().map_or(safe, |stamp| stamp.min(safe)).max(floor));
-    // Even to where it is: that makes the version above the last one's stamps, for the floor to rise to later.
-    if let Some(safe) = safe.filter(|safe| safe.0 >= floor.0 + least_rise) {
+    let floor = term.catalog().floor;
+    let Some(mut safe) = term.garbage.lock().safe_floor(Instant::now()) else { return };
+    if let Some(stamp) = collector.scheduler.jobs.lock().oldest_stamp() {
+        safe = safe.min(stamp);
+    }
+    safe = safe.max(floor);
+    // Raising the floor to where it already is has a use too: it makes a newer version, to which the floor can rise later.
+    if safe.0 >= floor.0 + least_rise {
         _ = term.committer.commit(vec![Op::RaiseFloor(safe)]).await;
     }
 }
 
-/// Runs whether or not this coordinator leads. A delete that fails is not repeated: a sweep finds the file again.
+/// Deletes the files that are due, whether or not this coordinator leads. A delete that fails is not repeated, since a
+/// sweep finds the file again.
 pub(crate) async fn delete(context: Arc<Context>) {
     loop {
         let due = {
@@ -117,7 +126,8 @@ pub(crate) async fn delete(context: Arc<Context>) {
     }
 }
 
-/// Finds what was written but never committed, and what an earlier leader had not yet deleted.
+/// Lists deep storage from time to time, to find files that were written but never committed, and those that an earlier
+/// leader had not yet deleted.
 pub(crate) async fn sweep(collector: Arc<Collector>) {
     let term = &collector.term;
     loop {

@@ -1,4 +1,4 @@
-//! From published to served: servers load a seal's files, and one commit then moves `cut` past them.
+//! Hands seals off from ingesters to servers: servers load a seal's files, and one commit then moves `cut` past them.
 
 use crate::{copies::load_and_commit, placer::Placer};
 use baton_catalog::{TableOp, Tail};
@@ -9,11 +9,14 @@ use tokio::time::{Instant, sleep};
 
 /// A partition that is behind hands off this many seals at a time.
 const SEALS_AT_ONCE: usize = 8;
+/// The pause before a partition tries again after its handoff has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// Runs one handoff at a time for each partition that has a seal waiting.
 pub(crate) async fn run(placer: Arc<Placer>) {
     let term = &placer.term;
-    let (mut busy, mut running) = (BTreeSet::new(), FuturesUnordered::new());
+    let mut busy = BTreeSet::new();
+    let mut running = FuturesUnordered::new();
     loop {
         let catalog = term.catalog();
         for table in catalog.tables.values() {
@@ -25,12 +28,15 @@ pub(crate) async fn run(placer: Arc<Placer>) {
         }
         tokio::select! {
             biased;
-            Some(done) = running.next() => drop(busy.remove(&done)),
+            Some(done) = running.next() => {
+                busy.remove(&done);
+            }
             () = term.advance(catalog.version, Duration::MAX) => {}
         }
     }
 }
 
+/// Makes one attempt to hand off a partition's oldest seals. Returns the partition, whatever came of it.
 async fn hand_off(placer: &Arc<Placer>, table: TableId, partition: Partition, tail: Arc<Tail>) -> (TableId, Partition) {
     let started = Instant::now();
     let seals = tail.entries_in(&(tail.cut..tail.sealed));

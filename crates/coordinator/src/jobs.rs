@@ -22,64 +22,77 @@ use std::{
 };
 use tokio::time::{Instant, sleep};
 
-/// A job on a server that goes on sending heartbeats is given up after this.
+/// The timeout of a job whose server goes on sending heartbeats.
 const TIMEOUT: Duration = Duration::from_secs(3_600);
-/// After a failure a job's segments are left alone for this long, doubling up to `MOST_DOUBLINGS` times.
+/// After a failure a job's segments are left alone for this long, which doubles with each further failure.
 const BACK_OFF: Duration = Duration::from_millis(250);
+/// [`BACK_OFF`] doubles at most this often, to about two minutes.
 const MOST_DOUBLINGS: u32 = 9;
 /// Each time that a server dies under a job, the next job on those segments gets this many times less memory.
 const SHRINK_PER_DEATH: u64 = 4;
-/// Further deaths do not make a job smaller: memory is then not the cause.
+/// After this many deaths a job is not made smaller still, since memory is then not the cause.
 const MOST_SHRINKS: u32 = 3;
 /// After the second death the segments are set aside for the first of these times, after the third for the next, and so on.
 const SET_ASIDE: [Duration; 4] =
     [Duration::from_secs(10), Duration::from_secs(60), Duration::from_secs(600), Duration::from_secs(3_600)];
+/// A server runs one job at a time for each this many of its threads.
 const THREADS_A_JOB: usize = 4;
-/// So that a long job does not hold up all others.
+/// Even a small server runs this many jobs at a time, so that a long job does not hold up all others.
 const FEWEST_SLOTS: usize = 2;
+/// How many jobs that have ended are kept for operators to see.
 const ENDED_KEPT: usize = 100;
-/// Time alone makes work due, so all of a table is looked at this often: once more for each `SMALL_TABLE` segments.
+/// Time alone makes work due, so all of a table is planned this often. Each `SMALL_TABLE` segments add as much again.
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
-/// Up to this many segments, every look is at the whole table.
+/// A table with fewer segments than this is always planned whole, since that is quick.
 const SMALL_TABLE: usize = 20_000;
 
+/// The jobs that are due, running or lately ended.
 #[derive(Default)]
 pub(crate) struct Jobs {
     tables: BTreeMap<TableId, Backlog>,
-    /// By the first of their locks.
+    /// The running jobs, by their table and the first segment that they lock.
     running: BTreeMap<(TableId, FileId), Running>,
     ended: VecDeque<JobStatus>,
     backfill: CpuBudget,
 }
 
-/// Invariant: outside `windows` and `planning`, nothing was due in `seen` that is not `busy`.
+/// What is left to plan in one table.
+///
+/// Invariant: unless `planning` is set, all the work that is due in `seen` is within `windows`, or on `busy` segments.
 struct Backlog {
+    /// The table as it was last looked at.
     seen: Arc<Table>,
+    /// The times in which work may be due.
     windows: Intervals,
+    /// Whether some windows have been taken out, and are being planned now.
     planning: bool,
+    /// When the whole table was last planned.
     reviewed: Instant,
-    /// How many tasks the last look found and could not start.
+    /// How many tasks the last planning found and could not start.
     waiting: u64,
-    /// The locks of the jobs that run or are backing off.
+    /// The segments of the jobs that are running or backing off.
     busy: BTreeSet<FileId>,
-    /// By the first lock of the job: how often it has failed, and where it last did.
+    /// How often each job's backoff has doubled, and the server on which it last failed, by the job's first segment.
     failures: BTreeMap<FileId, (u32, NodeId)>,
-    /// By segment and kind of job: how many servers have died or fallen silent during such a job on it. Kinds are counted
+    /// How many servers have died or fallen silent during a job, by segment and kind of job. Kinds are counted
     /// apart, or a few unrelated crashes during a segment's various jobs would add up and set all of them aside.
     deaths: BTreeMap<(FileId, &'static str), u32>,
-    /// By the first lock of a job that is set aside: what operators are told.
+    /// What operators are told about each job that is set aside, by the job's first segment.
     set_aside: BTreeMap<FileId, String>,
 }
 
+/// A job that a server is running.
 struct Running {
     server: NodeId,
+    /// The version that the job was planned from, which its files have as their stamp.
     read_at: Version,
+    /// The files that the job reads.
     reads: BTreeSet<FileId>,
     is_paced: bool,
     status: JobStatus,
 }
 
-/// Whether what is due differs for a reason other than the segments.
+/// Whether the work that is due may differ between two versions of a table for a reason other than its segments.
 fn rules_differ(before: &Table, after: &Table) -> bool {
     before.physical.revision != after.physical.revision
         || before.tombstones != after.tombstones
@@ -104,6 +117,7 @@ fn changed(before: &Table, after: &Table) -> Intervals {
 }
 
 impl Backlog {
+    /// Marks the months of these intervals to be planned again.
     fn revisit(&mut self, intervals: impl Iterator<Item = Interval>) {
         self.windows = self.windows.union(&intervals.collect::<Intervals>().widen(&Level::Month.grain()));
     }
@@ -119,7 +133,7 @@ impl Backlog {
         task.locks.iter().filter_map(|segment| self.deaths.get(&(*segment, task.kind))).copied().max().unwrap_or(0)
     }
 
-    /// The job may be what killed its server. Returns how long its segments are to be left alone.
+    /// Counts the death of a server, which the job may have caused. Returns how long its segments are to be left alone.
     fn note_death(&mut self, task: &Task, node: &str) -> Duration {
         let deaths = self.deaths(task) + 1;
         self.deaths.extend(task.locks.iter().map(|segment| ((*segment, task.kind), deaths)));
@@ -153,13 +167,14 @@ impl Jobs {
         backlog
     }
 
+    /// Whether no job of the table is running, and none is known or suspected to be due.
     pub fn is_settled(&self, table: &Table) -> bool {
         self.tables.get(&table.id).is_some_and(|it| {
             it.windows.is_empty() && !it.planning && it.busy.is_empty() && changed(&it.seen, table).is_empty()
         })
     }
 
-    /// Running or waiting.
+    /// How many of the table's jobs are running or waiting.
     pub fn due(&self, table: TableId) -> u64 {
         let running = self.running.keys().filter(|(its, _)| *its == table).count() as u64;
         running + self.tables.get(&table).map_or(0, |backlog| backlog.waiting)
@@ -174,7 +189,7 @@ impl Jobs {
         self.running.values().map(|job| &job.status).chain(self.ended.iter().rev()).cloned().collect()
     }
 
-    /// A job that is on its way to a server would have to fetch again an input that is released first.
+    /// Takes the inputs of the server's jobs out of `releases`. A job that is on its way would have to fetch them again.
     pub fn spare_inputs(&self, server: NodeId, releases: &mut Vec<FileId>) {
         for job in self.running.values().filter(|job| job.server == server) {
             releases.retain(|file| !job.reads.contains(file));
@@ -197,7 +212,7 @@ impl Jobs {
         if others_have_slots { room } else { room.saturating_sub(1).max(usize::from(!has_paced)) }
     }
 
-    /// The servers that have room for a job, with how much.
+    /// The servers that have free slots for jobs, each with how many. None has more than `most` slots in all.
     fn vacancies<'a>(&self, servers: &'a [Member], most: usize) -> BTreeMap<NodeId, (usize, &'a Member)> {
         let available = servers.iter().filter(|it| it.is_available());
         let slots = |server: &Member| (server.threads as usize / THREADS_A_JOB).max(FEWEST_SLOTS).min(most);
@@ -213,7 +228,7 @@ impl Jobs {
 /// Runs the jobs of one term.
 pub(crate) struct Scheduler {
     placer: Arc<Placer>,
-    /// Gets the inputs of jobs that fail, since one of them may be damaged.
+    /// The inputs of jobs that fail are added to these, since one of them may be damaged.
     suspects: Arc<Suspects>,
     pub jobs: Mutex<Jobs>,
 }
@@ -224,13 +239,14 @@ impl Scheduler {
     }
 }
 
+/// Plans every table in turn, for as long as the term lasts.
 pub(crate) async fn run(scheduler: Arc<Scheduler>) {
     let term = &scheduler.placer.term;
     for round in 0.. {
         let started = Instant::now();
         let mut tables: Vec<_> = term.catalog().tables.keys().copied().collect();
         scheduler.jobs.lock().tables.retain(|id, _| tables.contains(id));
-        // Each table is first in turn.
+        // The tables take turns at going first, so that none gets all the free slots.
         let first = round % tables.len().max(1);
         tables.rotate_left(first);
         for table in tables {
@@ -241,6 +257,7 @@ pub(crate) async fn run(scheduler: Arc<Scheduler>) {
     }
 }
 
+/// Starts as many of a table's due jobs as there are free slots. The result only says whether it got as far as planning.
 async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
     let term = &scheduler.placer.term;
     let servers = term.members(Role::Server);
@@ -250,14 +267,15 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let room: usize = vacancies.values().map(|(free, _)| free).sum();
         let vacant: BTreeSet<_> = vacancies.into_keys().collect();
         let paced_room = jobs.room_for_paced(&servers, room, &term.config);
-        // Read under the lock: a job gives up its locks only after its commit.
+        // The catalog is read under the lock. A job unlocks its segments only after its commit, so each is either busy or replaced.
         let catalog = term.catalog();
         let table = catalog.tables.get(&id)?.clone();
         let backlog = jobs.backlog(&table);
         let size = table.timeline.len() / SMALL_TABLE;
         let review = backlog.reviewed.elapsed() >= REVIEW_EVERY * (1 + size as u32);
         if table.timeline.is_empty() {
-            (backlog.windows, backlog.waiting) = Default::default();
+            backlog.windows = Intervals::default();
+            backlog.waiting = 0;
             return None;
         }
         if room == 0 || backlog.windows.is_empty() && !review {
@@ -266,14 +284,18 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let mut windows = std::mem::take(&mut backlog.windows);
         backlog.planning = !windows.is_empty();
         if review || size == 0 || windows == Intervals::all() {
-            (windows, backlog.reviewed) = (Intervals::all(), Instant::now());
+            windows = Intervals::all();
+            backlog.reviewed = Instant::now();
         }
         (table, catalog.version, windows, backlog.busy.clone(), backlog.failures.clone(), vacant, room, paced_room)
     };
 
-    let (planned_from, now, policy) = (table.clone(), term.env.now(), term.config.policy.fitted_to(&servers));
+    let planned_from = table.clone();
+    let now = term.env.now();
+    let policy = term.config.policy.fitted_to(&servers);
     let planning = term.env.compute(move || {
-        let (mut busy, mut tasks) = (busy, Vec::new());
+        let mut busy = busy;
+        let mut tasks = Vec::new();
         for window in windows.iter().rev() {
             let due = upkeep::due(&planned_from, version, now, window, &busy, &policy);
             busy.extend(due.iter().flat_map(|task| &task.locks));
@@ -324,7 +346,8 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
     }
     let backlog = jobs.tables.get_mut(&id)?;
     backlog.revisit(waiting.iter().map(|task| task.interval));
-    (backlog.planning, backlog.waiting) = (false, waiting.len() as u64);
+    backlog.planning = false;
+    backlog.waiting = waiting.len() as u64;
     Some(())
 }
 
@@ -337,18 +360,20 @@ fn bytes_held(table: &Table, inputs: &BTreeSet<FileId>) -> BTreeMap<NodeId, u64>
     held
 }
 
-/// What a job that fails or is refused has written, the sweep for garbage finds.
+/// Runs a job on a server, commits its result, and unlocks its segments. The files of a job that fails or is refused are
+/// left for the sweep for garbage.
 async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task: Task, job: Option<RunJob>) {
     let term = &scheduler.placer.term;
-    let (started, first) = (Instant::now(), task.locks[0]);
+    let started = Instant::now();
+    let first = task.locks[0];
     let mut server_died = false;
     let outcome = async {
         let mut outputs = Vec::new();
         if let Some(job) = job {
-            // Waiting out a silence may cost as much time as starting again elsewhere would.
+            // A silence is waited out for as long as the job has run, which is what starting again elsewhere would cost.
             let done = term.call_bearing(server, job, TIMEOUT, |worked| worked).await;
             server_died = matches!(done, Err(CallError::Unreachable(_)));
-            // A job that failed does not say what it took, so it counts as one busy thread.
+            // A job that failed does not report its CPU time, so it counts as one busy thread.
             let cpu = done.as_ref().map_or(started.elapsed(), |done| done.cpu);
             metrics::counter!("baton_job_cpu_milliseconds_total", "kind" => task.kind)
                 .increment(cpu.as_millis() as u64);
@@ -365,16 +390,18 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
         let reads = scheduler.jobs.lock().running[&(table, first)].reads.clone();
         scheduler.suspects.add(table, reads);
     }
+    // A job is overtaken when another commit has replaced its inputs, which is no problem of the table's.
+    let is_overtaken = matches!(outcome, Err(CallError::Refused(Refusal::Stale(_) | Refusal::NotFound(_))));
     let result = match &outcome {
         Ok(()) => "done",
-        Err(CallError::Refused(Refusal::Stale(_) | Refusal::NotFound(_))) => "overtaken",
+        Err(_) if is_overtaken => "overtaken",
         Err(_) => "failed",
     };
     metrics::counter!("baton_jobs_total", "kind" => task.kind, "result" => result).increment(1);
     metrics::counter!("baton_job_rows_total", "kind" => task.kind, "result" => result).increment(task.rows);
     metrics::histogram!("baton_job_seconds", "kind" => task.kind).record(started.elapsed());
     let error = outcome.err().map(|error| error.to_string());
-    let problem = error.as_ref().filter(|_| result == "failed");
+    let problem = error.as_ref().filter(|_| !is_overtaken);
     term.report(table, "jobs", problem.map(|error| format!("a job ({}) failed: {error}", task.kind)));
 
     let back_off = {
@@ -397,7 +424,9 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
     }
     if let Some(backlog) = scheduler.jobs.lock().tables.get_mut(&table) {
         backlog.set_aside.remove(&first);
-        task.locks.iter().for_each(|segment| _ = backlog.busy.remove(segment));
+        for segment in &task.locks {
+            backlog.busy.remove(segment);
+        }
         backlog.revisit([task.interval].into_iter());
     }
 }

@@ -32,7 +32,7 @@ use std::{
 };
 use tokio::time::{Instant, sleep};
 
-/// The state that requests need. When the term ends, all of it is dropped.
+/// The state that a leader needs to answer requests. When the term ends, all of it is dropped.
 pub(crate) struct Leadership {
     pub term: Arc<Term>,
     pub placer: Arc<Placer>,
@@ -43,7 +43,7 @@ pub(crate) struct Leadership {
 }
 
 impl Leadership {
-    /// `catalog` is the version of the claim, which took `claiming` to commit.
+    /// Starts a term and all its duties. `catalog` is the version that has the claim, which took `claiming` to commit.
     pub fn begin(context: Arc<Context>, catalog: Arc<Catalog>, claiming: Duration) -> Arc<Self> {
         let (committer, changes) = Committer::new(catalog, claiming);
         let term = Arc::new(Term::new(context, committer));
@@ -126,7 +126,7 @@ impl Leadership {
         let caught_up = catalog.node(name).is_some_and(|(id, node)| {
             !matches!(node.role, Role::Server | Role::Ingester) || self.caught_up.has(id, incarnation)
         });
-        // Only brokers need it, and finding it takes a look at every server.
+        // Only brokers need the limits of all servers, and working those out is too slow to do for every heartbeat.
         let is_broker = catalog.node(name).is_some_and(|(_, node)| node.role == Role::Broker);
         let servers = if is_broker { term.members(Role::Server) } else { Vec::new() };
         let file_bytes = term.config.policy.fitted_to(&servers).file.bytes;

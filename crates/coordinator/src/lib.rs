@@ -10,12 +10,12 @@
 //!                                            ├─ cold_scrub   damage to files that no server holds
 //!                                            ├─ retention    expiry, tidying, snapshots
 //!                                            ├─ rejects      merging files of rejected records
-//!                                            └─ garbage      rule 7
+//!                                            └─ garbage      deleting unused files (rule 7 of ARCHITECTURE.md)
 //!                                  all of them ─► commit ─► the sequence
 //! ```
 //!
-//! Modules depend one way: `lib` on `election` on `leadership`, that on the duties, those on `placer` and `term`, and those on
-//! `commit` and `context`. `members`, `placement`, `upkeep` and `condemned` decide, and do no I/O.
+//! Modules depend one way. `lib` uses `election`, which uses `leadership`, which starts the duties. The duties use `placer`
+//! and `term`, and those use `commit` and `context`. `members`, `placement`, `upkeep` and `condemned` decide, and do no I/O.
 //!
 //! Nothing here but `commit`, `propose` and `garbage` can break a promise: the catalog checks every op, and a deposed leader
 //! cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
@@ -76,14 +76,17 @@ use problems::NodeProblems;
 use std::sync::Arc;
 use tokio::time::Instant;
 
+/// The coordinator role. It stands by until it wins an election, and then runs the duties of a leader.
 pub struct Coordinator {
     context: Arc<Context>,
+    /// This node's own heartbeats to all coordinators.
     leader: Arc<Leader>,
     /// Set while this coordinator leads.
     leadership: Arc<Mutex<Option<Arc<Leadership>>>>,
 }
 
 impl Coordinator {
+    /// Starts sending heartbeats, and standing for election.
     pub fn start(
         env: Arc<dyn Env>,
         config: Config,
@@ -107,7 +110,7 @@ impl Coordinator {
         this
     }
 
-    /// It leads and has indexed the catalog, or it stands by with a catalog as new as the leader's epoch.
+    /// Whether this coordinator leads and has indexed the catalog, or stands by with a catalog as new as the leader's epoch.
     pub fn is_ready(&self) -> bool {
         match self.leadership() {
             Ok(leadership) => leadership.placer.is_indexed(),
@@ -127,9 +130,11 @@ impl Handler for Coordinator {
             Request::Ping(_) => answer::<Ping>(()),
             Request::Heartbeat(beat) => {
                 upgrade::admit(&beat, &self.context.replica.newest())?;
-                let (name, incarnation) = (beat.node.name.clone(), beat.incarnation);
+                let name = beat.node.name.clone();
+                let incarnation = beat.incarnation;
                 self.context.node_problems.lock().note_heartbeat(&beat.node, incarnation, Instant::now());
-                self.context.members.lock().hear(beat, Instant::now()).map_err(CallError::Failed)?;
+                let heard = self.context.members.lock().hear(beat, Instant::now());
+                heard.map_err(|error| CallError::Failed(error.to_string()))?;
                 answer::<Heartbeat>(self.leadership()?.welcome(&name, incarnation)?)
             }
             Request::WatchTails(watch) => answer::<WatchTails>(self.leadership()?.watch_tails(watch).await?),

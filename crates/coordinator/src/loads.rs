@@ -16,11 +16,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// Files on their way at once, for each server. Few, so that a handoff never queues behind many.
+/// How many files are being loaded at once, for each server. They are few, so that a handoff never queues behind many.
 const FILES_A_SERVER: usize = 4;
-/// The files of a larger load are placed over several commits. Until then queries read the rest from deep storage.
+/// The most files whose holders one commit records. A larger load takes several commits, and until the last of them
+/// queries read the other files from deep storage.
 const PLACES_A_COMMIT: usize = 8_192;
+/// The pause before a file that no server could load is queued again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How often the request that finishes a load checks whether servers have all its files.
 const POLL: Duration = Duration::from_millis(10);
 
 type Name = (TableId, LoadId);
@@ -40,16 +43,21 @@ impl Loader {
 #[derive(Default)]
 struct Loads(BTreeMap<Name, Staging>);
 
+/// One load that is under way.
 struct Staging {
+    /// The load as the catalog last had it.
     seen: Load,
+    /// When its client last showed a sign of life.
     heard: Instant,
+    /// The staged files that no server has been asked to load yet.
     waiting: VecDeque<FileId>,
-    /// Shared with the task that commits them.
+    /// The copies of the files that servers have loaded. They are shared with the task that commits them.
     loaded: Arc<Vec<Arc<Copies>>>,
 }
 
 impl Loads {
-    /// Returns the loads that have ended, to be dropped outside the lock.
+    /// Queues the files that have been staged since the last call. Returns the loads that have ended, which must be dropped
+    /// outside the lock.
     fn observe(&mut self, catalog: &Catalog) -> Vec<(Name, Staging)> {
         for table in catalog.tables.values() {
             for (id, load) in &table.loads {
@@ -61,14 +69,15 @@ impl Loads {
                 });
                 if staging.seen.at != load.at || staging.seen.files.len() != load.files.len() {
                     staging.waiting.extend(load.staged_since(&staging.seen));
-                    (staging.seen, staging.heard) = (load.clone(), Instant::now());
+                    staging.seen = load.clone();
+                    staging.heard = Instant::now();
                 }
             }
         }
         self.0.extract_if(.., |name, _| find(catalog, *name).is_none()).collect()
     }
 
-    /// From the load that is nearest to its end, so that a small one passes a large one.
+    /// The next file to load. It is from the load that is nearest to its end, so that a small load overtakes a large one.
     fn next_file(&mut self) -> Option<(Name, SegmentMeta)> {
         let unfinished = self.0.iter_mut().filter(|(_, staging)| !staging.waiting.is_empty());
         let (name, staging) = unfinished.min_by_key(|(_, staging)| staging.waiting.len())?;
@@ -80,10 +89,13 @@ fn find(catalog: &Catalog, (table, load): Name) -> Option<&Load> {
     catalog.tables.get(&table)?.loads.get(&load)
 }
 
+/// Has servers load the files of all loads as they are staged.
 pub(crate) async fn run(loader: Arc<Loader>) {
     let term = &loader.placer.term;
     let mut running = FuturesUnordered::new();
-    let (mut room, mut looked) = (0, None);
+    let mut room = 0;
+    // The version at which the loads were last looked at, and when.
+    let mut looked = None;
     loop {
         let catalog = term.catalog();
         if looked.is_none_or(|(version, at): (_, Instant)| version < catalog.version || at.elapsed() >= TICK) {
@@ -106,6 +118,7 @@ pub(crate) async fn run(loader: Arc<Loader>) {
     }
 }
 
+/// Aborts the loads whose clients have been silent for `load_timeout`.
 fn abort_abandoned(loader: &Loader) {
     let term = &loader.placer.term;
     for (&(table, load), staging) in &mut loader.loads.lock().0 {
@@ -118,6 +131,7 @@ fn abort_abandoned(loader: &Loader) {
     }
 }
 
+/// Has servers load one staged file, or queues it again if none can.
 async fn fetch(loader: &Loader, name: Name, file: SegmentMeta) {
     let term = &loader.placer.term;
     let copies = Copies::make(&loader.placer, name.0, &file).await;
@@ -143,7 +157,7 @@ pub(crate) async fn finish(
 ) -> Result<Arc<Catalog>, CallError> {
     let term = &loader.placer.term;
     let loaded = loop {
-        // If the load is not as its client thinks, the catalog says why.
+        // If the load is gone, or has other files than its client thinks, the catalog refuses the ops and says why.
         if find(&term.catalog(), (table, load)).is_none_or(|load| load.files.len() as u64 != files) {
             return term.committer.commit(ops).await;
         }
@@ -155,8 +169,9 @@ pub(crate) async fn finish(
         }
         sleep(POLL).await;
     };
-    // In a task of its own: the client may leave between two commits.
-    let ((done, outcome), this) = (oneshot::channel(), term.clone());
+    // The commits run in a task of their own, since the client may leave between two of them.
+    let (done, outcome) = oneshot::channel();
+    let this = term.clone();
     term.spawn(async move {
         let places: Vec<_> = loaded.iter().map(|copies| Op::Table(table, copies.place())).collect();
         let mut places = places.into_iter().peekable();

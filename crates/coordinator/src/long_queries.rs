@@ -1,4 +1,4 @@
-//! Ends the leases that their brokers no longer renew, and removes results once they have been kept for long enough.
+//! Fails the long queries whose brokers no longer renew their leases, and removes results that have been kept long enough.
 
 use crate::term::Term;
 use baton_catalog::{LongQuery, Op, QueryOp, QueryState};
@@ -6,22 +6,26 @@ use baton_types::{Millis, QueryId, Version, time::DAY};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
-/// Longer than an election takes, so that the loss of a coordinator fails no query.
+/// A lease ends when it has not been renewed for this long. An election takes less, so losing a coordinator fails no query.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a query's outcome can be fetched after it has ended.
 const RESULT_RETENTION: Millis = DAY;
 /// The wall clock may leap, so a leader also measures this much time before it removes an outcome.
 const LEAST_MEASURED_RETENTION: Duration = Duration::from_secs(3_600);
+/// How often the leases and outcomes are looked at.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of one listing or deletion of results.
 const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 const LAPSED: &str = "the query's broker stopped, or lost touch with the cluster; start the query again";
 
+/// Fails the queries whose leases have lapsed, and forgets the outcomes that are old enough.
 pub(crate) async fn end_lapsed(term: Arc<Term>) {
-    // When this leader first saw each record as it is now. That takes no wall clock.
+    // When this leader first saw each query's record as it is now. Measuring from then needs no wall clock.
     let mut first_seen = BTreeMap::<(QueryId, Version), Instant>::new();
     loop {
         sleep(CHECK_INTERVAL).await;
-        let (catalog, earlier) = (term.catalog(), std::mem::take(&mut first_seen));
+        let catalog = term.catalog();
+        let earlier = std::mem::take(&mut first_seen);
         for (&id, query) in &catalog.long_queries {
             let since = earlier.get(&(id, query.changed)).copied().unwrap_or_else(Instant::now);
             first_seen.insert((id, query.changed), since);
@@ -38,7 +42,7 @@ pub(crate) async fn end_lapsed(term: Arc<Term>) {
     }
 }
 
-/// What cannot be listed or deleted now is found again the next time.
+/// Deletes the results of forgotten queries from deep storage. What fails now is found again the next time.
 pub(crate) async fn delete_forgotten_results(term: Arc<Term>) {
     loop {
         sleep(term.config.garbage_grace.max(CHECK_INTERVAL)).await;

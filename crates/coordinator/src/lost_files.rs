@@ -1,4 +1,4 @@
-//! No server scrubs a file that no server holds. So the listing that looks for garbage also looks for those files.
+//! Finds cold files that deep storage has lost. No server holds or scrubs them, so the sweep's listing is checked for them.
 
 use baton_catalog::{Catalog, SegmentEntry, Table};
 use baton_types::TableId;

@@ -1,7 +1,7 @@
-//! Who is alive, judged from heartbeats. Pure: the time is passed in.
+//! Judges from heartbeats which nodes are alive. This module does no I/O: the time is passed in.
 //!
-//! Silence is measured on a clock that only other nodes' heartbeats move. So a coordinator that was paused or cut off
-//! from everybody has, by its own account, lost a quarter of a second, and takes nobody for dead.
+//! Silence is measured on a clock that only other nodes' heartbeats move. So for a coordinator that was paused or cut off
+//! from everybody, only a quarter of a second has passed on that clock, and it takes nobody for dead.
 
 use crate::sealers::Sealers;
 use baton_catalog::{Catalog, Node, Role};
@@ -14,32 +14,46 @@ use tokio::time::Instant;
 const SILENCE: Duration = Duration::from_millis(1_500);
 /// The most that one heartbeat moves the clock.
 const LONGEST_STEP: Duration = Duration::from_millis(250);
-/// On the real clock: how long a heartbeat speaks for its sender's vote, clock and address.
+/// How long, on the real clock, a heartbeat counts as evidence of its sender's vote, clock and address.
 pub(crate) const FRESH: Duration = Duration::from_secs(1);
-/// A node's grace period doubles at most this often. A calm of as many grace periods again forgives its flaps.
+/// A node's grace period doubles each time that it flaps, at most this often. Its flaps are forgotten once it has been up
+/// for as long as the longest grace period.
 const MOST_DOUBLINGS: u32 = 4;
-/// Beyond this, silent nodes are forgotten, and then new ones refused.
+/// With this many nodes known, silent ones are forgotten, and then new ones are refused. It bounds a coordinator's memory.
 const MOST_NODES: usize = 20_000;
 
+/// Why a heartbeat was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum HeartbeatError {
+    #[error("the node at {address} is called {name} already")]
+    NameTaken { name: String, address: String },
+    #[error("a cluster has at most {MOST_NODES} nodes")]
+    TooManyNodes,
+}
+
+/// What a node's heartbeats say about whether it is alive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Liveness {
+    /// The node sends heartbeats.
     Up,
-    /// Not heard since this coordinator started, which was only a moment ago.
+    /// The node has not been heard since this coordinator started, which was only a moment ago.
     Awaited,
-    /// Silent, within its grace period.
+    /// The node is silent, but within its grace period, so its segments are not copied elsewhere yet.
     Away,
+    /// The node has been silent for longer than its grace period.
     Lost,
 }
 
-/// A registered node, as it stands.
+/// A registered node, with what its heartbeats say about it.
 #[derive(Clone, Debug)]
 pub struct Member {
     pub id: NodeId,
     pub node: Arc<Node>,
     pub liveness: Liveness,
     pub draining: bool,
-    /// It has been up for long enough, given its record, to be handed others' work for the sake of balance.
+    /// Whether it has been up for long enough, given its past flaps, to be handed others' work for the sake of balance.
     pub steady: bool,
+    /// A number that changes whenever the node's process starts.
     pub incarnation: u64,
     pub threads: u32,
     /// The memory that a server's jobs share. Zero if it is not known.
@@ -56,19 +70,26 @@ impl Member {
     }
 }
 
+/// The last heartbeat of one node, and the node's history.
 struct Heard {
     beat: Arc<Heartbeat>,
+    /// When the heartbeat came, on the real clock.
     when: Instant,
-    /// This and `since` are on [`Members::clock`].
+    /// When the heartbeat came, on [`Members::clock`].
     at: Duration,
+    /// When the node last came up, on [`Members::clock`].
     since: Duration,
+    /// How often the node has lately come back after a silence.
     flaps: u32,
 }
 
+/// The heartbeats that one coordinator has heard, by the name of their node.
 pub struct Members {
     own_name: String,
     grace: Duration,
+    /// The clock that silence is measured on.
     clock: Duration,
+    /// When `clock` was last moved.
     moved: Instant,
     heard: BTreeMap<String, Heard>,
     pub(crate) sealers: Sealers,
@@ -77,11 +98,13 @@ pub struct Members {
 /// How the other nodes vote in an election, by their heartbeats.
 #[derive(Clone, Copy, Debug)]
 pub struct Poll {
+    /// How many other nodes the catalog has.
     pub registered: usize,
+    /// How many other nodes this coordinator hears.
     pub heard: usize,
-    /// Those of the `heard` that no leader welcomes.
+    /// How many of the `heard` no leader welcomes.
     pub unled: usize,
-    /// The standbys that are heard and go first.
+    /// How many standbys that are heard would claim before this one. They go in the order of their names.
     pub rank: u32,
 }
 
@@ -90,7 +113,8 @@ impl Members {
         Self { own_name, grace, clock: Duration::ZERO, moved: now, heard: BTreeMap::new(), sealers: Sealers::default() }
     }
 
-    pub fn hear(&mut self, beat: Heartbeat, now: Instant) -> Result<(), String> {
+    /// Takes note of a heartbeat.
+    pub fn hear(&mut self, beat: Heartbeat, now: Instant) -> Result<(), HeartbeatError> {
         let name = beat.node.name.clone();
         if name != self.own_name {
             self.clock += (now - self.moved).min(LONGEST_STEP);
@@ -99,7 +123,7 @@ impl Members {
         let clock = self.clock;
         let (since, flaps) = match self.heard.get(&name) {
             Some(last) if last.beat.node.address != beat.node.address && now - last.when < FRESH => {
-                return Err(format!("the node at {} is called {name} already", last.beat.node.address));
+                return Err(HeartbeatError::NameTaken { name, address: last.beat.node.address.clone() });
             }
             Some(last) if clock - last.at >= SILENCE => (clock, (last.flaps + 1).min(MOST_DOUBLINGS)),
             Some(last) if clock - last.since > self.grace * (1 << MOST_DOUBLINGS) => (last.since, 0),
@@ -109,7 +133,7 @@ impl Members {
                     self.heard.retain(|_, heard| clock - heard.at < SILENCE);
                 }
                 if self.heard.len() >= MOST_NODES {
-                    return Err(format!("a cluster has at most {MOST_NODES} nodes"));
+                    return Err(HeartbeatError::TooManyNodes);
                 }
                 (clock, 0)
             }
@@ -150,7 +174,7 @@ impl Members {
         })
     }
 
-    /// In the order of their ids.
+    /// The registered nodes with this role, in the order of their ids.
     pub fn with_role(&self, catalog: &Catalog, role: Role) -> Vec<Member> {
         let ids = catalog.nodes.iter().filter(|(_, node)| node.role == role);
         ids.filter_map(|(id, _)| self.member(catalog, *id)).collect()
@@ -169,7 +193,7 @@ impl Members {
         self.fresh(now).any(|it| it.beat.node.name == name)
     }
 
-    /// The nodes that are heard and that the catalog lacks, or knows otherwise.
+    /// The nodes that are heard, and that the catalog lacks or has with another address, role or zone.
     pub fn unregistered(&self, catalog: &Catalog, now: Instant) -> Vec<Node> {
         let known: BTreeMap<_, _> = catalog.nodes.values().map(|node| (&node.name, &**node)).collect();
         let heard = self.fresh(now).map(|it| &it.beat.node);
@@ -187,7 +211,8 @@ impl Members {
         }
     }
 
-    /// A time that has passed on our own clock and on most of the others'. Tables' clocks follow this.
+    /// A time that has passed on this node's `own` clock and on most of the others'. Tables' clocks follow it, so one wrong
+    /// clock cannot expire rows early.
     pub fn agreed_time(&self, own: Millis, now: Instant) -> Option<Millis> {
         let others = self.fresh(now).filter(|it| it.beat.node.name != self.own_name);
         let mut clocks: Vec<_> = others.map(|it| it.beat.clock).collect();

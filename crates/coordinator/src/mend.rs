@@ -1,4 +1,5 @@
-//! A file that cannot be loaded or read may be damaged in deep storage. Its holders can restore it from their copies.
+//! Has suspect files checked. A file that cannot be loaded or read may be damaged in deep storage, and then its holders
+//! can restore it from their copies.
 
 use crate::term::Term;
 use baton_types::{FileId, TableId};
@@ -7,11 +8,14 @@ use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
-/// Beyond this, suspicions are dropped. What fails again is suspected again.
+/// At most this many files wait to be checked. Any more are dropped, and are suspected again when they fail again.
 const MOST_SUSPECTS: usize = 4_096;
+/// The timeout for one holder to check, and perhaps restore, one file.
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// How often the list of suspects is looked at.
 const PAUSE: Duration = Duration::from_millis(250);
 
+/// The segments whose files in deep storage are to be checked.
 #[derive(Default)]
 pub(crate) struct Suspects(Mutex<BTreeSet<(TableId, FileId)>>);
 
@@ -23,7 +27,7 @@ impl Suspects {
     }
 }
 
-/// One file at a time, since the trouble may be that deep storage is overloaded.
+/// Checks the suspects one at a time, since the trouble may be that deep storage is overloaded.
 pub(crate) async fn run(term: Arc<Term>, suspects: Arc<Suspects>) {
     loop {
         sleep(PAUSE).await;

@@ -11,9 +11,10 @@ use std::sync::{
 };
 use tokio::{sync::SetOnce, time::Instant};
 
+/// The placement behind a lock, and the counter that orders requests to servers.
 pub(crate) struct Placer {
     pub term: Arc<Term>,
-    /// Indexing a large catalog takes a moment, for which checkpoints do not wait.
+    /// Unset until the catalog has been indexed. That takes a moment if it is large, and checkpoints do not wait for it.
     placement: SetOnce<Mutex<Placement>>,
     turns: AtomicU64,
 }
@@ -27,7 +28,8 @@ impl Placer {
     pub async fn index_catalog(&self) {
         let term = &self.term;
         let (pace, delay) = (term.config.pace, term.config.release_delay);
-        let (catalog, now) = (term.catalog(), Instant::now());
+        let catalog = term.catalog();
+        let now = Instant::now();
         let servers = term.members(Role::Server);
         let placement = term.env.compute(move || Placement::new(catalog, &servers, pace, delay, now)).await;
         _ = self.placement.set(Mutex::new(placement));
@@ -41,7 +43,7 @@ impl Placer {
         self.term.during(self.placement.wait()).await.map(drop)
     }
 
-    /// Up to date with the catalog, which must have been indexed.
+    /// Locks the placement and brings it up to date with the catalog. Panics unless the catalog has been indexed.
     pub fn placement(&self) -> MutexGuard<'_, Placement> {
         let mut placement = self.placement.get().expect("the catalog has been indexed").lock();
         placement.observe(self.term.catalog(), Instant::now());
@@ -49,7 +51,7 @@ impl Placer {
     }
 
     /// Numbers the requests to hold and to release files, so that a server can tell which was decided last.
-    /// Take a hold's after its server is reserved, and a release's under the same lock as it is decided.
+    /// A hold must take its number after its server is reserved, and a release under the same lock as it is decided.
     pub fn next_turn(&self) -> u64 {
         self.turns.fetch_add(1, Ordering::Relaxed)
     }

@@ -1,4 +1,4 @@
-//! Mistakes in how nodes were started, which only a coordinator can see or tell. Pure: the time is passed in.
+//! Finds mistakes in how nodes were started, which only a coordinator can see or report. This module does no I/O.
 
 use baton_catalog::Node;
 use std::{collections::BTreeMap, time::Duration};
@@ -10,7 +10,7 @@ const PROCESS_MEMORY: Duration = Duration::from_secs(3);
 const SHORTEST_OVERLAP: Duration = Duration::from_secs(1);
 /// A node that refuses to start exits, so its reason is shown for a while after it was given.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
-/// Further refusals are not shown. Those of one mistake are all alike.
+/// At most this many refusals are shown, since those that come from one mistake are all alike.
 const MOST_REFUSALS: usize = 32;
 
 struct Process {
@@ -19,10 +19,11 @@ struct Process {
     last_heard: Instant,
 }
 
+/// Nodes that share a name, and nodes that refused to start.
 pub(crate) struct NodeProblems {
-    /// By name and incarnation.
+    /// The processes that send heartbeats, by name and incarnation.
     processes: BTreeMap<(String, u64), Process>,
-    /// By the node's name, with when it was last given.
+    /// Each node's reason for refusing to start, and when it was last given, by the node's name.
     refusals: BTreeMap<String, (String, Instant)>,
     pruned: Instant,
 }
@@ -48,6 +49,7 @@ impl NodeProblems {
         }
     }
 
+    /// The current problems, worded for an operator.
     pub fn describe(&mut self, now: Instant) -> Vec<String> {
         self.prune(now);
         let mut problems = Vec::new();

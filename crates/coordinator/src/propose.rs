@@ -1,4 +1,4 @@
-//! A client's change. However many copies of the request arrive, and at whichever leaders, they have one outcome.
+//! Commits a client's change. However many copies of the request arrive, and at whichever leaders, they have one outcome.
 
 use crate::{
     loads::{self, Loader},
@@ -12,10 +12,12 @@ use baton_wire::{CallError, Propose};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
+/// How long the creation of a table waits to learn deep storage's time.
 const STORE_CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Deep storage's clock may be this far behind without holding a table's back. The undo period covers far more.
+/// Deep storage's clock may be this far behind without holding a table's clock back. The undo period covers far more.
 const STORE_CLOCK_TOLERANCE: Millis = 5 * MINUTE;
 
+/// Waits until another node is heard, and returns the time that the nodes agree on.
 async fn agreed_time(term: &Term) -> Millis {
     loop {
         if let Some(time) = term.agreed_time() {
@@ -25,13 +27,14 @@ async fn agreed_time(term: &Term) -> Millis {
     }
 }
 
-/// The latest that it can be by deep storage's clock, which may have another source than the nodes'. A store that
-/// does not tell in time sets no limit, so that tables can be created while it is full or down.
+/// The latest that the time can be by deep storage's clock, which may have another source than the nodes' clocks. A store
+/// that does not answer in time sets no limit, so that tables can be created while it is full or down.
 async fn latest_by_deep_storage(term: &Term) -> Millis {
     let now = timeout(STORE_CLOCK_TIMEOUT, term.deep.now()).await.ok().and_then(Result::ok).flatten();
     now.map_or(Millis::MAX, |now| now.saturating_add(STORE_CLOCK_TOLERANCE))
 }
 
+/// Commits a proposal at most once, and returns the version that has it.
 pub(crate) async fn run(
     term: &Term,
     loader: &Loader,
@@ -56,11 +59,11 @@ pub(crate) async fn run(
             TableOp::FinishLoad { load, files } | TableOp::FinishReplay(baton_catalog::Replay { load, files, .. }),
         ) => term.during(loads::finish(loader, ops, table, load, files)).await?,
         Op::CreateTable(_) | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
-            // Our own clock alone is not believed. A node that sends a request sends heartbeats too, so this is brief.
+            // This node's clock alone is not trusted. A node that sends a request sends heartbeats too, so the wait is brief.
             // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.
             let mut wall = term.during(agreed_time(term)).await?.min(clock);
             if matches!(op, Op::CreateTable(_)) {
-                // This is the one time that a table's deletions go by, so every witness is asked.
+                // A table's deletions go by measured time from this moment on, so every clock that can be asked is asked.
                 wall = wall.min(latest_by_deep_storage(term).await);
             }
             ops.push(Op::StartClocks(wall));
@@ -92,7 +95,7 @@ pub(crate) async fn run(
         Err(CallError::Refused(refusal)) => refusal,
         outcome => return outcome.map(|catalog| catalog.version),
     };
-    // A refusal says that no copy of the request has been carried out, or ever will be. So it is committed too.
+    // A refusal promises that no copy of the request has been carried out, or ever will be. So it is committed too.
     match term.committer.commit(vec![Op::Never { stamp, id }]).await {
         Err(CallError::Refused(Refusal::Repeated(version))) => Ok(version),
         Err(CallError::Refused(why)) if stamp < term.catalog().floor => Err(CallError::Failed(why.to_string())),

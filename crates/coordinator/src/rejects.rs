@@ -10,11 +10,14 @@ use metrics::counter;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
+/// The pause between two rounds over the tables.
 const PAUSE: Duration = Duration::from_secs(2);
 /// One table's merge is given up after this long, so that a request that hangs does not hold up the others.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How many of the small files are fetched at a time, to hide the latency of deep storage.
 const READS_AT_ONCE: usize = 32;
 
+/// Merges each table's files whenever the catalog says that enough of them are small.
 pub(crate) async fn merge_small_files(term: Arc<Term>) {
     loop {
         sleep(PAUSE).await;
@@ -45,7 +48,7 @@ async fn merge(term: &Term, table: &Table, inputs: Vec<&RecordFile>) -> Result<(
     Ok(())
 }
 
-/// `None` if the file is lost or damaged.
+/// Reads a file's records. Returns `None` if the file is lost or damaged.
 async fn read(deep: &dyn Store, input: &RecordFile) -> Result<Option<Vec<RejectedRecord>>, StoreError> {
     let file = input.records.file;
     match deep.get_range(&file.object().path(), file.range()).await {

@@ -21,12 +21,15 @@ use std::{
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-/// The pause while placement has segments left to look at. It lets handoffs at the lock.
+/// The pause while placement has segments left to look at. It lets handoffs take the placement's lock in between.
 const BREATH: Duration = Duration::from_millis(2);
+/// The timeout of asking a server for the list of its files.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// The pause before a server is asked again after that has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
-/// A server is asked again what it has after this, plus a little for each segment: files get damaged, and releases lost.
+/// How often a server is asked for its files, since files get damaged and releases get lost.
 const INVENTORY_EVERY: Duration = Duration::from_secs(10);
+/// Each file on the server adds this to that interval, so that the cost stays the same however many it has.
 const INVENTORY_A_SEGMENT: Duration = Duration::from_millis(20);
 
 /// What repair needs of the other duties.
@@ -34,16 +37,18 @@ pub(crate) struct Repair {
     pub placer: Arc<Placer>,
     /// A server keeps the inputs of the jobs that it runs.
     pub scheduler: Arc<Scheduler>,
-    /// Gets the files that a server could not load.
+    /// The files that a server could not load are added to these.
     pub suspects: Arc<Suspects>,
     pub caught_up: Arc<CaughtUp>,
 }
 
+/// Starts the moves and releases that are due, and keeps an audit running for each server that is up.
 pub(crate) async fn run(repair: Arc<Repair>) {
     let term = &repair.placer.term;
     let mut audits = BTreeMap::<(NodeId, u64), DropGuard>::new();
     loop {
-        let (servers, now) = (term.members(Role::Server), Instant::now());
+        let servers = term.members(Role::Server);
+        let now = Instant::now();
         let (moves, mut releases, turn, behind) = {
             let mut placement = repair.placer.placement();
             placement.set_servers(&servers);
@@ -58,7 +63,7 @@ pub(crate) async fn run(repair: Arc<Repair>) {
             }
         }
 
-        // One audit for each spell that a server is up.
+        // A server gets a new audit whenever it restarts or comes back. Dropping the guard of an old one cancels it.
         let mut last = std::mem::take(&mut audits);
         for spell in servers.iter().filter(|it| it.liveness == Liveness::Up).map(|it| (it.id, it.incarnation)) {
             let audit = last.remove(&spell).unwrap_or_else(|| {
@@ -74,7 +79,7 @@ pub(crate) async fn run(repair: Arc<Repair>) {
     }
 }
 
-/// Load before drop: the commit that takes a segment off one server puts it on another that has it already.
+/// Carries out one move. The commit that takes a segment off one server puts it on another that has already loaded it.
 async fn carry_out(repair: Arc<Repair>, step: Move) {
     let term = &repair.placer.term;
     let outcome = async {
@@ -96,7 +101,8 @@ async fn carry_out(repair: Arc<Repair>, step: Move) {
     repair.placer.placement().finish(&step, outcome.is_ok(), Instant::now());
 }
 
-/// What is spared here, or not deleted because the call fails, the next inventory finds again.
+/// Tells a server to delete its copies of `files`. Any that are left, because a job reads them or the call fails, are found
+/// again by the next audit.
 async fn release(repair: Arc<Repair>, server: NodeId, incarnation: u64, mut files: Vec<FileId>, turn: u64) {
     let term = &repair.placer.term;
     // A restarted server has forgotten the newest epoch, and a deposed leader would have it delete all newer files.
@@ -104,7 +110,9 @@ async fn release(repair: Arc<Repair>, server: NodeId, incarnation: u64, mut file
     repair.scheduler.jobs.lock().spare_inputs(server, &mut files);
     let mut garbage = BTreeSet::from_iter(files);
     let spare = head.files_among(&garbage);
-    spare.iter().for_each(|file| _ = garbage.remove(&file.id));
+    for file in &spare {
+        garbage.remove(&file.id);
+    }
     let time_limit = time_limit(spare.iter().map(|file| file.bytes).sum());
     // A long query reads the files of its version from deep storage, so their originals must be good before the copies go.
     let is_leased = |file: &FileId| {
@@ -115,6 +123,7 @@ async fn release(repair: Arc<Repair>, server: NodeId, incarnation: u64, mut file
     _ = term.call(server, release, time_limit).await;
 }
 
+/// Compares a server's disk with the catalog, now and at intervals.
 async fn audit(repair: Arc<Repair>, server: NodeId, incarnation: u64) {
     let term = &repair.placer.term;
     loop {
@@ -126,15 +135,16 @@ async fn audit(repair: Arc<Repair>, server: NodeId, incarnation: u64) {
         let pause = INVENTORY_EVERY + INVENTORY_A_SEGMENT * files.len() as u32;
         let missing = repair.placer.placement().reconcile(server, incarnation, files, &before, Instant::now());
         if missing > 0 {
-            tracing::warn!(%server, missing, "a server lacks parts that it should hold");
+            tracing::warn!(%server, missing, "a server lacks segments that it should hold");
         }
         drop(before);
-        // A new problem may be a damaged file.
+        // The next comparison comes early if the server reports a new problem, which may be a damaged file.
         let problem = || {
             let name = term.catalog().nodes.get(&server)?.name.clone();
             term.members.lock().beat(&name)?.report.problem.clone()
         };
-        let (known, since) = (problem(), Instant::now());
+        let known = problem();
+        let since = Instant::now();
         while since.elapsed() < pause && problem() == known {
             sleep(10 * TICK).await;
         }

@@ -1,7 +1,7 @@
-//! What the passing of time asks of the catalog: expiry, the end of rollback windows, tidying, and snapshots.
+//! The duties that the passing of time brings: expiry, the end of rollback windows, tidying, and snapshots of the catalog.
 //!
-//! All that cannot be undone to rows goes by the monotonic clock. A new leader goes on from the time that its predecessors
-//! committed, so a change of leader can delay these things, and never hastens them.
+//! Every irreversible deletion of rows goes by the monotonic clock. A new leader goes on from the time that its
+//! predecessors committed, so a change of leader can delay a deletion, and never hastens one.
 
 use crate::term::Term;
 use baton_catalog::{KeptRejects, Op, PacedClock, Table, TableOp, Tick};
@@ -20,7 +20,9 @@ use std::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+/// The pause between two rounds, if a round is quick.
 const PAUSE: Duration = Duration::from_millis(500);
+/// After a slow round the pause is four times as long as the round, up to this. It is less than the next constant.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// No more than this is counted between two looks at a table, in case the monotonic clock leaps, as it may in a virtual
 /// machine that was suspended or moved.
@@ -29,8 +31,10 @@ const LONGEST_MEASUREMENT: Duration = Duration::from_secs(15);
 const RECORD_CLOCKS_EVERY: Millis = MINUTE;
 /// Status names a table whose expiry is this far behind the wall clock. Elections alone never leave it so.
 const NOTABLE_LAG: Millis = 5 * MINUTE;
-/// The same for deleting, which falls behind by every outage and takes a hundred times as long to catch up.
+/// Status names a table whose deletions are this far behind. They fall behind by every outage, and take a hundred times
+/// as long to catch up.
 const NOTABLE_DELETION_LAG: Millis = DAY;
+/// The timeout of encoding and storing one snapshot, which may describe millions of segments.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The tombstones of erasures name what was erased, and stay in old commits and snapshots until two newer snapshots are stored.
 /// So even an idle cluster stores one this often.
@@ -44,7 +48,7 @@ const REPLAY_SEGMENTS: u64 = 20_000;
 #[derive(Default)]
 struct Timers {
     clock: Option<RunningClock>,
-    /// When it first saw each replacement that can be undone.
+    /// When this leader first saw each replacement that can be undone.
     replacements: BTreeMap<Version, Instant>,
 }
 
@@ -57,7 +61,7 @@ struct RunningClock {
 }
 
 impl Timers {
-    /// Runs the table's clock up to `now`, and gives the tick that would commit it.
+    /// Advances the table's clock to `now`, and returns the tick that would commit it.
     fn tick(&mut self, table: &Table, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
@@ -84,8 +88,10 @@ impl Timers {
         ripe.map(|(version, _)| TableOp::Finalise(*version)).collect()
     }
 
+    /// What operators are told if the table's clock is far behind the wall clock.
     fn problem(&self, spec: &TableSpec) -> Option<String> {
-        let (clock, deletes_rows) = (self.clock?.current, spec.retention.or(spec.keep.raw).is_some());
+        let clock = self.clock?.current;
+        let deletes_rows = spec.retention.or(spec.keep.raw).is_some();
         let (what, lag) = if spec.needs_clock() && clock.lag() >= NOTABLE_LAG {
             ("expiry", clock.lag())
         } else if deletes_rows && clock.irreversible_lag() >= NOTABLE_DELETION_LAG {
@@ -111,15 +117,18 @@ pub(crate) fn is_expiry_due(table: &Table, undo: Duration) -> bool {
         || table.is_closing_changed_by(tick) && has_segments(table.closing.due_before, table.closing.closed_before)
 }
 
+/// Advances every table's clock, and commits whatever has become due by it.
 pub(crate) async fn expire(term: Arc<Term>) {
     let mut timers = BTreeMap::<TableId, Timers>::new();
     let mut last_version = term.catalog().version;
     loop {
-        let (started, catalog) = (Instant::now(), term.catalog());
+        let started = Instant::now();
+        let catalog = term.catalog();
         timers.retain(|table, _| catalog.tables.contains_key(table));
         let (mut changes, mut ticks) = (Vec::new(), Vec::new());
         for table in catalog.tables.values() {
-            let (timers, looked_at) = (timers.entry(table.id).or_default(), table.clone());
+            let timers = timers.entry(table.id).or_default();
+            let looked_at = table.clone();
             let is_untidy = term.env.compute(move || looked_at.is_untidy()).await;
             let now = Instant::now();
             let mut ops = timers.finalise(table, now, term.config.rollback_window);
@@ -134,7 +143,9 @@ pub(crate) async fn expire(term: Arc<Term>) {
                 changes.push((table.id, ops));
             }
             let tick = term.agreed_time().and_then(|wall| timers.tick(table, now, wall, term.config.expiry_undo));
-            ticks.extend(tick.map(|tick| (table, tick)));
+            if let Some(tick) = tick {
+                ticks.push((table, tick));
+            }
             term.report(table.id, "expiry", timers.problem(&table.spec));
         }
         // An idle cluster in which no rows age commits nothing. Time that is lost by that can only delay a later deletion.
@@ -144,25 +155,27 @@ pub(crate) async fn expire(term: Arc<Term>) {
         ticks.retain(|(table, tick)| is_recording || table.is_changed_by(*tick));
         changes.extend(ticks.into_iter().map(|(table, tick)| (table.id, vec![TableOp::Tick(tick)])));
         let pause = (4 * started.elapsed()).clamp(PAUSE, LONGEST_PAUSE);
-        // What is refused is looked at again in the next round.
+        // A change that is refused is looked at again in the next round.
         join_all(changes.into_iter().map(|(table, ops)| term.commit(table, ops))).await;
         sleep(pause).await;
     }
 }
 
-/// Harmless after the term has ended: a snapshot is of a committed version, and only what snapshots cover is trimmed.
+/// Stores snapshots of the catalog, so that replicas start quickly and old commits can be trimmed. This is harmless after
+/// the term has ended: a snapshot is of a committed version, and only what snapshots cover is trimmed.
 /// `unsnapshotted` is the work of replaying the commits since the last snapshot, in segments touched.
 pub(crate) async fn snapshot(term: Arc<Term>, unsnapshotted: Arc<AtomicU64>) {
     let mut last = term.replica.snapshots().await.ok().and_then(|mut it| it.pop()).unwrap_or(Version(0));
     let mut stored_at = Instant::now();
     loop {
         sleep(PAUSE).await;
-        let (catalog, replay) = (term.catalog(), unsnapshotted.load(Ordering::Relaxed));
-        let (version, segments) =
-            (catalog.version, catalog.tables.values().map(|it| it.timeline.len() as u64).sum::<u64>());
+        let catalog = term.catalog();
+        let replay = unsnapshotted.load(Ordering::Relaxed);
+        let version = catalog.version;
+        let segments: u64 = catalog.tables.values().map(|it| it.timeline.len() as u64).sum();
         let commits = term.config.snapshot_every.max(1).saturating_mul(1 + segments / SEGMENTS_A_STEP);
-        // The first is made at once. If the commits are lost later, it keeps the cluster from starting again with an
-        // empty catalog, which would take all its files for garbage.
+        // The first snapshot is made at once. If the commits are lost later, it keeps the cluster from starting again with
+        // an empty catalog, which would take all its files for garbage.
         let is_due = last == Version(0)
             || version.0.saturating_sub(last.0) >= commits
             || replay >= REPLAY_SEGMENTS + segments / 20
@@ -177,7 +190,8 @@ pub(crate) async fn snapshot(term: Arc<Term>, unsnapshotted: Arc<AtomicU64>) {
         }
         match timeout(SNAPSHOT_TIMEOUT, term.replica.snapshot(catalog)).await {
             Ok(Ok(bytes)) => {
-                (last, stored_at) = (version, Instant::now());
+                last = version;
+                stored_at = Instant::now();
                 unsnapshotted.fetch_sub(replay, Ordering::Relaxed);
                 metrics::gauge!("baton_catalog_snapshot_bytes").set(bytes as f64);
             }

@@ -1,4 +1,4 @@
-//! What only the leader knows, for operators. The cost follows the number of nodes and partitions, not of segments.
+//! Gathers the cluster's status for operators. Its cost grows with the number of nodes and partitions, not of segments.
 
 use crate::{
     caught_up::CaughtUp,
@@ -57,13 +57,15 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
                 });
             // The catalog says whether it has stopped. A report can be older, and there may be none.
             if let Some(stopped) = Ingestion::stopped(tail) {
-                (report.state, report.lag) = (stopped, None);
+                report.state = stopped;
+                report.lag = None;
             } else if matches!(report.state, Ingestion::Stopped { .. }) {
                 report.state = Ingestion::Following;
             }
             report
         });
-        let (problems, unreadable) = (term.problems.lock(), cold_scrub::problem(table));
+        let problems = term.problems.lock();
+        let unreadable = cold_scrub::problem(table);
         let problems: Vec<_> = problems
             .iter()
             .filter(|((id, _), _)| *id == table.id)

@@ -1,4 +1,4 @@
-//! One spell of leadership, as every duty sees it: the catalog, a way to commit, calls to nodes, and tasks that end with it.
+//! One term of leadership, as every duty sees it: the catalog, a way to commit, calls to nodes, and tasks that end with it.
 //! A term knows none of the duties. `leadership.rs` starts them, and gives each the state that it needs.
 
 use crate::{
@@ -17,12 +17,13 @@ use tokio_util::sync::CancellationToken;
 /// How often a task looks at what no commit announces, such as a node's silence.
 pub(crate) const TICK: Duration = Duration::from_millis(100);
 
+/// The time from one coordinator's claim until another's.
 pub(crate) struct Term {
     context: Arc<Context>,
     pub epoch: Epoch,
     over: CancellationToken,
     pub committer: Committer,
-    /// By table and by what has the problem.
+    /// The problems that duties have reported for operators, by table and by the name of the duty.
     pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
 }
 
@@ -41,7 +42,7 @@ impl Term {
         Self { context, epoch, over: CancellationToken::new(), committer, problems: Mutex::default() }
     }
 
-    /// Cancels all its tasks.
+    /// Ends the term, and cancels all its tasks.
     pub fn end(&self) {
         self.over.cancel();
     }
@@ -50,7 +51,7 @@ impl Term {
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let over = self.over.clone();
         self.env.start(async move {
-            // The end comes first: after it every commit fails at once, and a task that retries would never yield.
+            // The end is checked first: after it every commit fails at once, and a task that retries would never yield.
             tokio::select! {
                 biased;
                 () = over.cancelled() => {}
@@ -59,7 +60,7 @@ impl Term {
         });
     }
 
-    /// For handlers, which are not among the term's tasks.
+    /// Awaits `work`, unless the term ends first. Request handlers need this, since they are not among the term's tasks.
     pub async fn during<T>(&self, work: impl Future<Output = T>) -> Result<T, CallError> {
         self.over.run_until_cancelled(work).await.ok_or(CallError::NotLeader)
     }
@@ -72,6 +73,7 @@ impl Term {
         self.over.cancelled().await;
     }
 
+    /// The last version that this term has committed.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.committer.catalog()
     }
@@ -89,6 +91,7 @@ impl Term {
         self.members.lock().member(&self.catalog(), id)
     }
 
+    /// The wall-clock time that this node and most others agree has passed, if any other node is heard.
     pub fn agreed_time(&self) -> Option<Millis> {
         self.members.lock().agreed_time(self.env.now(), Instant::now())
     }
@@ -98,7 +101,8 @@ impl Term {
         self.call_bearing(id, call, time_limit, |_| Duration::ZERO).await
     }
 
-    /// Bears a silence for as long as `bearable` gives for the time that the node had worked on the call by then.
+    /// Like [`Self::call`], but waits out a silence of the node. `bearable` is given the time that the node had worked on the
+    /// call when it fell silent, and returns how long to wait.
     pub async fn call_bearing<C: Call>(
         &self,
         id: NodeId,
@@ -109,7 +113,8 @@ impl Term {
         let silent = || CallError::Unreachable(format!("node {id} has fallen silent"));
         let callee = self.member(id).filter(|member| member.liveness == Liveness::Up).ok_or_else(silent)?;
         let gone = async {
-            let (started, mut heard) = (Instant::now(), Instant::now());
+            let started = Instant::now();
+            let mut heard = started;
             while let Some(member) = self.member(id).filter(|member| member.incarnation == callee.incarnation) {
                 match member.liveness {
                     Liveness::Up => heard = Instant::now(),
@@ -126,18 +131,20 @@ impl Term {
         }
     }
 
+    /// Commits `ops` on one table, all or none.
     pub async fn commit(&self, table: TableId, ops: Vec<TableOp>) -> Result<Arc<Catalog>, CallError> {
         self.committer.commit(ops.into_iter().map(|op| Op::Table(table, op)).collect()).await
     }
 
+    /// Sets or clears the problem that the duty called `source` has with a table. Only a problem's first report is logged.
     pub fn report(&self, table: TableId, source: &'static str, problem: Option<String>) {
         let mut problems = self.problems.lock();
-        match problem {
-            Some(problem) if problems.insert((table, source), problem.clone()).is_none() => {
-                tracing::warn!(%table, source, problem);
-            }
-            Some(_) => {}
-            None => drop(problems.remove(&(table, source))),
+        let Some(problem) = problem else {
+            problems.remove(&(table, source));
+            return;
+        };
+        if problems.insert((table, source), problem.clone()).is_none() {
+            tracing::warn!(%table, source, problem);
         }
     }
 }

@@ -5,7 +5,7 @@ use baton_catalog::{Catalog, CatalogError, Refusal, Replica};
 use baton_types::{Format, Version};
 use baton_wire::{CallError, Heartbeat};
 
-/// A node that is too old is never heard, so it is given no work.
+/// Refuses the heartbeat of a node that cannot read the cluster's format. Such a node is never heard, so it gets no work.
 pub(crate) fn admit(beat: &Heartbeat, catalog: &Catalog) -> Result<(), CallError> {
     if beat.build.format < catalog.format {
         return Err(CallError::Failed(format!("Baton {} is too old for this cluster", beat.build.release)));
@@ -13,6 +13,7 @@ pub(crate) fn admit(beat: &Heartbeat, catalog: &Catalog) -> Result<(), CallError
     Ok(())
 }
 
+/// The cluster's format as of the head, even if this coordinator is too old to read that head.
 pub(crate) async fn cluster_format(replica: &Replica) -> Result<Format, CallError> {
     match replica.head().await {
         Ok(head) if head.version == Version::default() => Err(CallError::NotLeader),

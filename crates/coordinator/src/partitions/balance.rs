@@ -1,8 +1,10 @@
-//! Which ingester leads and which follows each partition. Pure, and it starts from the present assignment.
+//! Decides which ingester leads and which follows each partition, starting from the present assignment. It does no I/O.
 //!
-//! A live leader gives way only to a follower that is level with it, so balancing and draining never stall a partition.
-//! One that is cut off from deep storage stops following, and stops leading what suffers from that, but only for one that
-//! is known not to be. So when the trouble is everybody's, all keep the tails that they hold, and go on answering for them.
+//! A live leader gives way only to a follower that has caught up with it, so balancing and draining never stall a partition.
+//!
+//! An ingester that is cut off from deep storage loses the partitions that it follows, and those that it leads and cannot
+//! serve, but only to an ingester that is known to reach deep storage. So when deep storage is down for everybody, all keep
+//! the tails that they hold, and go on answering for them.
 
 use crate::members::{Liveness, Member};
 use baton_types::{NodeId, Partition, TableId};
@@ -13,15 +15,16 @@ use std::collections::BTreeMap;
 /// fare no better, the others keep the rest.
 const RESCUES_AT_ONCE: i64 = 8;
 
+/// One partition's leader and follower, and how they are doing.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Slot {
     pub table: TableId,
     pub partition: Partition,
     pub leader: Option<NodeId>,
     pub follower: Option<NodeId>,
-    /// The follower holds the tail.
+    /// Whether the follower holds the whole tail.
     pub warm: bool,
-    /// The leader sends heartbeats, but has been unable to save, or to fetch its tail, for a while.
+    /// Whether the leader sends heartbeats, but has been unable to save, or to fetch its tail, for a while.
     pub stalled: bool,
 }
 
@@ -40,7 +43,8 @@ impl Tally {
         }
     }
 
-    /// Tables differ in their traffic, so each is spread by itself, and the total only breaks ties.
+    /// How many partitions the node has of this table, and in all. Tables differ in their traffic, so each is spread by
+    /// itself, and the total only breaks ties.
     fn of(&self, node: NodeId, table: TableId) -> (i64, i64) {
         (self.by_table.get(&(node, table)).copied().unwrap_or(0), self.in_all.get(&node).copied().unwrap_or(0))
     }
@@ -52,15 +56,16 @@ impl Tally {
     }
 }
 
+/// The ingesters and their loads, while changes are being decided.
 struct Balance<'a> {
     ingesters: BTreeMap<NodeId, &'a Member>,
     leads: Tally,
     follows: Tally,
-    /// How many tails each is fetching. It is asked to fetch no other for the sake of balance.
+    /// How many tails each ingester is fetching. One that is fetching any is given no other for the sake of balance.
     warming: BTreeMap<NodeId, i64>,
 }
 
-/// The slots that should change now. Called again and again, it comes to an even assignment and stays there.
+/// The assignments that should change now. Applied again and again, this reaches an even spread and stays there.
 pub fn changes(slots: &[Slot], ingesters: &[Member]) -> Vec<Slot> {
     let mut balance = Balance {
         ingesters: ingesters.iter().map(|it| (it.id, it)).collect(),
@@ -87,12 +92,18 @@ fn is_cut_off(ingester: &Member) -> bool {
 }
 
 impl Balance<'_> {
+    /// Adds an assignment to the counts, or takes it out if `count` is -1.
     fn count(&mut self, slot: &Slot, count: i64) {
         self.leads.add(slot.leader, slot.table, count);
         self.follows.add(slot.follower, slot.table, count);
-        slot.follower.filter(|_| !slot.warm).inspect(|node| *self.warming.entry(*node).or_default() += count);
+        if let Some(follower) = slot.follower
+            && !slot.warm
+        {
+            *self.warming.entry(follower).or_default() += count;
+        }
     }
 
+    /// Applies `rule` to each assignment in turn, and keeps the counts up to date.
     fn revise(&mut self, slots: &mut [Slot], rule: impl Fn(&Self, Slot) -> Option<Slot>) {
         for slot in slots {
             if let Some(next) = rule(self, *slot) {
@@ -116,16 +127,18 @@ impl Balance<'_> {
         self.warming.get(&ingester.id).copied().unwrap_or(0)
     }
 
+    /// The available ingesters that are known to reach deep storage.
     fn sound(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
         self.available(except).filter(|it| it.deep_storage == Reach::Fine)
     }
 
-    /// What is wrong with `node` as the slot's follower, worst first.
+    /// How poor a follower `node` would be: whether it shares the leader's zone, and then how many partitions it follows.
     fn as_follower(&self, slot: Slot, node: &Member) -> (bool, (i64, i64)) {
         let zone = self.present(slot.leader).map(|leader| &leader.node.zone);
         (zone == Some(&node.node.zone), self.follows.of(node.id, slot.table))
     }
 
+    /// Replaces a leader that is silent, draining or stalled, if a suitable ingester can take over.
     fn replace_leader(&self, slot: Slot) -> Option<Slot> {
         let (leader, follower) = (self.present(slot.leader), self.present(slot.follower));
         let heir = match leader {
@@ -142,6 +155,7 @@ impl Balance<'_> {
         Some(Slot { leader: Some(heir?.id), follower: None, warm: false, ..slot })
     }
 
+    /// Replaces a follower that is missing, silent, draining or cut off from deep storage.
     fn replace_follower(&self, slot: Slot) -> Option<Slot> {
         self.present(slot.leader)?;
         let follower = match self.present(slot.follower).filter(|it| !it.draining) {
@@ -162,6 +176,7 @@ impl Balance<'_> {
         pair.is_some_and(|(leader, follower)| self.leads.gains(slot.table, leader, follower.id))
     }
 
+    /// Swaps the leader and a follower that has caught up, if that evens out the leaders.
     fn promote(&self, slot: Slot) -> Option<Slot> {
         (slot.warm && self.is_heir(slot)).then_some(Slot { leader: slot.follower, follower: slot.leader, ..slot })
     }
@@ -210,7 +225,7 @@ mod tests {
         (0..count).map(member).collect()
     }
 
-    /// Followers are warm one round after they were named.
+    /// Applies changes until there are none. A follower has caught up one round after it was named.
     fn settle(slots: &mut [Slot], ingesters: &[Member]) {
         for _ in 0..500 {
             let changes = changes(slots, ingesters);

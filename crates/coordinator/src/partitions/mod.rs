@@ -25,11 +25,15 @@ use std::{
 use survey::{Survey, Surveyor};
 use tokio::time::{Instant, sleep, timeout};
 
+/// How often Kafka is asked whether a topic has gained partitions.
 const DISCOVER_EVERY: Duration = Duration::from_secs(1);
+/// The timeout of one such question, and of releasing a dropped table's log.
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the log of a dropped table is released again.
 const RELEASE_EVERY: Duration = Duration::from_secs(60);
+/// How long an ingester's request for its assignments is kept if nothing changes. It is well below the request's timeout.
 const LONG_POLL: Duration = Duration::from_secs(1);
-/// Keeps a commit small. The rest follow at once.
+/// The most assignments in one commit, which keeps the commit small. The rest follow at once.
 const CHANGES_AT_ONCE: usize = 4_096;
 
 /// Keeps each partition with a leader and a follower. `survey` and `balance` decide; this only listens and commits.
@@ -60,6 +64,7 @@ pub(crate) async fn assign(term: Arc<Term>, caught_up: Arc<CaughtUp>) {
     }
 }
 
+/// Gives tables the partitions that their Kafka topics have gained.
 pub(crate) async fn discover(term: Arc<Term>) {
     loop {
         let catalog = term.catalog();
@@ -75,24 +80,26 @@ async fn recount(term: &Term, table: &Table) {
     term.report(table.id, "source", problems.into_iter().flatten().next());
 }
 
-/// Gives the table a partition for each that the topic has gained. Returns what kept it from that.
+/// Gives the table a partition for each that the topic has gained. Returns the problem for operators, if that failed.
 async fn recount_topic(term: &Term, table: &Table, topic: &str) -> Option<String> {
     match timeout(DISCOVER_TIMEOUT, term.log.partitions(&Stream::of_topic(&table.spec, topic))).await {
         Ok(Ok(count)) if count > table.partitions_of(topic) => {
-            let op = match table.has_plain_partitions() {
-                true => TableOp::Partitions(count),
-                false => TableOp::TopicPartitions { topic: topic.into(), count },
+            let op = if table.has_plain_partitions() {
+                TableOp::Partitions(count)
+            } else {
+                TableOp::TopicPartitions { topic: topic.into(), count }
             };
             term.commit(table.id, vec![op]).await.err().map(|error| error.to_string())
         }
-        // Fewer mean that the topic is another one, at which its partitions stop by themselves.
+        // Fewer partitions mean that the topic has been recreated. The ingesters find that out, and stop by themselves.
         Ok(Ok(_)) => None,
         Ok(Err(error)) => Some(format!("cannot learn the topic's partitions: {error}")),
         Err(_) => Some("cannot learn the topic's partitions: Kafka does not answer".into()),
     }
 }
 
-/// No ingester is left to do it. The log forgets releases when it starts again, so they are repeated.
+/// Tells the built-in log to delete the events of dropped tables, since no ingester is left to do so. The log forgets
+/// releases when it starts again, so they are repeated.
 pub(crate) async fn release_dropped(term: Arc<Term>) {
     let mut released = BTreeMap::<TableId, Instant>::new();
     loop {
@@ -114,6 +121,7 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
 #[derive(Default)]
 pub(crate) struct Watchers(Mutex<BTreeMap<NodeId, Assignments>>);
 
+/// The partitions that `node` leads or follows. A node that is not registered yet has none.
 fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &Sealers) -> Assignments {
     let tables = catalog.tables.values().filter_map(|table| {
         let own = table.partitions().filter(|(_, tail)| node.is_some() && [tail.leader, tail.follower].contains(&node));
@@ -136,6 +144,7 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &Sealers) -> As
     Assignments { version: catalog.version, tables: tables.collect() }
 }
 
+/// Whether two assignments have the very same tables and tails, whatever their versions. Pointers are compared, for speed.
 fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
     let identities = |assignments: &Assignments| -> Vec<_> {
         let of = |table: &AssignedTable, it: &AssignedPartition| {
@@ -146,6 +155,7 @@ fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
     identities(one) == identities(other)
 }
 
+/// Answers an ingester's long poll, as soon as its assignments have changed or after [`LONG_POLL`].
 pub(crate) async fn watch(
     term: &Term,
     watchers: &Watchers,
@@ -159,7 +169,9 @@ pub(crate) async fn watch(
         let is_known = |told: &Assignments| told.version == after && says_the_same(told, &now);
         let is_news = now.version > after && !id.is_some_and(|id| watchers.0.lock().get(&id).is_some_and(is_known));
         if is_news || Instant::now() >= deadline {
-            watchers.0.lock().extend(id.map(|id| (id, now.clone())));
+            if let Some(id) = id {
+                watchers.0.lock().insert(id, now.clone());
+            }
             return Ok(now);
         }
         term.during(term.advance(catalog.version, deadline - Instant::now())).await?;

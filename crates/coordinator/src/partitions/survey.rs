@@ -12,14 +12,15 @@ use std::{
 };
 use tokio::time::Instant;
 
-/// An ingester is *level* with a partition if it holds what was saved between this long ago and twice that. Heartbeats
-/// are always a little behind the newest commit, so comparing with that would find nobody level.
+/// An ingester is up to date with a partition if it holds what was saved between this long ago and twice that. Heartbeats
+/// are always a little behind the newest commit, so by that commit no ingester would ever be up to date.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
 
+/// How all partitions are doing.
 pub(super) struct Survey {
-    /// One for each partition of each table.
+    /// The assignment of each partition of each table.
     pub slots: Vec<Slot>,
-    /// The ingesters that are level with all their partitions, each with its incarnation.
+    /// The ingesters that are up to date with all their partitions, each with its incarnation.
     pub level: BTreeMap<NodeId, u64>,
 }
 
@@ -37,7 +38,7 @@ impl Surveyor {
         Self { reference: catalog.clone(), next_reference: (catalog, now), stalls: Stalls::default() }
     }
 
-    /// It also marks those of the `ingesters` as unsteady that have stalled, or have trouble with deep storage.
+    /// Surveys all partitions. This also marks the `ingesters` that have stalled, or have trouble with deep storage, as unsteady.
     pub fn survey<'a>(
         &mut self,
         catalog: &Arc<Catalog>,

@@ -1,4 +1,4 @@
-//! Evening out the disks. Each move narrows a gap between two servers, so it comes to an end.
+//! Evens out the bytes on the servers' disks. Each move narrows a gap between two servers, so balancing always ends.
 
 use super::{
     Cause, Key, Move, Placement, Server,
@@ -8,36 +8,41 @@ use baton_types::NodeId;
 use std::{collections::BinaryHeap, ops::Bound, time::Duration};
 use tokio::time::Instant;
 
-/// Balancing starts when a server is this far from the mean, and goes on until all are within the second.
+/// Balancing starts when a server is this far from the mean.
 const UNEVEN: Distance = Distance { share: 0.07, files: 6.0 };
+/// Balancing goes on until all servers are this close to the mean. The gap between the two keeps it from starting again.
 const EVEN: Distance = Distance { share: 0.03, files: 1.0 };
-/// A server gives up every so-manyth segment, going round and round, so what leaves is an even slice of all time.
+/// A server gives up every 97th segment, wrapping round at the end, so that what leaves it is an even slice of all time.
 const STRIDE: usize = 97;
-/// It tries this many segments, and its share of `CHECKS_AT_ONCE`, before it concludes that none can move.
+/// How many of a server's segments are tried, beside its share of `CHECKS_AT_ONCE`, before concluding that none can move.
 const TRIES: usize = 16;
-/// How long that conclusion stands, unless the membership changes.
+/// How long it is before balancing tries again after that, unless the membership changes.
 const GIVEN_UP: Duration = Duration::from_secs(30);
 
-/// The greater of a share of the mean and a number of typical files. Every compaction takes a few files off some
-/// servers, and the next new files go to those, so a difference of a few mends itself.
+/// A distance from the mean: the greater of a share of the mean and a number of typical files. Every compaction takes a few
+/// files off some servers, and the next new files go to those, so a difference of a few files evens out by itself.
 #[derive(Clone, Copy)]
 struct Distance {
     share: f64,
     files: f64,
 }
 
+/// How far balancing has got.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Balance {
+    /// Something has changed since the servers were last compared.
     Unknown,
+    /// Segments are being moved.
     Evening,
     Even,
-    /// As even as the zones and the sizes of the segments allow.
+    /// The servers are as even as the zones and the sizes of the segments allow.
     GivenUp {
         until: Instant,
     },
 }
 
 impl Balance {
+    /// Notes that the servers' loads have changed, so that they must be compared again.
     pub fn disturb(&mut self) {
         if *self == Self::Even {
             *self = Self::Unknown;
@@ -46,12 +51,16 @@ impl Balance {
 }
 
 impl Placement {
+    /// Adds the next moves that even out the servers to `moves`.
     pub(super) fn even_out(&mut self, moves: &mut Vec<Move>) {
         match self.balance {
             Balance::Even => return,
             Balance::GivenUp { until } if self.now < until => return,
             // While a server is away or has only just come back, nobody knows what the mean will be.
-            _ if self.servers.iter().any(|it| it.counts() && !it.steady) => return self.balance = Balance::Even,
+            _ if self.servers.iter().any(|it| it.counts() && !it.steady) => {
+                self.balance = Balance::Even;
+                return;
+            }
             _ => {}
         }
         let mut balance = self.even_among(|_| true, moves);
@@ -72,8 +81,8 @@ impl Placement {
         let mut donors: BinaryHeap<_> =
             self.servers.iter().filter(|it| among(it)).map(|it| (it.load(), it.id)).collect();
         let mean = donors.iter().map(|(load, _)| load).sum::<u64>() as f64 / donors.len().max(1) as f64;
-        // The size of the file that the average byte is in.
         let held = || self.servers.iter().filter(|it| among(it));
+        // The size of a typical file: the one that the average byte is in.
         let file =
             held().map(|it| it.squares).sum::<u128>() as f64 / held().map(|it| it.bytes).sum::<u64>().max(1) as f64;
         let is_off = |load: u64, by: Distance| (load as f64 - mean).abs() > (by.share * mean).max(by.files * file);
@@ -81,7 +90,9 @@ impl Placement {
         if !donors.iter().any(|(load, _)| is_off(*load, within)) {
             return Balance::Even;
         }
-        let (mut goes_on, mut passed) = (false, 0);
+        let mut goes_on = false;
+        // How many segments could have moved, if their new servers had not been out of budget.
+        let mut passed = 0;
         while let Some((load, donor)) = donors.pop().filter(|(load, _)| *load as f64 > mean) {
             let is_taker =
                 |it: &Server| among(it) && (it.load() as f64) < mean && (is_off(load, EVEN) || is_off(it.load(), EVEN));
@@ -97,7 +108,8 @@ impl Placement {
                 let Some((_, segment)) = self.segment(key).filter(|_| !self.reserved.contains_key(&key.id)) else {
                     continue;
                 };
-                let (bytes, mut staying) = (segment.file.file.bytes, segment.holders.clone());
+                let bytes = segment.file.file.bytes;
+                let mut staying = segment.holders.clone();
                 staying.retain(|it| *it != donor);
                 let narrows = |taker: u64| taker + bytes + bytes / 2 < load;
                 if !narrows(lightest) {
@@ -111,7 +123,8 @@ impl Placement {
                     break;
                 }
                 if self.choose(&segment.file, &staying, gains).is_some() {
-                    (goes_on, passed) = (true, passed + 1);
+                    goes_on = true;
+                    passed += 1;
                     break;
                 }
             }
@@ -119,6 +132,7 @@ impl Placement {
         if goes_on { Balance::Evening } else { Balance::GivenUp { until: self.now + GIVEN_UP } }
     }
 
+    /// Moves the server's cursor on by `stride` segments, and returns the segment that it reaches.
     fn next_segment(&mut self, id: NodeId, stride: usize) -> Option<Key> {
         let server = self.server_mut(id);
         let after = server.cursor.map_or(Bound::Unbounded, Bound::Excluded);

@@ -1,4 +1,4 @@
-//! Picking a server for a copy: in another zone, away from its neighbours in time, and not a full one.
+//! Picks a server for a copy of a segment: one in another zone, that is not full and holds few segments of a similar time.
 
 use super::{Key, Placement, Server};
 use baton_types::{FileId, NodeId, SegmentMeta, TableId};
@@ -8,10 +8,11 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Only so many servers are compared. That keeps a choice cheap, gives each server many different partners, and stops
 /// an empty newcomer from drawing all the newest data, which is the most queried.
 const SAMPLE: usize = 8;
-/// A server with this many neighbours of a segment is as crowded as any.
+/// A segment's neighbours in time are counted on each server up to this many, which keeps the count cheap.
 const CROWD: usize = 16;
 
-/// Each number below `count` once. The stride varies too: a fixed one falls in step with the servers' zones.
+/// Yields each number below `count` once, in an order that depends on `seed`. The stride varies too, since a fixed one
+/// would fall in step with the servers' zones.
 fn shuffled(count: usize, seed: u64) -> impl Iterator<Item = usize> {
     fn gcd(a: usize, b: usize) -> usize {
         if b == 0 { a } else { gcd(b, a % b) }
@@ -30,6 +31,7 @@ impl Placement {
         move |server| !(others.contains(&server.id) || zone_is_free && used.contains(&server.zone))
     }
 
+    /// Chooses a server for one more copy of `file`, beside those on `others`, from the servers that `may` take it.
     pub(super) fn choose(
         &self,
         file: &SegmentMeta,

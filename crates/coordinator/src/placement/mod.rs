@@ -1,7 +1,8 @@
-//! Which servers hold which segments. Pure: the catalog, the membership and the time go in, and a few moves come out.
+//! Decides which servers hold which segments. This module does no I/O: the catalog, the membership and the time go in, and a
+//! few moves come out.
 //!
-//! The catalog is the placement. This is an index of it by server, kept current from the difference between versions,
-//! so the work follows the size of a change and an idle cluster costs nothing.
+//! The catalog records the placement. This is an index of it by server, kept current from the difference between versions,
+//! so the work is in proportion to the size of a change, and an idle cluster costs nothing.
 
 mod balance;
 mod choose;
@@ -26,9 +27,10 @@ use tokio::time::Instant;
 
 /// A server that has failed to load a file is avoided for this long.
 const SHUNNED: Duration = Duration::from_secs(3);
+/// The most releases that one call returns, so that it holds the lock only briefly.
 const RELEASES_AT_ONCE: usize = 20_000;
 
-/// Names a segment, and orders the newest first.
+/// Identifies a segment. Keys sort with the newest data first, which is the order of repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     end: Reverse<Millis>,
@@ -42,10 +44,12 @@ impl Key {
     }
 }
 
+/// The square of the segment's size. Sums of these give the size of a typical file.
 fn square(segment: &SegmentEntry) -> u128 {
     u128::from(segment.file.file.bytes).pow(2)
 }
 
+/// What placement knows of one server.
 struct Server {
     id: NodeId,
     /// An index into [`Placement::zones`].
@@ -54,14 +58,15 @@ struct Server {
     draining: bool,
     steady: bool,
     incarnation: u64,
-    /// What the catalog says it holds.
+    /// The segments that the catalog says it holds.
     segments: BTreeSet<Key>,
+    /// The sum of their sizes.
     bytes: u64,
     /// See [`Member::capacity_bytes`].
     capacity_bytes: u64,
-    /// The sum of the squares of their sizes.
+    /// The sum of the squares of its segments' sizes.
     squares: u128,
-    /// What it has been asked to load, ahead of a commit.
+    /// The segments that it has been asked to load, ahead of a commit.
     incoming: BTreeSet<Key>,
     /// What the reservations and moves under way will add to `bytes`.
     expected: i64,
@@ -69,15 +74,16 @@ struct Server {
     missing: BTreeSet<FileId>,
     /// Whether `missing` is known for this incarnation.
     audited: bool,
-    /// Copies to delete, and when. A file that is wanted there again is taken off.
+    /// The copies that it is to delete, and when. A file that is wanted there again is taken off this list.
     surplus: BTreeMap<FileId, Instant>,
     shunned_until: Instant,
     budget: Budget,
-    /// The last part that balancing looked at.
+    /// The last segment that balancing looked at.
     cursor: Option<Key>,
 }
 
 impl Server {
+    /// The bytes that it will hold once all that is under way has ended.
     fn load(&self) -> u64 {
         self.bytes.saturating_add_signed(self.expected)
     }
@@ -100,56 +106,64 @@ impl Server {
         self.liveness == Liveness::Up && !self.draining
     }
 
-    /// Whether its copies need no replacement.
+    /// Whether its copies count as replicas, and so need no replacement.
     fn counts(&self) -> bool {
         self.liveness != Liveness::Lost && !self.draining
     }
 
+    /// Whether queries can read this one of its segments there now.
     fn serves(&self, segment: FileId) -> bool {
         self.is_present() && !self.missing.contains(&segment)
     }
 }
 
+/// How much one server holds.
 #[derive(Clone, Copy, Debug)]
 pub struct Holding {
     pub segments: u64,
     pub bytes: u64,
-    /// Nothing is there or on its way.
+    /// Whether no segment is there or on its way.
     pub is_empty: bool,
 }
 
+/// The index of segments by server, and the segments that need something done.
+///
 /// Invariant: a segment that is not where it should be is in `unchecked`, `needy`, `stuck`, `resting` or `reserved`.
 pub struct Placement {
     catalog: Arc<Catalog>,
     pace: Pace,
     release_delay: Duration,
-    /// Ordered by id. Those that the catalog has forgotten are `Lost`.
+    /// The servers, in the order of their ids. Those that the catalog has forgotten are `Lost`.
     servers: Vec<Server>,
     zones: Vec<String>,
-    /// The zones that have servers which count.
+    /// The zones that have servers whose copies count as replicas.
     usable_zones: BTreeSet<usize>,
-    /// Segments that something has happened to.
+    /// The segments that must be looked at again, because something has happened to them or their holders.
     unchecked: VecDeque<Key>,
+    /// The segments that need a copy made, restored or dropped.
     needy: BTreeSet<Key>,
-    /// Needy, but no server will do until the membership changes, or one of `awaited_for_room` has room.
+    /// The segments that need a move, but for which no server will do until the membership changes, or one of
+    /// `awaited_for_room` has room.
     stuck: BTreeSet<Key>,
     /// The servers that were full when a segment got stuck.
     awaited_for_room: BTreeSet<NodeId>,
-    /// Their moves failed; with when to try again.
+    /// The segments whose moves have failed, each with the time at which to try again.
     resting: VecDeque<(Instant, Key)>,
     /// How many reservations and moves each segment has under way.
     reserved: BTreeMap<FileId, u32>,
-    /// The parts with fewer live copies than their table asks for.
+    /// The segments with fewer live copies than their table asks for.
     short: BTreeMap<TableId, BTreeSet<FileId>>,
     /// When to look at the servers' `surplus`, in order.
     releases: VecDeque<(Instant, NodeId, FileId)>,
+    /// The limit on the copying of all servers together.
     budget: Budget,
     balance: Balance,
-    /// Its own clock, for servers that it meets between calls.
+    /// The last time that a caller passed in.
     now: Instant,
 }
 
 impl Placement {
+    /// Indexes a whole catalog. This takes time in proportion to its segments.
     pub fn new(catalog: Arc<Catalog>, servers: &[Member], pace: Pace, release_delay: Duration, now: Instant) -> Self {
         let mut this = Self {
             catalog: catalog.clone(),
@@ -186,7 +200,9 @@ impl Placement {
         }
         for (id, (keys, bytes, squares)) in held {
             let server = this.server_mut(id);
-            (server.segments, server.bytes, server.squares) = (keys.into_iter().collect(), bytes, squares);
+            server.segments = keys.into_iter().collect();
+            server.bytes = bytes;
+            server.squares = squares;
         }
         this
     }
@@ -199,6 +215,7 @@ impl Placement {
         self.servers.binary_search_by_key(&id, |it| it.id).ok().map(|index| &self.servers[index])
     }
 
+    /// The server with this id. An unknown one is added as `Lost`.
     fn server_mut(&mut self, id: NodeId) -> &mut Server {
         let index = self.servers.binary_search_by_key(&id, |it| it.id).unwrap_or_else(|index| {
             let server = Server {
@@ -233,7 +250,8 @@ impl Placement {
         if catalog.version <= self.catalog.version {
             return;
         }
-        let (before, none) = (std::mem::replace(&mut self.catalog, catalog.clone()), Timeline::default());
+        let before = std::mem::replace(&mut self.catalog, catalog.clone());
+        let none = Timeline::default();
         for table in before.tables.values().filter(|table| !catalog.tables.contains_key(&table.id)) {
             table.timeline.iter().for_each(|segment| self.forget(table.id, segment));
             self.short.remove(&table.id);
@@ -248,8 +266,12 @@ impl Placement {
                     continue;
                 }
                 let lacking: Vec<_> = old.iter().flat_map(|old| self.lacking(old)).collect();
-                old.inspect(|old| self.forget(table.id, old));
-                new.inspect(|new| self.index(table, new, &lacking));
+                if let Some(old) = old {
+                    self.forget(table.id, old);
+                }
+                if let Some(new) = new {
+                    self.index(table, new, &lacking);
+                }
             }
             if was.is_some_and(|was| was.spec.replicas != table.spec.replicas) {
                 self.recheck(table);
@@ -272,6 +294,7 @@ impl Placement {
             .filter(|it| self.server(*it).is_some_and(|it| it.missing.contains(&segment.id())))
     }
 
+    /// Adds a segment to the index. Those of its holders that are `lacking` do not have it on their disks.
     fn index(&mut self, table: &Table, segment: &SegmentEntry, lacking: &[NodeId]) {
         let key = Key::of(table.id, &segment.file);
         for holder in &segment.holders {
@@ -280,12 +303,15 @@ impl Placement {
             server.bytes += segment.file.file.bytes;
             server.squares += square(segment);
             server.surplus.remove(&key.id);
-            server.missing.extend(lacking.contains(holder).then_some(key.id));
+            if lacking.contains(holder) {
+                server.missing.insert(key.id);
+            }
         }
         self.balance.disturb();
         self.check(key, table, segment);
     }
 
+    /// Takes a segment out of the index, and schedules the release of its copies.
     fn forget(&mut self, table: TableId, segment: &SegmentEntry) {
         let key = Key::of(table, &segment.file);
         for holder in &segment.holders {
@@ -308,21 +334,23 @@ impl Placement {
         self.unchecked.extend(table.timeline.iter().map(|segment| Key::of(table.id, &segment.file)));
     }
 
-    /// Looks again at the segments that end between two places of a border, such as that between cold and local time.
+    /// Looks again at the segments between the old and the new position of a border, such as that between cold and local time.
     fn recheck_between(&mut self, table: &Table, one: Millis, other: Millis) {
         let segments = table.timeline.descendants(None, Interval::new(one.min(other), one.max(other)));
         self.unchecked.extend(segments.into_iter().map(|segment| Key::of(table.id, &segment.file)));
     }
 
-    /// Takes all the registered servers, in the order of their ids.
+    /// Updates the membership. `members` must be all the registered servers, in the order of their ids.
     pub fn set_servers(&mut self, members: &[Member]) {
         if self.update_servers(members) {
             self.catalog.clone().tables.values().for_each(|table| self.recheck(table));
         }
     }
 
-    /// Returns whether there is a new zone to spread over, which may concern any segment.
+    /// Returns whether there is a new zone to spread copies over, in which case any segment may need a move.
     fn update_servers(&mut self, members: &[Member]) -> bool {
+        // Forgotten servers are found by a binary search, and would otherwise be live ones.
+        debug_assert!(members.is_sorted_by_key(|it| it.id));
         let mut changed = false;
         for member in members {
             let zone = self.zones.iter().position(|zone| *zone == member.node.zone).unwrap_or_else(|| {
@@ -332,7 +360,8 @@ impl Placement {
             let server = self.server_mut(member.id);
             server.audited &= server.incarnation == member.incarnation;
             changed |= server.steady != member.steady;
-            (server.steady, server.incarnation) = (member.steady, member.incarnation);
+            server.steady = member.steady;
+            server.incarnation = member.incarnation;
             server.capacity_bytes = member.capacity_bytes;
             changed |= self.set_server(member.id, member.liveness, member.draining, zone);
         }
@@ -353,6 +382,7 @@ impl Placement {
         had < self.usable_zones.len().min(most_copies.into())
     }
 
+    /// Updates one server, and queues its segments if that affects them. Returns whether anything changed.
     fn set_server(&mut self, id: NodeId, liveness: Liveness, draining: bool, zone: usize) -> bool {
         let server = self.server_mut(id);
         let changed = (server.liveness, server.draining, server.zone) != (liveness, draining, zone);
@@ -383,6 +413,7 @@ impl Placement {
         Some(server)
     }
 
+    /// Notes that a copy is on its way to the server.
     fn expect(&mut self, key: Key, bytes: u64, server: NodeId) {
         *self.reserved.entry(key.id).or_default() += 1;
         let server = self.server_mut(server);
@@ -403,6 +434,7 @@ impl Placement {
         self.let_go(key);
     }
 
+    /// Counts one of the segment's reservations or moves as ended, and checks what it needs now.
     fn let_go(&mut self, key: Key) {
         if let Some(count) = self.reserved.remove(&key.id).filter(|count| *count > 1) {
             self.reserved.insert(key.id, count - 1);
@@ -415,10 +447,12 @@ impl Placement {
         Some((table, table.timeline.get(key.id)?))
     }
 
+    /// Keeps new copies off a server for a while, after it has failed to load one.
     pub fn shun(&mut self, server: NodeId, now: Instant) {
         self.server_mut(server).shunned_until = now + SHUNNED;
     }
 
+    /// Schedules the deletion of a server's copy. It is delayed for the queries that have pinned an earlier version.
     fn release_later(&mut self, server: NodeId, file: FileId) {
         let due = self.now + self.release_delay;
         self.server_mut(server).surplus.insert(file, due);
@@ -439,8 +473,8 @@ impl Placement {
         releases
     }
 
-    /// Compares the files on a server's disk with what it should hold, and returns how many it lacks. It was asked
-    /// for them at the version `asked_at`, so segments that it was given later prove nothing.
+    /// Compares the `files` on a server's disk with what it should hold, and returns how many it lacks. The server was asked
+    /// for them at the version `asked_at`, so a segment that it was given later does not count as missing.
     pub fn reconcile(
         &mut self,
         id: NodeId,
@@ -464,7 +498,8 @@ impl Placement {
         wanted.sort_unstable();
         files.retain(|file| wanted.binary_search(file).is_err() && !server.surplus.contains_key(file));
         let lacking = missing.len();
-        (server.missing, server.audited) = (missing, server.incarnation == incarnation);
+        server.missing = missing;
+        server.audited = server.incarnation == incarnation;
         self.unchecked.extend(changed);
         files.into_iter().for_each(|file| self.release_later(id, file));
         lacking
@@ -494,7 +529,7 @@ impl Placement {
         !self.unchecked.is_empty()
     }
 
-    /// Nothing is moving, and nothing will unless the catalog or the membership changes.
+    /// Whether nothing is moving, and nothing will unless the catalog or the membership changes.
     pub fn is_settled(&self) -> bool {
         let is_known = |it: &Server| match it.liveness {
             Liveness::Up => it.audited,

@@ -1,4 +1,4 @@
-//! From what is amiss to the next few moves: first repair, newest data first, and when that is done, balance.
+//! Works out the next few moves. Repair comes first, starting with the newest data. Balancing waits until repair is done.
 
 use super::{Key, Liveness, Placement, Server};
 use baton_catalog::{Holders, SegmentEntry, Table};
@@ -10,10 +10,14 @@ use tokio::time::Instant;
 pub(super) const CHECKS_AT_ONCE: usize = 2_000;
 /// A call gives up after this many segments whose servers were all out of budget.
 pub(super) const PASSES_AT_ONCE: usize = 256;
+/// The most moves to one server that are under way at once, so that a handoff never queues behind many.
 const MOVES_A_SERVER: usize = 16;
+/// The most moves that are under way in the whole cluster.
 const MOVES_IN_ALL: usize = 1_024;
+/// The pause before another attempt at a segment whose move has failed.
 const REST: Duration = Duration::from_secs(3);
 
+/// One change of a segment's copies: a server loads it, or loses it, or both.
 #[derive(Clone, Debug)]
 pub struct Move {
     pub key: Key,
@@ -21,11 +25,13 @@ pub struct Move {
     pub cause: Cause,
     /// The server that loads the file first.
     pub to: Option<NodeId>,
+    /// The server that holds the segment no longer afterwards.
     from: Option<NodeId>,
-    /// What to commit then, if they change.
+    /// The holders to commit once the file is loaded, unless they stay the same.
     pub holders: Option<Holders>,
 }
 
+/// Why a segment is moved.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cause {
     Repair,
@@ -33,30 +39,35 @@ pub enum Cause {
 }
 
 impl Cause {
+    /// The label of this cause in metrics.
     pub fn name(self) -> &'static str {
-        ["repair", "balance"][self as usize]
+        match self {
+            Self::Repair => "repair",
+            Self::Balance => "balance",
+        }
     }
 }
 
+/// What must be done next for one segment.
 enum Need {
     /// A holder has lost its copy.
     Restore(NodeId),
-    /// One more copy, apart from those that stay, and perhaps in place of another.
-    Copy {
-        staying: Holders,
-        instead_of: Option<NodeId>,
-    },
+    /// The segment needs one more copy, away from those that stay, and perhaps in place of another.
+    Copy { staying: Holders, instead_of: Option<NodeId> },
+    /// This holder's copy is one too many.
     Drop(NodeId),
-    /// Its other copies are away.
+    /// A holder is leaving, but must keep its copy until the other holders are back.
     Wait,
 }
 
 impl Placement {
+    /// What the segment needs, or `None` if it is where it should be.
     fn need(&self, table: &Table, segment: &SegmentEntry) -> Option<Need> {
         let wanted = table.copies_wanted(&segment.file);
         let counted = || segment.holders.iter().filter_map(|id| self.server(*id)).filter(|it| it.counts());
         let staying = |but: Option<NodeId>| counted().map(|it| it.id).filter(|id| Some(*id) != but).collect();
-        let (copies, live) = (counted().count(), counted().filter(|it| it.serves(segment.id())).count());
+        let copies = counted().count();
+        let live = counted().filter(|it| it.serves(segment.id())).count();
         let leaving = segment.holders.iter().copied().find(|id| !self.server(*id).is_some_and(Server::counts));
         let shares_zone = |it: &Server| counted().any(|other| other.id != it.id && other.zone == it.zone);
 
@@ -91,12 +102,21 @@ impl Placement {
             && self.server(holder).is_some_and(can_keep)
     }
 
+    /// Files the segment under what it needs now.
     pub(super) fn check(&mut self, key: Key, table: &Table, segment: &SegmentEntry) {
         let live = segment.holders.iter().filter(|id| self.server(**id).is_some_and(|it| it.serves(key.id))).count();
         let short = self.short.entry(table.id).or_default();
-        _ = if live < table.copies_wanted(&segment.file) { short.insert(key.id) } else { short.remove(&key.id) };
+        if live < table.copies_wanted(&segment.file) {
+            short.insert(key.id);
+        } else {
+            short.remove(&key.id);
+        }
         self.stuck.remove(&key);
-        _ = if self.need(table, segment).is_some() { self.needy.insert(key) } else { self.needy.remove(&key) };
+        if self.need(table, segment).is_some() {
+            self.needy.insert(key);
+        } else {
+            self.needy.remove(&key);
+        }
     }
 
     pub(super) fn check_key(&mut self, key: Key) {
@@ -108,10 +128,12 @@ impl Placement {
         }
     }
 
+    /// Whether a move to this server may start now.
     pub(super) fn is_open(&self, server: &Server) -> bool {
         server.shunned_until <= self.now && server.budget.is_open(self.pace.node_bytes_per_s, MOVES_A_SERVER, self.now)
     }
 
+    /// Whether the cluster's rate limit lets another move start now.
     pub(super) fn has_budget(&self) -> bool {
         self.budget.is_open(self.pace.total_bytes_per_s, MOVES_IN_ALL, self.now)
     }
@@ -131,7 +153,7 @@ impl Placement {
             self.check_key(key);
         }
         let mut moves = Vec::new();
-        // Only when all the needs are known can the newest go first.
+        // Repair waits until all segments have been checked, or the newest might not go first.
         if self.unchecked.is_empty() {
             self.repair(&mut moves);
             if self.needy.is_empty() {
@@ -141,7 +163,9 @@ impl Placement {
         moves
     }
 
+    /// Adds moves for the segments that need one to `moves`, as far as the budgets allow.
     fn repair(&mut self, moves: &mut Vec<Move>) {
+        // The segments that are passed over for now, because their servers are out of budget.
         let mut passed = Vec::new();
         for _ in 0..CHECKS_AT_ONCE {
             if passed.len() == PASSES_AT_ONCE || !self.has_budget() {
@@ -192,13 +216,16 @@ impl Placement {
             && self.servers.iter().all(|it| !it.counts() || staying.contains(&it.id))
     }
 
+    /// Begins a move: charges the budgets, and reserves the segment and its new server.
     pub(super) fn start(&mut self, key: Key, cause: Cause, to: Option<NodeId>, from: Option<NodeId>) -> Move {
         let (_, segment) = self.segment(key).expect("it was just looked at");
-        let (file, mut holders) = (segment.file.file, segment.holders.clone());
+        let file = segment.file.file;
+        let mut holders = segment.holders.clone();
         let newcomer = to.filter(|to| !holders.contains(to));
         holders.retain(|it| Some(*it) != from);
         holders.extend(newcomer);
-        let (now, pace, bytes) = (self.now, self.pace, to.map_or(0, |_| file.bytes));
+        let Self { now, pace, .. } = *self;
+        let bytes = to.map_or(0, |_| file.bytes);
         self.budget.start(bytes, pace.total_bytes_per_s, now);
         *self.reserved.entry(key.id).or_default() += 1;
         if let Some(to) = to {
@@ -211,7 +238,7 @@ impl Placement {
         Move { key, file, cause, to, from, holders: newcomer.or(from).map(|_| holders) }
     }
 
-    /// Call it after observing the version that has the move, if it was `done`.
+    /// Ends a move. If it was `done`, the version that has its commit must have been observed first.
     pub fn finish(&mut self, step: &Move, done: bool, now: Instant) {
         let Move { key, file, to, from, .. } = *step;
         self.budget.end(to.map_or(0, |_| file.bytes));

@@ -1,18 +1,19 @@
-//! How fast repair and balancing may copy. Handoffs, loads and jobs are not held to it.
+//! Limits how fast repair and balancing copy segments. Handoffs, loads and jobs are not limited.
 
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// Opening, verifying and syncing a file costs about as much as this many bytes.
 const LEAST_BYTES: u64 = 64 << 10;
-/// How much unused time a budget keeps.
+/// How far a budget may be spent ahead of time, so that small files need not wait for each other.
 const BURST: Duration = Duration::from_millis(250);
 
+/// The rates at which repair and balancing may copy.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
-    /// Into any one server.
+    /// The rate into any one server.
     pub node_bytes_per_s: u64,
-    /// Out of deep storage.
+    /// The rate out of deep storage, for all servers together.
     pub total_bytes_per_s: u64,
 }
 
@@ -22,10 +23,12 @@ impl Default for Pace {
     }
 }
 
-/// A rate limit that lets a file of any size through, and then waits until it has been paid for.
+/// A rate limit that lets a file of any size through, and then stays closed for as long as that file takes at the rate.
 pub(super) struct Budget {
     paid_until: Instant,
+    /// How many moves are under way.
     moves: usize,
+    /// The bytes of those moves.
     bytes: u64,
 }
 
@@ -34,7 +37,7 @@ impl Budget {
         Self { paid_until: now, moves: 0, bytes: 0 }
     }
 
-    /// What is under way counts too, so that no queue builds up in front of a slow disk.
+    /// Whether another move may start. The moves under way count too, so that no queue builds up in front of a slow disk.
     pub fn is_open(&self, bytes_per_s: u64, most_moves: usize, now: Instant) -> bool {
         self.paid_until <= now + BURST && self.moves < most_moves && self.bytes <= bytes_per_s.saturating_mul(4)
     }

@@ -13,7 +13,8 @@ use baton_types::{
 /// A segment's small attachments are repacked into one when it has more than this many.
 const MOST_ATTACHMENTS: usize = 4;
 
-/// At most one task. `may_be_merged` says that a raw segment will probably be replaced soon, and its copies with it.
+/// The next task for the attachments of `host`, if one is due. `may_be_merged` says that a raw segment will probably be
+/// replaced soon, and its attachments with it.
 pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Option<Task> {
     let View { table, policy, .. } = *view;
     let task = |kind, work| Task { is_paced: true, ..view.task(kind, &[host], work) };
@@ -23,7 +24,7 @@ pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Opti
         |segment: &SegmentEntry| table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some());
     let attachments: Vec<_> = table.timeline.attachments(host.id()).collect();
 
-    // A masked host will be purged or renewed, which takes its attachments along.
+    // A host with tombstones will be purged or renewed, which takes its attachments along.
     let is_useless = |segment: &SegmentEntry| {
         segment.sections().iter().all(is_dropped) || has_tombstones(segment) && !has_tombstones(host)
     };
@@ -49,7 +50,7 @@ pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Opti
         let copy = missing.find(|summary| summary.definition.is_copy() && host.rows() >= policy.summary_rows);
         return copy.map(|copy| task("copy", Work::Copy(copy.id))).or_else(|| sample::due(view, host));
     }
-    // Children first, since a parent is cheap to build from theirs.
+    // Children go first, since a parent's summary is cheap to build from theirs.
     let is_ready = |id: &SummaryId| {
         let mut below = table.timeline.children(Some(host.id()), Interval::ALL).filter(|child| child.is_summary());
         below.all(|child| table.has_tried(child, *id) && !is_stale(table, child))
@@ -85,7 +86,8 @@ pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<SegmentPiece
     pieces
 }
 
-/// A second copy is written by compacting one segment as if the table had the copy's columns and order.
+/// The definition and inputs with which a second copy is written: `host` is compacted as if the table had the copy's
+/// columns and order.
 pub(super) fn copy_as_compaction(table: &Table, host: &SegmentEntry, copy: &Summary) -> (TableSpec, Vec<SegmentPiece>) {
     let SummaryShape::Copy { columns, sort_by } = &copy.shape else { unreachable!("it was planned as a copy") };
     let columns = table.spec.column(TIME).into_iter().chain(columns).cloned().collect();

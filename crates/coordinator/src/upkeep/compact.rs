@@ -1,31 +1,32 @@
-//! When raw files are rewritten. Only siblings are merged, so no summary is lost to compaction.
+//! Decides when segments of raw rows are rewritten. Only siblings in the timeline are merged, so compaction loses no summary.
 
 use super::{Task, View, Work, erase, home::Home, runs, tier};
 use baton_catalog::SegmentEntry;
 use baton_types::{Content, Interval, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
 
-/// Merging stops here, whatever it would gain. Purging and a new sort key do not.
+/// Rows that have been rewritten this often are merged no more, which bounds write amplification. They are still rewritten
+/// for a purge or a new sort key.
 const MOST_REWRITES: u8 = 5;
-/// So many full files within a day are cut anew along the sort key, so that a tenant's rows are on few servers. Thinner
+/// This many full files within a day are cut anew along the sort key, so that a tenant's rows are on few servers. Thinner
 /// data stays cut by time: there a tenant reads few files anyway, and every other query would have to read all shards.
 const FEWEST_SHARDS: usize = 8;
+/// One job cuts about this many files' worth of rows into shards, at most.
 const MOST_SHARDS: u64 = 16;
 
+/// The merges, shardings, purges, sorts and splits that are due among the `siblings` of one scope.
 pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Task> {
     let View { table, version, now, policy } = *view;
     let raw = || siblings.iter().copied().filter(|segment| !segment.is_summary() && !table.is_frozen(segment, version));
     // Sizes are in rows, of which long ones count for several.
-    let (size, full) = (|segment: &SegmentEntry| policy.fill(segment), policy.file.rows / 2);
+    let size = |segment: &SegmentEntry| policy.fill(segment);
+    let full = policy.file.rows / 2;
     // Scattered rows are sorted out into their months once there are enough to make files that are worth having.
     let splits = |rows| home == Home::Scattered && rows >= full / 4;
     let cutting = |kind, segments: &[&SegmentEntry], cut| view.task(kind, segments, Work::Compact { cut });
     let task = |kind, segments: &[&SegmentEntry]| {
-        cutting(
-            kind,
-            segments,
-            if splits(segments.iter().map(|segment| size(segment)).sum()) { Cut::Months } else { Cut::Time },
-        )
+        let rows = segments.iter().map(|segment| size(segment)).sum();
+        cutting(kind, segments, if splits(rows) { Cut::Months } else { Cut::Time })
     };
     let movable = |rewrites| {
         raw().filter(move |segment| policy.compaction && !segment.is_shard() && segment.rewrites() < rewrites)

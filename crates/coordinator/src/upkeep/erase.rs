@@ -7,18 +7,19 @@ use baton_types::{
     time::{MINUTE, SECOND},
 };
 
-/// A run of deletions has ended when none has come for this long.
+/// A run of deletions has ended when none has come for this long. Until then their rewrites wait.
 const QUIET: Millis = 5 * SECOND;
 /// While a run goes on, a raw file is purged once its oldest deletion has waited this long.
 const LONGEST_PURGE_WAIT: Millis = 5 * MINUTE;
 /// A summary that queries cannot correct waits far less, since they read its stale buckets from raw rows meanwhile.
 const LONGEST_RENEWAL_WAIT: Millis = 10 * SECOND;
 
+/// Whether the tombstone deletes the rows that meet a condition, rather than all rows of an interval.
 fn is_erasure(tombstone: &Tombstone) -> bool {
     tombstone.cause == Cause::Deleted && !tombstone.filter.is_true()
 }
 
-/// Whether a masked segment should wait for further deletions before it is rewritten.
+/// Whether a segment with tombstones should wait for further deletions before it is rewritten.
 pub(super) fn may_wait(View { table, now, .. }: &View, segment: &SegmentEntry) -> bool {
     // The distance counts in either direction, so that a clock which jumps back cannot hold up a purge.
     let is_younger = |tombstone: &Tombstone, age: Millis| now.abs_diff(tombstone.at) < age as u64;
@@ -26,9 +27,12 @@ pub(super) fn may_wait(View { table, now, .. }: &View, segment: &SegmentEntry) -
     if !newest.is_some_and(|tombstone| is_younger(tombstone, QUIET)) {
         return false;
     }
-    let longest = |tombstone: &Tombstone| match segment.is_derived() && !table.can_correct(segment, tombstone) {
-        true => LONGEST_RENEWAL_WAIT,
-        false => LONGEST_PURGE_WAIT,
+    let longest = |tombstone: &Tombstone| {
+        if segment.is_derived() && !table.can_correct(segment, tombstone) {
+            LONGEST_RENEWAL_WAIT
+        } else {
+            LONGEST_PURGE_WAIT
+        }
     };
     let mut applying = table.tombstones.iter().filter(|tombstone| tombstone.over(segment).is_some());
     applying.all(|tombstone| is_erasure(tombstone) && is_younger(tombstone, longest(tombstone)))

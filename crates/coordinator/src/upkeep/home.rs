@@ -1,27 +1,26 @@
-//! The stretch of the calendar within which segments are merged. It widens as they age, which rolls old chunks into
-//! longer ones.
+//! A segment's merge scope: the hour, day or month within which it may be merged with others. The scope widens as segments
+//! age, so that old data ends up in files that cover longer times.
 
 use baton_types::{FileId, Interval, Level, Millis, time::MINUTE};
 
-/// How long after its end, and before its start, an hour, day or month is taken to be filling.
+/// An hour, day or month counts as *open*, which means still filling, from this long before its start until this long
+/// after its end.
 const OPEN_MARGIN: Millis = 15 * MINUTE;
 
+/// Segments are merged and summarised together only if they have the same scope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Home {
-    Calendar {
-        level: Level,
-        from: Millis,
-        open: bool,
-    },
+    /// The hour, day or month that starts at `from`.
+    Calendar { level: Level, from: Millis, open: bool },
     /// Late or future events from several months.
     Scattered,
-    /// Below a summary, where nothing new arrives.
+    /// The children of this summary, among which nothing new arrives.
     Under(FileId),
 }
 
 impl Home {
     /// The longest closed bucket that the segment fits or, failing that, the shortest open one. A segment fits the bucket that
-    /// it starts in unless it sticks out by over a quarter, so whatever is merged within a home stays in it.
+    /// it starts in unless it sticks out by over a quarter, so whatever is merged within a scope stays in it.
     pub fn of(segment: Interval, now: Millis) -> Self {
         let present = Interval::new(now - OPEN_MARGIN, now + OPEN_MARGIN);
         let mut home = Self::Scattered;
@@ -38,6 +37,7 @@ impl Home {
         home
     }
 
+    /// Whether new segments are likely to arrive in this scope.
     pub fn is_open(self) -> bool {
         matches!(self, Self::Calendar { open: true, .. } | Self::Scattered)
     }

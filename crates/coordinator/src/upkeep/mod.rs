@@ -1,7 +1,7 @@
-//! Which files to rewrite and which summaries to build. Pure: it looks at one version of a table.
+//! Decides which files to rewrite and which summaries to build. This module does no I/O: it looks at one version of a table.
 //!
-//! Both kinds of work gather siblings that share a [`home::Home`] by size tier, so a row is rewritten only a few times
-//! and a trickle of late events neither waits for the large files nor disturbs them.
+//! Both kinds of work gather siblings that share a [`Home`] by size tier, so a row is rewritten only a few times, and a
+//! trickle of late events neither waits for the large files nor disturbs them.
 
 mod attach;
 mod compact;
@@ -23,23 +23,24 @@ use std::{
 };
 use {home::Home, std::sync::Arc};
 
-/// With a file for each minute, 18 months are 800,000 files.
+/// The time that a file of a dense table should cover. With a file for each minute, 18 months are 800,000 files.
 const FILE_SPAN: Millis = MINUTE;
 /// Smaller files spread better over servers and take less memory to write, so a table keeps them until it has so many.
 const FILES_BEFORE_GROWING: u64 = 250;
-/// A file of raw rows is one section, and the format allows no larger.
+/// The most rows that a file may grow to. A file of raw rows is one section, and the format allows no larger section.
 const MOST_GROWN_ROWS: u64 = 1 << 25;
-/// Limits grow at most so many times, so that low ones stay low.
+/// The limits of a file grow at most this many times, so that limits which an operator has set low stay low.
 const MOST_GROWTH: f64 = 5.0;
 
+/// The settings that decide what work is due.
 #[derive(Clone, Debug)]
 pub struct Policy {
-    /// Off, files are still rewritten to purge deleted rows.
+    /// Whether files are merged. Even if not, they are rewritten to purge deleted rows.
     pub compaction: bool,
     /// Compaction aims at files that reach half of one of these limits, and pass neither. Both grow with the density of
     /// a large table.
     pub file: FileLimits,
-    /// The least that any server has for its jobs. No file grows beyond what can be written within it.
+    /// The least memory that any server has for its jobs. No file grows beyond what can be written within it.
     pub job_bytes: u64,
     /// How many files of like size are merged at once.
     pub fan_in: usize,
@@ -57,14 +58,14 @@ impl Default for Policy {
 }
 
 impl Policy {
-    /// Any server may have to fetch or rewrite any file, so files are no larger than the smallest of them can write.
+    /// This policy with files no larger than the smallest server can write, since any server may have to rewrite any file.
     pub(crate) fn fitted_to(&self, servers: &[Member]) -> Self {
         let known = servers.iter().filter(|it| it.job_bytes > 0 && it.liveness != Liveness::Lost && !it.draining);
         let memory = known.map(|server| server.job_bytes).min().unwrap_or(u64::MAX);
         Self { file: self.file.within(memory), job_bytes: memory, ..self.clone() }
     }
 
-    /// With the limits for the files that are made from `segments`. A file is to hold about [`FILE_SPAN`] of dense rows, so
+    /// This policy with the limits for files made from `segments`. A file is to hold about [`FILE_SPAN`] of dense rows, so
     /// the number of files follows the time that a table spans rather than its rows.
     fn grown_for(&self, table: &Table, segments: &[&SegmentEntry]) -> Self {
         let rows: u64 = segments.iter().map(|segment| segment.rows()).sum();
@@ -88,17 +89,20 @@ impl Policy {
     }
 }
 
+/// One piece of work that is due on some segments.
 #[derive(Clone, Debug)]
 pub struct Task {
+    /// The name of the work, as metrics and operators see it.
     pub kind: &'static str,
     pub interval: Interval,
     pub rows: u64,
-    /// The segments that it replaces or covers. No other task may run on them.
+    /// The segments that the task replaces or covers. No other task may run on them.
     pub locks: Vec<FileId>,
-    /// It reworks existing data for a new layout or summary. Such tasks come last, and get only a share of the cores.
+    /// Whether it reworks existing data for a new layout or summary. Such tasks come last, and get only a share of the cores.
     pub is_paced: bool,
-    /// It is not to start yet, since more deletions are likely to come and can share it.
+    /// Whether it should not start yet, since more deletions are likely to come and can share it.
     pub is_deferred: bool,
+    /// The version that the task was planned from.
     read_at: Version,
     limits: FileLimits,
     work: Work,
@@ -108,28 +112,28 @@ pub struct Task {
     replaced_samples: Vec<(SummaryId, FileId)>,
 }
 
+/// What a task does with the segments that it locks.
 #[derive(Clone, Debug)]
 enum Work {
-    Compact {
-        cut: Cut,
-    },
-    Summarise {
-        summaries: Vec<SummaryId>,
-        absorbs: Vec<FileId>,
-    },
-    /// The rows within these days become a leaf.
-    RollUp {
-        days: Interval,
-    },
-    /// These five are about the files of the one segment that is locked.
+    /// Rewrite their raw rows into new files.
+    Compact { cut: Cut },
+    /// Build a parent with these summaries. The summary segments in `absorbs` are replaced by it.
+    Summarise { summaries: Vec<SummaryId>, absorbs: Vec<FileId> },
+    /// Turn the rows within these days into a leaf.
+    RollUp { days: Interval },
+    /// Attach these summaries to the one segment.
     Attach(Vec<SummaryId>),
+    /// Attach this second copy to the one segment.
     Copy(SummaryId),
+    /// Attach only the task's samples to the one segment.
     Sample,
+    /// Copy the sections that are still in use, from these of the one segment's files into one file.
     Repack(Vec<FileId>),
+    /// Remove this attachment, which takes only a commit.
     Dissolve(FileId),
 }
 
-/// What the policies look at.
+/// Everything that planning depends on.
 struct View<'a> {
     table: &'a Table,
     version: Version,
@@ -140,7 +144,8 @@ struct View<'a> {
 impl View<'_> {
     fn task(&self, kind: &'static str, segments: &[&SegmentEntry], work: Work) -> Task {
         let interval = segments.iter().map(|segment| segment.file.spans.hull()).collect::<Intervals>().hull();
-        let (rows, locks) = (segments.iter().map(|it| it.rows()).sum(), segments.iter().map(|it| it.id()).collect());
+        let rows = segments.iter().map(|it| it.rows()).sum();
+        let locks = segments.iter().map(|it| it.id()).collect();
         Task {
             kind,
             interval,
@@ -170,6 +175,7 @@ pub fn due(
     let view = View { table, version, now, policy };
     // Rows that were loaded as a sample are kept apart from others, so that one rate holds for all rows of a file.
     let mut families = BTreeMap::<(Home, u32), Vec<&SegmentEntry>>::new();
+    // The scopes in which a job is running, and those in which one is merging seals.
     let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
     let mut segments = table.timeline.descendants(None, window);
     segments.retain(|segment| !segment.is_attachment());
@@ -181,7 +187,9 @@ pub fn due(
         let home = segment.parent.map_or_else(|| Home::of(segment.file.spans.hull(), now), Home::Under);
         if busy.contains(&segment.id()) || rolling.contains(&segment.id()) {
             working.insert(home);
-            merging_seals.extend(is_seal(segment).then_some(home));
+            if is_seal(segment) {
+                merging_seals.insert(home);
+            }
         } else {
             families.entry((home, table.sampled_one_in(segment))).or_default().push(segment);
         }
@@ -192,10 +200,11 @@ pub fn due(
         let mut own = compact::due(&view, home, &segments);
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
         let (merged, rest): (Vec<_>, Vec<_>) = segments.into_iter().partition(|segment| taken.contains(&segment.id()));
-        // Let files settle first, and summarise them together: the more rows, the more a summary shrinks.
-        let settling = match home.is_open() {
-            true => merging_seals.contains(&home) || merged.into_iter().any(is_seal),
-            false => working.contains(&home) || !own.is_empty(),
+        // Summaries wait until the merges are done, and then cover their outputs together: more rows shrink further.
+        let settling = if home.is_open() {
+            merging_seals.contains(&home) || merged.into_iter().any(is_seal)
+        } else {
+            working.contains(&home) || !own.is_empty()
         };
         own.extend(summarise::due(&view, home, &rest, settling));
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
@@ -237,13 +246,14 @@ impl Task {
         self
     }
 
-    /// `table` must be the version that the task was planned from. `None` if it takes only a commit.
+    /// The request for a server, or `None` if the task takes only a commit. `table` must be the version that it was planned from.
     pub fn job(&self, table: &Table) -> Option<RunJob> {
         let segments: Vec<&Arc<SegmentEntry>> =
             self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
         let spans: Intervals = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect();
-        let (spans, mut spec, mut limits) =
-            (spans.coarsen(SegmentMeta::MAX_SPANS), table.physical.spec.clone(), self.limits);
+        let spans = spans.coarsen(SegmentMeta::MAX_SPANS);
+        let mut spec = table.physical.spec.clone();
+        let mut limits = self.limits;
         let mut samples = sample::sources(table, &self.samples, &segments);
         let job = match &self.work {
             &Work::Compact { cut } => {
@@ -271,7 +281,7 @@ impl Task {
                 let copy = &table.physical.summary(*id).expect("planned").definition;
                 let (copy_spec, inputs) = attach::copy_as_compaction(table, segments[0], copy);
                 spec = Arc::new(copy_spec);
-                // It must come out as one file, even if its host is larger than a compaction would make it.
+                // A second copy must come out as one file, even if its host is larger than a compaction would make it.
                 limits.rows = limits.rows.max(self.rows);
                 limits.bytes = limits.bytes.max(2 * segments[0].file.decoded_bytes);
                 Job::Compact { inputs, cut: Cut::Nowhere }
@@ -322,7 +332,7 @@ impl Task {
             (Work::Repack(inputs), Some(file)) => TableOp::Repack { inputs, file },
             (Work::RollUp { .. }, _) => TableOp::RollUp { read_at, inputs, outputs: outputs.clone() },
             (Work::Dissolve(id), _) => TableOp::Dissolve(id),
-            // These jobs write one file. The catalog refuses a compaction without inputs.
+            // These jobs should have written one file. The catalog refuses a compaction without inputs, which fails the task.
             (Work::Summarise { .. } | Work::Repack(_), None) => {
                 TableOp::Compact { read_at, inputs: Vec::new(), outputs: Vec::new(), shards: false }
             }
@@ -330,7 +340,8 @@ impl Task {
     }
 }
 
-/// The most of the smallest segments for which `ripe(count, their size, the largest's size)` holds, in order of time.
+/// Chooses a size tier: as many of the smallest segments as possible for which `ripe(count, total size, largest size)`
+/// holds. They are returned in order of time.
 fn tier(
     mut segments: Vec<&SegmentEntry>,
     size: impl Fn(&SegmentEntry) -> u64,
@@ -349,12 +360,13 @@ fn tier(
     segments
 }
 
-/// Cuts segments into runs of about equal size, with about `most` and at most `MOST_INPUTS` in each.
+/// Cuts segments into runs of about equal size. Each has a size of about `most` or less, and at most `MOST_INPUTS` segments.
 fn runs<'a, 'b>(
     segments: &'b [&'a SegmentEntry],
     size: impl Fn(&SegmentEntry) -> u64,
     most: u64,
 ) -> impl Iterator<Item = &'b [&'a SegmentEntry]> {
+    /// It keeps a job's request and its commit small.
     const MOST_INPUTS: usize = 1_000;
     let total: u64 = segments.iter().map(|segment| size(segment)).sum();
     let share = total.div_ceil(total.div_ceil(most).max(1)).max(1);

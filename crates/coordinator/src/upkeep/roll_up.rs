@@ -1,4 +1,4 @@
-//! When raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
+//! Decides when raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
 
 use super::{Policy, Task, View, Work, erase, runs, sample, tier};
 use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
@@ -6,20 +6,21 @@ use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
 use baton_wire::{Job, LeafSource, SampleSource};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Leaves are merged up to this share of a file's bytes. A job holds all the cells of one summary in memory, where they
+/// Leaves are merged up to a file's bytes divided by this. A job holds all the cells of one summary in memory, where they
 /// take several times their decoded size.
 const LEAF_SHARE_OF_A_FILE: u64 = 8;
 /// One leaf is built from at most this many files' worth of raw rows.
 const MOST_FILES_A_JOB: u64 = 16;
-/// A generous bound on a cell in a job's memory is this, and so many times its bytes in a file. The latter is for sketches.
+/// The bytes that a cell is assumed to take in a job's memory, beside its values. The estimate is generous.
 const CELL_BYTES: u64 = 128;
+/// A cell's values are assumed to take this many times their bytes in a file, which is enough for sketches.
 const CELL_EXPANSION: u64 = 6;
-/// A server gives the cells of one summary a quarter of a job's memory.
+/// A server gives the cells of one summary a job's memory divided by this.
 const CELLS_SHARE_OF_A_JOB: u64 = 4;
 /// Whatever memory servers have, the cells of one summary are to take no more than so many times a file's bytes.
 const MOST_FILES_OF_CELLS: u64 = 4;
 
-/// `segments` are those that no job has locked.
+/// The roll-ups, and the merges and purges of leaves, that are due among `segments`, which no job has locked.
 pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
     let View { table, version, policy, .. } = *view;
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
@@ -64,8 +65,8 @@ pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
         tasks.extend(masked.into_iter().map(purge));
         let (of_one_hour, clean) = merges_within_hours(view, clean);
         tasks.extend(of_one_hour.iter().map(|run| task("merge leaves", run, days)));
-        let (bytes, most_bytes) =
-            (|leaf: &SegmentEntry| leaf.file.decoded_bytes, policy.file.bytes / LEAF_SHARE_OF_A_FILE);
+        let bytes = |leaf: &SegmentEntry| leaf.file.decoded_bytes;
+        let most_bytes = policy.file.bytes / LEAF_SHARE_OF_A_FILE;
         let small = clean.into_iter().filter(|leaf| policy.compaction && bytes(leaf) < most_bytes / 2).collect();
         let merged = tier(small, bytes, |_, total, largest| total >= largest + largest / 4);
         let merges = runs(&merged, bytes, most_bytes).filter(|run| run.len() > 1);
@@ -74,7 +75,7 @@ pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
     tasks
 }
 
-/// Leaves that start in the same hour have many of the same cells.
+/// The start of the hour in which the segment starts. Leaves that start in the same hour have many of the same cells.
 fn first_hour(segment: &SegmentEntry) -> Millis {
     Closing::LEVELS[0].grain().floor(segment.file.spans.hull().from)
 }
@@ -135,7 +136,8 @@ fn has_tombstones(table: &Table, segment: &SegmentEntry) -> bool {
 fn due_for_samples(view: &View, leaves: Vec<&SegmentEntry>, days: Interval, is_last: bool) -> Vec<Task> {
     let View { table, policy, .. } = *view;
     let task = |kind, segments: &[&SegmentEntry]| view.task(kind, segments, Work::RollUp { days });
-    let (mut by_sample, mut tasks) = (BTreeMap::<Option<SummaryId>, Vec<&SegmentEntry>>::new(), Vec::new());
+    let mut by_sample = BTreeMap::<Option<SummaryId>, Vec<&SegmentEntry>>::new();
+    let mut tasks = Vec::new();
     let most_fill = policy.file.rows / 2;
     let fill = |leaf: &SegmentEntry| policy.fill(leaf);
     for leaf in leaves {
@@ -153,7 +155,8 @@ fn due_for_samples(view: &View, leaves: Vec<&SegmentEntry>, days: Interval, is_l
     tasks
 }
 
-/// Where a segment's unexpired rows start, and the closed days with one list around that. `None` if they are to stay raw.
+/// Where a segment's unexpired rows start, and the closed days around that which keep the same list of summaries.
+/// Returns `None` if the rows are to stay raw.
 fn first_days(table: &Table, segment: &SegmentEntry) -> Option<(Millis, Interval)> {
     let start = segment.file.spans.iter().map(|span| span.intersect(table.kept())).find(|span| !span.is_empty())?.from;
     let is_due = segment.is_rolled_up() || start < table.closing.due_before;
@@ -161,8 +164,8 @@ fn first_days(table: &Table, segment: &SegmentEntry) -> Option<(Millis, Interval
     Some((start, days))
 }
 
-/// Rolls up what the segments have within `days`, which have one list. Their other rows stay raw. The segments are all raw,
-/// all leaves of summaries, or all leaves of one sample.
+/// The job that rolls up the segments' rows within `days`, all of which keep the same summaries. Their other rows stay raw.
+/// The segments are all raw, all leaves of summaries, or all leaves of one sample.
 pub(super) fn job(table: &Table, segments: &[&Arc<SegmentEntry>], days: Interval) -> (Job, Vec<SampleSource>) {
     let (_, list) = table.closing.stretch_at(days.from).expect("planned");
     let (samples, summaries): (Vec<_>, Vec<_>) = list.iter().partition(|it| it.definition.is_sample());

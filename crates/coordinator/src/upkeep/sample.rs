@@ -1,4 +1,4 @@
-//! Where in the forest each sample is kept, and what it is built from. See docs/concepts/samples.md.
+//! Decides where in the timeline each sample is kept, and what it is built from. See docs/concepts/samples.md.
 //!
 //! A sample is an attachment of the highest segment whose sampled rows fit one file. So it is stored once, in files of like
 //! size, and the sparser a level is, the fewer pieces a year of it has. The densest level is attached to raw files, since
@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 /// A segment that samples can be attached to, or a summary that is about to be made.
 struct Host<'a> {
-    /// From [`rows_stood_for`].
+    /// The rows that its samples are drawn from. See [`rows_stood_for`].
     rows: u64,
     /// The end of its time.
     end: Millis,
@@ -26,6 +26,7 @@ struct Host<'a> {
 }
 
 impl<'a> Host<'a> {
+    /// An existing segment as a host.
     fn of(table: &Table, segment: &'a SegmentEntry) -> Self {
         Self {
             rows: rows_stood_for(table, segment),
@@ -35,6 +36,7 @@ impl<'a> Host<'a> {
         }
     }
 
+    /// The summary that is to be made above `covers`, as a host.
     fn above(table: &Table, covers: &[&'a SegmentEntry]) -> Self {
         let end = covers.iter().map(|segment| segment.file.spans.hull().to).max().unwrap_or(Millis::MIN);
         Self {
@@ -58,7 +60,7 @@ fn thins_loaded_rows(sample: &KeptSummary, one_in: u32) -> bool {
         && Sampling::of_condition(&sample.definition.filter).is_some_and(is_of_rows)
 }
 
-/// A table that has asked for no samples gets them once it is too large to be read raw quickly.
+/// Whether the table gets samples. One that has asked for none gets them once it is too large to be read raw quickly.
 pub(super) fn are_built(View { table, policy, .. }: &View) -> bool {
     !table.physical.ladder.is_empty() || table.timeline.rows() >= policy.sample_rows
 }
@@ -82,8 +84,10 @@ fn fits(View { table, policy, .. }: &View, rows: u64, level: u8) -> bool {
     rows >> level <= policy.file.rows_like(table.timeline.rows(), table.timeline.bytes()) / 2
 }
 
+/// Whether `host` is the right segment for this sample of its rows to be attached to.
 fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
-    let (View { table, policy, .. }, level) = (view, level_of(sample));
+    let View { table, policy, .. } = view;
+    let level = level_of(sample);
     let one_in = table.sampled_one_in(host.sibling);
     if host.end <= table.sample_kept_from(level) || one_in > 1 && !thins_loaded_rows(sample, one_in) {
         return false;
@@ -104,8 +108,10 @@ fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
         && !table.timeline.ancestors(host.sibling).any(takes_it)
 }
 
+/// The samples that belong at the segment, and that no job has tried to build there.
 fn missing<'a>(view: &'a View, segment: &'a SegmentEntry) -> impl Iterator<Item = &'a KeptSummary> {
-    let (table, host) = (view.table, Host::of(view.table, segment));
+    let table = view.table;
+    let host = Host::of(table, segment);
     let samples = table.physical.samples.iter().take_while(|_| are_built(view));
     samples.filter(move |sample| belongs_at(view, &host, sample) && !table.has_tried(segment, sample.id))
 }
@@ -157,7 +163,8 @@ pub(super) fn of_new_summary(view: &View, covers: &[&SegmentEntry]) -> Vec<Summa
 
 /// Whether one summary could take over all the samples that these have now.
 pub(super) fn can_be_absorbed(view: &View, summaries: &[&SegmentEntry]) -> bool {
-    let (table, rows) = (view.table, Host::above(view.table, summaries).rows);
+    let table = view.table;
+    let rows = Host::above(table, summaries).rows;
     let attachments = summaries.iter().flat_map(|segment| table.timeline.attachments(segment.id()));
     attachments.filter_map(|segment| held_by(table, segment)).all(|sample| fits(view, rows, level_of(sample)))
 }
@@ -179,7 +186,7 @@ pub(super) fn chains(
     sources
 }
 
-/// For these of the table's samples, of the rows in and below `tops`.
+/// What to build these samples from, for the rows in and below the segments `tops`.
 pub(super) fn sources(table: &Table, samples: &[SummaryId], tops: &[&Arc<SegmentEntry>]) -> Vec<SampleSource> {
     let samples = samples.iter().map(|id| table.physical.sample(*id).expect("planned").definition.clone());
     chains(samples.collect(), |densest| {
@@ -203,7 +210,10 @@ pub(super) fn take_files(
     outputs: &mut Vec<SegmentMeta>,
 ) -> Vec<(SummaryId, Option<SegmentMeta>)> {
     let take = |&id: &SummaryId| {
-        let holds_it = |file: &mut SegmentMeta| matches!(&file.content, Content::Summaries(sections) if sections.iter().any(|it| it.summary == id));
+        let holds_it = |file: &mut SegmentMeta| match &file.content {
+            Content::Summaries(sections) => sections.iter().any(|it| it.summary == id),
+            Content::Rows { .. } => false,
+        };
         let files: Vec<_> = outputs.extract_if(.., holds_it).collect();
         (id, <[SegmentMeta; 1]>::try_from(files).ok().map(|[file]| file))
     };

@@ -1,4 +1,4 @@
-//! When summaries are built, merged and brought up to date, and what they are built from.
+//! Decides when summaries are built, merged and brought up to date, and what they are built from.
 
 use super::{Task, View, Work, erase, home::Home, is_seal, runs, sample, tier};
 use baton_catalog::{KeptSummary, PlannedSegment, SegmentEntry, Table};
@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// How many summaries of like size are merged at once while more are to come.
 const FAN_IN: usize = 4;
+/// The most summaries that one job merges.
+const MOST_MERGED: usize = 64;
 /// One summary is built from at most this many files' worth of raw rows.
 const FILES_A_JOB: u64 = 16;
 /// Where merges never pause, this many files' worth of rows are summarised regardless.
@@ -22,7 +24,8 @@ const LONGEST_WAIT: Millis = 3 * MINUTE;
 /// Partitions seal in turn, so about a minute of all their rows is then summarised together, which shrinks it more.
 const MERGED_SEALS_WAIT: Millis = 90 * SECOND;
 
-/// Only among roots are new summaries made. Anywhere, old ones are renewed.
+/// The summary tasks that are due among the `siblings` of one scope. New summaries are made only among the timeline's
+/// roots, while stale ones are renewed anywhere. `settling` says that raw files of the scope are still being merged.
 pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry], settling: bool) -> Vec<Task> {
     let View { table, now, policy, .. } = *view;
     let grouped = || table.physical.summaries.iter().filter(|summary| !summary.definition.is_copy());
@@ -43,7 +46,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry], settling:
     let (stale, fresh): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
         summaries.iter().partition(|segment| is_stale(table, segment));
 
-    // Children first, since a parent is cheap to build from theirs.
+    // Children go first, since a parent's summary is cheap to build from theirs.
     let children = |segment: &SegmentEntry| table.timeline.children(Some(segment.id()), Interval::ALL);
     let ready = stale.into_iter().filter(|segment| !children(segment).any(|child| is_stale(table, child)));
     let renew =
@@ -69,17 +72,16 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry], settling:
     let enough = if settling || is_gathering { MOST_FILES_WAITING * policy.file.rows } else { policy.summary_rows };
     if raw.iter().map(|segment| segment.rows()).sum::<u64>() >= enough {
         raw.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
-        // Tuning's first summaries find all of history without any.
+        // The first summaries that tuning chooses have all of history to catch up on, so they are paced.
         let is_paced = !home.is_open() && !grouped().any(|summary| summary.is_declared);
         let runs = runs(&raw, SegmentEntry::rows, FILES_A_JOB * policy.file.rows);
         tasks.extend(runs.map(|run| Task { is_paced, ..task("summarise", run, false) }));
     }
     let grows_by_a_quarter = |rows, largest| rows >= largest + largest / 4;
-    let merged = tier(fresh, SegmentEntry::rows, |count, rows, largest| match home.is_open() {
-        true => count >= FAN_IN && rows >= 2 * largest,
-        false => grows_by_a_quarter(rows, largest),
+    let merged = tier(fresh, SegmentEntry::rows, |count, rows, largest| {
+        if home.is_open() { count >= FAN_IN && rows >= 2 * largest } else { grows_by_a_quarter(rows, largest) }
     });
-    for run in merged.chunks(64).filter(|run| run.len() > 1) {
+    for run in merged.chunks(MOST_MERGED).filter(|run| run.len() > 1) {
         // Summaries that do not fit one file together stay as they are, under a parent with coarser levels only.
         // Nothing merges them there, so neighbours that do fit are merged first.
         let worth_merging = |group: &[_]| {
@@ -112,12 +114,13 @@ fn fit_one_file(view: &View, summaries: &[&SegmentEntry]) -> bool {
     bytes <= view.policy.file.bytes / 2 && sample::can_be_absorbed(view, summaries)
 }
 
-/// Whether it is a summary of rows that have since been deleted or replaced.
+/// Whether the segment is a summary of rows that have since been deleted or replaced.
 pub(super) fn is_stale(table: &Table, segment: &SegmentEntry) -> bool {
     segment.is_summary() && table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some())
 }
 
-/// A level that paid in none of some summaries can pay in their merge only if they share buckets.
+/// Whether building this level of a summary over `covers` is known not to be worthwhile. A level that shrank too little in
+/// each of them can be worthwhile in their merge only if they share time buckets.
 fn is_known_not_to_pay(table: &Table, covers: &[&Arc<SegmentEntry>], summary: SummaryId, level: Level) -> bool {
     /// Neighbours in time share a bucket at their edges, which changes little.
     const MOST_OVERLAP: f64 = 1.25;
@@ -133,7 +136,7 @@ fn is_known_not_to_pay(table: &Table, covers: &[&Arc<SegmentEntry>], summary: Su
     apart <= MOST_OVERLAP * buckets.iter().flat_map(Intervals::iter).collect::<Intervals>().length() as f64
 }
 
-/// For each summary and each level that tells the covered rows apart, coarsest first.
+/// What to build each section from: one for each summary and each level that tells the covered rows apart, coarsest first.
 pub(super) fn sources(
     table: &Table,
     summaries: &[SummaryId],
@@ -147,12 +150,13 @@ pub(super) fn sources(
     }
     let is_one_bucket = |level: Level| level.grain().bucket(hull.from).covers(hull);
     let coarsest = Level::FINE_TO_COARSE.into_iter().find(|level| is_one_bucket(*level)).unwrap_or(Level::Month);
-    // What will be below the new summary.
+    // These segments will be the children of the new summary.
     let mut below = Vec::new();
     for &segment in covers {
-        match absorbs.contains(&segment.id()) {
-            true => below.extend(table.timeline.children(Some(segment.id()), Interval::ALL)),
-            false => below.push(segment),
+        if absorbs.contains(&segment.id()) {
+            below.extend(table.timeline.children(Some(segment.id()), Interval::ALL));
+        } else {
+            below.push(segment);
         }
     }
     let rows = |planned: &PlannedSegment| planned.summary().map_or(planned.segment.rows(), |section| section.rows);
