@@ -10,10 +10,10 @@ use baton_wire::{CallError, CheckOriginal};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// However long a round may take, a file is checked this often, plus the time for its bytes at [`LEAST_BYTES_PER_SECOND`].
+/// However long a round may take, a file is checked this often, plus the time for its bytes at [`MIN_BYTES_PER_SECOND`].
 /// That costs cents a month, and checks all of a small cluster within hours.
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 /// How often the scrub's position is committed. A new leader repeats at most this much of the round.
 const RECORD_POSITION_EVERY: Duration = Duration::from_secs(600);
 /// A file counts as unreadable after so many failures in a row, since one may be a fault of the network.
@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// What the check of one file has found.
-enum Finding {
+enum CheckResult {
     Intact,
     Damaged(String),
     /// Deep storage refused the file, or failed.
@@ -50,11 +50,11 @@ fn cold_bytes(table: &Table) -> u64 {
 /// The time that the check of a file may take up: its share of the `period`, unless that is needlessly long.
 fn time_for(file_bytes: u64, all_bytes: u64, period: Duration) -> Duration {
     let share = period.mul_f64(file_bytes as f64 / all_bytes.max(file_bytes).max(1) as f64);
-    share.min(LONGEST_PAUSE + Duration::from_secs(file_bytes / LEAST_BYTES_PER_SECOND))
+    share.min(MAX_PAUSE + Duration::from_secs(file_bytes / MIN_BYTES_PER_SECOND))
 }
 
 /// Checks every cold file once in each `cold_scrub_period`, going on from the position that the catalog has.
-pub(crate) async fn go_round(term: Arc<Term>) {
+pub(crate) async fn run(term: Arc<Term>) {
     let period = term.config.cold_scrub_period;
     let mut position = term.catalog().cold_scrubbed;
     let mut next_recording = Instant::now();
@@ -63,7 +63,7 @@ pub(crate) async fn go_round(term: Arc<Term>) {
         let catalog = term.catalog();
         let Some((table, segment)) = next_cold(&catalog, position).map(|(table, segment)| (table, segment.clone()))
         else {
-            sleep(LONGEST_PAUSE.min(period).max(RETRY_PAUSE)).await;
+            sleep(MAX_PAUSE.min(period).max(RETRY_PAUSE)).await;
             continue;
         };
         let all_bytes = catalog.tables.values().map(|table| cold_bytes(table)).sum();
@@ -98,9 +98,9 @@ async fn check(term: &Term, table: TableId, segment: &SegmentEntry) {
     metrics::counter!("baton_cold_scrubbed_bytes_total").increment(segment.file.file.bytes);
     let was_unreadable = term.catalog().tables.get(&table).is_some_and(|it| it.unreadable.contains_key(&segment.id()));
     let op = match (finding, was_unreadable) {
-        (Finding::Intact, true) => TableOp::SetUnreadable { segment: segment.id(), reason: None },
-        (Finding::Damaged(_), _) if segment.is_derived() => TableOp::Dissolve(segment.id()),
-        (Finding::Damaged(reason) | Finding::Unavailable(reason), false) => {
+        (CheckResult::Intact, true) => TableOp::SetUnreadable { segment: segment.id(), reason: None },
+        (CheckResult::Damaged(_), _) if segment.is_derived() => TableOp::Dissolve(segment.id()),
+        (CheckResult::Damaged(reason) | CheckResult::Unavailable(reason), false) => {
             tracing::error!(file = %segment.id(), reason, "the only copy of a file cannot be read");
             TableOp::SetUnreadable { segment: segment.id(), reason: Some(reason) }
         }
@@ -110,7 +110,7 @@ async fn check(term: &Term, table: TableId, segment: &SegmentEntry) {
 }
 
 /// Has a server read the file. This asks the servers in turn, and waits for as long as none answers.
-async fn read(term: &Term, file: FileRef) -> Finding {
+async fn read(term: &Term, file: FileRef) -> CheckResult {
     let mut turn = term.env.random() as usize;
     let mut failures = 0;
     loop {
@@ -119,9 +119,9 @@ async fn read(term: &Term, file: FileRef) -> Finding {
         turn = turn.wrapping_add(1);
         let failure = match servers.get(turn % servers.len().max(1)) {
             Some(server) => match term.call(server.id, CheckOriginal { file }, CHECK_TIMEOUT).await {
-                Ok(None) => return Finding::Intact,
-                Ok(Some(damage)) => Some(Finding::Damaged(damage)),
-                Err(CallError::Failed(reason)) => Some(Finding::Unavailable(reason)),
+                Ok(None) => return CheckResult::Intact,
+                Ok(Some(damage)) => Some(CheckResult::Damaged(damage)),
+                Err(CallError::Failed(reason)) => Some(CheckResult::Unavailable(reason)),
                 Err(_) => None,
             },
             None => None,
@@ -155,6 +155,6 @@ mod tests {
         let (period, file_bytes, files) = (Duration::from_secs(90 * 86_400), 256 << 20, 1 << 20);
         let round = time_for(file_bytes, file_bytes * files, period) * files as u32;
         assert_eq!(round.as_secs_f64().round(), period.as_secs_f64());
-        assert_eq!(time_for(1_000, 5_000, period), LONGEST_PAUSE);
+        assert_eq!(time_for(1_000, 5_000, period), MAX_PAUSE);
     }
 }

@@ -16,13 +16,13 @@ use tokio::{
 };
 
 /// How many changes may be queued. Callers that find the queue full wait.
-const QUEUE: usize = 4_096;
+const MAX_QUEUED_CHANGES: usize = 4_096;
 /// A commit takes no more changes once it has this many bytes.
 const FULL_BYTES: usize = 256 << 10;
 /// The largest single change. Together with `FULL_BYTES`, it stays below what etcd takes in one request.
-const LARGEST_CHANGE_BYTES: usize = 1 << 20;
+const MAX_CHANGE_BYTES: usize = 1 << 20;
 /// A leader whose commit takes longer than this, and much longer than usual, lets the nodes look for another.
-const STALL: Duration = Duration::from_millis(1_500);
+const STALLED_AFTER: Duration = Duration::from_millis(1_500);
 /// The pause between two attempts to read the head.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// An urgent change waits for `commit_linger` divided by this, so that the other checkpoints of its tick can arrive.
@@ -63,7 +63,7 @@ struct Timing {
 impl Committer {
     /// `usual` is how long the commit of `catalog` took.
     pub fn new(catalog: Arc<Catalog>, usual: Duration) -> (Self, mpsc::Receiver<Change>) {
-        let (queue, changes) = mpsc::channel(QUEUE);
+        let (queue, changes) = mpsc::channel(MAX_QUEUED_CHANGES);
         let timing = Mutex::new(Timing { busy_since: None, usual });
         (Self { queue, timing, catalog: watch::Sender::new(catalog) }, changes)
     }
@@ -80,7 +80,7 @@ impl Committer {
     /// outcome is unknown.
     pub async fn commit(&self, ops: Vec<Op>) -> Result<Arc<Catalog>, CallError> {
         let bytes = baton_catalog::encode(&ops).len();
-        if bytes > LARGEST_CHANGE_BYTES {
+        if bytes > MAX_CHANGE_BYTES {
             return Err(Refusal::Invalid(format!("a change of {bytes} bytes is too large; send it in parts")).into());
         }
         let (outcome, known) = oneshot::channel();
@@ -91,7 +91,7 @@ impl Committer {
     /// Whether the commit under way has taken so long that this coordinator is probably cut off from the sequence.
     pub fn is_stalled(&self) -> bool {
         let timing = self.timing.lock();
-        timing.busy_since.is_some_and(|since| since.elapsed() > STALL.max(4 * timing.usual))
+        timing.busy_since.is_some_and(|since| since.elapsed() > STALLED_AFTER.max(4 * timing.usual))
     }
 }
 
@@ -179,7 +179,9 @@ pub(crate) async fn run(
         sleep_until(next).await;
         let started = Instant::now();
         next = started + context.config.commit_interval;
-        waiting.extend(std::iter::from_fn(|| changes.try_recv().ok()).take(QUEUE.saturating_sub(waiting.len())));
+        waiting.extend(
+            std::iter::from_fn(|| changes.try_recv().ok()).take(MAX_QUEUED_CHANGES.saturating_sub(waiting.len())),
+        );
 
         let base = committer.catalog();
         let mut draft = Draft::new(&base, context.env.now(), context.env.random());
@@ -192,7 +194,7 @@ pub(crate) async fn run(
         };
         let Ok(catalog) = outcome else { return };
         let mut timing = committer.timing.lock();
-        *timing = Timing { busy_since: None, usual: (3 * timing.usual + started.elapsed().min(2 * STALL)) / 4 };
+        *timing = Timing { busy_since: None, usual: (3 * timing.usual + started.elapsed().min(2 * STALLED_AFTER)) / 4 };
         for (outcome, verdict) in verdicts {
             _ = outcome.send(verdict.map(|()| catalog.clone()));
         }

@@ -9,11 +9,11 @@ use std::{
 use tokio::time::Instant;
 
 /// The least time between two sweeps, however short the grace period is.
-const SHORTEST_SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// At most this many files wait for deletion, to bound memory. Any more are left for a later sweep.
-const MOST_CONDEMNED: usize = 2_000_000;
+const MAX_CONDEMNED: usize = 2_000_000;
 /// Each this many files in deep storage add half a grace period between sweeps.
-const FILES_A_STEP: usize = 100_000;
+const FILES_PER_STEP: usize = 100_000;
 
 /// The queue of files to delete, and the record of versions that says how far the floor may rise. It does no I/O.
 pub(crate) struct Garbage {
@@ -52,13 +52,13 @@ impl Garbage {
 
     /// Schedules the next sweep, after one that has listed this many files.
     pub fn note_sweep(&mut self, files: usize, now: Instant) {
-        self.next_sweep = now + (self.grace / 2).max(SHORTEST_SWEEP_INTERVAL) * (1 + (files / FILES_A_STEP) as u32);
+        self.next_sweep = now + (self.grace / 2).max(MIN_SWEEP_INTERVAL) * (1 + (files / FILES_PER_STEP) as u32);
     }
 
     /// Queues files for deletion after the grace period. No version from `unused_since` on refers to them.
     pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version, now: Instant) {
         for file in files {
-            if self.known.len() < MOST_CONDEMNED && self.known.insert(file) {
+            if self.known.len() < MAX_CONDEMNED && self.known.insert(file) {
                 self.condemned.push_back((now, file, unused_since));
             }
         }

@@ -1,6 +1,6 @@
 //! The coordinator's settings and their defaults. No value of them can make an answer wrong.
 
-use crate::{BackfillPace, Pace, upkeep::Policy};
+use crate::{BackfillPace, Pace, upkeep::UpkeepPolicy};
 use baton_catalog::Node;
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ pub struct Config {
     /// The share of the servers' cores for jobs that rework existing data.
     pub backfill: BackfillPace,
     /// When to compact, summarise and sample, and how large files may be.
-    pub policy: Policy,
+    pub policy: UpkeepPolicy,
 }
 
 impl Config {
@@ -61,7 +61,7 @@ impl Config {
             snapshot_every: 2_000,
             job_slots: 8,
             backfill: BackfillPace::default(),
-            policy: Policy::default(),
+            policy: UpkeepPolicy::default(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Loads a new file onto servers before the commit that adds it to the timeline. No rate limit applies to this.
 
-use crate::{placement::Key, placer::Placer};
+use crate::{placement::SegmentKey, placer::Placer};
 use baton_catalog::{Holders, TableOp};
 use baton_types::{FileRef, NodeId, SegmentMeta, TableId};
 use baton_wire::{CallError, Hold};
@@ -14,12 +14,12 @@ use tokio::time::{Instant, timeout_at};
 /// How many servers may fail to load one file before it is committed with the copies that it has.
 const SPARE_TRIES: usize = 3;
 /// Once one server has the file, the others get this long, and as long again as the first took. Repair does the rest.
-const STRAGGLING: Duration = Duration::from_secs(2);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The copies of a new file. Until this is dropped, their servers are not told to release them.
 pub(crate) struct Copies {
     placer: Weak<Placer>,
-    key: Key,
+    key: SegmentKey,
     bytes: u64,
     /// The servers that have been asked to load the file, each of which has a reservation.
     asked: Holders,
@@ -33,7 +33,7 @@ impl Copies {
         let started = Instant::now();
         let mut copies = Self {
             placer: Arc::downgrade(placer),
-            key: Key::of(table, file),
+            key: SegmentKey::of(table, file),
             bytes: file.file.bytes,
             asked: Holders::new(),
             holders: Holders::new(),
@@ -42,32 +42,33 @@ impl Copies {
         let wanted = placer.term.catalog().tables.get(&table).map_or(1, |table| table.copies_wanted(file).max(1));
         let mut loading = FuturesUnordered::new();
         // The servers that are loading the file, or have loaded it.
-        let mut hopeful = Holders::new();
+        let mut candidates = Holders::new();
         let mut deadline = started + time_limit(file.file.bytes);
         let mut failure = CallError::Failed("no server is up, or all are full".into());
         loop {
-            while hopeful.len() < wanted
+            while candidates.len() < wanted
                 && copies.asked.len() < wanted + SPARE_TRIES
-                && let Some(server) = placer.placement().reserve(table, file, &hopeful, &copies.asked, Instant::now())
+                && let Some(server) =
+                    placer.placement().reserve(table, file, &candidates, &copies.asked, Instant::now())
             {
                 copies.asked.push(server);
-                hopeful.push(server);
+                candidates.push(server);
                 loading.push(async move { (server, hold(placer, server, file.file).await) });
             }
             match timeout_at(deadline, loading.next()).await {
                 Ok(Some((server, Ok(())))) => {
                     copies.holders.push(server);
-                    deadline = deadline.min(Instant::now() + STRAGGLING + started.elapsed());
+                    deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT + started.elapsed());
                 }
                 Ok(Some((server, Err(error)))) => {
-                    hopeful.retain(|it| *it != server);
+                    candidates.retain(|it| *it != server);
                     failure = error;
                 }
                 Ok(None) => break,
                 Err(_) => {
                     let mut placement = placer.placement();
-                    hopeful.retain(|it| !copies.holders.contains(it));
-                    hopeful.iter().for_each(|late| placement.shun(*late, Instant::now()));
+                    candidates.retain(|it| !copies.holders.contains(it));
+                    candidates.iter().for_each(|late| placement.avoid(*late, Instant::now()));
                     failure = CallError::Failed(format!("no server loaded {} in time", file.file.id));
                     break;
                 }
@@ -110,7 +111,7 @@ pub(crate) async fn hold(placer: &Placer, server: NodeId, file: FileRef) -> Resu
     if let Err(error) = &held {
         tracing::debug!(%server, file = %file.id, %error, "a server could not load a file");
         metrics::counter!("baton_failed_holds_total").increment(1);
-        placer.placement().shun(server, Instant::now());
+        placer.placement().avoid(server, Instant::now());
     }
     held
 }

@@ -4,7 +4,7 @@
 //! The nodes vote with their heartbeats, by saying whether any leader welcomes them. So it does not matter whether a
 //! standby can hear the leader, and a leader that is alive but of no use to anybody loses its place.
 
-use crate::{context::Context, leadership::Leadership, members::Poll};
+use crate::{context::Context, leadership::Leadership, members::Votes};
 use baton_catalog::{Catalog, Draft, Op};
 use baton_types::{Epoch, Version};
 use parking_lot::Mutex;
@@ -18,13 +18,13 @@ const CONFIRMATION: Duration = Duration::from_millis(400);
 /// How much longer it waits for each standby that ranks before it, so that they do not claim at the same time.
 const STAGGER: Duration = Duration::from_millis(500);
 /// The time that a new leader gets to welcome the nodes, before votes count against it.
-const HONEYMOON: Duration = Duration::from_secs(1);
+const NEW_LEADER_GRACE: Duration = Duration::from_secs(1);
 /// How long the catalog must stand still before a standby without a majority claims. It doubles with each such claim.
 const STANDSTILL: Duration = Duration::from_millis(1_500);
 /// [`STANDSTILL`] doubles at most this often, to about six minutes.
-const MOST_DOUBLINGS: u32 = 8;
+const MAX_DOUBLINGS: u32 = 8;
 
-impl Poll {
+impl Votes {
     /// Whether most registered nodes have no leader. Without that, a standby must confirm the standstill by reading the
     /// head, since to a standby that is cut off from the sequence any catalog seems to stand still.
     fn is_majority(self) -> bool {
@@ -56,7 +56,7 @@ impl Candidate {
         }
     }
 
-    fn should_claim(&mut self, epoch: Epoch, version: Version, poll: Poll, now: Instant) -> bool {
+    fn should_claim(&mut self, epoch: Epoch, version: Version, votes: Votes, now: Instant) -> bool {
         if epoch != self.epoch {
             self.epoch = epoch;
             self.epoch_since = now;
@@ -66,22 +66,22 @@ impl Candidate {
             self.version = version;
             self.version_since = now;
         }
-        if 2 * poll.heard > poll.registered {
+        if 2 * votes.heard > votes.registered {
             self.doubtful_claims = 0;
         }
-        if 2 * poll.unled <= poll.heard || now - self.epoch_since < HONEYMOON {
+        if 2 * votes.unled <= votes.heard || now - self.epoch_since < NEW_LEADER_GRACE {
             self.wanted_since = None;
             return false;
         }
-        if now - *self.wanted_since.get_or_insert(now) < CONFIRMATION + STAGGER * poll.rank {
+        if now - *self.wanted_since.get_or_insert(now) < CONFIRMATION + STAGGER * votes.rank {
             return false;
         }
-        if poll.is_majority() {
+        if votes.is_majority() {
             return true;
         }
         // The nodes that this standby does not hear may be dead, or may have a leader on the other side of a network partition.
         let claims = now - self.version_since >= STANDSTILL * (1 << self.doubtful_claims);
-        self.doubtful_claims = (self.doubtful_claims + u32::from(claims)).min(MOST_DOUBLINGS);
+        self.doubtful_claims = (self.doubtful_claims + u32::from(claims)).min(MAX_DOUBLINGS);
         claims
     }
 }
@@ -94,17 +94,17 @@ pub(crate) async fn run(context: Arc<Context>, current: Arc<Mutex<Option<Arc<Lea
     loop {
         let seen = context.replica.newest();
         let now = Instant::now();
-        let poll = context.members.lock().poll(&seen, now);
-        if (is_vacant(&seen) || candidate.should_claim(seen.epoch, seen.version, poll, now))
+        let votes = context.members.lock().votes(&seen, now);
+        if (is_vacant(&seen) || candidate.should_claim(seen.epoch, seen.version, votes, now))
             && let Ok(head) = context.replica.head().await
-            && (is_vacant(&head) || head.epoch == seen.epoch && (poll.is_majority() || head.version == seen.version))
+            && (is_vacant(&head) || head.epoch == seen.epoch && (votes.is_majority() || head.version == seen.version))
         {
             let mut draft = Draft::new(&head, context.env.now(), context.env.random());
             let claim = [Op::Lead { address: address.clone() }, Op::Register(context.config.node.clone())];
             draft.add(claim).expect("a claim is never refused");
             let asked = Instant::now();
             if let Ok(catalog) = context.replica.commit(draft).await {
-                tracing::info!(epoch = %catalog.epoch, ?poll, "this coordinator leads");
+                tracing::info!(epoch = %catalog.epoch, poll = ?votes, "this coordinator leads");
                 metrics::counter!("baton_coordinator_terms_total").increment(1);
                 metrics::gauge!("baton_coordinator_leads").set(1);
                 let leadership = Leadership::begin(context.clone(), catalog, asked.elapsed());
@@ -127,13 +127,13 @@ mod tests {
     use super::*;
 
     /// The times at which a standby claims during ten minutes, if the leader takes its place back at once.
-    fn claims(poll: Poll, leader_commits: bool) -> Vec<Duration> {
+    fn claims(votes: Votes, leader_commits: bool) -> Vec<Duration> {
         let start = Instant::now();
         let (mut candidate, mut claims, mut version) = (Candidate::new(start), Vec::new(), 1);
         for tick in 0..12_000 {
             version += u64::from(leader_commits && tick % 10 == 0);
             let terms = claims.len() as u64;
-            if candidate.should_claim(Epoch(terms), Version(version + terms), poll, start + TICK * tick) {
+            if candidate.should_claim(Epoch(terms), Version(version + terms), votes, start + TICK * tick) {
                 claims.push(TICK * tick);
             }
         }
@@ -142,22 +142,22 @@ mod tests {
 
     #[test]
     fn a_majority_without_a_leader_gets_one_even_if_the_old_one_commits() {
-        let poll = Poll { registered: 6, heard: 5, unled: 5, rank: 0 };
-        assert_eq!(claims(poll, true)[0], HONEYMOON + CONFIRMATION);
-        assert_eq!(claims(Poll { rank: 1, ..poll }, true)[0], HONEYMOON + CONFIRMATION + STAGGER);
+        let votes = Votes { registered: 6, heard: 5, unled: 5, rank: 0 };
+        assert_eq!(claims(votes, true)[0], NEW_LEADER_GRACE + CONFIRMATION);
+        assert_eq!(claims(Votes { rank: 1, ..votes }, true)[0], NEW_LEADER_GRACE + CONFIRMATION + STAGGER);
     }
 
     #[test]
     fn a_standby_that_hears_nobody_or_only_the_content_never_claims() {
-        assert!(claims(Poll { registered: 6, heard: 0, unled: 0, rank: 0 }, false).is_empty());
-        assert!(claims(Poll { registered: 6, heard: 5, unled: 1, rank: 0 }, false).is_empty());
+        assert!(claims(Votes { registered: 6, heard: 0, unled: 0, rank: 0 }, false).is_empty());
+        assert!(claims(Votes { registered: 6, heard: 5, unled: 1, rank: 0 }, false).is_empty());
     }
 
     #[test]
     fn a_minority_claims_only_a_catalog_that_stands_still_and_ever_less_often() {
-        let poll = Poll { registered: 6, heard: 2, unled: 2, rank: 0 };
-        assert!(claims(poll, true).is_empty());
-        let claims = claims(poll, false);
+        let votes = Votes { registered: 6, heard: 2, unled: 2, rank: 0 };
+        assert!(claims(votes, true).is_empty());
+        let claims = claims(votes, false);
         assert!(claims[0] == STANDSTILL && claims.len() < 10, "{claims:?}");
     }
 }

@@ -31,7 +31,7 @@ pub(crate) async fn run(placer: Arc<Placer>) {
             Some(done) = running.next() => {
                 busy.remove(&done);
             }
-            () = term.advance(catalog.version, Duration::MAX) => {}
+            () = term.wait_for_version_after(catalog.version, Duration::MAX) => {}
         }
     }
 }

@@ -5,10 +5,10 @@ use crate::{
     copies::load_and_commit,
     cpu_budget::CpuBudget,
     members::Member,
-    mend::Suspects,
     placer::Placer,
+    suspects::Suspects,
     term::TICK,
-    upkeep::{self, Task},
+    upkeep::{self, UpkeepTask},
 };
 use baton_catalog::{Refusal, Role, SegmentEntry, Table};
 use baton_types::{EnvExt, FileId, Interval, Intervals, Level, NodeId, TableId, Version};
@@ -27,18 +27,18 @@ const TIMEOUT: Duration = Duration::from_secs(3_600);
 /// After a failure a job's segments are left alone for this long, which doubles with each further failure.
 const BACK_OFF: Duration = Duration::from_millis(250);
 /// [`BACK_OFF`] doubles at most this often, to about two minutes.
-const MOST_DOUBLINGS: u32 = 9;
+const MAX_DOUBLINGS: u32 = 9;
 /// Each time that a server dies under a job, the next job on those segments gets this many times less memory.
 const SHRINK_PER_DEATH: u64 = 4;
 /// After this many deaths a job is not made smaller still, since memory is then not the cause.
-const MOST_SHRINKS: u32 = 3;
+const MAX_SHRINKS: u32 = 3;
 /// After the second death the segments are set aside for the first of these times, after the third for the next, and so on.
 const SET_ASIDE: [Duration; 4] =
     [Duration::from_secs(10), Duration::from_secs(60), Duration::from_secs(600), Duration::from_secs(3_600)];
 /// A server runs one job at a time for each this many of its threads.
-const THREADS_A_JOB: usize = 4;
+const THREADS_PER_JOB: usize = 4;
 /// Even a small server runs this many jobs at a time, so that a long job does not hold up all others.
-const FEWEST_SLOTS: usize = 2;
+const MIN_SLOTS: usize = 2;
 /// How many jobs that have ended are kept for operators to see.
 const ENDED_KEPT: usize = 100;
 /// Time alone makes work due, so all of a table is planned this often. Each `SMALL_TABLE` segments add as much again.
@@ -129,12 +129,12 @@ impl Backlog {
         self.deaths.retain(|(segment, _), _| table.timeline.get(*segment).is_some());
     }
 
-    fn deaths(&self, task: &Task) -> u32 {
+    fn deaths(&self, task: &UpkeepTask) -> u32 {
         task.locks.iter().filter_map(|segment| self.deaths.get(&(*segment, task.kind))).copied().max().unwrap_or(0)
     }
 
     /// Counts the death of a server, which the job may have caused. Returns how long its segments are to be left alone.
-    fn note_death(&mut self, task: &Task, node: &str) -> Duration {
+    fn note_death(&mut self, task: &UpkeepTask, node: &str) -> Duration {
         let deaths = self.deaths(task) + 1;
         self.deaths.extend(task.locks.iter().map(|segment| ((*segment, task.kind), deaths)));
         let Some(step) = (deaths as usize).checked_sub(2) else { return Duration::ZERO };
@@ -215,7 +215,7 @@ impl Jobs {
     /// The servers that have free slots for jobs, each with how many. None has more than `most` slots in all.
     fn vacancies<'a>(&self, servers: &'a [Member], most: usize) -> BTreeMap<NodeId, (usize, &'a Member)> {
         let available = servers.iter().filter(|it| it.is_available());
-        let slots = |server: &Member| (server.threads as usize / THREADS_A_JOB).max(FEWEST_SLOTS).min(most);
+        let slots = |server: &Member| (server.threads as usize / THREADS_PER_JOB).max(MIN_SLOTS).min(most);
         let mut vacancies: BTreeMap<_, _> = available.map(|it| (it.id, (slots(it), it))).collect();
         for job in self.running.values() {
             vacancies.entry(job.server).and_modify(|(free, _)| *free = free.saturating_sub(1));
@@ -306,7 +306,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let allowed = tasks.partition_point(|task| !task.is_paced) + paced_room;
         let mut waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
         waiting.extend(deferred);
-        let failed = |task: &Task| failures.get(&task.locks[0]).map_or(0, |(doublings, _)| doublings + 1);
+        let failed = |task: &UpkeepTask| failures.get(&task.locks[0]).map_or(0, |(doublings, _)| doublings + 1);
         let tasks = tasks.into_iter().map(|task| (failed(&task), task));
         let tasks = tasks.map(|(failures, task)| task.after_failures(failures, &planned_from));
         (tasks.map(|task| (task.job(&planned_from), task)).collect::<Vec<_>>(), waiting)
@@ -324,7 +324,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let (_, server) = vacancies.max_by_key(fitness).expect("only this task fills vacancies");
         let deaths = jobs.tables[&id].deaths(&task);
         if let Some(job) = job.as_mut().filter(|_| deaths > 0 && server.job_bytes > 0) {
-            job.memory_bytes = server.job_bytes / SHRINK_PER_DEATH.pow(deaths.min(MOST_SHRINKS));
+            job.memory_bytes = server.job_bytes / SHRINK_PER_DEATH.pow(deaths.min(MAX_SHRINKS));
         }
         let status = JobStatus {
             table: id,
@@ -362,7 +362,7 @@ fn bytes_held(table: &Table, inputs: &BTreeSet<FileId>) -> BTreeMap<NodeId, u64>
 
 /// Runs a job on a server, commits its result, and unlocks its segments. The files of a job that fails or is refused are
 /// left for the sweep for garbage.
-async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task: Task, job: Option<RunJob>) {
+async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task: UpkeepTask, job: Option<RunJob>) {
     let term = &scheduler.placer.term;
     let started = Instant::now();
     let first = task.locks[0];
@@ -371,7 +371,7 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
         let mut outputs = Vec::new();
         if let Some(job) = job {
             // A silence is waited out for as long as the job has run, which is what starting again elsewhere would cost.
-            let done = term.call_bearing(server, job, TIMEOUT, |worked| worked).await;
+            let done = term.call_tolerating_silence(server, job, TIMEOUT, |worked| worked).await;
             server_died = matches!(done, Err(CallError::Unreachable(_)));
             // A job that failed does not report its CPU time, so it counts as one busy thread.
             let cpu = done.as_ref().map_or(started.elapsed(), |done| done.cpu);
@@ -413,7 +413,7 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
             jobs.ended.pop_front();
         }
         jobs.tables.get_mut(&table).filter(|_| error.is_some()).map(|backlog| {
-            let doublings = backlog.failures.get(&first).map_or(0, |(count, _)| (count + 1).min(MOST_DOUBLINGS));
+            let doublings = backlog.failures.get(&first).map_or(0, |(count, _)| (count + 1).min(MAX_DOUBLINGS));
             backlog.failures.insert(first, (doublings, server));
             let set_aside = if server_died { backlog.note_death(&task, &node) } else { Duration::ZERO };
             set_aside.max(BACK_OFF * (1 << doublings))

@@ -12,12 +12,12 @@ use crate::{
     jobs::{self, Scheduler},
     loads::{self, Loader},
     long_queries,
-    mend::{self, Suspects},
     partitions::{self, Watchers},
     placer::Placer,
     propose, rejects,
     repair::{self, Repair},
     retention, status,
+    suspects::{self, Suspects},
     term::{TICK, Term},
 };
 use baton_catalog::{Catalog, Op, Refusal, Role, TableOp, Tail};
@@ -75,8 +75,8 @@ impl Leadership {
         term.spawn(partitions::assign(term.clone(), caught_up.clone()));
         term.spawn(partitions::discover(term.clone()));
         term.spawn(partitions::release_dropped(term.clone()));
-        term.spawn(mend::run(term.clone(), suspects.clone()));
-        term.spawn(cold_scrub::go_round(term.clone()));
+        term.spawn(suspects::run(term.clone(), suspects.clone()));
+        term.spawn(cold_scrub::run(term.clone()));
         term.spawn(cold_scrub::revisit(term.clone()));
         term.spawn(retention::expire(term.clone()));
         term.spawn(rejects::merge_small_files(term.clone()));

@@ -17,16 +17,16 @@ use tokio::{
 };
 
 /// How many files are being loaded at once, for each server. They are few, so that a handoff never queues behind many.
-const FILES_A_SERVER: usize = 4;
+const FILES_PER_SERVER: usize = 4;
 /// The most files whose holders one commit records. A larger load takes several commits, and until the last of them
 /// queries read the other files from deep storage.
-const PLACES_A_COMMIT: usize = 8_192;
+const PLACES_PER_COMMIT: usize = 8_192;
 /// The pause before a file that no server could load is queued again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often the request that finishes a load checks whether servers have all its files.
 const POLL: Duration = Duration::from_millis(10);
 
-type Name = (TableId, LoadId);
+type LoadKey = (TableId, LoadId);
 
 /// Places the files of the loads that are under way in one term.
 pub(crate) struct Loader {
@@ -41,7 +41,7 @@ impl Loader {
 }
 
 #[derive(Default)]
-struct Loads(BTreeMap<Name, Staging>);
+struct Loads(BTreeMap<LoadKey, Staging>);
 
 /// One load that is under way.
 struct Staging {
@@ -58,7 +58,7 @@ struct Staging {
 impl Loads {
     /// Queues the files that have been staged since the last call. Returns the loads that have ended, which must be dropped
     /// outside the lock.
-    fn observe(&mut self, catalog: &Catalog) -> Vec<(Name, Staging)> {
+    fn observe(&mut self, catalog: &Catalog) -> Vec<(LoadKey, Staging)> {
         for table in catalog.tables.values() {
             for (id, load) in &table.loads {
                 let staging = self.0.entry((table.id, *id)).or_insert_with(|| Staging {
@@ -74,18 +74,18 @@ impl Loads {
                 }
             }
         }
-        self.0.extract_if(.., |name, _| find(catalog, *name).is_none()).collect()
+        self.0.extract_if(.., |key, _| find(catalog, *key).is_none()).collect()
     }
 
     /// The next file to load. It is from the load that is nearest to its end, so that a small load overtakes a large one.
-    fn next_file(&mut self) -> Option<(Name, SegmentMeta)> {
+    fn next_file(&mut self) -> Option<(LoadKey, SegmentMeta)> {
         let unfinished = self.0.iter_mut().filter(|(_, staging)| !staging.waiting.is_empty());
-        let (name, staging) = unfinished.min_by_key(|(_, staging)| staging.waiting.len())?;
-        Some((*name, staging.seen.files.get(&staging.waiting.pop_front()?)?.clone()))
+        let (key, staging) = unfinished.min_by_key(|(_, staging)| staging.waiting.len())?;
+        Some((*key, staging.seen.files.get(&staging.waiting.pop_front()?)?.clone()))
     }
 }
 
-fn find(catalog: &Catalog, (table, load): Name) -> Option<&Load> {
+fn find(catalog: &Catalog, (table, load): LoadKey) -> Option<&Load> {
     catalog.tables.get(&table)?.loads.get(&load)
 }
 
@@ -100,20 +100,20 @@ pub(crate) async fn run(loader: Arc<Loader>) {
         let catalog = term.catalog();
         if looked.is_none_or(|(version, at): (_, Instant)| version < catalog.version || at.elapsed() >= TICK) {
             looked = Some((catalog.version, Instant::now()));
-            room = FILES_A_SERVER * term.members(Role::Server).iter().filter(|it| it.is_available()).count();
+            room = FILES_PER_SERVER * term.members(Role::Server).iter().filter(|it| it.is_available()).count();
             let ended = loader.loads.lock().observe(&catalog);
             drop(ended);
             abort_abandoned(&loader);
         }
         while running.len() < room
-            && let Some((name, file)) = loader.loads.lock().next_file()
+            && let Some((key, file)) = loader.loads.lock().next_file()
         {
-            running.push(fetch(&loader, name, file));
+            running.push(fetch(&loader, key, file));
         }
         tokio::select! {
             biased;
             Some(()) = running.next() => {}
-            () = term.advance(catalog.version, TICK) => {}
+            () = term.wait_for_version_after(catalog.version, TICK) => {}
         }
     }
 }
@@ -132,14 +132,14 @@ fn abort_abandoned(loader: &Loader) {
 }
 
 /// Has servers load one staged file, or queues it again if none can.
-async fn fetch(loader: &Loader, name: Name, file: SegmentMeta) {
+async fn fetch(loader: &Loader, key: LoadKey, file: SegmentMeta) {
     let term = &loader.placer.term;
-    let copies = Copies::make(&loader.placer, name.0, &file).await;
-    term.report(name.0, "load", copies.as_ref().err().map(|error| format!("a load is held up: {error}")));
+    let copies = Copies::make(&loader.placer, key.0, &file).await;
+    term.report(key.0, "load", copies.as_ref().err().map(|error| format!("a load is held up: {error}")));
     if copies.is_err() {
         sleep(RETRY_PAUSE).await;
     }
-    if let Some(staging) = loader.loads.lock().0.get_mut(&name) {
+    if let Some(staging) = loader.loads.lock().0.get_mut(&key) {
         match copies {
             Ok(copies) => Arc::make_mut(&mut staging.loaded).push(Arc::new(copies)),
             Err(_) => staging.waiting.push_back(file.file.id),
@@ -175,7 +175,7 @@ pub(crate) async fn finish(
     term.spawn(async move {
         let places: Vec<_> = loaded.iter().map(|copies| Op::Table(table, copies.place())).collect();
         let mut places = places.into_iter().peekable();
-        ops.extend(places.by_ref().take(PLACES_A_COMMIT));
+        ops.extend(places.by_ref().take(PLACES_PER_COMMIT));
         let outcome = this.committer.commit(ops).await;
         while outcome.is_ok() && places.peek().is_some() {
             let catalog = this.catalog();
@@ -184,7 +184,7 @@ pub(crate) async fn finish(
                 _ => false,
             };
             // If this is refused, repair places those segments.
-            _ = this.committer.commit(places.by_ref().take(PLACES_A_COMMIT).filter(is_current).collect()).await;
+            _ = this.committer.commit(places.by_ref().take(PLACES_PER_COMMIT).filter(is_current).collect()).await;
         }
         _ = done.send(outcome);
     });

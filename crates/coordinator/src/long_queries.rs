@@ -11,7 +11,7 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a query's outcome can be fetched after it has ended.
 const RESULT_RETENTION: Millis = DAY;
 /// The wall clock may leap, so a leader also measures this much time before it removes an outcome.
-const LEAST_MEASURED_RETENTION: Duration = Duration::from_secs(3_600);
+const MIN_MEASURED_RETENTION: Duration = Duration::from_secs(3_600);
 /// How often the leases and outcomes are looked at.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of one listing or deletion of results.
@@ -32,7 +32,7 @@ pub(crate) async fn end_lapsed(term: Arc<Term>) {
             let is_old = term.env.now().saturating_sub(query.changed_at) >= RESULT_RETENTION;
             let op = if query.is_running() && since.elapsed() >= LEASE_TIMEOUT {
                 QueryOp::Report(QueryState::failed("unavailable", LAPSED))
-            } else if !query.is_running() && is_old && since.elapsed() >= LEAST_MEASURED_RETENTION {
+            } else if !query.is_running() && is_old && since.elapsed() >= MIN_MEASURED_RETENTION {
                 QueryOp::Forget
             } else {
                 continue;

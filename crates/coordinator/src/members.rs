@@ -11,23 +11,23 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// A node that has not been heard for this long is routed around.
-const SILENCE: Duration = Duration::from_millis(1_500);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The most that one heartbeat moves the clock.
-const LONGEST_STEP: Duration = Duration::from_millis(250);
+const MAX_STEP: Duration = Duration::from_millis(250);
 /// How long, on the real clock, a heartbeat counts as evidence of its sender's vote, clock and address.
-pub(crate) const FRESH: Duration = Duration::from_secs(1);
+pub(crate) const HEARTBEAT_FRESH_FOR: Duration = Duration::from_secs(1);
 /// A node's grace period doubles each time that it flaps, at most this often. Its flaps are forgotten once it has been up
 /// for as long as the longest grace period.
-const MOST_DOUBLINGS: u32 = 4;
+const MAX_DOUBLINGS: u32 = 4;
 /// With this many nodes known, silent ones are forgotten, and then new ones are refused. It bounds a coordinator's memory.
-const MOST_NODES: usize = 20_000;
+const MAX_NODES: usize = 20_000;
 
 /// Why a heartbeat was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum HeartbeatError {
     #[error("the node at {address} is called {name} already")]
     NameTaken { name: String, address: String },
-    #[error("a cluster has at most {MOST_NODES} nodes")]
+    #[error("a cluster has at most {MAX_NODES} nodes")]
     TooManyNodes,
 }
 
@@ -97,7 +97,7 @@ pub struct Members {
 
 /// How the other nodes vote in an election, by their heartbeats.
 #[derive(Clone, Copy, Debug)]
-pub struct Poll {
+pub struct Votes {
     /// How many other nodes the catalog has.
     pub registered: usize,
     /// How many other nodes this coordinator hears.
@@ -117,22 +117,22 @@ impl Members {
     pub fn hear(&mut self, beat: Heartbeat, now: Instant) -> Result<(), HeartbeatError> {
         let name = beat.node.name.clone();
         if name != self.own_name {
-            self.clock += (now - self.moved).min(LONGEST_STEP);
+            self.clock += (now - self.moved).min(MAX_STEP);
             self.moved = now;
         }
         let clock = self.clock;
         let (since, flaps) = match self.heard.get(&name) {
-            Some(last) if last.beat.node.address != beat.node.address && now - last.when < FRESH => {
+            Some(last) if last.beat.node.address != beat.node.address && now - last.when < HEARTBEAT_FRESH_FOR => {
                 return Err(HeartbeatError::NameTaken { name, address: last.beat.node.address.clone() });
             }
-            Some(last) if clock - last.at >= SILENCE => (clock, (last.flaps + 1).min(MOST_DOUBLINGS)),
-            Some(last) if clock - last.since > self.grace * (1 << MOST_DOUBLINGS) => (last.since, 0),
+            Some(last) if clock - last.at >= HEARTBEAT_TIMEOUT => (clock, (last.flaps + 1).min(MAX_DOUBLINGS)),
+            Some(last) if clock - last.since > self.grace * (1 << MAX_DOUBLINGS) => (last.since, 0),
             Some(last) => (last.since, last.flaps),
             None => {
-                if self.heard.len() >= MOST_NODES {
-                    self.heard.retain(|_, heard| clock - heard.at < SILENCE);
+                if self.heard.len() >= MAX_NODES {
+                    self.heard.retain(|_, heard| clock - heard.at < HEARTBEAT_TIMEOUT);
                 }
-                if self.heard.len() >= MOST_NODES {
+                if self.heard.len() >= MAX_NODES {
                     return Err(HeartbeatError::TooManyNodes);
                 }
                 (clock, 0)
@@ -149,8 +149,8 @@ impl Members {
         let (at, since, flaps) = heard.map_or_else(Default::default, |it| (it.at, it.since, it.flaps));
         let grace = self.grace * (1 << flaps);
         let liveness = match self.clock - at {
-            silent if silent >= SILENCE + grace => Liveness::Lost,
-            silent if silent >= SILENCE => Liveness::Away,
+            silent if silent >= HEARTBEAT_TIMEOUT + grace => Liveness::Lost,
+            silent if silent >= HEARTBEAT_TIMEOUT => Liveness::Away,
             _ if heard.is_none() => Liveness::Awaited,
             _ => Liveness::Up,
         };
@@ -182,11 +182,11 @@ impl Members {
 
     /// The last heartbeat of a node that is up.
     pub fn beat(&self, name: &str) -> Option<&Arc<Heartbeat>> {
-        self.heard.get(name).filter(|it| self.clock - it.at < SILENCE).map(|it| &it.beat)
+        self.heard.get(name).filter(|it| self.clock - it.at < HEARTBEAT_TIMEOUT).map(|it| &it.beat)
     }
 
     fn fresh(&self, now: Instant) -> impl Iterator<Item = &Heard> {
-        self.heard.values().filter(move |it| now - it.when < FRESH)
+        self.heard.values().filter(move |it| now - it.when < HEARTBEAT_FRESH_FOR)
     }
 
     pub fn is_heard(&self, name: &str, now: Instant) -> bool {
@@ -200,10 +200,10 @@ impl Members {
         heard.filter(|node| known.get(&node.name) != Some(node)).cloned().collect()
     }
 
-    pub(crate) fn poll(&self, catalog: &Catalog, now: Instant) -> Poll {
+    pub(crate) fn votes(&self, catalog: &Catalog, now: Instant) -> Votes {
         let others = || self.fresh(now).map(|it| &it.beat).filter(|beat| beat.node.name != self.own_name);
         let is_rival = |node: &Node| node.role == Role::Coordinator && catalog.leader.as_ref() != Some(&node.address);
-        Poll {
+        Votes {
             registered: catalog.nodes.values().filter(|node| node.name != self.own_name).count(),
             heard: others().count(),
             unled: others().filter(|beat| beat.unled).count(),

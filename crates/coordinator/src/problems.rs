@@ -7,11 +7,11 @@ use tokio::time::Instant;
 /// A process that has sent no heartbeat for this long is forgotten.
 const PROCESS_MEMORY: Duration = Duration::from_secs(3);
 /// Two processes with one name must be heard side by side for this long. A restart and a late heartbeat overlap for less.
-const SHORTEST_OVERLAP: Duration = Duration::from_secs(1);
+const MIN_OVERLAP: Duration = Duration::from_secs(1);
 /// A node that refuses to start exits, so its reason is shown for a while after it was given.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 /// At most this many refusals are shown, since those that come from one mistake are all alike.
-const MOST_REFUSALS: usize = 32;
+const MAX_REFUSALS: usize = 32;
 
 struct Process {
     address: String,
@@ -43,7 +43,7 @@ impl NodeProblems {
     }
 
     pub fn note_refusal(&mut self, node: &Node, reason: &str, now: Instant) {
-        if self.refusals.len() < MOST_REFUSALS || self.refusals.contains_key(&node.name) {
+        if self.refusals.len() < MAX_REFUSALS || self.refusals.contains_key(&node.name) {
             let problem = format!("{} at {} cannot start: {reason}", node.name, node.address);
             self.refusals.insert(node.name.clone(), (problem, now));
         }
@@ -56,7 +56,7 @@ impl NodeProblems {
         for (((name, _), one), ((next_name, _), other)) in self.processes.iter().zip(self.processes.iter().skip(1)) {
             let overlap =
                 one.last_heard.min(other.last_heard).saturating_duration_since(one.first_heard.max(other.first_heard));
-            if name == next_name && overlap >= SHORTEST_OVERLAP {
+            if name == next_name && overlap >= MIN_OVERLAP {
                 problems.push(format!(
                     "two nodes are called {name}, at {} and at {}; stop one, and start it with another --name",
                     one.address, other.address

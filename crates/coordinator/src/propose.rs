@@ -2,7 +2,7 @@
 
 use crate::{
     loads::{self, Loader},
-    members::FRESH,
+    members::HEARTBEAT_FRESH_FOR,
     term::{TICK, Term},
     upgrade,
 };
@@ -71,7 +71,7 @@ pub(crate) async fn run(
         }
         Op::Forget(id) => {
             // A node that is heard joins again, and one that has just stopped still counts as heard.
-            sleep(FRESH).await;
+            sleep(HEARTBEAT_FRESH_FOR).await;
             let node = term.catalog().nodes.get(&id).cloned();
             match node.filter(|node| term.members.lock().is_heard(&node.name, Instant::now())) {
                 Some(node) => {

@@ -5,9 +5,9 @@ use crate::{
     copies::{hold, time_limit},
     jobs::Scheduler,
     members::{Liveness, Member},
-    mend::Suspects,
     placement::Move,
     placer::Placer,
+    suspects::Suspects,
     term::TICK,
 };
 use baton_catalog::{Role, TableOp};
@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// The pause while placement has segments left to look at. It lets handoffs take the placement's lock in between.
-const BREATH: Duration = Duration::from_millis(2);
+const BUSY_PAUSE: Duration = Duration::from_millis(2);
 /// The timeout of asking a server for the list of its files.
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// The pause before a server is asked again after that has failed.
@@ -30,7 +30,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(300);
 /// How often a server is asked for its files, since files get damaged and releases get lost.
 const INVENTORY_EVERY: Duration = Duration::from_secs(10);
 /// Each file on the server adds this to that interval, so that the cost stays the same however many it has.
-const INVENTORY_A_SEGMENT: Duration = Duration::from_millis(20);
+const INVENTORY_PER_SEGMENT: Duration = Duration::from_millis(20);
 
 /// What repair needs of the other duties.
 pub(crate) struct Repair {
@@ -75,7 +75,7 @@ pub(crate) async fn run(repair: Arc<Repair>) {
             audits.insert(spell, audit);
         }
         drop(last);
-        sleep(if behind { BREATH } else { TICK }).await;
+        sleep(if behind { BUSY_PAUSE } else { TICK }).await;
     }
 }
 
@@ -132,7 +132,7 @@ async fn audit(repair: Arc<Repair>, server: NodeId, incarnation: u64) {
             sleep(RETRY_PAUSE).await;
             continue;
         };
-        let pause = INVENTORY_EVERY + INVENTORY_A_SEGMENT * files.len() as u32;
+        let pause = INVENTORY_EVERY + INVENTORY_PER_SEGMENT * files.len() as u32;
         let missing = repair.placer.placement().reconcile(server, incarnation, files, &before, Instant::now());
         if missing > 0 {
             tracing::warn!(%server, missing, "a server lacks segments that it should hold");

@@ -23,10 +23,10 @@ use tokio::time::{Instant, sleep, timeout};
 /// The pause between two rounds, if a round is quick.
 const PAUSE: Duration = Duration::from_millis(500);
 /// After a slow round the pause is four times as long as the round, up to this. It is less than the next constant.
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+const MAX_PAUSE: Duration = Duration::from_secs(10);
 /// No more than this is counted between two looks at a table, in case the monotonic clock leaps, as it may in a virtual
 /// machine that was suspended or moved.
-const LONGEST_MEASUREMENT: Duration = Duration::from_secs(15);
+const MAX_MEASUREMENT: Duration = Duration::from_secs(15);
 /// All tables' clocks are committed together this often, which bounds the measured time that a change of leader loses.
 const RECORD_CLOCKS_EVERY: Millis = MINUTE;
 /// Status names a table whose expiry is this far behind the wall clock. Elections alone never leave it so.
@@ -38,9 +38,9 @@ const NOTABLE_DELETION_LAG: Millis = DAY;
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The tombstones of erasures name what was erased, and stay in old commits and snapshots until two newer snapshots are stored.
 /// So even an idle cluster stores one this often.
-const LONGEST_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3_600);
+const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3_600);
 /// Each this many segments add `snapshot_every` commits between snapshots.
-const SEGMENTS_A_STEP: u64 = 500_000;
+const SEGMENTS_PER_STEP: u64 = 500_000;
 /// A snapshot is also due when replaying would touch this many segments, and a twentieth of all.
 const REPLAY_SEGMENTS: u64 = 20_000;
 
@@ -65,7 +65,7 @@ impl Timers {
     fn tick(&mut self, table: &Table, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
-            let elapsed = (now - running.read_at).min(LONGEST_MEASUREMENT);
+            let elapsed = (now - running.read_at).min(MAX_MEASUREMENT);
             let advanced = running.current.advanced(elapsed.as_millis() as Millis, wall);
             // The time during which our own last tick was being committed counts too.
             let is_ours = [running.committed, running.current].contains(&committed);
@@ -84,8 +84,8 @@ impl Timers {
         let restorable = table.tombstones.iter().filter(|tombstone| tombstone.is_restorable());
         let first_seen = |version| self.replacements.get(&version).copied().unwrap_or(now);
         self.replacements = restorable.map(|tombstone| (tombstone.version, first_seen(tombstone.version))).collect();
-        let ripe = self.replacements.iter().filter(|(_, seen)| now - **seen >= window);
-        ripe.map(|(version, _)| TableOp::Finalise(*version)).collect()
+        let ended = self.replacements.iter().filter(|(_, seen)| now - **seen >= window);
+        ended.map(|(version, _)| TableOp::Finalise(*version)).collect()
     }
 
     /// What operators are told if the table's clock is far behind the wall clock.
@@ -154,7 +154,7 @@ pub(crate) async fn expire(term: Arc<Term>) {
         let is_recording = (has_ageing_rows || !is_idle) && timers.values().any(Timers::has_time_to_record);
         ticks.retain(|(table, tick)| is_recording || table.is_changed_by(*tick));
         changes.extend(ticks.into_iter().map(|(table, tick)| (table.id, vec![TableOp::Tick(tick)])));
-        let pause = (4 * started.elapsed()).clamp(PAUSE, LONGEST_PAUSE);
+        let pause = (4 * started.elapsed()).clamp(PAUSE, MAX_PAUSE);
         // A change that is refused is looked at again in the next round.
         join_all(changes.into_iter().map(|(table, ops)| term.commit(table, ops))).await;
         sleep(pause).await;
@@ -173,13 +173,13 @@ pub(crate) async fn snapshot(term: Arc<Term>, unsnapshotted: Arc<AtomicU64>) {
         let replay = unsnapshotted.load(Ordering::Relaxed);
         let version = catalog.version;
         let segments: u64 = catalog.tables.values().map(|it| it.timeline.len() as u64).sum();
-        let commits = term.config.snapshot_every.max(1).saturating_mul(1 + segments / SEGMENTS_A_STEP);
+        let commits = term.config.snapshot_every.max(1).saturating_mul(1 + segments / SEGMENTS_PER_STEP);
         // The first snapshot is made at once. If the commits are lost later, it keeps the cluster from starting again with
         // an empty catalog, which would take all its files for garbage.
         let is_due = last == Version(0)
             || version.0.saturating_sub(last.0) >= commits
             || replay >= REPLAY_SEGMENTS + segments / 20
-            || stored_at.elapsed() >= LONGEST_SNAPSHOT_INTERVAL;
+            || stored_at.elapsed() >= MAX_SNAPSHOT_INTERVAL;
         if !is_due {
             continue;
         }

@@ -5,7 +5,7 @@ use baton_wire::Heartbeat;
 use std::collections::BTreeMap;
 
 /// At most this many attempts at one seal are remembered. Ingesters treat any more like this many.
-const MOST_REMEMBERED: usize = 8;
+const MAX_REMEMBERED: usize = 8;
 
 /// For each partition: where its latest seal starts, and the incarnations that have begun to encode it.
 #[derive(Default)]
@@ -19,7 +19,7 @@ impl Sealers {
                 *start = from;
                 sealers.clear();
             }
-            if *start == from && sealers.len() < MOST_REMEMBERED && !sealers.contains(&beat.incarnation) {
+            if *start == from && sealers.len() < MAX_REMEMBERED && !sealers.contains(&beat.incarnation) {
                 sealers.push(beat.incarnation);
             }
         }

@@ -79,7 +79,7 @@ impl Term {
     }
 
     /// Waits for a version after `seen`, but no longer than `time_limit`.
-    pub async fn advance(&self, seen: Version, time_limit: Duration) {
+    pub async fn wait_for_version_after(&self, seen: Version, time_limit: Duration) {
         _ = timeout(time_limit, self.committer.until_version_after(seen)).await;
     }
 
@@ -98,17 +98,17 @@ impl Term {
 
     /// Calls a node, and gives up as soon as it falls silent or starts again.
     pub async fn call<C: Call>(&self, id: NodeId, call: C, time_limit: Duration) -> Result<C::Reply, CallError> {
-        self.call_bearing(id, call, time_limit, |_| Duration::ZERO).await
+        self.call_tolerating_silence(id, call, time_limit, |_| Duration::ZERO).await
     }
 
-    /// Like [`Self::call`], but waits out a silence of the node. `bearable` is given the time that the node had worked on the
+    /// Like [`Self::call`], but waits out a silence of the node. `tolerated_silence` is given the time that the node had worked on the
     /// call when it fell silent, and returns how long to wait.
-    pub async fn call_bearing<C: Call>(
+    pub async fn call_tolerating_silence<C: Call>(
         &self,
         id: NodeId,
         call: C,
         time_limit: Duration,
-        bearable: fn(Duration) -> Duration,
+        tolerated_silence: fn(Duration) -> Duration,
     ) -> Result<C::Reply, CallError> {
         let silent = || CallError::Unreachable(format!("node {id} has fallen silent"));
         let callee = self.member(id).filter(|member| member.liveness == Liveness::Up).ok_or_else(silent)?;
@@ -118,7 +118,7 @@ impl Term {
             while let Some(member) = self.member(id).filter(|member| member.incarnation == callee.incarnation) {
                 match member.liveness {
                     Liveness::Up => heard = Instant::now(),
-                    Liveness::Away if heard.elapsed() < bearable(heard - started) => {}
+                    Liveness::Away if heard.elapsed() < tolerated_silence(heard - started) => {}
                     _ => break,
                 }
                 sleep(TICK).await;

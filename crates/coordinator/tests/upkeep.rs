@@ -3,7 +3,7 @@
 use baton_catalog::{
     Catalog, Checkpoint, Closing, Draft, LogIdentity, Op, Sampler, SegmentEntry, SegmentPiece, Table, TableOp,
 };
-use baton_coordinator::upkeep::{self, Policy, Task};
+use baton_coordinator::upkeep::{self, UpkeepPolicy, UpkeepTask};
 use baton_types::{
     Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Keep, Layout, Level,
     Millis, Offset, Partition, SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value,
@@ -139,15 +139,21 @@ impl World {
         self.rows += rows;
     }
 
-    fn conclude(&mut self, task: &Task, outputs: Vec<SegmentMeta>) {
+    fn conclude(&mut self, task: &UpkeepTask, outputs: Vec<SegmentMeta>) {
         self.commit(task.conclude(outputs).0.into_iter().map(|op| Op::Table(TABLE, op)));
     }
 
     fn settle(&mut self, now: Millis) {
         for _round in 0..20 {
             let table = self.table();
-            let due =
-                upkeep::due(&table, self.catalog.version, now, Interval::ALL, &BTreeSet::new(), &Policy::default());
+            let due = upkeep::due(
+                &table,
+                self.catalog.version,
+                now,
+                Interval::ALL,
+                &BTreeSet::new(),
+                &UpkeepPolicy::default(),
+            );
             if due.is_empty() {
                 return;
             }
@@ -224,7 +230,7 @@ fn files_follow_the_rows_and_not_the_seals() {
         let table = world.table();
         assert_eq!(table.timeline.rows(), world.rows);
         assert!(table.timeline.iter().all(|segment| segment.rewrites() <= 5));
-        let full_files = world.rows / (Policy::default().file.rows / 2);
+        let full_files = world.rows / (UpkeepPolicy::default().file.rows / 2);
         assert!(
             table.timeline.len() as u64 <= 200 + 3 * full_files / 2,
             "{} files for {} rows",
@@ -251,7 +257,7 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
         world.settle(now);
     }
     world.settle(START + 100 * DAY);
-    let (table, limit) = (world.table(), Policy::default().file.bytes);
+    let (table, limit) = (world.table(), UpkeepPolicy::default().file.bytes);
     let raw: Vec<_> = table.timeline.iter().filter(|segment| !segment.is_summary()).collect();
     assert!(raw.iter().all(|segment| segment.file.decoded_bytes <= limit && segment.rewrites() <= 3));
     assert!(raw.len() as u64 <= 10 + world.rows * world.row_bytes / (limit / 2), "{} files", raw.len());

@@ -17,25 +17,25 @@ const RESCUES_AT_ONCE: i64 = 8;
 
 /// One partition's leader and follower, and how they are doing.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Slot {
+pub struct Assignment {
     pub table: TableId,
     pub partition: Partition,
     pub leader: Option<NodeId>,
     pub follower: Option<NodeId>,
     /// Whether the follower holds the whole tail.
-    pub warm: bool,
+    pub follower_up_to_date: bool,
     /// Whether the leader sends heartbeats, but has been unable to save, or to fetch its tail, for a while.
     pub stalled: bool,
 }
 
 /// How many partitions each ingester leads, or follows.
 #[derive(Default)]
-struct Tally {
+struct PartitionCounts {
     by_table: BTreeMap<(NodeId, TableId), i64>,
     in_all: BTreeMap<NodeId, i64>,
 }
 
-impl Tally {
+impl PartitionCounts {
     fn add(&mut self, node: Option<NodeId>, table: TableId, count: i64) {
         if let Some(node) = node {
             *self.by_table.entry((node, table)).or_default() += count;
@@ -50,7 +50,7 @@ impl Tally {
     }
 
     /// Whether moving one of the table's partitions makes things more even.
-    fn gains(&self, table: TableId, from: NodeId, to: NodeId) -> bool {
+    fn is_worth_moving(&self, table: TableId, from: NodeId, to: NodeId) -> bool {
         let (from, to) = (self.of(from, table), self.of(to, table));
         (from.0 - to.0, from.1 - to.1) >= (1, 2)
     }
@@ -59,32 +59,32 @@ impl Tally {
 /// The ingesters and their loads, while changes are being decided.
 struct Balance<'a> {
     ingesters: BTreeMap<NodeId, &'a Member>,
-    leads: Tally,
-    follows: Tally,
+    leads: PartitionCounts,
+    follows: PartitionCounts,
     /// How many tails each ingester is fetching. One that is fetching any is given no other for the sake of balance.
-    warming: BTreeMap<NodeId, i64>,
+    fetching_tails: BTreeMap<NodeId, i64>,
 }
 
 /// The assignments that should change now. Applied again and again, this reaches an even spread and stays there.
-pub fn changes(slots: &[Slot], ingesters: &[Member]) -> Vec<Slot> {
+pub fn changes(assignments: &[Assignment], ingesters: &[Member]) -> Vec<Assignment> {
     let mut balance = Balance {
         ingesters: ingesters.iter().map(|it| (it.id, it)).collect(),
-        leads: Tally::default(),
-        follows: Tally::default(),
-        warming: BTreeMap::new(),
+        leads: PartitionCounts::default(),
+        follows: PartitionCounts::default(),
+        fetching_tails: BTreeMap::new(),
     };
-    slots.iter().for_each(|slot| balance.count(slot, 1));
-    let calm = ingesters.iter().all(|it| it.liveness != Liveness::Awaited);
-    let mut next = slots.to_vec();
+    assignments.iter().for_each(|assignment| balance.count(assignment, 1));
+    let none_awaited = ingesters.iter().all(|it| it.liveness != Liveness::Awaited);
+    let mut next = assignments.to_vec();
     balance.revise(&mut next, Balance::replace_leader);
     balance.revise(&mut next, Balance::replace_follower);
-    if calm && next == slots {
+    if none_awaited && next == assignments {
         balance.revise(&mut next, Balance::promote);
     }
-    if calm && next == slots {
-        balance.revise(&mut next, Balance::invite);
+    if none_awaited && next == assignments {
+        balance.revise(&mut next, Balance::move_follower);
     }
-    next.into_iter().zip(slots).filter(|(next, was)| next != *was).map(|(next, _)| next).collect()
+    next.into_iter().zip(assignments).filter(|(next, was)| next != *was).map(|(next, _)| next).collect()
 }
 
 fn is_cut_off(ingester: &Member) -> bool {
@@ -93,23 +93,23 @@ fn is_cut_off(ingester: &Member) -> bool {
 
 impl Balance<'_> {
     /// Adds an assignment to the counts, or takes it out if `count` is -1.
-    fn count(&mut self, slot: &Slot, count: i64) {
-        self.leads.add(slot.leader, slot.table, count);
-        self.follows.add(slot.follower, slot.table, count);
-        if let Some(follower) = slot.follower
-            && !slot.warm
+    fn count(&mut self, assignment: &Assignment, count: i64) {
+        self.leads.add(assignment.leader, assignment.table, count);
+        self.follows.add(assignment.follower, assignment.table, count);
+        if let Some(follower) = assignment.follower
+            && !assignment.follower_up_to_date
         {
-            *self.warming.entry(follower).or_default() += count;
+            *self.fetching_tails.entry(follower).or_default() += count;
         }
     }
 
     /// Applies `rule` to each assignment in turn, and keeps the counts up to date.
-    fn revise(&mut self, slots: &mut [Slot], rule: impl Fn(&Self, Slot) -> Option<Slot>) {
-        for slot in slots {
-            if let Some(next) = rule(self, *slot) {
-                self.count(slot, -1);
+    fn revise(&mut self, assignments: &mut [Assignment], rule: impl Fn(&Self, Assignment) -> Option<Assignment>) {
+        for assignment in assignments {
+            if let Some(next) = rule(self, *assignment) {
+                self.count(assignment, -1);
                 self.count(&next, 1);
-                *slot = next;
+                *assignment = next;
             }
         }
     }
@@ -124,79 +124,89 @@ impl Balance<'_> {
     }
 
     fn fetching(&self, ingester: &Member) -> i64 {
-        self.warming.get(&ingester.id).copied().unwrap_or(0)
+        self.fetching_tails.get(&ingester.id).copied().unwrap_or(0)
     }
 
     /// The available ingesters that are known to reach deep storage.
-    fn sound(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
+    fn with_deep_storage(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
         self.available(except).filter(|it| it.deep_storage == Reach::Fine)
     }
 
     /// How poor a follower `node` would be: whether it shares the leader's zone, and then how many partitions it follows.
-    fn as_follower(&self, slot: Slot, node: &Member) -> (bool, (i64, i64)) {
-        let zone = self.present(slot.leader).map(|leader| &leader.node.zone);
-        (zone == Some(&node.node.zone), self.follows.of(node.id, slot.table))
+    fn follower_cost(&self, assignment: Assignment, node: &Member) -> (bool, (i64, i64)) {
+        let zone = self.present(assignment.leader).map(|leader| &leader.node.zone);
+        (zone == Some(&node.node.zone), self.follows.of(node.id, assignment.table))
     }
 
     /// Replaces a leader that is silent, draining or stalled, if a suitable ingester can take over.
-    fn replace_leader(&self, slot: Slot) -> Option<Slot> {
-        let (leader, follower) = (self.present(slot.leader), self.present(slot.follower));
-        let heir = match leader {
-            Some(leader) if leader.draining => follower.filter(|it| it.is_available() && !is_cut_off(it) && slot.warm),
-            Some(leader) if slot.stalled => {
-                let is_better = |it: &Member| it.steady || is_cut_off(leader) && it.deep_storage == Reach::Fine;
-                follower.filter(|it| it.is_available() && is_better(it) && slot.warm)
-            }
-            Some(_) => None,
-            None => follower
-                .filter(|it| !is_cut_off(it) || self.sound(None).next().is_none())
-                .or_else(|| self.available(None).min_by_key(|it| (it.deep_storage, self.leads.of(it.id, slot.table)))),
-        };
-        Some(Slot { leader: Some(heir?.id), follower: None, warm: false, ..slot })
+    fn replace_leader(&self, assignment: Assignment) -> Option<Assignment> {
+        let (leader, follower) = (self.present(assignment.leader), self.present(assignment.follower));
+        let successor =
+            match leader {
+                Some(leader) if leader.draining => {
+                    follower.filter(|it| it.is_available() && !is_cut_off(it) && assignment.follower_up_to_date)
+                }
+                Some(leader) if assignment.stalled => {
+                    let is_better = |it: &Member| it.steady || is_cut_off(leader) && it.deep_storage == Reach::Fine;
+                    follower.filter(|it| it.is_available() && is_better(it) && assignment.follower_up_to_date)
+                }
+                Some(_) => None,
+                None => follower.filter(|it| !is_cut_off(it) || self.with_deep_storage(None).next().is_none()).or_else(
+                    || self.available(None).min_by_key(|it| (it.deep_storage, self.leads.of(it.id, assignment.table))),
+                ),
+            };
+        Some(Assignment { leader: Some(successor?.id), follower: None, follower_up_to_date: false, ..assignment })
     }
 
     /// Replaces a follower that is missing, silent, draining or cut off from deep storage.
-    fn replace_follower(&self, slot: Slot) -> Option<Slot> {
-        self.present(slot.leader)?;
-        let follower = match self.present(slot.follower).filter(|it| !it.draining) {
-            None => self.available(slot.leader).min_by_key(|it| (it.deep_storage, self.as_follower(slot, it))),
+    fn replace_follower(&self, assignment: Assignment) -> Option<Assignment> {
+        self.present(assignment.leader)?;
+        let follower = match self.present(assignment.follower).filter(|it| !it.draining) {
+            None => {
+                self.available(assignment.leader).min_by_key(|it| (it.deep_storage, self.follower_cost(assignment, it)))
+            }
             Some(follower) if is_cut_off(follower) => {
-                let able = self.sound(slot.leader).filter(|it| self.fetching(it) < RESCUES_AT_ONCE);
-                Some(able.min_by_key(|it| self.as_follower(slot, it))?)
+                let able = self.with_deep_storage(assignment.leader).filter(|it| self.fetching(it) < RESCUES_AT_ONCE);
+                Some(able.min_by_key(|it| self.follower_cost(assignment, it))?)
             }
             Some(_) => return None,
         };
         let follower = follower.map(|it| it.id);
-        (follower != slot.follower).then_some(Slot { follower, warm: false, ..slot })
+        (follower != assignment.follower).then_some(Assignment { follower, follower_up_to_date: false, ..assignment })
     }
 
     /// Whether the follower is to take over as soon as it can.
-    fn is_heir(&self, slot: Slot) -> bool {
-        let pair = slot.leader.zip(self.present(slot.follower).filter(|it| it.steady));
-        pair.is_some_and(|(leader, follower)| self.leads.gains(slot.table, leader, follower.id))
+    fn should_take_over(&self, assignment: Assignment) -> bool {
+        let pair = assignment.leader.zip(self.present(assignment.follower).filter(|it| it.steady));
+        pair.is_some_and(|(leader, follower)| self.leads.is_worth_moving(assignment.table, leader, follower.id))
     }
 
     /// Swaps the leader and a follower that has caught up, if that evens out the leaders.
-    fn promote(&self, slot: Slot) -> Option<Slot> {
-        (slot.warm && self.is_heir(slot)).then_some(Slot { leader: slot.follower, follower: slot.leader, ..slot })
+    fn promote(&self, assignment: Assignment) -> Option<Assignment> {
+        (assignment.follower_up_to_date && self.should_take_over(assignment)).then_some(Assignment {
+            leader: assignment.follower,
+            follower: assignment.leader,
+            ..assignment
+        })
     }
 
     /// Changes a follower: to one that leads too little and will take over, or to one that is better placed.
-    fn invite(&self, slot: Slot) -> Option<Slot> {
-        let (leader, follower) = (self.present(slot.leader)?, self.present(slot.follower)?);
-        if !slot.warm || leader.draining {
+    fn move_follower(&self, assignment: Assignment) -> Option<Assignment> {
+        let (leader, follower) = (self.present(assignment.leader)?, self.present(assignment.follower)?);
+        if !assignment.follower_up_to_date || leader.draining {
             return None;
         }
-        let free = || self.available(slot.leader).filter(|it| it.steady && self.fetching(it) == 0);
-        let heir = free().filter(|it| self.leads.gains(slot.table, leader.id, it.id));
-        let heir = heir.min_by_key(|it| self.leads.of(it.id, slot.table));
+        let free = || self.available(assignment.leader).filter(|it| it.steady && self.fetching(it) == 0);
+        let successor = free().filter(|it| self.leads.is_worth_moving(assignment.table, leader.id, it.id));
+        let successor = successor.min_by_key(|it| self.leads.of(it.id, assignment.table));
         let better = || {
-            let best = free().min_by_key(|it| self.as_follower(slot, it))?;
-            let (near, was_near) = (self.as_follower(slot, best).0, self.as_follower(slot, follower).0);
-            (near == was_near && self.follows.gains(slot.table, follower.id, best.id) || was_near && !near)
+            let best = free().min_by_key(|it| self.follower_cost(assignment, it))?;
+            let (near, was_near) = (self.follower_cost(assignment, best).0, self.follower_cost(assignment, follower).0);
+            (near == was_near && self.follows.is_worth_moving(assignment.table, follower.id, best.id)
+                || was_near && !near)
                 .then_some(best)
         };
-        Some(Slot { follower: Some(heir.or_else(better)?.id), warm: false, ..slot })
+        Some(Assignment { follower: Some(successor.or_else(better)?.id), follower_up_to_date: false, ..assignment })
     }
 }
 
@@ -226,19 +236,22 @@ mod tests {
     }
 
     /// Applies changes until there are none. A follower has caught up one round after it was named.
-    fn settle(slots: &mut [Slot], ingesters: &[Member]) {
+    fn settle(assignments: &mut [Assignment], ingesters: &[Member]) {
         for _ in 0..500 {
-            let changes = changes(slots, ingesters);
-            if changes.is_empty() && slots.iter().all(|slot| slot.warm) {
+            let changes = changes(assignments, ingesters);
+            if changes.is_empty() && assignments.iter().all(|assignment| assignment.follower_up_to_date) {
                 return;
             }
-            for slot in &mut *slots {
-                let next = changes.iter().find(|it| (it.table, it.partition) == (slot.table, slot.partition));
-                let next = next.copied().unwrap_or(Slot { warm: true, ..*slot });
+            for assignment in &mut *assignments {
+                let next =
+                    changes.iter().find(|it| (it.table, it.partition) == (assignment.table, assignment.partition));
+                let next = next.copied().unwrap_or(Assignment { follower_up_to_date: true, ..*assignment });
                 assert!(
-                    slot.leader.is_none() || next.leader == slot.leader || next.leader == slot.follower && slot.warm
+                    assignment.leader.is_none()
+                        || next.leader == assignment.leader
+                        || next.leader == assignment.follower && assignment.follower_up_to_date
                 );
-                *slot = next;
+                *assignment = next;
             }
         }
         panic!("it does not come to rest");
@@ -248,13 +261,20 @@ mod tests {
     fn a_partition_leaves_those_that_are_cut_off_from_deep_storage_only_for_one_that_is_not() {
         use Reach::*;
         // Ingester 0 leads and 1 follows. All have stalled lately.
-        let next = |reaches: [Reach; 3], warm, stalled, leader_is_away: bool| {
+        let next = |reaches: [Reach; 3], follower_up_to_date, stalled, leader_is_away: bool| {
             let mut ingesters = ingesters(3, 1);
             ingesters.iter_mut().zip(reaches).for_each(|(it, reach)| (it.deep_storage, it.steady) = (reach, false));
             ingesters[0].liveness = if leader_is_away { Liveness::Away } else { Liveness::Up };
             let (leader, follower) = (Some(NodeId(0)), Some(NodeId(1)));
-            let slot = Slot { table: TableId(1), partition: Partition(0), leader, follower, warm, stalled };
-            changes(&[slot], &ingesters).pop().map(|it| [it.leader, it.follower].map(|node| node.unwrap().0))
+            let assignment = Assignment {
+                table: TableId(1),
+                partition: Partition(0),
+                leader,
+                follower,
+                follower_up_to_date,
+                stalled,
+            };
+            changes(&[assignment], &ingesters).pop().map(|it| [it.leader, it.follower].map(|node| node.unwrap().0))
         };
         assert_eq!(next([CutOff, Fine, Fine], true, true, false), Some([1, 2]));
         assert_eq!(next([CutOff, CutOff, Fine], true, true, false), Some([0, 2]));
@@ -270,16 +290,24 @@ mod tests {
     #[test]
     fn newcomers_get_an_even_share_and_lead_only_what_they_have_followed() {
         for (tables, partitions, zones) in [(1, 40, 3), (1, 4, 1), (10, 1, 2), (3, 7, 2), (2, 40, 1)] {
-            let slot = |n: u32| {
+            let assignment = |n: u32| {
                 let (table, partition) = (TableId((n / partitions).into()), Partition(n % partitions));
-                Slot { table, partition, leader: None, follower: None, warm: false, stalled: false }
+                Assignment {
+                    table,
+                    partition,
+                    leader: None,
+                    follower: None,
+                    follower_up_to_date: false,
+                    stalled: false,
+                }
             };
-            let mut slots: Vec<_> = (0..tables * partitions).map(slot).collect();
+            let mut assignments: Vec<_> = (0..tables * partitions).map(assignment).collect();
             for count in [1, 2, 3, 7, 40] {
-                settle(&mut slots, &ingesters(count, zones));
-                let leads = || (0..count).map(|id| slots.iter().filter(|it| it.leader == Some(NodeId(id))).count());
+                settle(&mut assignments, &ingesters(count, zones));
+                let leads =
+                    || (0..count).map(|id| assignments.iter().filter(|it| it.leader == Some(NodeId(id))).count());
                 assert!(leads().max().unwrap() <= leads().min().unwrap() + 1, "{:?}", leads().collect::<Vec<_>>());
-                for Slot { leader, follower, .. } in slots.iter().filter(|_| count > 1) {
+                for Assignment { leader, follower, .. } in assignments.iter().filter(|_| count > 1) {
                     let (leader, follower) = (leader.unwrap().0, follower.unwrap().0);
                     assert!(leader != follower && (zones == 1 || leader % zones != follower % zones));
                 }

@@ -10,7 +10,7 @@ use crate::{
     sealers::Sealers,
     term::{TICK, Term},
 };
-use balance::Slot;
+use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::Stream;
 use baton_types::{NodeId, Offset, Partition, TableId};
@@ -45,12 +45,12 @@ pub(crate) async fn assign(term: Arc<Term>, caught_up: Arc<CaughtUp>) {
         let heartbeat = |it: &Member| Some((it.id, term.members.lock().beat(&it.node.name)?.clone()));
         let heartbeats: Vec<_> = ingesters.iter().filter_map(heartbeat).collect();
         let heartbeats = heartbeats.iter().map(|(id, heartbeat)| (*id, &**heartbeat));
-        let Survey { slots, level } = surveyor.survey(&catalog, &mut ingesters, heartbeats, Instant::now());
-        caught_up.add(level);
+        let Survey { assignments, up_to_date } = surveyor.survey(&catalog, &mut ingesters, heartbeats, Instant::now());
+        caught_up.add(up_to_date);
 
-        let changes = balance::changes(&slots, &ingesters).into_iter().take(CHANGES_AT_ONCE);
+        let changes = balance::changes(&assignments, &ingesters).into_iter().take(CHANGES_AT_ONCE);
         let ops: Vec<_> = changes
-            .map(|Slot { table, partition, leader, follower, .. }| {
+            .map(|Assignment { table, partition, leader, follower, .. }| {
                 tracing::debug!(%table, %partition, ?leader, ?follower, "assigning a partition");
                 Op::Table(table, TableOp::Assign { partition, leader, follower })
             })
@@ -174,6 +174,6 @@ pub(crate) async fn watch(
             }
             return Ok(now);
         }
-        term.during(term.advance(catalog.version, deadline - Instant::now())).await?;
+        term.during(term.wait_for_version_after(catalog.version, deadline - Instant::now())).await?;
     }
 }

@@ -10,10 +10,10 @@ use std::{
 use tokio::time::Instant;
 
 /// A leader that reports trouble has stalled when `saved` has not moved for this long, which is several checkpoints.
-const STALL: Duration = Duration::from_secs(4);
+const STALLED_AFTER: Duration = Duration::from_secs(4);
 /// For this long after a stall, the ingester is handed nothing that a live leader has. So when every ingester has the same
 /// trouble, a partition changes hands about once in this time.
-const DISTRUST: Duration = Duration::from_secs(60);
+const STALL_COOLDOWN: Duration = Duration::from_secs(60);
 
 type LedPartition = (NodeId, TableId, Partition);
 
@@ -39,14 +39,14 @@ impl Stalls {
                 self.stalled_at.insert(node, now);
             }
         }
-        self.stalled_at.retain(|_, at| now - *at < DISTRUST);
+        self.stalled_at.retain(|_, at| now - *at < STALL_COOLDOWN);
     }
 
     pub fn is_stalled(&self, leadership: LedPartition, now: Instant) -> bool {
-        self.progress.get(&leadership).is_some_and(|(_, since)| now - *since >= STALL)
+        self.progress.get(&leadership).is_some_and(|(_, since)| now - *since >= STALLED_AFTER)
     }
 
-    /// Whether the ingester has stalled on any partition within the last [`DISTRUST`].
+    /// Whether the ingester has stalled on any partition within the last [`STALL_COOLDOWN`].
     pub fn has_stalled(&self, node: NodeId) -> bool {
         self.stalled_at.contains_key(&node)
     }

@@ -1,6 +1,6 @@
 //! Works out from the ingesters' heartbeats how each partition is doing. It does no I/O.
 
-use super::{balance::Slot, stalls::Stalls};
+use super::{balance::Assignment, stalls::Stalls};
 use crate::members::Member;
 use baton_catalog::Catalog;
 use baton_types::{NodeId, Offset, Partition, TableId};
@@ -14,14 +14,14 @@ use tokio::time::Instant;
 
 /// An ingester is up to date with a partition if it holds what was saved between this long ago and twice that. Heartbeats
 /// are always a little behind the newest commit, so by that commit no ingester would ever be up to date.
-const LEVEL_WITHIN: Duration = Duration::from_secs(1);
+const UP_TO_DATE_WITHIN: Duration = Duration::from_secs(1);
 
 /// How all partitions are doing.
 pub(super) struct Survey {
     /// The assignment of each partition of each table.
-    pub slots: Vec<Slot>,
+    pub assignments: Vec<Assignment>,
     /// The ingesters that are up to date with all their partitions, each with its incarnation.
-    pub level: BTreeMap<NodeId, u64>,
+    pub up_to_date: BTreeMap<NodeId, u64>,
 }
 
 /// What one survey must remember of the earlier ones.
@@ -46,7 +46,7 @@ impl Surveyor {
         heartbeats: impl Iterator<Item = (NodeId, &'a Heartbeat)>,
         now: Instant,
     ) -> Survey {
-        if now - self.next_reference.1 >= LEVEL_WITHIN {
+        if now - self.next_reference.1 >= UP_TO_DATE_WITHIN {
             self.reference = std::mem::replace(&mut self.next_reference, (catalog.clone(), now)).0;
         }
         let mut held = BTreeMap::new();
@@ -65,28 +65,28 @@ impl Surveyor {
         }
         let cut_off: BTreeSet<_> =
             ingesters.iter().filter(|it| it.deep_storage == Reach::CutOff).map(|it| it.id).collect();
-        let is_level = |node: NodeId, table: TableId, partition: Partition| {
+        let is_up_to_date = |node: NodeId, table: TableId, partition: Partition| {
             let tail = self.reference.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
             held.get(&(node, table, partition)).is_some_and(|held| *held >= tail.map_or(Offset(0), |it| it.saved))
         };
 
-        let mut level: BTreeMap<_, _> = ingesters.iter().map(|it| (it.id, it.incarnation)).collect();
-        let mut slots = Vec::new();
+        let mut up_to_date: BTreeMap<_, _> = ingesters.iter().map(|it| (it.id, it.incarnation)).collect();
+        let mut assignments = Vec::new();
         for table in catalog.tables.values() {
             for (partition, tail) in table.partitions() {
                 let (table, leader, follower) = (table.id, tail.leader, tail.follower);
-                for node in leader.into_iter().chain(follower).filter(|node| !is_level(*node, table, partition)) {
-                    level.remove(&node);
+                for node in leader.into_iter().chain(follower).filter(|node| !is_up_to_date(*node, table, partition)) {
+                    up_to_date.remove(&node);
                 }
-                let warm = follower.is_some_and(|node| is_level(node, table, partition));
+                let follower_up_to_date = follower.is_some_and(|node| is_up_to_date(node, table, partition));
                 let stalled = leader.is_some_and(|node| {
                     let leadership = (node, table, partition);
-                    let suffers = || troubled.contains(&leadership) || !is_level(node, table, partition);
+                    let suffers = || troubled.contains(&leadership) || !is_up_to_date(node, table, partition);
                     self.stalls.is_stalled(leadership, now) || cut_off.contains(&node) && suffers()
                 });
-                slots.push(Slot { table, partition, leader, follower, warm, stalled });
+                assignments.push(Assignment { table, partition, leader, follower, follower_up_to_date, stalled });
             }
         }
-        Survey { slots, level }
+        Survey { assignments, up_to_date }
     }
 }

@@ -1,7 +1,7 @@
 //! Evens out the bytes on the servers' disks. Each move narrows a gap between two servers, so balancing always ends.
 
 use super::{
-    Cause, Key, Move, Placement, Server,
+    Cause, Move, Placement, SegmentKey, Server,
     moves::{CHECKS_AT_ONCE, PASSES_AT_ONCE},
 };
 use baton_types::NodeId;
@@ -17,7 +17,7 @@ const STRIDE: usize = 97;
 /// How many of a server's segments are tried, beside its share of `CHECKS_AT_ONCE`, before concluding that none can move.
 const TRIES: usize = 16;
 /// How long it is before balancing tries again after that, unless the membership changes.
-const GIVEN_UP: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_secs(30);
 
 /// A distance from the mean: the greater of a share of the mean and a number of typical files. Every compaction takes a few
 /// files off some servers, and the next new files go to those, so a difference of a few files evens out by itself.
@@ -33,7 +33,7 @@ pub(super) enum Balance {
     /// Something has changed since the servers were last compared.
     Unknown,
     /// Segments are being moved.
-    Evening,
+    InProgress,
     Even,
     /// The servers are as even as the zones and the sizes of the segments allow.
     GivenUp {
@@ -57,7 +57,7 @@ impl Placement {
             Balance::Even => return,
             Balance::GivenUp { until } if self.now < until => return,
             // While a server is away or has only just come back, nobody knows what the mean will be.
-            _ if self.servers.iter().any(|it| it.counts() && !it.steady) => {
+            _ if self.servers.iter().any(|it| it.counts_as_replica() && !it.steady) => {
                 self.balance = Balance::Even;
                 return;
             }
@@ -67,8 +67,8 @@ impl Placement {
         // Zones of unequal size may be unable to meet at one mean. Each can still be even within itself.
         if matches!(balance, Balance::GivenUp { .. }) && self.usable_zones.len() > 1 {
             for zone in self.usable_zones.clone() {
-                if self.even_among(|it| it.zone == zone, moves) == Balance::Evening {
-                    balance = Balance::Evening;
+                if self.even_among(|it| it.zone == zone, moves) == Balance::InProgress {
+                    balance = Balance::InProgress;
                 }
             }
         }
@@ -77,7 +77,7 @@ impl Placement {
 
     /// Moves segments from the fullest of these servers to those below their mean.
     fn even_among(&mut self, among: impl Fn(&Server) -> bool, moves: &mut Vec<Move>) -> Balance {
-        let among = |it: &Server| it.counts() && among(it);
+        let among = |it: &Server| it.counts_as_replica() && among(it);
         let mut donors: BinaryHeap<_> =
             self.servers.iter().filter(|it| among(it)).map(|it| (it.load(), it.id)).collect();
         let mean = donors.iter().map(|(load, _)| load).sum::<u64>() as f64 / donors.len().max(1) as f64;
@@ -86,7 +86,7 @@ impl Placement {
         let file =
             held().map(|it| it.squares).sum::<u128>() as f64 / held().map(|it| it.bytes).sum::<u64>().max(1) as f64;
         let is_off = |load: u64, by: Distance| (load as f64 - mean).abs() > (by.share * mean).max(by.files * file);
-        let within = if self.balance == Balance::Evening { EVEN } else { UNEVEN };
+        let within = if self.balance == Balance::InProgress { EVEN } else { UNEVEN };
         if !donors.iter().any(|(load, _)| is_off(*load, within)) {
             return Balance::Even;
         }
@@ -99,9 +99,9 @@ impl Placement {
             let Some(lightest) = self.servers.iter().filter(|it| is_taker(it)).map(Server::load).min() else { break };
             if passed >= PASSES_AT_ONCE
                 || !self.has_budget()
-                || !self.servers.iter().any(|it| is_taker(it) && self.is_open(it))
+                || !self.servers.iter().any(|it| is_taker(it) && self.can_take_move(it))
             {
-                return Balance::Evening;
+                return Balance::InProgress;
             }
             for attempt in 0..(TRIES + CHECKS_AT_ONCE / self.servers.len()).min(self.holding(donor).segments as usize) {
                 let Some(key) = self.next_segment(donor, if attempt == 0 { STRIDE } else { 1 }) else { break };
@@ -116,7 +116,7 @@ impl Placement {
                     continue;
                 }
                 let gains = |it: &Server| is_taker(it) && narrows(it.load());
-                if let Some(to) = self.choose(&segment.file, &staying, |it| gains(it) && self.is_open(it)) {
+                if let Some(to) = self.choose(&segment.file, &staying, |it| gains(it) && self.can_take_move(it)) {
                     moves.push(self.start(key, Cause::Balance, Some(to), Some(donor)));
                     donors.push((load.saturating_sub(bytes), donor));
                     goes_on = true;
@@ -129,11 +129,11 @@ impl Placement {
                 }
             }
         }
-        if goes_on { Balance::Evening } else { Balance::GivenUp { until: self.now + GIVEN_UP } }
+        if goes_on { Balance::InProgress } else { Balance::GivenUp { until: self.now + RETRY_AFTER } }
     }
 
     /// Moves the server's cursor on by `stride` segments, and returns the segment that it reaches.
-    fn next_segment(&mut self, id: NodeId, stride: usize) -> Option<Key> {
+    fn next_segment(&mut self, id: NodeId, stride: usize) -> Option<SegmentKey> {
         let server = self.server_mut(id);
         let after = server.cursor.map_or(Bound::Unbounded, Bound::Excluded);
         let mut round = server.segments.range((after, Bound::Unbounded)).chain(server.segments.iter().cycle());

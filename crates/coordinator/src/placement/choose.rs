@@ -1,6 +1,6 @@
 //! Picks a server for a copy of a segment: one in another zone, that is not full and holds few segments of a similar time.
 
-use super::{Key, Placement, Server};
+use super::{Placement, SegmentKey, Server};
 use baton_types::{FileId, NodeId, SegmentMeta, TableId};
 use std::cmp::Reverse;
 use xxhash_rust::xxh3::xxh3_64;
@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// an empty newcomer from drawing all the newest data, which is the most queried.
 const SAMPLE: usize = 8;
 /// A segment's neighbours in time are counted on each server up to this many, which keeps the count cheap.
-const CROWD: usize = 16;
+const MAX_NEIGHBOURS: usize = 16;
 
 /// Yields each number below `count` once, in an order that depends on `seed`. The stride varies too, since a fixed one
 /// would fall in step with the servers' zones.
@@ -47,10 +47,11 @@ impl Placement {
         let full = middling + middling / 32 + file.file.bytes;
 
         let span = file.spans.hull();
-        let key = |end| Key { end: Reverse(end), table: TableId(0), id: FileId::default() };
+        let key = |end| SegmentKey { end: Reverse(end), table: TableId(0), id: FileId::default() };
         let near = key(span.to + span.length())..key(span.from - 1);
-        let crowd =
-            |it: &Server| it.segments.range(near.clone()).chain(it.incoming.range(near.clone())).take(CROWD).count();
+        let crowd = |it: &Server| {
+            it.segments.range(near.clone()).chain(it.incoming.range(near.clone())).take(MAX_NEIGHBOURS).count()
+        };
         sample.into_iter().filter(|it| it.load() <= full).min_by_key(|it| crowd(it)).map(|it| it.id)
     }
 }

@@ -16,7 +16,7 @@ use crate::members::{Liveness, Member};
 use balance::Balance;
 use baton_catalog::{Catalog, SegmentEntry, Table, Timeline};
 use baton_types::{FileId, Interval, Millis, NodeId, SegmentMeta, TableId};
-use pace::Budget;
+use pace::CopyBudget;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -26,19 +26,19 @@ use std::{
 use tokio::time::Instant;
 
 /// A server that has failed to load a file is avoided for this long.
-const SHUNNED: Duration = Duration::from_secs(3);
+const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(3);
 /// The most releases that one call returns, so that it holds the lock only briefly.
 const RELEASES_AT_ONCE: usize = 20_000;
 
 /// Identifies a segment. Keys sort with the newest data first, which is the order of repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Key {
+pub struct SegmentKey {
     end: Reverse<Millis>,
     pub table: TableId,
     pub id: FileId,
 }
 
-impl Key {
+impl SegmentKey {
     pub fn of(table: TableId, file: &SegmentMeta) -> Self {
         Self { end: Reverse(file.spans.hull().to), table, id: file.file.id }
     }
@@ -59,7 +59,7 @@ struct Server {
     steady: bool,
     incarnation: u64,
     /// The segments that the catalog says it holds.
-    segments: BTreeSet<Key>,
+    segments: BTreeSet<SegmentKey>,
     /// The sum of their sizes.
     bytes: u64,
     /// See [`Member::capacity_bytes`].
@@ -67,7 +67,7 @@ struct Server {
     /// The sum of the squares of its segments' sizes.
     squares: u128,
     /// The segments that it has been asked to load, ahead of a commit.
-    incoming: BTreeSet<Key>,
+    incoming: BTreeSet<SegmentKey>,
     /// What the reservations and moves under way will add to `bytes`.
     expected: i64,
     /// Those of `segments` that are not on its disk.
@@ -76,10 +76,10 @@ struct Server {
     audited: bool,
     /// The copies that it is to delete, and when. A file that is wanted there again is taken off this list.
     surplus: BTreeMap<FileId, Instant>,
-    shunned_until: Instant,
-    budget: Budget,
+    avoided_until: Instant,
+    budget: CopyBudget,
     /// The last segment that balancing looked at.
-    cursor: Option<Key>,
+    cursor: Option<SegmentKey>,
 }
 
 impl Server {
@@ -107,7 +107,7 @@ impl Server {
     }
 
     /// Whether its copies count as replicas, and so need no replacement.
-    fn counts(&self) -> bool {
+    fn counts_as_replica(&self) -> bool {
         self.liveness != Liveness::Lost && !self.draining
     }
 
@@ -128,7 +128,7 @@ pub struct Holding {
 
 /// The index of segments by server, and the segments that need something done.
 ///
-/// Invariant: a segment that is not where it should be is in `unchecked`, `needy`, `stuck`, `resting` or `reserved`.
+/// Invariant: a segment that is not where it should be is in `unchecked`, `needs_move`, `stuck`, `backing_off` or `reserved`.
 pub struct Placement {
     catalog: Arc<Catalog>,
     pace: Pace,
@@ -139,24 +139,24 @@ pub struct Placement {
     /// The zones that have servers whose copies count as replicas.
     usable_zones: BTreeSet<usize>,
     /// The segments that must be looked at again, because something has happened to them or their holders.
-    unchecked: VecDeque<Key>,
+    unchecked: VecDeque<SegmentKey>,
     /// The segments that need a copy made, restored or dropped.
-    needy: BTreeSet<Key>,
+    needs_move: BTreeSet<SegmentKey>,
     /// The segments that need a move, but for which no server will do until the membership changes, or one of
     /// `awaited_for_room` has room.
-    stuck: BTreeSet<Key>,
+    stuck: BTreeSet<SegmentKey>,
     /// The servers that were full when a segment got stuck.
     awaited_for_room: BTreeSet<NodeId>,
     /// The segments whose moves have failed, each with the time at which to try again.
-    resting: VecDeque<(Instant, Key)>,
+    backing_off: VecDeque<(Instant, SegmentKey)>,
     /// How many reservations and moves each segment has under way.
     reserved: BTreeMap<FileId, u32>,
     /// The segments with fewer live copies than their table asks for.
-    short: BTreeMap<TableId, BTreeSet<FileId>>,
+    under_replicated: BTreeMap<TableId, BTreeSet<FileId>>,
     /// When to look at the servers' `surplus`, in order.
     releases: VecDeque<(Instant, NodeId, FileId)>,
     /// The limit on the copying of all servers together.
-    budget: Budget,
+    budget: CopyBudget,
     balance: Balance,
     /// The last time that a caller passed in.
     now: Instant,
@@ -173,22 +173,22 @@ impl Placement {
             zones: Vec::new(),
             usable_zones: BTreeSet::new(),
             unchecked: VecDeque::new(),
-            needy: BTreeSet::new(),
+            needs_move: BTreeSet::new(),
             stuck: BTreeSet::new(),
             awaited_for_room: BTreeSet::new(),
-            resting: VecDeque::new(),
+            backing_off: VecDeque::new(),
             reserved: BTreeMap::new(),
-            short: BTreeMap::new(),
+            under_replicated: BTreeMap::new(),
             releases: VecDeque::new(),
-            budget: Budget::new(now),
+            budget: CopyBudget::new(now),
             balance: Balance::Unknown,
             now,
         };
         this.update_servers(servers);
-        let mut held: BTreeMap<NodeId, (Vec<Key>, u64, u128)> = BTreeMap::new();
+        let mut held: BTreeMap<NodeId, (Vec<SegmentKey>, u64, u128)> = BTreeMap::new();
         for table in catalog.tables.values() {
             for segment in table.timeline.iter() {
-                let key = Key::of(table.id, &segment.file);
+                let key = SegmentKey::of(table.id, &segment.file);
                 this.check(key, table, segment);
                 for holder in &segment.holders {
                     let (keys, bytes, squares) = held.entry(*holder).or_default();
@@ -234,8 +234,8 @@ impl Placement {
                 missing: BTreeSet::new(),
                 audited: false,
                 surplus: BTreeMap::new(),
-                shunned_until: self.now,
-                budget: Budget::new(self.now),
+                avoided_until: self.now,
+                budget: CopyBudget::new(self.now),
                 cursor: None,
             };
             self.servers.insert(index, server);
@@ -254,7 +254,7 @@ impl Placement {
         let none = Timeline::default();
         for table in before.tables.values().filter(|table| !catalog.tables.contains_key(&table.id)) {
             table.timeline.iter().for_each(|segment| self.forget(table.id, segment));
-            self.short.remove(&table.id);
+            self.under_replicated.remove(&table.id);
         }
         for table in catalog.tables.values() {
             let was = before.tables.get(&table.id);
@@ -296,7 +296,7 @@ impl Placement {
 
     /// Adds a segment to the index. Those of its holders that are `lacking` do not have it on their disks.
     fn index(&mut self, table: &Table, segment: &SegmentEntry, lacking: &[NodeId]) {
-        let key = Key::of(table.id, &segment.file);
+        let key = SegmentKey::of(table.id, &segment.file);
         for holder in &segment.holders {
             let server = self.server_mut(*holder);
             server.segments.insert(key);
@@ -313,7 +313,7 @@ impl Placement {
 
     /// Takes a segment out of the index, and schedules the release of its copies.
     fn forget(&mut self, table: TableId, segment: &SegmentEntry) {
-        let key = Key::of(table, &segment.file);
+        let key = SegmentKey::of(table, &segment.file);
         for holder in &segment.holders {
             let server = self.server_mut(*holder);
             server.segments.remove(&key);
@@ -325,19 +325,19 @@ impl Placement {
             }
         }
         self.balance.disturb();
-        self.needy.remove(&key);
+        self.needs_move.remove(&key);
         self.stuck.remove(&key);
-        self.short.entry(table).or_default().remove(&key.id);
+        self.under_replicated.entry(table).or_default().remove(&key.id);
     }
 
     fn recheck(&mut self, table: &Table) {
-        self.unchecked.extend(table.timeline.iter().map(|segment| Key::of(table.id, &segment.file)));
+        self.unchecked.extend(table.timeline.iter().map(|segment| SegmentKey::of(table.id, &segment.file)));
     }
 
     /// Looks again at the segments between the old and the new position of a border, such as that between cold and local time.
     fn recheck_between(&mut self, table: &Table, one: Millis, other: Millis) {
         let segments = table.timeline.descendants(None, Interval::new(one.min(other), one.max(other)));
-        self.unchecked.extend(segments.into_iter().map(|segment| Key::of(table.id, &segment.file)));
+        self.unchecked.extend(segments.into_iter().map(|segment| SegmentKey::of(table.id, &segment.file)));
     }
 
     /// Updates the membership. `members` must be all the registered servers, in the order of their ids.
@@ -375,9 +375,9 @@ impl Placement {
             return false;
         }
         self.balance = Balance::Unknown;
-        self.needy.append(&mut self.stuck);
+        self.needs_move.append(&mut self.stuck);
         let had = self.usable_zones.len();
-        self.usable_zones = self.servers.iter().filter(|it| it.counts()).map(|it| it.zone).collect();
+        self.usable_zones = self.servers.iter().filter(|it| it.counts_as_replica()).map(|it| it.zone).collect();
         let most_copies = self.catalog.tables.values().map(|table| table.spec.replicas).max().unwrap_or(0);
         had < self.usable_zones.len().min(most_copies.into())
     }
@@ -386,9 +386,9 @@ impl Placement {
     fn set_server(&mut self, id: NodeId, liveness: Liveness, draining: bool, zone: usize) -> bool {
         let server = self.server_mut(id);
         let changed = (server.liveness, server.draining, server.zone) != (liveness, draining, zone);
-        let was = (server.is_present(), server.counts(), server.zone);
+        let was = (server.is_present(), server.counts_as_replica(), server.zone);
         (server.liveness, server.draining, server.zone) = (liveness, draining, zone);
-        if was != (server.is_present(), server.counts(), zone) {
+        if was != (server.is_present(), server.counts_as_replica(), zone) {
             let segments: Vec<_> = server.segments.iter().copied().collect();
             self.unchecked.extend(segments);
         }
@@ -406,15 +406,15 @@ impl Placement {
     ) -> Option<NodeId> {
         let untried = |server: &Server| !tried.contains(&server.id);
         let server = self
-            .choose(file, have, |it| untried(it) && it.shunned_until <= now)
+            .choose(file, have, |it| untried(it) && it.avoided_until <= now)
             .or_else(|| self.choose(file, have, untried))
             .or_else(|| self.choose(file, &[], untried))?;
-        self.expect(Key::of(table, file), file.file.bytes, server);
+        self.expect(SegmentKey::of(table, file), file.file.bytes, server);
         Some(server)
     }
 
     /// Notes that a copy is on its way to the server.
-    fn expect(&mut self, key: Key, bytes: u64, server: NodeId) {
+    fn expect(&mut self, key: SegmentKey, bytes: u64, server: NodeId) {
         *self.reserved.entry(key.id).or_default() += 1;
         let server = self.server_mut(server);
         server.incoming.insert(key);
@@ -423,7 +423,7 @@ impl Placement {
     }
 
     /// Ends a reservation. Unless the catalog has the copy by now, it will be released.
-    pub fn unreserve(&mut self, key: Key, bytes: u64, id: NodeId, now: Instant) {
+    pub fn unreserve(&mut self, key: SegmentKey, bytes: u64, id: NodeId, now: Instant) {
         self.now = now;
         let server = self.server_mut(id);
         server.incoming.remove(&key);
@@ -431,25 +431,25 @@ impl Placement {
         if !self.segment(key).is_some_and(|(_, segment)| segment.holders.contains(&id)) {
             self.release_later(id, key.id);
         }
-        self.let_go(key);
+        self.end_reservation(key);
     }
 
     /// Counts one of the segment's reservations or moves as ended, and checks what it needs now.
-    fn let_go(&mut self, key: Key) {
+    fn end_reservation(&mut self, key: SegmentKey) {
         if let Some(count) = self.reserved.remove(&key.id).filter(|count| *count > 1) {
             self.reserved.insert(key.id, count - 1);
         }
         self.check_key(key);
     }
 
-    fn segment(&self, key: Key) -> Option<(&Table, &Arc<SegmentEntry>)> {
+    fn segment(&self, key: SegmentKey) -> Option<(&Table, &Arc<SegmentEntry>)> {
         let table = self.catalog.tables.get(&key.table)?;
         Some((table, table.timeline.get(key.id)?))
     }
 
     /// Keeps new copies off a server for a while, after it has failed to load one.
-    pub fn shun(&mut self, server: NodeId, now: Instant) {
-        self.server_mut(server).shunned_until = now + SHUNNED;
+    pub fn avoid(&mut self, server: NodeId, now: Instant) {
+        self.server_mut(server).avoided_until = now + AVOID_AFTER_FAILURE;
     }
 
     /// Schedules the deletion of a server's copy. It is delayed for the queries that have pinned an earlier version.
@@ -486,13 +486,13 @@ impl Placement {
         self.now = now;
         files.sort_unstable();
         let server = self.server_mut(id);
-        let was_due = |key: &Key| {
+        let was_due = |key: &SegmentKey| {
             let segment = asked_at.tables.get(&key.table).and_then(|table| table.timeline.get(key.id));
             segment.is_some_and(|segment| segment.holders.contains(&id))
         };
-        let lacks = |key: &Key| files.binary_search(&key.id).is_err() && was_due(key);
+        let lacks = |key: &SegmentKey| files.binary_search(&key.id).is_err() && was_due(key);
         let missing: BTreeSet<_> = server.segments.iter().filter(|key| lacks(key)).map(|key| key.id).collect();
-        let differs = |key: &&Key| missing.contains(&key.id) != server.missing.contains(&key.id);
+        let differs = |key: &&SegmentKey| missing.contains(&key.id) != server.missing.contains(&key.id);
         let changed: Vec<_> = server.segments.iter().filter(differs).copied().collect();
         let mut wanted: Vec<_> = server.segments.iter().chain(&server.incoming).map(|key| key.id).collect();
         wanted.sort_unstable();
@@ -521,7 +521,7 @@ impl Placement {
     }
 
     pub fn under_replicated(&self, table: TableId) -> u64 {
-        self.short.get(&table).map_or(0, |segments| segments.len() as u64)
+        self.under_replicated.get(&table).map_or(0, |segments| segments.len() as u64)
     }
 
     /// Whether [`Self::moves`] has segments left to look at, and should be called again without a pause.
@@ -537,8 +537,8 @@ impl Placement {
             Liveness::Lost => true,
         };
         self.unchecked.is_empty()
-            && self.needy.is_empty()
-            && self.resting.is_empty()
+            && self.needs_move.is_empty()
+            && self.backing_off.is_empty()
             && self.reserved.is_empty()
             && matches!(self.balance, Balance::Even | Balance::GivenUp { .. })
             && self.servers.iter().all(is_known)

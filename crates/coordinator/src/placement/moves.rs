@@ -1,6 +1,6 @@
 //! Works out the next few moves. Repair comes first, starting with the newest data. Balancing waits until repair is done.
 
-use super::{Key, Liveness, Placement, Server};
+use super::{Liveness, Placement, SegmentKey, Server};
 use baton_catalog::{Holders, SegmentEntry, Table};
 use baton_types::{FileRef, NodeId};
 use std::time::Duration;
@@ -11,16 +11,16 @@ pub(super) const CHECKS_AT_ONCE: usize = 2_000;
 /// A call gives up after this many segments whose servers were all out of budget.
 pub(super) const PASSES_AT_ONCE: usize = 256;
 /// The most moves to one server that are under way at once, so that a handoff never queues behind many.
-const MOVES_A_SERVER: usize = 16;
+const MOVES_PER_SERVER: usize = 16;
 /// The most moves that are under way in the whole cluster.
 const MOVES_IN_ALL: usize = 1_024;
 /// The pause before another attempt at a segment whose move has failed.
-const REST: Duration = Duration::from_secs(3);
+const MOVE_BACKOFF: Duration = Duration::from_secs(3);
 
 /// One change of a segment's copies: a server loads it, or loses it, or both.
 #[derive(Clone, Debug)]
 pub struct Move {
-    pub key: Key,
+    pub key: SegmentKey,
     pub file: FileRef,
     pub cause: Cause,
     /// The server that loads the file first.
@@ -64,11 +64,12 @@ impl Placement {
     /// What the segment needs, or `None` if it is where it should be.
     fn need(&self, table: &Table, segment: &SegmentEntry) -> Option<Need> {
         let wanted = table.copies_wanted(&segment.file);
-        let counted = || segment.holders.iter().filter_map(|id| self.server(*id)).filter(|it| it.counts());
+        let counted = || segment.holders.iter().filter_map(|id| self.server(*id)).filter(|it| it.counts_as_replica());
         let staying = |but: Option<NodeId>| counted().map(|it| it.id).filter(|id| Some(*id) != but).collect();
         let copies = counted().count();
         let live = counted().filter(|it| it.serves(segment.id())).count();
-        let leaving = segment.holders.iter().copied().find(|id| !self.server(*id).is_some_and(Server::counts));
+        let leaving =
+            segment.holders.iter().copied().find(|id| !self.server(*id).is_some_and(Server::counts_as_replica));
         let shares_zone = |it: &Server| counted().any(|other| other.id != it.id && other.zone == it.zone);
 
         if wanted == 0 && self.may_stay_for_roll_up(table, segment) {
@@ -96,41 +97,43 @@ impl Placement {
     /// would read it from deep storage a second time before deleting it, and the job a third time.
     fn may_stay_for_roll_up(&self, table: &Table, segment: &SegmentEntry) -> bool {
         let [holder] = segment.holders[..] else { return false };
-        let can_keep = |server: &Server| server.counts() && server.serves(segment.id()) && server.is_under_half_full();
+        let can_keep =
+            |server: &Server| server.counts_as_replica() && server.serves(segment.id()) && server.is_under_half_full();
         !segment.is_derived()
             && segment.file.spans.hull().to <= table.closing.due_before
             && self.server(holder).is_some_and(can_keep)
     }
 
     /// Files the segment under what it needs now.
-    pub(super) fn check(&mut self, key: Key, table: &Table, segment: &SegmentEntry) {
+    pub(super) fn check(&mut self, key: SegmentKey, table: &Table, segment: &SegmentEntry) {
         let live = segment.holders.iter().filter(|id| self.server(**id).is_some_and(|it| it.serves(key.id))).count();
-        let short = self.short.entry(table.id).or_default();
+        let under_replicated = self.under_replicated.entry(table.id).or_default();
         if live < table.copies_wanted(&segment.file) {
-            short.insert(key.id);
+            under_replicated.insert(key.id);
         } else {
-            short.remove(&key.id);
+            under_replicated.remove(&key.id);
         }
         self.stuck.remove(&key);
         if self.need(table, segment).is_some() {
-            self.needy.insert(key);
+            self.needs_move.insert(key);
         } else {
-            self.needy.remove(&key);
+            self.needs_move.remove(&key);
         }
     }
 
-    pub(super) fn check_key(&mut self, key: Key) {
+    pub(super) fn check_key(&mut self, key: SegmentKey) {
         let catalog = self.catalog.clone();
         if let Some(table) = catalog.tables.get(&key.table)
             && let Some(segment) = table.timeline.get(key.id)
         {
-            self.check(Key::of(key.table, &segment.file), table, segment);
+            self.check(SegmentKey::of(key.table, &segment.file), table, segment);
         }
     }
 
     /// Whether a move to this server may start now.
-    pub(super) fn is_open(&self, server: &Server) -> bool {
-        server.shunned_until <= self.now && server.budget.is_open(self.pace.node_bytes_per_s, MOVES_A_SERVER, self.now)
+    pub(super) fn can_take_move(&self, server: &Server) -> bool {
+        server.avoided_until <= self.now
+            && server.budget.is_open(self.pace.node_bytes_per_s, MOVES_PER_SERVER, self.now)
     }
 
     /// Whether the cluster's rate limit lets another move start now.
@@ -141,12 +144,12 @@ impl Placement {
     /// The moves to start now. Each must be reported to [`Self::finish`].
     pub fn moves(&mut self, now: Instant) -> Vec<Move> {
         self.now = now;
-        while let Some((_, key)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
+        while let Some((_, key)) = self.backing_off.pop_front_if(|(until, _)| *until <= now) {
             self.unchecked.push_back(key);
         }
         if self.awaited_for_room.iter().any(|server| !self.is_full(*server)) {
             self.awaited_for_room.clear();
-            self.needy.append(&mut self.stuck);
+            self.needs_move.append(&mut self.stuck);
         }
         for _ in 0..self.unchecked.len().min(CHECKS_AT_ONCE) {
             let key = self.unchecked.pop_front().expect("counted");
@@ -156,7 +159,7 @@ impl Placement {
         // Repair waits until all segments have been checked, or the newest might not go first.
         if self.unchecked.is_empty() {
             self.repair(&mut moves);
-            if self.needy.is_empty() {
+            if self.needs_move.is_empty() {
                 self.even_out(&mut moves);
             }
         }
@@ -171,7 +174,7 @@ impl Placement {
             if passed.len() == PASSES_AT_ONCE || !self.has_budget() {
                 break;
             }
-            let Some(key) = self.needy.pop_first() else { break };
+            let Some(key) = self.needs_move.pop_first() else { break };
             // A segment that is under way is checked again when that ends.
             let Some((table, segment)) = self.segment(key).filter(|_| !self.reserved.contains_key(&key.id)) else {
                 continue;
@@ -179,14 +182,16 @@ impl Placement {
             let Some(need) = self.need(table, segment) else { continue };
             let (to, from) = match need {
                 Need::Drop(server) => (None, Some(server)),
-                Need::Restore(server) if self.server(server).is_some_and(|it| self.is_open(it)) => (Some(server), None),
+                Need::Restore(server) if self.server(server).is_some_and(|it| self.can_take_move(it)) => {
+                    (Some(server), None)
+                }
                 Need::Restore(_) => {
                     passed.push(key);
                     continue;
                 }
                 Need::Copy { staying, instead_of } => {
                     let is_new = |it: &Server| !segment.holders.contains(&it.id);
-                    if let Some(to) = self.choose(&segment.file, &staying, |it| is_new(it) && self.is_open(it)) {
+                    if let Some(to) = self.choose(&segment.file, &staying, |it| is_new(it) && self.can_take_move(it)) {
                         (Some(to), instead_of)
                     } else if self.choose(&segment.file, &staying, is_new).is_some() {
                         passed.push(key);
@@ -206,18 +211,18 @@ impl Placement {
             };
             moves.push(self.start(key, Cause::Repair, to, from));
         }
-        self.needy.extend(passed);
+        self.needs_move.extend(passed);
     }
 
     /// A drain ends with fewer copies if there is no server left to take them, but never with none.
     fn may_do_without(&self, segment: &SegmentEntry, staying: &[NodeId], leaving: Option<NodeId>) -> bool {
         leaving.and_then(|id| self.server(id)).is_some_and(|it| it.draining)
             && staying.iter().any(|id| self.server(*id).is_some_and(|it| it.serves(segment.id())))
-            && self.servers.iter().all(|it| !it.counts() || staying.contains(&it.id))
+            && self.servers.iter().all(|it| !it.counts_as_replica() || staying.contains(&it.id))
     }
 
     /// Begins a move: charges the budgets, and reserves the segment and its new server.
-    pub(super) fn start(&mut self, key: Key, cause: Cause, to: Option<NodeId>, from: Option<NodeId>) -> Move {
+    pub(super) fn start(&mut self, key: SegmentKey, cause: Cause, to: Option<NodeId>, from: Option<NodeId>) -> Move {
         let (_, segment) = self.segment(key).expect("it was just looked at");
         let file = segment.file.file;
         let mut holders = segment.holders.clone();
@@ -253,10 +258,10 @@ impl Placement {
             }
             self.unreserve(key, file.bytes, to, now);
         }
-        self.let_go(key);
+        self.end_reservation(key);
         self.balance.disturb();
-        if !done && self.needy.remove(&key) {
-            self.resting.push_back((now + REST, key));
+        if !done && self.needs_move.remove(&key) {
+            self.backing_off.push_back((now + MOVE_BACKOFF, key));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Opening, verifying and syncing a file costs about as much as this many bytes.
-const LEAST_BYTES: u64 = 64 << 10;
+const MIN_BYTES: u64 = 64 << 10;
 /// How far a budget may be spent ahead of time, so that small files need not wait for each other.
 const BURST: Duration = Duration::from_millis(250);
 
@@ -24,7 +24,7 @@ impl Default for Pace {
 }
 
 /// A rate limit that lets a file of any size through, and then stays closed for as long as that file takes at the rate.
-pub(super) struct Budget {
+pub(super) struct CopyBudget {
     paid_until: Instant,
     /// How many moves are under way.
     moves: usize,
@@ -32,7 +32,7 @@ pub(super) struct Budget {
     bytes: u64,
 }
 
-impl Budget {
+impl CopyBudget {
     pub fn new(now: Instant) -> Self {
         Self { paid_until: now, moves: 0, bytes: 0 }
     }
@@ -43,7 +43,7 @@ impl Budget {
     }
 
     pub fn start(&mut self, bytes: u64, bytes_per_s: u64, now: Instant) {
-        let seconds = bytes.max(LEAST_BYTES) as f64 / bytes_per_s.max(1) as f64;
+        let seconds = bytes.max(MIN_BYTES) as f64 / bytes_per_s.max(1) as f64;
         self.paid_until = self.paid_until.max(now) + Duration::from_secs_f64(seconds.min(1e6));
         self.moves += 1;
         self.bytes += bytes;

@@ -3,7 +3,7 @@
 //! A new summary, second copy or sample goes into a file of its own, which is attached to the segment. A dropped one is cut out of
 //! its file by copying the other sections.
 
-use super::{Task, View, Work, sample, summarise::is_stale};
+use super::{UpkeepContext, UpkeepTask, Work, sample, summarise::is_stale};
 use baton_catalog::{SegmentEntry, SegmentPiece, Table};
 use baton_types::{
     FileId, HiddenRows, Interval, Intervals, Summary, SummaryId, SummarySection, SummaryShape, TIME, TableSpec,
@@ -11,13 +11,13 @@ use baton_types::{
 };
 
 /// A segment's small attachments are repacked into one when it has more than this many.
-const MOST_ATTACHMENTS: usize = 4;
+const MAX_ATTACHMENTS: usize = 4;
 
 /// The next task for the attachments of `host`, if one is due. `may_be_merged` says that a raw segment will probably be
 /// replaced soon, and its attachments with it.
-pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Option<Task> {
-    let View { table, policy, .. } = *view;
-    let task = |kind, work| Task { is_paced: true, ..view.task(kind, &[host], work) };
+pub(super) fn due(context: &UpkeepContext, host: &SegmentEntry, may_be_merged: bool) -> Option<UpkeepTask> {
+    let UpkeepContext { table, policy, .. } = *context;
+    let task = |kind, work| UpkeepTask { is_paced: true, ..context.task(kind, &[host], work) };
     let is_dropped =
         |section: &SummarySection| table.physical.summaries_and_samples().all(|it| it.id != section.summary);
     let has_tombstones =
@@ -29,10 +29,10 @@ pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Opti
         segment.sections().iter().all(is_dropped) || has_tombstones(segment) && !has_tombstones(host)
     };
     if let Some(useless) = attachments.iter().find(|segment| is_useless(segment)) {
-        return Some(view.task("drop summary", &[host], Work::Dissolve(useless.id())));
+        return Some(context.task("drop summary", &[host], Work::Dissolve(useless.id())));
     }
-    if let Some(superfluous) = attachments.iter().find(|segment| sample::is_superfluous(view, host, segment)) {
-        return Some(view.task("drop sample", &[host], Work::Dissolve(superfluous.id())));
+    if let Some(superfluous) = attachments.iter().find(|segment| sample::is_superfluous(context, host, segment)) {
+        return Some(context.task("drop sample", &[host], Work::Dissolve(superfluous.id())));
     }
     if has_tombstones(host) {
         return None;
@@ -48,7 +48,7 @@ pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Opti
             return None;
         }
         let copy = missing.find(|summary| summary.definition.is_copy() && host.rows() >= policy.summary_rows);
-        return copy.map(|copy| task("copy", Work::Copy(copy.id))).or_else(|| sample::due(view, host));
+        return copy.map(|copy| task("copy", Work::Copy(copy.id))).or_else(|| sample::due(context, host));
     }
     // Children go first, since a parent's summary is cheap to build from theirs.
     let is_ready = |id: &SummaryId| {
@@ -59,15 +59,15 @@ pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Opti
     if !ready.is_empty() {
         return Some(task("add summary", Work::Attach(ready)));
     }
-    if let Some(task) = sample::due(view, host) {
+    if let Some(task) = sample::due(context, host) {
         return Some(task);
     }
-    let small_bytes = policy.file.bytes / 2 / (MOST_ATTACHMENTS as u64 + 1);
+    let small_bytes = policy.file.bytes / 2 / (MAX_ATTACHMENTS as u64 + 1);
     let small = attachments
         .iter()
         .filter(|segment| segment.file.decoded_bytes <= small_bytes && !sample::is_sample(table, segment));
-    let small: Vec<_> = small.map(|segment| segment.id()).take(MOST_ATTACHMENTS + 1).collect();
-    (small.len() > MOST_ATTACHMENTS).then(|| task("repack", Work::Repack(small)))
+    let small: Vec<_> = small.map(|segment| segment.id()).take(MAX_ATTACHMENTS + 1).collect();
+    (small.len() > MAX_ATTACHMENTS).then(|| task("repack", Work::Repack(small)))
 }
 
 /// The sections of these files that the table still has a use for.

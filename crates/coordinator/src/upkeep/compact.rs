@@ -1,29 +1,29 @@
 //! Decides when segments of raw rows are rewritten. Only siblings in the timeline are merged, so compaction loses no summary.
 
-use super::{Task, View, Work, erase, home::Home, runs, tier};
+use super::{UpkeepContext, UpkeepTask, Work, erase, runs, scope::MergeScope, tier};
 use baton_catalog::SegmentEntry;
 use baton_types::{Content, Interval, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
 
 /// Rows that have been rewritten this often are merged no more, which bounds write amplification. They are still rewritten
 /// for a purge or a new sort key.
-const MOST_REWRITES: u8 = 5;
+const MAX_REWRITES: u8 = 5;
 /// This many full files within a day are cut anew along the sort key, so that a tenant's rows are on few servers. Thinner
 /// data stays cut by time: there a tenant reads few files anyway, and every other query would have to read all shards.
-const FEWEST_SHARDS: usize = 8;
+const MIN_SHARDS: usize = 8;
 /// One job cuts about this many files' worth of rows into shards, at most.
-const MOST_SHARDS: u64 = 16;
+const MAX_SHARDS: u64 = 16;
 
 /// The merges, shardings, purges, sorts and splits that are due among the `siblings` of one scope.
-pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Task> {
-    let View { table, version, now, policy } = *view;
+pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&SegmentEntry]) -> Vec<UpkeepTask> {
+    let UpkeepContext { table, version, now, policy } = *context;
     let raw = || siblings.iter().copied().filter(|segment| !segment.is_summary() && !table.is_frozen(segment, version));
     // Sizes are in rows, of which long ones count for several.
     let size = |segment: &SegmentEntry| policy.fill(segment);
     let full = policy.file.rows / 2;
     // Scattered rows are sorted out into their months once there are enough to make files that are worth having.
-    let splits = |rows| home == Home::Scattered && rows >= full / 4;
-    let cutting = |kind, segments: &[&SegmentEntry], cut| view.task(kind, segments, Work::Compact { cut });
+    let splits = |rows| scope == MergeScope::Scattered && rows >= full / 4;
+    let cutting = |kind, segments: &[&SegmentEntry], cut| context.task(kind, segments, Work::Compact { cut });
     let task = |kind, segments: &[&SegmentEntry]| {
         let rows = segments.iter().map(|segment| size(segment)).sum();
         cutting(kind, segments, if splits(rows) { Cut::Months } else { Cut::Time })
@@ -32,7 +32,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Ta
         raw().filter(move |segment| policy.compaction && !segment.is_shard() && segment.rewrites() < rewrites)
     };
 
-    let ripe = |fan_in: usize, rewrites: u8| {
+    let mergeable = |fan_in: usize, rewrites: u8| {
         let small = movable(rewrites).filter(|segment| !policy.is_full(segment));
         tier(small.collect(), size, |count, rows, largest| {
             let grows_manyfold = count >= fan_in && rows >= largest * (fan_in as u64).div_ceil(2);
@@ -40,36 +40,36 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Ta
         })
     };
     // Where little more will arrive, a few files are merged too, as long as that leaves rewrites for the years ahead.
-    let eager_rewrites = match home {
-        _ if home.is_open() => 0,
-        Home::Calendar { level: Level::Hour, .. } => 2,
+    let eager_rewrites = match scope {
+        _ if scope.is_open() => 0,
+        MergeScope::Calendar { level: Level::Hour, .. } => 2,
         _ => 3,
     };
-    let merged = [ripe(policy.fan_in, MOST_REWRITES), ripe(policy.fan_in.min(3), eager_rewrites)];
+    let merged = [mergeable(policy.fan_in, MAX_REWRITES), mergeable(policy.fan_in.min(3), eager_rewrites)];
     let merged = merged.into_iter().find(|segments| segments.len() > 1).unwrap_or_default();
     let merges = runs(&merged, size, 2 * policy.file.rows).filter(|run| run.len() > 1);
     let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
 
-    if !table.physical.spec.sort_by.is_empty() && !home.is_open() {
-        let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|segment| policy.is_full(segment)).collect();
+    if !table.physical.spec.sort_by.is_empty() && !scope.is_open() {
+        let mut whole: Vec<_> = movable(MAX_REWRITES).filter(|segment| policy.is_full(segment)).collect();
         whole.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
         let is_due = |run: &&[&SegmentEntry]| {
             let time = run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull();
             // While more files may join them, they wait until they would fill as many whole files. Shards then come out fuller.
-            let may_wait = Home::of(time, now).is_open()
-                && run.iter().map(|segment| size(segment)).sum::<u64>() < FEWEST_SHARDS as u64 * policy.file.rows;
-            run.len() >= FEWEST_SHARDS && time.length() <= DAY && !may_wait
+            let may_wait = MergeScope::of(time, now).is_open()
+                && run.iter().map(|segment| size(segment)).sum::<u64>() < MIN_SHARDS as u64 * policy.file.rows;
+            run.len() >= MIN_SHARDS && time.length() <= DAY && !may_wait
         };
-        let dense = runs(&whole, size, MOST_SHARDS * policy.file.rows).filter(is_due);
+        let dense = runs(&whole, size, MAX_SHARDS * policy.file.rows).filter(is_due);
         tasks.extend(dense.map(|run| cutting("shard", run, Cut::Key)));
     }
 
     let taken: std::collections::BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
     for segment in raw().filter(|segment| !taken.contains(&segment.id())) {
         if table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some()) {
-            tasks.push(Task { is_deferred: erase::may_wait(view, segment), ..task("purge", &[segment]) });
-        } else if policy.compaction && needs_sorting(view, segment) {
-            tasks.push(Task { is_paced: true, ..task("sort", &[segment]) });
+            tasks.push(UpkeepTask { is_deferred: erase::may_wait(context, segment), ..task("purge", &[segment]) });
+        } else if policy.compaction && needs_sorting(context, segment) {
+            tasks.push(UpkeepTask { is_paced: true, ..task("sort", &[segment]) });
         } else if policy.compaction && segment.rewrites() == 0 && splits(size(segment)) {
             tasks.push(task("split", &[segment]));
         }
@@ -78,7 +78,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Ta
 }
 
 /// Whether a raw segment lacks a layout that the table file or tuning asks for in its time.
-fn needs_sorting(View { table, now, .. }: &View, segment: &SegmentEntry) -> bool {
+fn needs_sorting(UpkeepContext { table, now, .. }: &UpkeepContext, segment: &SegmentEntry) -> bool {
     let Content::Rows { layout, .. } = &segment.file.content else { return false };
     let (physical, spans, unknown) = (&table.physical, &segment.file.spans, Layout::default());
     let (has, &(current, ref tuned)) = (physical.layout(layout.id).unwrap_or(&unknown), physical.current_layout());

@@ -1,6 +1,6 @@
 //! When the rewrites that deletions call for may wait, so that a run of deletions shares one pass over each file.
 
-use super::View;
+use super::UpkeepContext;
 use baton_catalog::{Cause, SegmentEntry, Tombstone};
 use baton_types::{
     Millis,
@@ -10,9 +10,9 @@ use baton_types::{
 /// A run of deletions has ended when none has come for this long. Until then their rewrites wait.
 const QUIET: Millis = 5 * SECOND;
 /// While a run goes on, a raw file is purged once its oldest deletion has waited this long.
-const LONGEST_PURGE_WAIT: Millis = 5 * MINUTE;
+const MAX_PURGE_WAIT: Millis = 5 * MINUTE;
 /// A summary that queries cannot correct waits far less, since they read its stale buckets from raw rows meanwhile.
-const LONGEST_RENEWAL_WAIT: Millis = 10 * SECOND;
+const MAX_RENEWAL_WAIT: Millis = 10 * SECOND;
 
 /// Whether the tombstone deletes the rows that meet a condition, rather than all rows of an interval.
 fn is_erasure(tombstone: &Tombstone) -> bool {
@@ -20,7 +20,7 @@ fn is_erasure(tombstone: &Tombstone) -> bool {
 }
 
 /// Whether a segment with tombstones should wait for further deletions before it is rewritten.
-pub(super) fn may_wait(View { table, now, .. }: &View, segment: &SegmentEntry) -> bool {
+pub(super) fn may_wait(UpkeepContext { table, now, .. }: &UpkeepContext, segment: &SegmentEntry) -> bool {
     // The distance counts in either direction, so that a clock which jumps back cannot hold up a purge.
     let is_younger = |tombstone: &Tombstone, age: Millis| now.abs_diff(tombstone.at) < age as u64;
     let newest = table.tombstones.iter().rfind(|tombstone| is_erasure(tombstone));
@@ -28,11 +28,7 @@ pub(super) fn may_wait(View { table, now, .. }: &View, segment: &SegmentEntry) -
         return false;
     }
     let longest = |tombstone: &Tombstone| {
-        if segment.is_derived() && !table.can_correct(segment, tombstone) {
-            LONGEST_RENEWAL_WAIT
-        } else {
-            LONGEST_PURGE_WAIT
-        }
+        if segment.is_derived() && !table.can_correct(segment, tombstone) { MAX_RENEWAL_WAIT } else { MAX_PURGE_WAIT }
     };
     let mut applying = table.tombstones.iter().filter(|tombstone| tombstone.over(segment).is_some());
     applying.all(|tombstone| is_erasure(tombstone) && is_younger(tombstone, longest(tombstone)))

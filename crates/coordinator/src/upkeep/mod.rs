@@ -1,14 +1,14 @@
 //! Decides which files to rewrite and which summaries to build. This module does no I/O: it looks at one version of a table.
 //!
-//! Both kinds of work gather siblings that share a [`Home`] by size tier, so a row is rewritten only a few times, and a
+//! Both kinds of work gather siblings that share a [`MergeScope`] by size tier, so a row is rewritten only a few times, and a
 //! trickle of late events neither waits for the large files nor disturbs them.
 
 mod attach;
 mod compact;
 mod erase;
-mod home;
 mod roll_up;
 mod sample;
+mod scope;
 mod summarise;
 
 use crate::members::{Liveness, Member};
@@ -21,20 +21,20 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
-use {home::Home, std::sync::Arc};
+use {scope::MergeScope, std::sync::Arc};
 
 /// The time that a file of a dense table should cover. With a file for each minute, 18 months are 800,000 files.
 const FILE_SPAN: Millis = MINUTE;
 /// Smaller files spread better over servers and take less memory to write, so a table keeps them until it has so many.
 const FILES_BEFORE_GROWING: u64 = 250;
 /// The most rows that a file may grow to. A file of raw rows is one section, and the format allows no larger section.
-const MOST_GROWN_ROWS: u64 = 1 << 25;
+const MAX_GROWN_ROWS: u64 = 1 << 25;
 /// The limits of a file grow at most this many times, so that limits which an operator has set low stay low.
-const MOST_GROWTH: f64 = 5.0;
+const MAX_GROWTH: f64 = 5.0;
 
 /// The settings that decide what work is due.
 #[derive(Clone, Debug)]
-pub struct Policy {
+pub struct UpkeepPolicy {
     /// Whether files are merged. Even if not, they are rewritten to purge deleted rows.
     pub compaction: bool,
     /// Compaction aims at files that reach half of one of these limits, and pass neither. Both grow with the density of
@@ -50,14 +50,14 @@ pub struct Policy {
     pub sample_rows: u64,
 }
 
-impl Default for Policy {
+impl Default for UpkeepPolicy {
     fn default() -> Self {
         let file = FileLimits { rows: 8_000_000, bytes: 512 << 20 };
         Self { compaction: true, file, job_bytes: u64::MAX, fan_in: 10, summary_rows: 200_000, sample_rows: 4_000_000 }
     }
 }
 
-impl Policy {
+impl UpkeepPolicy {
     /// This policy with files no larger than the smallest server can write, since any server may have to rewrite any file.
     pub(crate) fn fitted_to(&self, servers: &[Member]) -> Self {
         let known = servers.iter().filter(|it| it.job_bytes > 0 && it.liveness != Liveness::Lost && !it.draining);
@@ -71,8 +71,8 @@ impl Policy {
         let rows: u64 = segments.iter().map(|segment| segment.rows()).sum();
         let time = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect::<Intervals>().length();
         let by_density = rows as f64 * FILE_SPAN as f64 / time.max(1) as f64;
-        let wanted = by_density.min((table.timeline.rows() / FILES_BEFORE_GROWING) as f64).min(MOST_GROWN_ROWS as f64);
-        let growth = (wanted / self.file.rows as f64).clamp(1.0, MOST_GROWTH);
+        let wanted = by_density.min((table.timeline.rows() / FILES_BEFORE_GROWING) as f64).min(MAX_GROWN_ROWS as f64);
+        let growth = (wanted / self.file.rows as f64).clamp(1.0, MAX_GROWTH);
         let grown = |limit: u64| (limit as f64 * growth) as u64;
         let file = FileLimits { rows: grown(self.file.rows), bytes: grown(self.file.bytes) };
         Self { file: file.within(self.job_bytes), ..self.clone() }
@@ -91,7 +91,7 @@ impl Policy {
 
 /// One piece of work that is due on some segments.
 #[derive(Clone, Debug)]
-pub struct Task {
+pub struct UpkeepTask {
     /// The name of the work, as metrics and operators see it.
     pub kind: &'static str,
     pub interval: Interval,
@@ -134,19 +134,19 @@ enum Work {
 }
 
 /// Everything that planning depends on.
-struct View<'a> {
+struct UpkeepContext<'a> {
     table: &'a Table,
     version: Version,
     now: Millis,
-    policy: &'a Policy,
+    policy: &'a UpkeepPolicy,
 }
 
-impl View<'_> {
-    fn task(&self, kind: &'static str, segments: &[&SegmentEntry], work: Work) -> Task {
+impl UpkeepContext<'_> {
+    fn task(&self, kind: &'static str, segments: &[&SegmentEntry], work: Work) -> UpkeepTask {
         let interval = segments.iter().map(|segment| segment.file.spans.hull()).collect::<Intervals>().hull();
         let rows = segments.iter().map(|it| it.rows()).sum();
         let locks = segments.iter().map(|it| it.id()).collect();
-        Task {
+        UpkeepTask {
             kind,
             interval,
             rows,
@@ -170,46 +170,46 @@ pub fn due(
     now: Millis,
     window: Interval,
     busy: &BTreeSet<FileId>,
-    policy: &Policy,
-) -> Vec<Task> {
-    let view = View { table, version, now, policy };
+    policy: &UpkeepPolicy,
+) -> Vec<UpkeepTask> {
+    let context = UpkeepContext { table, version, now, policy };
     // Rows that were loaded as a sample are kept apart from others, so that one rate holds for all rows of a file.
-    let mut families = BTreeMap::<(Home, u32), Vec<&SegmentEntry>>::new();
+    let mut groups = BTreeMap::<(MergeScope, u32), Vec<&SegmentEntry>>::new();
     // The scopes in which a job is running, and those in which one is merging seals.
     let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
     let mut segments = table.timeline.descendants(None, window);
     segments.retain(|segment| !segment.is_attachment());
     let idle: Vec<&SegmentEntry> =
         segments.iter().filter(|segment| !busy.contains(&segment.id())).map(|segment| &***segment).collect();
-    let mut tasks = roll_up::due(&view, &idle);
+    let mut tasks = roll_up::due(&context, &idle);
     let rolling: BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.iter().copied()).collect();
     for segment in segments.into_iter().filter(|segment| !segment.is_rolled_up()) {
-        let home = segment.parent.map_or_else(|| Home::of(segment.file.spans.hull(), now), Home::Under);
+        let scope = segment.parent.map_or_else(|| MergeScope::of(segment.file.spans.hull(), now), MergeScope::Under);
         if busy.contains(&segment.id()) || rolling.contains(&segment.id()) {
-            working.insert(home);
+            working.insert(scope);
             if is_seal(segment) {
-                merging_seals.insert(home);
+                merging_seals.insert(scope);
             }
         } else {
-            families.entry((home, table.sampled_one_in(segment))).or_default().push(segment);
+            groups.entry((scope, table.sampled_one_in(segment))).or_default().push(segment);
         }
     }
-    for ((home, _), segments) in families {
+    for ((scope, _), segments) in groups {
         let policy = &policy.grown_for(table, &segments);
-        let view = View { policy, ..view };
-        let mut own = compact::due(&view, home, &segments);
+        let context = UpkeepContext { policy, ..context };
+        let mut own = compact::due(&context, scope, &segments);
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
         let (merged, rest): (Vec<_>, Vec<_>) = segments.into_iter().partition(|segment| taken.contains(&segment.id()));
         // Summaries wait until the merges are done, and then cover their outputs together: more rows shrink further.
-        let settling = if home.is_open() {
-            merging_seals.contains(&home) || merged.into_iter().any(is_seal)
+        let settling = if scope.is_open() {
+            merging_seals.contains(&scope) || merged.into_iter().any(is_seal)
         } else {
-            working.contains(&home) || !own.is_empty()
+            working.contains(&scope) || !own.is_empty()
         };
-        own.extend(summarise::due(&view, home, &rest, settling));
+        own.extend(summarise::due(&context, scope, &rest, settling));
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
         for segment in rest.into_iter().filter(|segment| !taken.contains(&segment.id())) {
-            own.extend(attach::due(&view, segment, settling || home.is_open() && !policy.is_full(segment)));
+            own.extend(attach::due(&context, segment, settling || scope.is_open() && !policy.is_full(segment)));
         }
         tasks.extend(own);
     }
@@ -221,7 +221,7 @@ fn is_seal(segment: &SegmentEntry) -> bool {
     matches!(segment.origin, Origin::Stream { .. })
 }
 
-impl Task {
+impl UpkeepTask {
     fn rolls_up_raw_rows(&self, table: &Table) -> bool {
         matches!(self.work, Work::RollUp { .. }) && !table.timeline.get(self.locks[0]).expect("planned").is_rolled_up()
     }
@@ -340,18 +340,18 @@ impl Task {
     }
 }
 
-/// Chooses a size tier: as many of the smallest segments as possible for which `ripe(count, total size, largest size)`
+/// Chooses a size tier: as many of the smallest segments as possible for which `is_ready_to_merge(count, total size, largest size)`
 /// holds. They are returned in order of time.
 fn tier(
     mut segments: Vec<&SegmentEntry>,
     size: impl Fn(&SegmentEntry) -> u64,
-    ripe: impl Fn(usize, u64, u64) -> bool,
+    is_ready_to_merge: impl Fn(usize, u64, u64) -> bool,
 ) -> Vec<&SegmentEntry> {
     segments.sort_by_key(|segment| (size(segment), segment.id()));
     let (mut total, mut best) = (0, 0);
     for (count, segment) in (1..).zip(&segments) {
         total += size(segment);
-        if ripe(count, total, size(segment)) {
+        if is_ready_to_merge(count, total, size(segment)) {
             best = count;
         }
     }
@@ -360,14 +360,14 @@ fn tier(
     segments
 }
 
-/// Cuts segments into runs of about equal size. Each has a size of about `most` or less, and at most `MOST_INPUTS` segments.
+/// Cuts segments into runs of about equal size. Each has a size of about `most` or less, and at most `MAX_INPUTS` segments.
 fn runs<'a, 'b>(
     segments: &'b [&'a SegmentEntry],
     size: impl Fn(&SegmentEntry) -> u64,
     most: u64,
 ) -> impl Iterator<Item = &'b [&'a SegmentEntry]> {
     /// It keeps a job's request and its commit small.
-    const MOST_INPUTS: usize = 1_000;
+    const MAX_INPUTS: usize = 1_000;
     let total: u64 = segments.iter().map(|segment| size(segment)).sum();
     let share = total.div_ceil(total.div_ceil(most).max(1)).max(1);
     let mut before = 0;
@@ -375,5 +375,5 @@ fn runs<'a, 'b>(
         before += size(left);
         (before - size(left)) / share == before / share
     });
-    by_size.flat_map(|run| run.chunks(MOST_INPUTS))
+    by_size.flat_map(|run| run.chunks(MAX_INPUTS))
 }

@@ -1,6 +1,6 @@
 //! Decides when raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
 
-use super::{Policy, Task, View, Work, erase, runs, sample, tier};
+use super::{UpkeepContext, UpkeepPolicy, UpkeepTask, Work, erase, runs, sample, tier};
 use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
 use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
 use baton_wire::{Job, LeafSource, SampleSource};
@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 /// take several times their decoded size.
 const LEAF_SHARE_OF_A_FILE: u64 = 8;
 /// One leaf is built from at most this many files' worth of raw rows.
-const MOST_FILES_A_JOB: u64 = 16;
+const MAX_FILES_PER_JOB: u64 = 16;
 /// The bytes that a cell is assumed to take in a job's memory, beside its values. The estimate is generous.
 const CELL_BYTES: u64 = 128;
 /// A cell's values are assumed to take this many times their bytes in a file, which is enough for sketches.
@@ -18,28 +18,28 @@ const CELL_EXPANSION: u64 = 6;
 /// A server gives the cells of one summary a job's memory divided by this.
 const CELLS_SHARE_OF_A_JOB: u64 = 4;
 /// Whatever memory servers have, the cells of one summary are to take no more than so many times a file's bytes.
-const MOST_FILES_OF_CELLS: u64 = 4;
+const MAX_FILES_OF_CELLS: u64 = 4;
 
 /// The roll-ups, and the merges and purges of leaves, that are due among `segments`, which no job has locked.
-pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
-    let View { table, version, policy, .. } = *view;
+pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<UpkeepTask> {
+    let UpkeepContext { table, version, policy, .. } = *context;
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
-    let mut families = BTreeMap::<(Interval, Millis), Vec<&SegmentEntry>>::new();
+    let mut groups = BTreeMap::<(Interval, Millis), Vec<&SegmentEntry>>::new();
     for &segment in segments.iter().filter(|segment| !segment.is_derived()) {
         if let Some((start, days)) = first_days(table, segment)
             && !table.is_frozen(segment, version)
         {
-            families.entry((days, Level::Month.grain().floor(start))).or_default().push(segment);
+            groups.entry((days, Level::Month.grain().floor(start))).or_default().push(segment);
         }
     }
 
     let mut tasks = Vec::new();
-    for ((days, _), family) in families {
-        let task = |kind, segments: &[&SegmentEntry], days| view.task(kind, segments, Work::RollUp { days });
-        let (samples, family): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
-            family.into_iter().partition(|it| it.rolled_up_sample().is_some());
+    for ((days, _), group) in groups {
+        let task = |kind, segments: &[&SegmentEntry], days| context.task(kind, segments, Work::RollUp { days });
+        let (samples, group): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
+            group.into_iter().partition(|it| it.rolled_up_sample().is_some());
         let (leaves, mut raw): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
-            family.into_iter().partition(|segment| segment.is_rolled_up());
+            group.into_iter().partition(|segment| segment.is_rolled_up());
         // Deleted rows are purged first, so that a roll-up which keeps failing does not keep them in their files.
         raw.retain(|segment| !has_tombstones(table, segment));
         // Within an hour the order does not change the cells. So files that are on one server go into one job.
@@ -48,7 +48,7 @@ pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
         });
         let due_days = Interval::new(days.from, days.to.min(table.closing.due_before));
         if let Some(first) = raw.first() {
-            let files = files_a_job(view, days, first);
+            let files = files_per_job(context, days, first);
             let by_file: Vec<_> = runs(&raw, |segment| policy.fill(segment), policy.file.rows).collect();
             for of_an_hour in by_file.chunk_by(|one, next| first_hour(one[0]) == first_hour(next[0])) {
                 let even = of_an_hour.len().div_ceil(of_an_hour.len().div_ceil(files));
@@ -57,13 +57,14 @@ pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
         }
 
         let is_last = table.timeline.children(None, due_days).all(|segment| segment.is_rolled_up());
-        tasks.extend(due_for_samples(view, samples, days, is_last));
+        tasks.extend(due_for_samples(context, samples, days, is_last));
 
-        let (masked, clean): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
+        let (with_tombstones, clean): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
             leaves.into_iter().partition(|leaf| has_tombstones(table, leaf));
-        let purge = |leaf| Task { is_deferred: erase::may_wait(view, leaf), ..task("purge leaf", &[leaf], days) };
-        tasks.extend(masked.into_iter().map(purge));
-        let (of_one_hour, clean) = merges_within_hours(view, clean);
+        let purge =
+            |leaf| UpkeepTask { is_deferred: erase::may_wait(context, leaf), ..task("purge leaf", &[leaf], days) };
+        tasks.extend(with_tombstones.into_iter().map(purge));
+        let (of_one_hour, clean) = merges_within_hours(context, clean);
         tasks.extend(of_one_hour.iter().map(|run| task("merge leaves", run, days)));
         let bytes = |leaf: &SegmentEntry| leaf.file.decoded_bytes;
         let most_bytes = policy.file.bytes / LEAF_SHARE_OF_A_FILE;
@@ -81,29 +82,29 @@ fn first_hour(segment: &SegmentEntry) -> Millis {
 }
 
 /// The share of what one job can build that a leaf takes. A job is safe if its inputs' shares add up to 1 at most.
-fn share_of_a_job(policy: &Policy, leaf: &SegmentEntry) -> f64 {
+fn share_of_a_job(policy: &UpkeepPolicy, leaf: &SegmentEntry) -> f64 {
     let cell_memory = leaf.sections().iter().map(|it| it.rows * CELL_BYTES + it.bytes * CELL_EXPANSION).max();
-    let most_cell_memory = (policy.job_bytes / CELLS_SHARE_OF_A_JOB).min(policy.file.bytes * MOST_FILES_OF_CELLS);
+    let most_cell_memory = (policy.job_bytes / CELLS_SHARE_OF_A_JOB).min(policy.file.bytes * MAX_FILES_OF_CELLS);
     let by_cells = cell_memory.unwrap_or(0) as f64 / most_cell_memory as f64;
     by_cells.max(leaf.file.decoded_bytes as f64 / policy.file.bytes as f64)
 }
 
 /// How many files' worth of one hour's raw rows go into one leaf. The more, the more they shrink, but cells that do not
 /// shrink would outgrow the job. So it goes by the leaves of the same day, and is one while there is none.
-fn files_a_job(&View { table, policy, .. }: &View, days: Interval, raw: &SegmentEntry) -> usize {
+fn files_per_job(&UpkeepContext { table, policy, .. }: &UpkeepContext, days: Interval, raw: &SegmentEntry) -> usize {
     let day = Level::Day.grain().bucket(raw.file.spans.hull().from).intersect(days);
     let leaves = table.leaves(day).filter(|leaf| leaf.rolled_up_sample().is_none());
     let fitting_rows = leaves.map(|leaf| (leaf.rows() as f64 / share_of_a_job(policy, leaf)) as u64).max();
-    (fitting_rows.unwrap_or(0) / policy.file.rows).clamp(1, MOST_FILES_A_JOB) as usize
+    (fitting_rows.unwrap_or(0) / policy.file.rows).clamp(1, MAX_FILES_PER_JOB) as usize
 }
 
 /// The runs of leaves that start in one hour and are to be merged, and the other leaves. A dense hour is rolled up by many
 /// jobs, and their leaves come out about as large as the leaf of the whole hour.
 fn merges_within_hours<'a>(
-    view: &View,
+    context: &UpkeepContext,
     mut leaves: Vec<&'a SegmentEntry>,
 ) -> (Vec<Vec<&'a SegmentEntry>>, Vec<&'a SegmentEntry>) {
-    let View { policy, .. } = *view;
+    let UpkeepContext { policy, .. } = *context;
     let bytes = |leaf: &SegmentEntry| leaf.file.decoded_bytes;
     leaves.sort_by_key(|leaf| (first_hour(leaf), bytes(leaf), leaf.id()));
     let (mut merges, mut others) = (Vec::new(), Vec::new());
@@ -133,16 +134,21 @@ fn has_tombstones(table: &Table, segment: &SegmentEntry) -> bool {
 }
 
 /// Purges and merges the leaves of each sample. Every roll-up adds some, so until the last one they are merged many at a time.
-fn due_for_samples(view: &View, leaves: Vec<&SegmentEntry>, days: Interval, is_last: bool) -> Vec<Task> {
-    let View { table, policy, .. } = *view;
-    let task = |kind, segments: &[&SegmentEntry]| view.task(kind, segments, Work::RollUp { days });
+fn due_for_samples(
+    context: &UpkeepContext,
+    leaves: Vec<&SegmentEntry>,
+    days: Interval,
+    is_last: bool,
+) -> Vec<UpkeepTask> {
+    let UpkeepContext { table, policy, .. } = *context;
+    let task = |kind, segments: &[&SegmentEntry]| context.task(kind, segments, Work::RollUp { days });
     let mut by_sample = BTreeMap::<Option<SummaryId>, Vec<&SegmentEntry>>::new();
     let mut tasks = Vec::new();
     let most_fill = policy.file.rows / 2;
     let fill = |leaf: &SegmentEntry| policy.fill(leaf);
     for leaf in leaves {
         if has_tombstones(table, leaf) {
-            tasks.push(Task { is_deferred: erase::may_wait(view, leaf), ..task("purge sample", &[leaf]) });
+            tasks.push(UpkeepTask { is_deferred: erase::may_wait(context, leaf), ..task("purge sample", &[leaf]) });
         } else if policy.compaction && fill(leaf) < most_fill / 2 {
             by_sample.entry(leaf.rolled_up_sample()).or_default().push(leaf);
         }

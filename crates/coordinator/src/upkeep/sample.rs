@@ -4,7 +4,7 @@
 //! size, and the sparser a level is, the fewer pieces a year of it has. The densest level is attached to raw files, since
 //! writing it again whenever summaries merge would cost too much.
 
-use super::{Task, View, Work, summarise::is_stale};
+use super::{UpkeepContext, UpkeepTask, Work, summarise::is_stale};
 use baton_catalog::{KeptSummary, SegmentEntry, SegmentPiece, Table, TableOp};
 use baton_types::{
     Content, FileId, Interval, Intervals, Millis, SegmentMeta, Summary, SummaryId, Version,
@@ -61,7 +61,7 @@ fn thins_loaded_rows(sample: &KeptSummary, one_in: u32) -> bool {
 }
 
 /// Whether the table gets samples. One that has asked for none gets them once it is too large to be read raw quickly.
-pub(super) fn are_built(View { table, policy, .. }: &View) -> bool {
+pub(super) fn are_built(UpkeepContext { table, policy, .. }: &UpkeepContext) -> bool {
     !table.physical.ladder.is_empty() || table.timeline.rows() >= policy.sample_rows
 }
 
@@ -80,13 +80,13 @@ pub(super) fn is_sample(table: &Table, segment: &SegmentEntry) -> bool {
 }
 
 /// Whether a sample of so many rows is expected to fill at most half a file. The rest is room for what weights add.
-fn fits(View { table, policy, .. }: &View, rows: u64, level: u8) -> bool {
+fn fits(UpkeepContext { table, policy, .. }: &UpkeepContext, rows: u64, level: u8) -> bool {
     rows >> level <= policy.file.rows_like(table.timeline.rows(), table.timeline.bytes()) / 2
 }
 
 /// Whether `host` is the right segment for this sample of its rows to be attached to.
-fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
-    let View { table, policy, .. } = view;
+fn belongs_at(context: &UpkeepContext, host: &Host, sample: &KeptSummary) -> bool {
+    let UpkeepContext { table, policy, .. } = context;
     let level = level_of(sample);
     let one_in = table.sampled_one_in(host.sibling);
     if host.end <= table.sample_kept_from(level) || one_in > 1 && !thins_loaded_rows(sample, one_in) {
@@ -98,49 +98,50 @@ fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
     // The smallest summary has the second level. No level is kept with fewer rows than that has.
     let least_rows = (policy.summary_rows >> (FIRST_LEVEL + LEVEL_STEP)).max(1);
     let takes_it = |above: &Arc<SegmentEntry>| {
-        fits(view, rows_stood_for(table, above), level) && !above.unprofitable.contains(&sample.id)
+        fits(context, rows_stood_for(table, above), level) && !above.unprofitable.contains(&sample.id)
             || table.timeline.has_section(above, sample.id)
     };
     let will_get_a_parent = host.is_raw && host.sibling.parent.is_none();
     host.rows >> level >= least_rows
         && !will_get_a_parent
-        && fits(view, host.rows, level)
+        && fits(context, host.rows, level)
         && !table.timeline.ancestors(host.sibling).any(takes_it)
 }
 
 /// The samples that belong at the segment, and that no job has tried to build there.
-fn missing<'a>(view: &'a View, segment: &'a SegmentEntry) -> impl Iterator<Item = &'a KeptSummary> {
-    let table = view.table;
+fn missing<'a>(context: &'a UpkeepContext, segment: &'a SegmentEntry) -> impl Iterator<Item = &'a KeptSummary> {
+    let table = context.table;
     let host = Host::of(table, segment);
-    let samples = table.physical.samples.iter().take_while(|_| are_built(view));
-    samples.filter(move |sample| belongs_at(view, &host, sample) && !table.has_tried(segment, sample.id))
+    let samples = table.physical.samples.iter().take_while(|_| are_built(context));
+    samples.filter(move |sample| belongs_at(context, &host, sample) && !table.has_tried(segment, sample.id))
 }
 
 /// Whether the segment and all below it have the samples that sparser ones are built from.
-fn is_complete(view: &View, segment: &SegmentEntry) -> bool {
-    missing(view, segment).all(|sample| level_of(sample) == FIRST_LEVEL) && are_children_complete(view, segment)
+fn is_complete(context: &UpkeepContext, segment: &SegmentEntry) -> bool {
+    missing(context, segment).all(|sample| level_of(sample) == FIRST_LEVEL) && are_children_complete(context, segment)
 }
 
-fn are_children_complete(view: &View, segment: &SegmentEntry) -> bool {
-    view.table.timeline.children(Some(segment.id()), Interval::ALL).all(|child| is_complete(view, child))
+fn are_children_complete(context: &UpkeepContext, segment: &SegmentEntry) -> bool {
+    context.table.timeline.children(Some(segment.id()), Interval::ALL).all(|child| is_complete(context, child))
 }
 
 /// Builds the samples that a segment lacks. Children go first, since a sparse level is cheap to build from their dense ones.
-pub(super) fn due(view: &View, host: &SegmentEntry) -> Option<Task> {
-    let samples: Vec<_> = missing(view, host).map(|sample| sample.id).collect();
-    let children = || view.table.timeline.children(Some(host.id()), Interval::ALL);
-    let is_ready =
-        !samples.is_empty() && are_children_complete(view, host) && !children().any(|it| is_stale(view.table, it));
-    is_ready.then(|| Task { is_paced: true, samples, ..view.task("sample", &[host], Work::Sample) })
+pub(super) fn due(context: &UpkeepContext, host: &SegmentEntry) -> Option<UpkeepTask> {
+    let samples: Vec<_> = missing(context, host).map(|sample| sample.id).collect();
+    let children = || context.table.timeline.children(Some(host.id()), Interval::ALL);
+    let is_ready = !samples.is_empty()
+        && are_children_complete(context, host)
+        && !children().any(|it| is_stale(context.table, it));
+    is_ready.then(|| UpkeepTask { is_paced: true, samples, ..context.task("sample", &[host], Work::Sample) })
 }
 
 /// Whether an attachment is a sample that has aged out, that a segment above its host has too, or that is from an earlier
 /// ladder and has been replaced.
-pub(super) fn is_superfluous(view: &View, host: &SegmentEntry, attachment: &SegmentEntry) -> bool {
-    let table = view.table;
+pub(super) fn is_superfluous(context: &UpkeepContext, host: &SegmentEntry, attachment: &SegmentEntry) -> bool {
+    let table = context.table;
     let has_current_samples = || {
         let mut upwards = std::iter::once(host).chain(table.timeline.ancestors(host).map(Arc::as_ref));
-        upwards.all(|segment| missing(view, segment).next().is_none())
+        upwards.all(|segment| missing(context, segment).next().is_none())
     };
     held_by(table, attachment).is_some_and(|sample| {
         host.file.spans.hull().to <= table.sample_kept_from(level_of(sample))
@@ -151,22 +152,22 @@ pub(super) fn is_superfluous(view: &View, host: &SegmentEntry, attachment: &Segm
 
 /// The samples that a new summary above `covers` is made with. If most of its rows still wait for theirs, these are
 /// attached later, at the pace of such work.
-pub(super) fn of_new_summary(view: &View, covers: &[&SegmentEntry]) -> Vec<SummaryId> {
-    let host = Host::above(view.table, covers);
-    let is_ready = |segment: &&&SegmentEntry| !segment.is_summary() || is_complete(view, segment);
+pub(super) fn of_new_summary(context: &UpkeepContext, covers: &[&SegmentEntry]) -> Vec<SummaryId> {
+    let host = Host::above(context.table, covers);
+    let is_ready = |segment: &&&SegmentEntry| !segment.is_summary() || is_complete(context, segment);
     let ready_rows: u64 = covers.iter().filter(is_ready).map(|segment| segment.rows()).sum();
-    if !are_built(view) || 2 * ready_rows < covers.iter().map(|segment| segment.rows()).sum() {
+    if !are_built(context) || 2 * ready_rows < covers.iter().map(|segment| segment.rows()).sum() {
         return Vec::new();
     }
-    view.table.physical.samples.iter().filter(|sample| belongs_at(view, &host, sample)).map(|it| it.id).collect()
+    context.table.physical.samples.iter().filter(|sample| belongs_at(context, &host, sample)).map(|it| it.id).collect()
 }
 
 /// Whether one summary could take over all the samples that these have now.
-pub(super) fn can_be_absorbed(view: &View, summaries: &[&SegmentEntry]) -> bool {
-    let table = view.table;
+pub(super) fn can_be_absorbed(context: &UpkeepContext, summaries: &[&SegmentEntry]) -> bool {
+    let table = context.table;
     let rows = Host::above(table, summaries).rows;
     let attachments = summaries.iter().flat_map(|segment| table.timeline.attachments(segment.id()));
-    attachments.filter_map(|segment| held_by(table, segment)).all(|sample| fits(view, rows, level_of(sample)))
+    attachments.filter_map(|segment| held_by(table, segment)).all(|sample| fits(context, rows, level_of(sample)))
 }
 
 /// Chains the samples so that each method reads its `inputs` once, for its densest level.

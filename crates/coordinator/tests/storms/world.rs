@@ -4,7 +4,7 @@ use baton_catalog::{Catalog, Draft, Holders, Node, Op, Role, SegmentEntry, Table
 use baton_coordinator::{
     Pace,
     members::Members,
-    placement::{Key, Move, Placement},
+    placement::{Move, Placement, SegmentKey},
 };
 use baton_types::{
     Content, FileId, FileRef, Interval, LoadId, NodeId, SegmentMeta, TableId, TableSpec, Version, time::MINUTE,
@@ -137,7 +137,7 @@ impl World {
         for (file, holders) in files.iter().zip(chosen) {
             holders
                 .iter()
-                .for_each(|it| self.placement.unreserve(Key::of(TABLE, file), file.file.bytes, *it, self.now));
+                .for_each(|it| self.placement.unreserve(SegmentKey::of(TABLE, file), file.file.bytes, *it, self.now));
         }
     }
 

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 /// At most this many files wait to be checked. Any more are dropped, and are suspected again when they fail again.
-const MOST_SUSPECTS: usize = 4_096;
+const MAX_SUSPECTS: usize = 4_096;
 /// The timeout for one holder to check, and perhaps restore, one file.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// How often the list of suspects is looked at.
@@ -22,7 +22,7 @@ pub(crate) struct Suspects(Mutex<BTreeSet<(TableId, FileId)>>);
 impl Suspects {
     pub fn add(&self, table: TableId, segments: impl IntoIterator<Item = FileId>) {
         let mut suspects = self.0.lock();
-        let room = MOST_SUSPECTS.saturating_sub(suspects.len());
+        let room = MAX_SUSPECTS.saturating_sub(suspects.len());
         suspects.extend(segments.into_iter().take(room).map(|segment| (table, segment)));
     }
 }

@@ -9,7 +9,7 @@ const OPEN_MARGIN: Millis = 15 * MINUTE;
 
 /// Segments are merged and summarised together only if they have the same scope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Home {
+pub(super) enum MergeScope {
     /// The hour, day or month that starts at `from`.
     Calendar { level: Level, from: Millis, open: bool },
     /// Late or future events from several months.
@@ -18,23 +18,23 @@ pub(super) enum Home {
     Under(FileId),
 }
 
-impl Home {
+impl MergeScope {
     /// The longest closed bucket that the segment fits or, failing that, the shortest open one. A segment fits the bucket that
     /// it starts in unless it sticks out by over a quarter, so whatever is merged within a scope stays in it.
     pub fn of(segment: Interval, now: Millis) -> Self {
         let present = Interval::new(now - OPEN_MARGIN, now + OPEN_MARGIN);
-        let mut home = Self::Scattered;
+        let mut scope = Self::Scattered;
         for level in [Level::Month, Level::Day, Level::Hour] {
             let bucket = level.grain().bucket(segment.from);
             if segment.to > bucket.to + bucket.length() / 4 {
                 break;
             }
-            home = Self::Calendar { level, from: bucket.from, open: bucket.overlaps(present) };
-            if !home.is_open() {
+            scope = Self::Calendar { level, from: bucket.from, open: bucket.overlaps(present) };
+            if !scope.is_open() {
                 break;
             }
         }
-        home
+        scope
     }
 
     /// Whether new segments are likely to arrive in this scope.
