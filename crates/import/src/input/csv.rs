@@ -44,11 +44,11 @@ impl Csv {
     pub fn of(start: &[u8], text: &mut dyn BufRead) -> anyhow::Result<Self> {
         let delimiter = delimiter(start).unwrap_or(DELIMITERS[0]);
         let mut reader = ReaderBuilder::new().delimiter(delimiter).from_reader(text);
-        let mut names = Vec::new();
+        let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
         for (number, name) in (1..).zip(reader.headers().context("line 1")?) {
             // R and pandas leave the name of their row numbers empty.
             let name = if name.is_empty() { format!("column_{number}") } else { name.to_owned() };
-            if names.contains(&name) {
+            if !seen.insert(name.clone()) {
                 bail!("line 1 names {name:?} twice; rename one");
             }
             names.push(name);
