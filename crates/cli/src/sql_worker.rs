@@ -1,4 +1,5 @@
-//! `baton sql-worker`: the process in which a broker runs the SQL that it may have to kill. Only brokers start it.
+//! `baton sql-worker`: the process in which a broker runs the SQL, and reads the files, that it may have to kill.
+//! Only brokers start it.
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -32,7 +33,7 @@ pub fn run() -> ExitCode {
 }
 
 fn serve(limit_memory: fn(usize)) -> ExitCode {
-    match baton_sql::process::serve(limit_memory) {
+    match baton_sql::process::serve(limit_memory, baton_api::http::read_file_in_worker) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: a SQL worker cannot start: {error}");

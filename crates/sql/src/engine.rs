@@ -219,6 +219,12 @@ impl Engine {
         self.workers.plan(move || pg_catalog::answer(question, snapshot)).await
     }
 
+    /// Gives `request` to the [`process::Handler`] of a worker process. Dropping the future kills that process.
+    pub async fn handle_in_worker(&self, request: &[u8]) -> Result<(Vec<u8>, Option<Rows>), QueryError> {
+        let lacking = || QueryError::Unsupported("this engine has no worker processes".into());
+        self.processes.as_ref().ok_or_else(lacking)?.handle(request).await
+    }
+
     /// A `WHERE` clause as a filter that can run where the data is. Its conditions on time stay in it.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
         crate::workers::with_deep_stack(|| self.plans.planner.filter(text, table))

@@ -25,6 +25,7 @@ mod users;
 
 pub use cluster::gauges;
 pub use idempotency::IDEMPOTENCY_KEY;
+pub use infer::read_file_in_worker;
 pub use listen::{Site, serve};
 pub use takeover::keep_taking_over;
 

@@ -5,6 +5,7 @@ use crate::{
     *,
 };
 use arrow_array::{types::Int32Type, *};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_testkit::{ConditionalPuts, Kafka, S3, SchemaRegistry};
 use std::{fs, sync::Arc};
 
@@ -115,4 +116,48 @@ fn a_topic_gives_a_table_that_reads_it() {
     let flags = ["--kafka", &address, "--credentials-file", &credentials, "--avro", "--registry", &registry.url()];
     create("clicks", &[&[0, 0, 0, 0, id as u8, 2, 0xff, 2]], &flags, "__time timestamp, id string");
     wait_for_rows("SELECT * FROM clicks", json!([["1970-01-01T00:00:00.001Z", "ff"]]));
+}
+
+fn infer_over_http(cluster: &Cluster, name: &str, bytes: &[u8], table: Value) -> (u16, Value) {
+    let file = json!({"name": name, "base64": BASE64_STANDARD.encode(bytes)});
+    cluster.post("/v1/infer", &json!({"file": file, "table": table}).to_string())
+}
+
+/// A Parquet file without rows, whose one column lies in 200,000 nested groups. Its footer is in Thrift's compact encoding.
+fn deeply_nested_parquet() -> Vec<u8> {
+    let (group, column) = (b"\x35\x00\x18\x01a\x15\x02\x00", b"\x15\x02\x25\x00\x18\x01a\x00");
+    let (list_of_200_001, no_rows) = (b"\x15\x02\x19\xfc\xc1\x9a\x0c", b"\x16\x00\x19\x0c\x00");
+    let footer = [&list_of_200_001[..], &group.repeat(200_000), column, no_rows].concat();
+    [b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat()
+}
+
+#[test]
+fn a_broker_previews_a_file_and_outlives_crafted_ones() {
+    let cluster = Cluster::start(BATON, &["--query-memory=64MiB", "--no-restart"]);
+    let megabyte = "x".repeat(1 << 20);
+    let repeated =
+        DictionaryArray::new(Int32Array::from(vec![0; 1_000]), Arc::new(StringArray::from(vec![&*megabyte])));
+    let times = Arc::new(TimestampMillisecondArray::from(vec![1; 1_000]));
+    let crafted = [
+        ("deep.parquet", deeply_nested_parquet()),
+        ("repeated.parquet", parquet(vec![("at", times), ("text", Arc::new(repeated))])),
+        ("one-line.csv.gz", gzip(&megabyte).repeat(1_000)),
+    ];
+    for (name, bytes) in crafted {
+        let (status, reply) = infer_over_http(&cluster, name, &bytes, Value::Null);
+        assert_eq!(status, 400, "{name}: {reply}");
+    }
+
+    let (_, reply) = infer_over_http(&cluster, "flights.csv.gz", &gzip(FLIGHTS), Value::Null);
+    assert_eq!(columns(&reply["table"]), "__time timestamp, tail string, delay long");
+    assert_eq!((&reply["tried"]["stored_rows"], &reply["rows"][0][1]), (&json!(2), &json!("N1")));
+
+    // The largest file that is allowed, by a table with a function and an array.
+    let mut table = reply["table"].clone();
+    table["columns"][1] =
+        json!({"name": "tail", "type": "string[]", "from": "none", "as": "ARRAY[LOWER('N') || delay]"});
+    let largest = FLIGHTS.to_owned() + &"2013-01-01 05:00:00,N1,2\n".repeat(670_000);
+    let (_, reply) = infer_over_http(&cluster, "flights.csv", largest.as_bytes(), table);
+    assert_eq!((&reply["tried"]["records"], &reply["rows"][0][1]), (&json!(1_000), &json!(["n2"])), "{reply}");
+    assert!(reply.get("table").is_none());
 }

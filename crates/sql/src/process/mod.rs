@@ -48,6 +48,10 @@ const HEAVY_PERCENT: usize = 60;
 const LIGHT_RUN: Duration = Duration::from_millis(400);
 const HEAVY_RUN: Duration = Duration::from_secs(10);
 
+/// Does work other than SQL in a worker process, such as reading a client's file. The engine passes its request, its reply
+/// and its rows on without looking at them.
+pub type Handler = fn(&[u8]) -> Result<(Vec<u8>, Option<Rows>), QueryError>;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Started with `argument`, it must call [`serve`].
@@ -175,6 +179,13 @@ impl Pool {
     ) -> Result<Option<(pg_catalog::Findings, Rows)>, QueryError> {
         match self.perform(Task::AskCatalog(Cow::Borrowed(question)), &[], Some(snapshot)).await? {
             (Outcome::AskedCatalog(findings), rows) => Ok(findings.zip(rows)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn handle(&self, request: &[u8]) -> Result<(Vec<u8>, Option<Rows>), QueryError> {
+        match self.perform(Task::Handle(Cow::Borrowed(request)), &[], None).await? {
+            (Outcome::Handled(reply), rows) => Ok((reply, rows)),
             _ => Err(unexpected()),
         }
     }

@@ -48,6 +48,8 @@ pub enum Task<'a> {
     Filter(Cow<'a, str>, Arc<TableSpec>),
     Value(Cow<'a, str>, Arc<TableSpec>),
     AskCatalog(Cow<'a, pg_catalog::Question>),
+    /// A request for the worker's [`super::Handler`].
+    Handle(Cow<'a, [u8]>),
 }
 
 /// How a task of the same name ended. The durations are the CPU time that it took.
@@ -63,6 +65,8 @@ pub enum Outcome {
     Valued(Expr),
     /// The frame has the result. `None` says that the query is not one of the catalog.
     AskedCatalog(Option<pg_catalog::Findings>),
+    /// The frame has the handler's rows, if it gave any.
+    Handled(Vec<u8>),
 }
 
 /// Most stand for the method of [`baton_types::Snapshot`] with the same name. Each says what the answer's message is.

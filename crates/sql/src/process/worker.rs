@@ -1,6 +1,9 @@
 //! Inside a worker process: an engine of its own, over a snapshot that asks the broker for everything.
 
-use super::protocol::{self, HEADER_BYTES, Job, Outcome, Request, RowsAnswer, Task};
+use super::{
+    Handler,
+    protocol::{self, HEADER_BYTES, Job, Outcome, Request, RowsAnswer, Task},
+};
 use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
 use async_trait::async_trait;
 use baton_types::{
@@ -26,7 +29,7 @@ const PLAN_CACHE_BYTES: usize = 2 << 20;
 
 /// Runs jobs until the broker goes. `limit_memory` must make the process exit with [`protocol::OUT_OF_MEMORY`] rather
 /// than hold more than so many bytes.
-pub fn serve(limit_memory: fn(usize)) -> io::Result<()> {
+pub fn serve(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
     // That one panic is a refusal of the query, and not a bug to be reported.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -35,7 +38,7 @@ pub fn serve(limit_memory: fn(usize)) -> io::Result<()> {
         }
     }));
     std::thread::Builder::new().name("sql-worker".into()).stack_size(STACK_BYTES).spawn(move || {
-        let served = std::panic::catch_unwind(|| serve_jobs(limit_memory));
+        let served = std::panic::catch_unwind(|| serve_jobs(limit_memory, handler));
         std::process::exit(i32::from(!matches!(served, Ok(Ok(())))));
     })?;
     // This thread only waits for the broker's end of the pipe to close, so that no job outlives its broker.
@@ -45,7 +48,7 @@ pub fn serve(limit_memory: fn(usize)) -> io::Result<()> {
     Ok(())
 }
 
-fn serve_jobs(limit_memory: fn(usize)) -> io::Result<()> {
+fn serve_jobs(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     let from = BufReader::new(File::from(io::stdin().as_fd().try_clone_to_owned()?));
     let to = BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?));
@@ -57,16 +60,19 @@ fn serve_jobs(limit_memory: fn(usize)) -> io::Result<()> {
         let engine = engine
             .get_or_insert_with(|| Engine::with_plan_cache(Limits { query_memory, threads: 0 }, PLAN_CACHE_BYTES));
         let snapshot = Arc::new(BrokerSnapshot { link: link.clone(), now });
-        let ended = runtime.block_on(AssertUnwindSafe(perform(engine, task, snapshot)).catch_unwind());
+        let ended = runtime.block_on(AssertUnwindSafe(perform(engine, handler, task, snapshot)).catch_unwind());
         match ended.unwrap_or_else(|cause| Err(error::panicked(cause))) {
             Ok((outcome, rows)) => link.lock().send(&Request::Done(Ok(outcome)), rows.as_ref())?,
             Err(error) => link.lock().send(&Request::Done(Err(error)), None)?,
         }
+        // The next job may be a heavy one, whose message alone is over this job's limit.
+        limit_memory(isize::MAX as usize);
     }
 }
 
 async fn perform(
     engine: &Engine,
+    handler: Handler,
     task: Task<'_>,
     snapshot: Arc<dyn Snapshot>,
 ) -> Result<(Outcome, Option<Rows>), QueryError> {
@@ -93,6 +99,7 @@ async fn perform(
             let (findings, rows) = engine.ask_catalog(&question, snapshot).await?.unzip();
             (Outcome::AskedCatalog(findings), rows)
         }
+        Task::Handle(request) => handler(&request).map(|(reply, rows)| (Outcome::Handled(reply), rows))?,
         Task::Filter(text, table) => (Outcome::Filtered(engine.filter(&text, &table)?), None),
     })
 }
