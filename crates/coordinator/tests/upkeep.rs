@@ -265,7 +265,8 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
 
 /// The target: 600,000 events/s on 40 partitions, whose summaries have a tenth as many cells in a minute as it has rows.
 /// Jobs catch up after every so many seals. Returns how many files 18 months would be, and the most rewrites of one once files have grown.
-fn files_of_the_densest_stream(seals_at_once: Millis) -> (i64, u8) {
+/// While the limits on their size still grow, at most `fourth_rewrites` files may be rewritten more than three times.
+fn files_of_the_densest_stream(seals_at_once: Millis, fourth_rewrites: usize) -> (i64, u8) {
     const SEAL_SPAN: Millis = 33_333;
     const MEASURED: Millis = DAY / 6;
     let mut world = World { row_bytes: 23, cells: Some((3_800_000, 5_000_000)), ..World::sorted_by(&["n"]) };
@@ -277,7 +278,8 @@ fn files_of_the_densest_stream(seals_at_once: Millis) -> (i64, u8) {
     world.settle(START + 2 * DAY);
     let table = world.table();
     assert_eq!(table.timeline.rows(), world.rows);
-    assert!(table.timeline.iter().all(|segment| segment.rewrites() <= 4));
+    let beyond_three: Vec<_> = table.timeline.iter().map(|it| it.rewrites()).filter(|rewrites| *rewrites > 3).collect();
+    assert!(beyond_three.len() <= fourth_rewrites && beyond_three.iter().all(|it| *it == 4), "{beyond_three:?}");
     // In the first half the table is still too small for its files to grow.
     let later: Vec<_> = table.timeline.iter().filter(|it| it.file.spans.hull().from >= START + MEASURED).collect();
     let in_18_months = |files: usize| files as i64 * 548 * DAY / MEASURED;
@@ -290,13 +292,13 @@ fn files_of_the_densest_stream(seals_at_once: Millis) -> (i64, u8) {
 
 #[test]
 fn eighteen_months_of_the_densest_stream_are_near_a_million_files() {
-    let (files, rewrites) = files_of_the_densest_stream(10);
+    let (files, rewrites) = files_of_the_densest_stream(10, 6);
     assert!(files <= 1_250_000 && rewrites <= 3, "{files} files, {rewrites} rewrites");
 }
 
 #[test]
 fn they_are_so_also_if_all_partitions_seal_together() {
-    let (files, rewrites) = files_of_the_densest_stream(40);
+    let (files, rewrites) = files_of_the_densest_stream(40, 1);
     assert!(files <= 1_250_000 && rewrites <= 2, "{files} files, {rewrites} rewrites");
 }
 
