@@ -1,8 +1,8 @@
-//! Whether a partition still has the records that were read from it, and if not, where the two histories part.
+//! Checks whether a partition still has the records that were read from it and, if not, finds where the log diverged.
 //!
-//! It decides from [`Bookmarks`] and from what the log holds now. Reading resumes only after a bookmark that the log
-//! confirms. Epochs and timestamps can show that a record is new, but never that it was read. The simulation's Kafka
-//! uses this too.
+//! The check compares the reader's [`Bookmarks`] with what the log holds now. Reading resumes only after a bookmark that
+//! the log confirms. Epochs and timestamps can show that a record is new, but never that it was read. The simulation's
+//! Kafka uses this module too.
 
 use crate::LogError;
 use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity};
@@ -34,11 +34,13 @@ impl Record<'_> {
     /// A bookmark for this record and the `earlier` ones.
     pub fn bookmark_after(&self, earlier: Option<Bookmark>) -> Bookmark {
         let mut bookmark = self.bookmark();
-        earlier.into_iter().for_each(|earlier| bookmark.absorb(earlier));
+        if let Some(earlier) = earlier {
+            bookmark.absorb(earlier);
+        }
         bookmark
     }
 
-    /// Whether it certainly is none of the records that `bookmark` stands for.
+    /// Whether this record is certainly none of those that `bookmark` stands for.
     fn contradicts(&self, bookmark: &Bookmark) -> bool {
         self.is_of_another_epoch_than(bookmark)
             || self.timestamp > bookmark.max_timestamp
@@ -56,7 +58,7 @@ pub trait Replay {
     fn replay(&mut self, offsets: Offsets, visit: &mut dyn FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError>;
 }
 
-/// A reader's place in a partition.
+/// How far a reader has come in a partition, and what it read on the way.
 pub struct Place<'a> {
     pub log: LogIdentity,
     /// The first offset that has not been read.
@@ -64,10 +66,10 @@ pub struct Place<'a> {
     pub bookmarks: &'a Bookmarks,
 }
 
-/// What a log that shows no divergence had to show.
+/// On what evidence a log was found not to have diverged.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Evidence {
-    /// It has records that are as they were read, or none had been read.
+    /// The log has records that are as they were read, or none had been read.
     Records,
     /// Retention or compaction has removed all that was read, so a divergence would look the same.
     None,
@@ -93,17 +95,20 @@ pub fn verify(place: &Place, held: &Offsets, partition: &mut dyn Replay) -> Resu
     Err(comparison.common_prefix()?.into_loss(cause, place))
 }
 
-/// The part of the log that is as it was read.
+/// The start of the log, as far as it is the same as what was read.
 pub(crate) struct Common {
-    /// The records before this offset are known to be.
+    /// The records before this offset are known to be the same.
     pub end: Offset,
-    /// Of those records, and of the following ones that may be.
+    /// The bookmarks of those records, and of the following ones that may be the same.
     pub bookmarks: Bookmarks,
 }
 
 impl Common {
+    /// The error for a reader at `place`, which tells the operator what a skip would do.
     pub(crate) fn into_loss(self, cause: &str, place: &Place) -> LogError {
-        let (resume, latest, next) = (self.end, self.bookmarks.end(), place.next);
+        let resume = self.end;
+        let latest = self.bookmarks.end();
+        let next = place.next;
         let reason = if next <= resume {
             format!("{cause}, since offset {next} was read")
         } else if latest <= resume {
@@ -126,6 +131,7 @@ impl Common {
     }
 }
 
+/// One comparison of a reader's bookmarks with a partition that now has the offsets `held`.
 struct Comparison<'a> {
     bookmarks: &'a Bookmarks,
     next: Offset,
@@ -142,7 +148,7 @@ impl Comparison<'_> {
 
     /// Whether the log has a record below `next` that is not the one that was read. A record that is merely absent
     /// proves nothing, since retention or compaction may have removed it. Then the records before it decide.
-    /// `None` if it has none of them.
+    /// Returns `None` if the log has none of the records that were read.
     fn has_other_records(&mut self) -> Result<Option<bool>, LogError> {
         let bookmarks = self.bookmarks.as_slice();
         let Some(last) = bookmarks.last() else { return Ok(Some(false)) };
@@ -157,7 +163,7 @@ impl Comparison<'_> {
         Ok(verdict)
     }
 
-    /// Reads the records of the newest `bookmarks` again, and gives the index of the first whose digest has changed.
+    /// Reads the records of the newest `bookmarks` again, and returns the index of the first whose digest has changed.
     /// A producer that sends its events again can give a bookmark its own record back, but other ones before it.
     fn first_changed(&mut self, bookmarks: &Bookmarks) -> Result<Option<usize>, LogError> {
         let first = bookmarks.reread_from(self.held.start);
@@ -168,7 +174,7 @@ impl Comparison<'_> {
             *so_far = Some(record.bookmark_after(*so_far));
             ControlFlow::Continue(())
         })?;
-        // Another number of records proves nothing. Compaction removes some, and a skip may have passed over others.
+        // A different number of records proves nothing. Compaction removes some, and a skip may have passed over others.
         let has_changed = |(read, found): (&Bookmark, Option<Bookmark>)| {
             found.is_some_and(|found| found.digest.records == read.digest.records && found.digest != read.digest)
         };
@@ -200,9 +206,9 @@ impl Comparison<'_> {
         Ok(intact)
     }
 
-    /// The newest intact bookmark ends what is known. The records after it are in doubt, up to the first that is
-    /// certainly new: they have the leader epoch that was read there, but Kafka uses an epoch twice if its metadata
-    /// goes back too.
+    /// Finds how much of the log is as it was read. All is known to be, up to the newest intact bookmark. The records after
+    /// that are in doubt, up to the first that is certainly new: they have the leader epoch that was read there, but Kafka
+    /// uses an epoch twice if its metadata goes back too.
     fn common_prefix(&mut self) -> Result<Common, LogError> {
         let all = self.bookmarks.as_slice();
         let mut bookmarks = self.intact_bookmarks()?;

@@ -1,4 +1,4 @@
-//! Sends each stream to its log.
+//! The real [`Log`], which passes each call to Kafka or to the built-in log.
 
 use crate::{Log, LogError, Reader, Stream, builtin::client::Client, kafka::Topics};
 use async_trait::async_trait;
@@ -8,6 +8,7 @@ use baton_wire::Transport;
 use bytes::Bytes;
 use std::sync::Arc;
 
+/// A node's connections to the built-in log and to Kafka clusters.
 pub struct Logs {
     builtin: Client,
     kafka: Topics,
@@ -25,7 +26,7 @@ impl Logs {
         self
     }
 
-    /// Bounds what Kafka's readers fetch ahead, together.
+    /// Bounds the bytes that all Kafka readers together fetch ahead.
     pub fn with_kafka_memory(mut self, bytes: u64) -> Self {
         self.kafka.buffers = Budget::new(bytes);
         self

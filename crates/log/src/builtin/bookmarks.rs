@@ -1,13 +1,13 @@
-//! Bookmarks in the built-in log, and where they say that two histories part.
+//! Bookmarks in the built-in log, and how they show where the log has diverged from what was read.
 //!
-//! A run gives an offset to one record only, and no two runs have the same identity. So a run and an offset identify a
-//! record together with all those before it, and neither a hash nor a clock is needed.
+//! Each start of the log node is a *run*. A run gives an offset to one record only, and no two runs have the same identity.
+//! So a run and an offset identify a record together with all those before it, and neither a hash nor a clock is needed.
 
 use crate::divergence::{Common, Place};
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
 use baton_types::Offset;
 
-/// For records up to `offset` that were all appended by the run `writer`.
+/// The bookmark for records up to `offset` that were all appended by the run `writer`.
 pub fn written_by(writer: LogIdentity, offset: Offset) -> Bookmark {
     Bookmark { offset, fingerprint: writer.0, leader_epoch: Some(writer.0 as u32), ..Bookmark::default() }
 }

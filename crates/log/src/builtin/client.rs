@@ -1,4 +1,4 @@
-//! Calls the log node.
+//! The client of the built-in log, which calls the log node.
 
 use super::{bookmarks, format, node::APPEND_BYTES};
 use crate::{Fetched, LogError, Reader, divergence::Place};
@@ -9,12 +9,16 @@ use baton_wire::{AppendLog, Call, FetchLog, LogReply, ReleaseLog, Transport, Tra
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 
+/// The timeout of an append, which may queue behind many others for the disk.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(20);
+/// The timeout of a fetch or a release.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Appends to the built-in log, reads it and releases it.
 #[derive(Clone)]
 pub struct Client {
     pub transport: Arc<dyn Transport>,
+    /// The log node's address, if the cluster has one.
     pub address: Option<String>,
 }
 
@@ -57,8 +61,9 @@ impl Client {
 
 struct BuiltinReader {
     client: Client,
+    /// The next request, which has the reader's offset.
     next: FetchLog,
-    /// Of the records before `next`.
+    /// The bookmarks of the records before that offset.
     bookmarks: Bookmarks,
 }
 
@@ -81,7 +86,9 @@ impl Reader for BuiltinReader {
                 return Err(bookmarks::common_prefix(&place, start, &writers).into_loss(&reason, &place));
             }
         };
-        let (from, mut records) = (self.next.from, Vec::new());
+        let from = self.next.from;
+        let mut records = Vec::new();
+        // The first batch may start before `from`, but a start after it would leave records out.
         let mut sound = next <= from;
         for batch in &batches {
             let unpacked = format::unpack(batch, |record| {
@@ -95,7 +102,8 @@ impl Reader for BuiltinReader {
         if !sound || next < from {
             return Err(LogError::Unavailable("the built-in log gave a malformed reply".into()));
         }
-        (self.next.from, self.next.expected) = (next, Some(log));
+        self.next.from = next;
+        self.next.expected = Some(log);
         let bookmark = records.last().map(|(offset, _)| bookmarks::written_by(writer, *offset));
         if let Some(bookmark) = bookmark {
             self.bookmarks.advance(bookmark);

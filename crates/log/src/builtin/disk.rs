@@ -6,10 +6,10 @@
 //! reserve/BYTES         room for the next snapshot
 //! ```
 //!
-//! Invariant: every group from the newest snapshot's N on exists. Older ones go when nothing in them is needed.
+//! Invariant: every group from the newest snapshot's N on exists. Older groups are deleted when nothing in them is needed.
 //!
-//! So it takes a snapshot to free a full disk, and a snapshot takes room. Appends are therefore written only while a
-//! reserve file holds that room, and a snapshot that does not fit deletes the reserve.
+//! Freeing a full disk therefore takes a snapshot, which itself takes room. So appends are written only while a reserve
+//! file holds that room, and a snapshot that does not fit deletes the reserve.
 
 use super::{
     format,
@@ -34,17 +34,19 @@ const RESERVE_SLACK_BYTES: usize = 256 << 10;
 /// The files last written stay in memory up to this size, as each is wanted by the readers of many partitions.
 const CACHE_BYTES: usize = 64 << 20;
 
+/// The log's files, and the index of what they hold.
 pub struct Disk {
     store: Arc<dyn Store>,
     pub index: Mutex<Index>,
     cache: Mutex<Cache>,
-    /// An estimate from above of the next snapshot's size.
+    /// An upper bound on the next snapshot's size.
     snapshot_bytes: AtomicUsize,
     /// The size of the reserve, or 0 if there may be none. It is locked while a group is written, so that no group
     /// takes the room that was freed for a snapshot.
     reserve_bytes: tokio::sync::Mutex<usize>,
 }
 
+/// The group files that were written last, by their numbers.
 #[derive(Default)]
 struct Cache {
     files: BTreeMap<u64, Bytes>,
@@ -76,7 +78,8 @@ impl Disk {
         for file in paths.iter().filter_map(|path| group_number(path)).filter(|file| *file >= covered) {
             disk.adopt(file).await?;
         }
-        // The last group's write may have been cut short of its sync. A snapshot must not outlive a group that it covers.
+        // A crash may have come before the last group was synced. That is done now, since a snapshot must not outlive a
+        // group that it covers.
         if let Some(last) = paths.iter().rfind(|path| group_number(path) >= Some(covered)) {
             disk.make_durable(last).await?;
         }
@@ -97,12 +100,12 @@ impl Disk {
         Ok(disk)
     }
 
-    /// Creating a file again makes sure that it is.
+    /// Syncs a file that exists, by creating it again.
     async fn make_durable(&self, path: &str) -> Result<(), StoreError> {
         self.create_or_keep(path, self.store.get(path).await?).await
     }
 
-    /// For files whose name says what they hold, so that one from an earlier attempt is as good.
+    /// Creates a file unless it exists. Its name must determine what it holds, so that one from an earlier attempt is as good.
     async fn create_or_keep(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
         match self.store.create(path, bytes).await {
             Err(StoreError::Exists(_)) => Ok(()),
@@ -110,7 +113,7 @@ impl Disk {
         }
     }
 
-    /// Takes in a group that is already on the disk.
+    /// Adds a group that is already on the disk to the index.
     async fn adopt(&self, file: u64) -> Result<(), StoreError> {
         let decoded = format::decode(&self.store.get(&group_path(file)).await?)?;
         let mut index = self.index.lock();
@@ -119,22 +122,26 @@ impl Disk {
             tracing::error!("the log's groups from {} to {whole_from} are missing or unreadable", index.next_file);
             index.lose_files_before(whole_from);
         }
-        decoded.into_iter().for_each(|(group, at)| index.add_file(group, at));
+        if let Some((group, at)) = decoded {
+            index.add_file(group, at);
+        }
         Ok(())
     }
 
-    /// Only one call runs at a time. `Exists` means that an earlier write of unknown outcome had succeeded: it is in
-    /// the index now, and this group must be planned again.
+    /// Durably writes the next group. Only one call may run at a time. `Exists` means that an earlier write of unknown
+    /// outcome had succeeded: that group is in the index now, and this one must be planned again.
     pub async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
         if self.index.lock().previous_run.is_some() {
             self.snapshot().await?;
         }
         let mut reserve_bytes = self.reserve_bytes.lock().await;
         self.grow_reserve(&mut reserve_bytes).await?;
-        let (file, bytes) = (self.index.lock().next_file, format::encode(&group, batches));
+        let file = self.index.lock().next_file;
+        let bytes = format::encode(&group, batches);
         let created = self.store.create(&group_path(file), bytes.clone()).await;
         match created {
             Ok(()) => {
+                // The head is written twice, before and after the batches.
                 let heads = bytes.len() - batches.iter().map(Bytes::len).sum::<usize>();
                 self.snapshot_bytes.fetch_add(heads, Ordering::Relaxed);
                 self.cache.lock().keep(file, bytes);
@@ -146,7 +153,7 @@ impl Disk {
         created
     }
 
-    /// `None` if the batch is damaged or its file is gone.
+    /// Reads one batch. Returns `None` if it is damaged or its file is gone.
     pub async fn read(&self, Stored { batch, file, at }: Stored) -> Result<Option<Bytes>, StoreError> {
         let range = at..at + batch.bytes as usize;
         let is_sound = |bytes: &Bytes| bytes.len() == batch.bytes as usize && format::checksum(bytes) == batch.checksum;
@@ -155,13 +162,15 @@ impl Disk {
         {
             return Ok(Some(bytes));
         }
-        // Only the batch. Readers that have fallen behind drift apart, and each would read every partition's events.
+        // Only the batch is read, not its file. Readers that have fallen behind drift apart, and each would otherwise read
+        // every partition's events.
         match self.store.get_range(&group_path(file), range).await {
             Err(StoreError::NotFound(_)) => Ok(None),
             bytes => Ok(Some(bytes?).filter(is_sound)),
         }
     }
 
+    /// Makes the reserve file large enough for the next snapshot.
     async fn grow_reserve(&self, reserve_bytes: &mut usize) -> Result<(), StoreError> {
         let wanted = (self.snapshot_bytes.load(Ordering::Relaxed) + RESERVE_SLACK_BYTES).next_power_of_two();
         if *reserve_bytes < wanted {
@@ -180,7 +189,7 @@ impl Disk {
         Ok(())
     }
 
-    /// Takes the room of the reserve if it must.
+    /// Writes a snapshot of the index. If that fails, it deletes the reserve and tries again.
     pub async fn snapshot(&self) -> Result<(), StoreError> {
         if self.write_snapshot().await.is_ok() {
             return Ok(());
@@ -201,17 +210,18 @@ impl Disk {
         Ok(())
     }
 
-    /// Deletes what is not needed, and says whether a snapshot would free more. It writes nothing, so it can empty a
-    /// full disk.
+    /// Deletes the files that are not needed, and returns whether a snapshot would free more. It needs no room, so it can
+    /// empty a full disk.
     pub async fn sweep(&self) -> Result<bool, StoreError> {
         let paths = self.store.list(FOLDER).await?;
         let Some(newest) = paths.iter().rfind(|path| snapshot_number(path).is_some()) else { return Ok(true) };
-        let (covered, in_use) = (snapshot_number(newest), self.index.lock().files_in_use());
+        let covered = snapshot_number(newest);
+        let in_use = self.index.lock().files_in_use();
         let unneeded = |path: &&String| match group_number(path) {
             Some(file) => Some(file) < covered && !in_use.contains(&file),
             None => snapshot_number(path).is_some() && *path < newest,
         };
-        // A snapshot whose write failed may show without being durable.
+        // A snapshot whose write failed may be listed without being durable.
         if paths.iter().any(|path| unneeded(&path)) {
             self.make_durable(newest).await?;
         }

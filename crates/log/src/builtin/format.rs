@@ -7,7 +7,8 @@
 //! snapshot  checked(Index), twice
 //! ```
 //!
-//! A head is encoded by [`baton_types::format`], so it starts with its format. What a file holds is written twice, so that damage costs at most the batches that it hits, and names them.
+//! A head is encoded by [`baton_types::format`], so it starts with its format. It says what the file holds, and is written
+//! twice. So damage loses at most the batches that it hits, and the log still knows which those are.
 
 use baton_storage::StoreError;
 use baton_types::format;
@@ -15,12 +16,15 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// The bytes around a head: its length twice, and its checksum.
+const HEAD_FRAME_BYTES: usize = 24;
 const CHECKSUM_SEED: u64 = 1;
 
 pub fn checksum(bytes: &[u8]) -> u64 {
     xxh3_64_with_seed(bytes, CHECKSUM_SEED)
 }
 
+/// Encodes records as one batch.
 pub fn pack(records: &[Bytes]) -> Bytes {
     let mut batch = Vec::with_capacity(records.iter().map(|record| 4 + record.len()).sum());
     for record in records {
@@ -30,7 +34,7 @@ pub fn pack(records: &[Bytes]) -> Bytes {
     batch.into()
 }
 
-/// Hands over each record, and counts them. `None` if this is no batch.
+/// Calls `each` with every record of a batch, and counts them. Returns `None` if the batch is malformed.
 pub fn unpack(mut batch: &[u8], mut each: impl FnMut(&[u8])) -> Option<u32> {
     let mut count = 0;
     while !batch.is_empty() {
@@ -41,7 +45,8 @@ pub fn unpack(mut batch: &[u8], mut each: impl FnMut(&[u8])) -> Option<u32> {
     Some(count)
 }
 
-/// A copy of the records after the first `skip`: at most `count` within `bytes`, but at least one. `batch` must be sound.
+/// A smaller batch with the records after the first `skip`: at most `count` within `bytes`, but at least one. `batch` must
+/// be well formed.
 pub fn excerpt(batch: &[u8], skip: u64, count: u64, bytes: usize) -> Bytes {
     let (mut start, mut end, mut at, mut index) = (0, 0, 0, 0);
     unpack(batch, |record| {
@@ -57,7 +62,7 @@ pub fn excerpt(batch: &[u8], skip: u64, count: u64, bytes: usize) -> Bytes {
     Bytes::copy_from_slice(&batch[start..end])
 }
 
-/// A group file, or without batches a snapshot.
+/// Encodes a group file or, without batches, a snapshot.
 pub fn encode(head: &impl Serialize, batches: &[Bytes]) -> Bytes {
     let head = format::encode(head);
     let length = (head.len() as u64).to_le_bytes();
@@ -78,8 +83,9 @@ pub fn decode<T: DeserializeOwned>(file: &[u8]) -> Result<Option<(T, usize)>, St
     };
     let head = checked_at(0).or_else(|| {
         let length = usize::try_from((&file.last_chunk::<16>()?[..]).get_u64_le()).ok()?;
-        checked_at(file.len().checked_sub(length)?.checked_sub(24)?)
+        checked_at(file.len().checked_sub(length)?.checked_sub(HEAD_FRAME_BYTES)?)
     });
-    let decoded = head.map(|head| format::decode(head).map(|decoded| (decoded, head.len() + 24))).transpose();
+    let decoded =
+        head.map(|head| format::decode(head).map(|decoded| (decoded, head.len() + HEAD_FRAME_BYTES))).transpose();
     decoded.map_err(|error| StoreError::Failed(format!("a file of the log cannot be read: {error}")))
 }

@@ -1,8 +1,9 @@
-//! What the built-in log holds, and where. No I/O. It only ever learns of durable files, so that is all readers see.
+//! The index of what the built-in log holds, and where. It does no I/O. It only ever learns of durable files, so readers
+//! see nothing else.
 //!
-//! Each start of the node is a *run*, with an identity of its own. A reader shows the identity that came with its
+//! Each start of the node is a *run*, with an identity of its own. A reader presents the identity that came with its
 //! offset. If that run is unknown here, or ended below the offset, the disk was wiped or rolled back, and the same
-//! offsets may now name other records. The reader's bookmarks then tell from where (`bookmarks`).
+//! offsets may now name other records. The reader's bookmarks then tell from which offset on (see `bookmarks.rs`).
 
 use super::receipts::{Once, Receipts};
 use baton_catalog::LogIdentity;
@@ -10,15 +11,16 @@ use baton_types::{Offset, Partition, TableId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// A reader that has saved nothing for this many runs is told that the log is lost, and to resume where it is.
+/// How many runs are remembered. A reader that has saved nothing for longer is told that the log is lost, and to resume
+/// where it is.
 const RUNS_KEPT: usize = 4096;
-/// An identity is a random lineage, which lasts as long as the disk, above these bits for the run.
+/// The low bits of an identity, which tell runs apart. The bits above are the *lineage*, a random number for each disk.
 const RUN_BITS: u32 = 48;
 /// Each run's identity is the last one's plus a random number up to this, so that two starts from copies of one disk
 /// differ. A lineage has room for about two million runs.
 const MAX_RANDOM_STEP: u64 = 1 << 28;
 
-/// A partition of a table.
+/// One partition of one table.
 pub type Lane = (TableId, Partition);
 
 /// The head of a group file.
@@ -28,6 +30,7 @@ pub struct Group {
     pub entries: Vec<Entry>,
 }
 
+/// One append in a group.
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
     pub lane: Lane,
@@ -35,6 +38,7 @@ pub struct Entry {
     pub batch: Batch,
 }
 
+/// Describes the records of one append.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Batch {
     pub first: Offset,
@@ -49,6 +53,7 @@ impl Batch {
     }
 }
 
+/// A batch, with the number of its group file and the byte at which it starts there.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Stored {
     pub batch: Batch,
@@ -56,6 +61,7 @@ pub struct Stored {
     pub at: usize,
 }
 
+/// Why the log cannot be read from some offset.
 pub enum Loss {
     /// The records from the offset that was asked for up to `resume` are gone.
     Gap { resume: Offset },
@@ -69,12 +75,15 @@ pub struct Located {
     pub batches: Vec<Stored>,
 }
 
+/// The log's whole state but for its records. A snapshot stores it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Index {
+    /// The number of the next group file.
     pub next_file: u64,
+    /// The identity of the current run.
     pub run: LogIdentity,
     pub receipts: Receipts,
-    /// The runs whose offsets still mean what they did. Ascending.
+    /// The runs whose offsets still mean what they did, in ascending order.
     runs: VecDeque<LogIdentity>,
     lanes: BTreeMap<Lane, LaneIndex>,
     /// The run before `run`, for as long as no snapshot has made `run` durable. Nothing is appended meanwhile.
@@ -84,12 +93,12 @@ pub struct Index {
 
 #[derive(Default, Serialize, Deserialize)]
 struct LaneIndex {
-    /// Ascending. There is a gap only where a file was lost.
+    /// The batches in the order of their offsets. There is a gap only where a file was lost.
     batches: VecDeque<Stored>,
     end: Offset,
     /// The runs that have appended here, and where each began.
     runs: VecDeque<(LogIdentity, Offset)>,
-    /// The highest offset that a reader has asked for in this run, and rightly so.
+    /// The highest offset that a reader has asked for in this run, if its identity was accepted.
     #[serde(skip)]
     asked: Offset,
 }
@@ -99,6 +108,7 @@ impl LaneIndex {
         self.batches.front().map_or(self.end, |stored| stored.batch.first)
     }
 
+    /// The offset at which the partition ended when `run` did.
     fn end_of(&self, run: LogIdentity) -> Offset {
         let later = self.runs.partition_point(|(earlier, _)| earlier.0 <= run.0);
         self.runs.get(later).map_or(self.end, |(_, began)| *began)
@@ -116,6 +126,7 @@ impl LaneIndex {
 }
 
 impl Index {
+    /// Starts a run with a new identity, which is higher than all earlier ones of this disk.
     pub fn begin_run(&mut self, random: u64) {
         self.previous_run = self.runs.back().copied().filter(|last| *last == self.run);
         let last = if self.run.0 == 0 { random >> RUN_BITS << RUN_BITS } else { self.run.0 };
@@ -124,12 +135,12 @@ impl Index {
         self.runs.drain(..self.runs.len().saturating_sub(RUNS_KEPT));
     }
 
-    /// What readers are given with their offsets. A run that a crash could forget would look like a loss to them.
+    /// The identity that readers are given with their offsets. A run that a crash could forget would look like a loss to them.
     pub fn durable_run(&self) -> LogIdentity {
         self.previous_run.unwrap_or(self.run)
     }
 
-    /// Takes in the next file, whose batches start at byte `at`.
+    /// Adds the next group file, whose batches start at byte `at`.
     pub fn add_file(&mut self, group: Group, mut at: usize) {
         self.run.0 = self.run.0.max(group.run.0);
         for Entry { lane, once, batch } in group.entries {
@@ -141,13 +152,17 @@ impl Index {
             if batch.records > 0 {
                 lane.batches.push_back(Stored { batch, file: self.next_file, at });
             }
-            (lane.end, at) = (batch.end(), at + batch.bytes as usize);
-            once.into_iter().for_each(|once| self.receipts.note(once, batch.first..batch.end()));
+            lane.end = batch.end();
+            at += batch.bytes as usize;
+            if let Some(once) = once {
+                self.receipts.note(once, batch.first..batch.end());
+            }
         }
         self.next_file += 1;
     }
 
-    /// Goes on at `file`. Nobody knows whose records the files before it held, so every reader must hear of it.
+    /// Goes on at `file`, after earlier files were lost. Nobody knows whose records those held, so all runs are forgotten,
+    /// which reports the loss to every reader.
     pub fn lose_files_before(&mut self, file: u64) {
         self.runs.clear();
         self.next_file = file;
@@ -157,7 +172,8 @@ impl Index {
         self.lanes.get(&lane).map_or(Offset(0), |lane| lane.end)
     }
 
-    /// The consecutive batches from the one that holds `from`, until they pass `bytes` or their writer changes. None at the end.
+    /// The consecutive batches from the one that holds `from`, until they pass `bytes` or their writer changes. There are
+    /// none if `from` is the partition's end.
     pub fn locate(
         &mut self,
         lane: Lane,
@@ -176,12 +192,14 @@ impl Index {
         let writer = lane.writer_of(from);
         let writer_end = lane.end_of(writer);
         lane.asked = lane.asked.max(from);
-        let (mut found, mut next) = (Vec::new(), from);
+        let mut found = Vec::new();
+        let mut next = from;
         for stored in lane.batches.range(lane.batches.partition_point(|stored| stored.batch.end() <= from)..) {
             if stored.batch.first > next || stored.batch.first >= writer_end || bytes == 0 {
                 break;
             }
-            (next, bytes) = (stored.batch.end(), bytes.saturating_sub(stored.batch.bytes as usize));
+            next = stored.batch.end();
+            bytes = bytes.saturating_sub(stored.batch.bytes as usize);
             found.push(*stored);
         }
         if found.is_empty() && from < lane.end {
@@ -191,8 +209,8 @@ impl Index {
         Ok(Located { writer, batches: found })
     }
 
-    /// A release that was meant for a lost history must not delete records of this one, so it counts only as far as
-    /// a reader of this one has come.
+    /// Forgets the batches that end by `before`. A release that was meant for a log which has since been lost must not delete
+    /// this one's records, so it counts only as far as a reader of this log has come.
     pub fn release(&mut self, lane: Lane, before: Offset) {
         let Some(lane) = self.lanes.get_mut(&lane) else { return };
         let before = if before.0 == u64::MAX { before } else { before.min(lane.asked) };

@@ -1,6 +1,7 @@
 //! The built-in log: one node with one disk. It survives kills and the loss of power, but not the loss of that disk.
 //!
-//! The appends that wait together, of all partitions, become one write-once file, so there are no torn tails.
+//! The appends that wait together, of all partitions, become one *group*: a file that is written once, so no file is ever
+//! left half appended.
 //! `format` has the files' bytes, `index` knows what is where, `disk` writes, recovers and deletes files, `node` answers
 //! requests, and `client` makes them.
 

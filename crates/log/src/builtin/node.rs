@@ -19,37 +19,40 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-/// The largest append.
+/// The most bytes in one append.
 pub const APPEND_BYTES: usize = 128 << 20;
-/// Of the appends that wait for the disk. Further ones are refused.
+/// The most bytes of appends that wait for the disk. Further appends are refused.
 const QUEUE_BYTES: usize = 2 * APPEND_BYTES;
-/// What an append counts for in the queue beyond its records.
+/// The bytes that an append counts for in the queue beside its records, so that tiny appends are bounded too.
 const APPEND_OVERHEAD: usize = 1024;
 /// A group ends with the batch that passes this size.
 const GROUP_BYTES: usize = 16 << 20;
-/// Of the batches that are being read for fetches. Further fetches wait.
+/// The most bytes of batches that are being read for fetches. Further fetches wait.
 const READING_BYTES: u64 = 128 << 20;
 /// The least time from one group to the next. It bounds the number of files.
 const GROUP_PACE: Duration = Duration::from_millis(4);
+/// How long a fetch at the end of a partition waits for new records.
 const LONG_POLL: Duration = Duration::from_millis(100);
-/// Also bounds how much a restart must read.
+/// How often unneeded files are deleted and a snapshot is written. This also bounds how much a restart must read.
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 
 /// A failed append is reported for this long, unless a later one succeeds.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 
+/// The log role, which serves the built-in log from its own disk.
 pub struct LogNode {
     disk: Disk,
-    /// Bounded by `room`.
+    /// The appends that wait for their group. `room` bounds their bytes.
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
     reading: Budget,
+    /// Wakes the fetches that wait for new records.
     grown: watch::Sender<()>,
     /// Why the latest group could not be written, and when that was.
     failure: Mutex<Option<(StoreError, Instant)>>,
 }
 
-/// The inner error is final.
+/// The reply to an append. The outer error may pass. The inner one is final, and is sent to the client as text.
 type Outcome = Result<Result<Offsets, String>, CallError>;
 
 struct Queued {
@@ -66,9 +69,10 @@ struct Append {
 }
 
 impl LogNode {
-    /// `store` is the node's own disk.
+    /// Recovers the log from `store`, which is the node's own disk, and starts serving it.
     pub async fn start(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
-        let (disk, (queue, queued)) = (Disk::recover(&*env, store).await?, mpsc::unbounded_channel());
+        let disk = Disk::recover(&*env, store).await?;
+        let (queue, queued) = mpsc::unbounded_channel();
         let node = Arc::new(Self {
             disk,
             queue,
@@ -103,16 +107,19 @@ impl LogNode {
         };
         let _room = self.room.clone().try_acquire_many_owned((batch.len() + APPEND_OVERHEAD) as u32);
         let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
-        let (lane, (reply, replied)) = ((table, partition), oneshot::channel());
+        let lane = (table, partition);
+        let (reply, replied) = oneshot::channel();
         let once = once.map(|(producer, sequence)| Once::new(lane, &producer, sequence));
         _ = self.queue.send(Queued { append: Append { lane, once, records, batch }, reply, _room });
         replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
     }
 
+    /// Writes the queued appends in groups, and replies to each once its group is durable.
     async fn commit_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Queued>) {
         while let Some(first) = queue.recv().await {
-            let (next_at, mut bytes, mut waiting) =
-                (Instant::now() + GROUP_PACE, first.append.batch.len(), vec![first]);
+            let next_at = Instant::now() + GROUP_PACE;
+            let mut bytes = first.append.batch.len();
+            let mut waiting = vec![first];
             while bytes < GROUP_BYTES
                 && let Ok(queued) = queue.try_recv()
             {
@@ -121,7 +128,9 @@ impl LogNode {
             }
             let (outcomes, written) = loop {
                 let (group, batches, outcomes) = plan(&self.disk.index.lock(), waiting.iter().map(|it| &it.append));
-                match if batches.is_empty() { Ok(()) } else { self.write(group, &batches).await } {
+                let written = if batches.is_empty() { Ok(()) } else { self.write(group, &batches).await };
+                match written {
+                    // An earlier group turns out to have been written, so this one needs other offsets.
                     Err(StoreError::Exists(_)) => {}
                     written => break (outcomes, written.map_err(failed)),
                 }
@@ -135,7 +144,9 @@ impl LogNode {
     }
 
     async fn fetch(&self, FetchLog { table, partition, from, expected }: FetchLog) -> Result<LogReply, CallError> {
-        let (lane, until, mut grown) = ((table, partition), Instant::now() + LONG_POLL, self.grown.subscribe());
+        let lane = (table, partition);
+        let until = Instant::now() + LONG_POLL;
+        let mut grown = self.grown.subscribe();
         let (log, end, Located { writer, batches: mut located }) = loop {
             let (log, end, located) = {
                 let mut index = self.disk.index.lock();
@@ -153,7 +164,7 @@ impl LogNode {
                 Ok(located) => break (log, end, located),
             }
         };
-        // Whole batches that fit one fetch, or else an excerpt from the first.
+        // The reply has as many whole batches as fit one fetch. If not even the first does, it has an excerpt from that.
         let (mut bytes, mut records) = (0, 0);
         let fitting = located.iter().take_while(|stored| {
             bytes += stored.batch.bytes as usize;
@@ -203,12 +214,17 @@ impl LogNode {
     }
 }
 
-/// Gives offsets to the appends that are new. The outcomes hold once the group is durable.
+/// Gives offsets to the appends that are new. Returns the group's head, its batches, and each append's outcome, which holds
+/// once the group is durable.
 fn plan<'a>(
     index: &Index,
     appends: impl Iterator<Item = &'a Append>,
 ) -> (Group, Vec<Bytes>, Vec<Result<Offsets, String>>) {
-    let (mut entries, mut batches, mut ends, mut planned) = (Vec::new(), Vec::new(), BTreeMap::new(), BTreeMap::new());
+    let mut entries = Vec::new();
+    let mut batches = Vec::new();
+    // The partitions' ends and the receipts, as the earlier appends of this group have changed them.
+    let mut ends = BTreeMap::new();
+    let mut planned = BTreeMap::new();
     let outcomes = appends.map(|&Append { lane, once, records, batch: ref bytes }| {
         let seen = |once| planned.get(&once).cloned().map_or_else(|| index.receipts.seen(once), Seen::At);
         match once.map_or(Seen::Never, seen) {
@@ -219,7 +235,9 @@ fn plan<'a>(
                 let batch =
                     Batch { first: *end, records, bytes: bytes.len() as u32, checksum: format::checksum(bytes) };
                 *end = batch.end();
-                planned.extend(once.map(|once| (once, batch.first..batch.end())));
+                if let Some(once) = once {
+                    planned.insert(once, batch.first..batch.end());
+                }
                 entries.push(Entry { lane, once, batch });
                 batches.push(bytes.clone());
                 Ok(batch.first..batch.end())

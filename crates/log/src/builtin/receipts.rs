@@ -1,4 +1,4 @@
-//! What makes appends idempotent: the offsets that each recent producer and sequence got.
+//! Makes appends idempotent, by keeping a *receipt* for each recent one: the offsets that its producer and sequence got.
 
 use super::index::Lane;
 use baton_types::Offsets;
@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 /// At least this many of the newest appends are remembered, and at most twice as many.
 const RECEIPTS: usize = if cfg!(test) { 4 } else { 1 << 17 };
 
-/// A producer in one partition, by a hash, and its sequence number.
+/// Identifies one append: a hash of its partition and producer, and its sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Once(u128, u64);
 
@@ -19,15 +19,16 @@ impl Once {
     }
 }
 
+/// What is known of whether an append has been made before.
 #[derive(Debug, PartialEq)]
 pub enum Seen {
     Never,
     At(Offsets),
-    /// It may have been appended. To append it again could count it twice.
+    /// The append may have been made. Making it again could count its events twice.
     TooLongAgo,
 }
 
-/// Both have two generations, the newer first. When that is full, the older is dropped.
+/// The receipts of recent appends. Each field has two generations, the newer first. When the newer is full, the older is dropped.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Receipts {
     offsets: [BTreeMap<Once, Offsets>; 2],

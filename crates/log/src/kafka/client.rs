@@ -1,4 +1,4 @@
-//! A librdkafka client that tells us what it would otherwise hide: that it has connected anew, or was refused.
+//! A librdkafka client that reports what the library would otherwise hide: that it has connected anew, or was refused.
 
 use super::native::text;
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ const NO_ERROR: RDKafkaRespErr = RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR;
 
 pub type Client = rdkafka::client::Client<Connections>;
 
-/// What has become of a client's attempts to connect. librdkafka's callbacks keep it up to date.
+/// The results of a client's attempts to connect. librdkafka's callbacks keep them up to date.
 #[derive(Default)]
 pub struct Connections {
     established: AtomicU64,
@@ -30,7 +30,7 @@ pub struct Connections {
 
 #[derive(Clone)]
 enum ConnectFailure {
-    /// SASL or TLS failed, which waiting will not mend.
+    /// SASL or TLS failed, which waiting will not put right.
     Credentials(String),
     Other(String),
 }
@@ -38,7 +38,7 @@ enum ConnectFailure {
 impl ClientContext for Connections {}
 
 impl Connections {
-    /// How many there have been. It rises before anything is received on a new connection.
+    /// How many connections the client has made. The count rises before anything is received on a new connection.
     pub fn established(&self) -> u64 {
         self.established.load(SeqCst)
     }
@@ -48,12 +48,12 @@ impl Connections {
 #[derive(Clone)]
 pub struct Connector {
     pub servers: String,
-    /// For librdkafka: the operator's, and then the table's own.
+    /// The properties for librdkafka: first the operator's, and then the table's own.
     pub properties: Vec<(String, String)>,
 }
 
 impl Connector {
-    /// `settings` override the operator's properties, and later ones override earlier ones.
+    /// Makes a client. `settings` override the operator's properties, and later settings override earlier ones.
     pub fn connect(&self, settings: &[(&str, &str)]) -> Result<Client, String> {
         let mut config = ClientConfig::new();
         config.set("bootstrap.servers", &self.servers).set("client.id", "baton");
@@ -62,7 +62,7 @@ impl Connector {
         config.extend(self.properties.iter().cloned());
         config.extend(settings.iter().map(|&(key, value)| (key.into(), value.into())));
         connect(&config).map_err(|error| match error {
-            // Its own text has the value, which may be a password.
+            // The error's own text has the property's value, which may be a password.
             KafkaError::ClientConfig(_, _, key, _) => format!("the property {key} will not do"),
             other => other.to_string(),
         })
@@ -86,7 +86,8 @@ pub fn poll(client: &Client) {
     unsafe { rd_kafka_poll(client.native_ptr(), 0) };
 }
 
-/// A request only ever times out. The reason is in what became of the client's attempts to connect.
+/// Words a failed request for an operator. librdkafka only ever reports a timeout, so this adds why the client last
+/// failed to connect.
 pub fn explain(client: &Client, error: impl Display) -> String {
     poll(client);
     match client.context().failure.lock().clone() {
@@ -145,7 +146,7 @@ unsafe extern "C" fn on_error(client: *mut rd_kafka_t, code: c_int, reason: *con
     *connections.failure.lock() = Some(match RDKafkaRespErr::try_from(code) {
         Ok(RD_KAFKA_RESP_ERR__AUTHENTICATION | RD_KAFKA_RESP_ERR__SSL) => ConnectFailure::Credentials(reason),
         Ok(RD_KAFKA_RESP_ERR__TRANSPORT | RD_KAFKA_RESP_ERR__RESOLVE) => ConnectFailure::Other(reason),
-        // Such as "all brokers are down", which follows the error that says why.
+        // Other errors, such as "all brokers are down", follow the one that says why, and must not replace it.
         _ => return,
     });
 }

@@ -24,17 +24,20 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
+/// The timeout of one request to Kafka.
 pub const TIMEOUT: Duration = Duration::from_secs(3);
-/// The threads for calls that wait for Kafka. Each broker has its share, so that a dead one cannot take them all.
+/// How many threads may wait for one Kafka cluster. Each broker has its share, so that a dead one cannot take them all.
 const WAITING_THREADS: usize = 32;
+/// A broker's share of those threads is at least this, however many brokers there are.
 const LEAST_THREADS_PER_BROKER: usize = 2;
 
+/// The properties of every client that fetches records. The operator cannot override them.
 const CONSUMER_SETTINGS: &[(&str, &str)] = &[
     ("isolation.level", "read_committed"),
     ("auto.offset.reset", "error"),
     ("enable.auto.commit", "false"),
     ("enable.auto.offset.store", "false"),
-    // The only way to learn of the transaction markers and aborted records at a partition's end.
+    // This is the only way to learn of the transaction markers and aborted records at a partition's end.
     ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
     ("fetch.min.bytes", "262144"),
@@ -45,18 +48,19 @@ const CONSUMER_SETTINGS: &[(&str, &str)] = &[
     ("queued.max.messages.kbytes", "4096"),
     ("queued.min.messages", "40000"),
 ];
-/// These take the place of the above in a shared client. Its partitions have no turn at the memory for fetching ahead.
+/// The smaller buffers of a shared client, whose partitions reserve no memory for fetching ahead (see `prefetch.rs`).
 const SHARED_SETTINGS: &[(&str, &str)] =
     &[("fetch.max.bytes", "4194304"), ("max.partition.fetch.bytes", "262144"), ("queued.max.messages.kbytes", "512")];
 
+/// This process's clients of one Kafka cluster.
 pub struct Cluster {
     pub connector: Connector,
     pub describer: Describer,
     /// The client that asks for offsets, and when it was made.
     offsets_client: Mutex<Option<(Arc<Client>, Instant)>>,
-    /// A client reads a partition at only one position, so there are several if a partition has several readers.
+    /// The shared clients. One reads a partition at only one position, so there are several if a partition has several readers.
     shared: Mutex<Vec<Weak<SharedClient>>>,
-    /// By broker.
+    /// Each broker's share of the waiting threads, by its id.
     threads: Mutex<BTreeMap<i32, Arc<Semaphore>>>,
 }
 
@@ -65,7 +69,7 @@ struct SharedClient {
     partitions: Mutex<BTreeSet<(String, Partition)>>,
 }
 
-/// One partition's place in a shared client.
+/// One partition's use of a shared client. No other reader can read the partition through that client until this is dropped.
 struct Seat {
     shared: Arc<SharedClient>,
     partition: (String, Partition),
@@ -77,9 +81,9 @@ impl Drop for Seat {
     }
 }
 
-/// Dropping it waits for librdkafka.
+/// A consumer of one partition, on a client of its own or a shared one. Dropping it blocks until librdkafka has stopped it.
 pub struct Consumer {
-    /// It comes first, since it must have stopped before its seat is free.
+    /// This field is dropped first, since the consumer must have stopped before another reader can take its place.
     native: PartitionConsumer,
     seat: Option<Seat>,
 }
@@ -106,8 +110,13 @@ impl DerefMut for Consumer {
 
 impl Cluster {
     pub fn new(connector: Connector) -> Self {
-        let (offsets_client, shared, threads) = Default::default();
-        Self { describer: Describer::start(connector.clone()), connector, offsets_client, shared, threads }
+        Self {
+            describer: Describer::start(connector.clone()),
+            connector,
+            offsets_client: Mutex::default(),
+            shared: Mutex::default(),
+            threads: Mutex::default(),
+        }
     }
 
     /// Runs `work`, which may wait for the broker `leader`, on one of that broker's threads.
@@ -128,6 +137,7 @@ impl Cluster {
         Ok(Consumer { native: PartitionConsumer::new(seat.shared.client.clone(), topic, partition)?, seat: Some(seat) })
     }
 
+    /// Finds a shared client that does not read this partition yet, or makes one.
     fn seat(&self, partition: (String, Partition)) -> Result<Seat, String> {
         let mut all = self.shared.lock();
         all.retain(|shared| shared.strong_count() > 0);
@@ -174,7 +184,8 @@ impl Cluster {
             none => none.insert((Arc::new(self.connector.connect(&[])?), Instant::now())).0.clone(),
         };
         held(&client, topic, partition).inspect_err(|_| {
-            // What it has learned of the cluster may be out of date. But a dead broker must not cost a client for each call.
+            // The client is replaced, since what it knows of the cluster may be out of date. A new one is kept, so that a dead
+            // broker does not cost a client for each call.
             self.offsets_client.lock().take_if(|(kept, made)| Arc::ptr_eq(kept, &client) && made.elapsed() > TIMEOUT);
         })
     }
@@ -189,6 +200,7 @@ pub fn held(client: &Client, topic: &str, partition: Partition) -> Result<Offset
     }
 }
 
+/// Runs `work` on a thread that may block, and passes on its panic.
 pub async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(done) => done,

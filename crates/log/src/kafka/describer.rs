@@ -1,4 +1,4 @@
-//! Asks one Kafka cluster what its topics are. The questions that arrive during one request share the next.
+//! Asks one Kafka cluster for its topics' ids and partitions. The questions that arrive during one request share the next.
 
 use super::{
     client::{self, Client, Connector},
@@ -21,7 +21,7 @@ struct Question {
     answer: oneshot::Sender<Result<Description, String>>,
 }
 
-/// Its thread ends when it is dropped.
+/// Describes topics on a thread of its own, which ends when this is dropped.
 pub struct Describer {
     questions: Sender<Question>,
     brokers: Arc<AtomicUsize>,
@@ -29,27 +29,28 @@ pub struct Describer {
 
 impl Describer {
     pub fn start(connector: Connector) -> Self {
-        let ((questions, asked), brokers) = (channel(), Arc::<AtomicUsize>::default());
+        let (questions, asked) = channel();
+        let brokers = Arc::<AtomicUsize>::default();
         let count = brokers.clone();
         thread::spawn(move || answer_all(&connector, &asked, &count));
         Self { questions, brokers }
     }
 
-    /// The answer to a request that is sent after this call begins.
+    /// Describes a topic. The answer is from a request that was sent after this call began, which readers rely on.
     pub async fn describe(&self, topic: &str) -> Result<Description, String> {
         let (answer, answered) = oneshot::channel();
         _ = self.questions.send(Question { topic: topic.into(), answer });
         answered.await.unwrap_or_else(|_| Err("the thread that describes topics has ended".into()))
     }
 
-    /// How many the cluster had when it was last connected to.
+    /// How many brokers the cluster had when it was last connected to.
     pub fn brokers(&self) -> usize {
         self.brokers.load(Relaxed)
     }
 }
 
 fn answer_all(connector: &Connector, asked: &Receiver<Question>, brokers: &AtomicUsize) {
-    // It is made anew after a failure, so that nothing which it has learned of the cluster can stay out of date.
+    // The connection is made anew after a failure, so that nothing which it has learned of the cluster can stay out of date.
     let mut kept = None;
     while let Ok(first) = asked.recv() {
         let questions: Vec<_> = [first].into_iter().chain(asked.try_iter()).collect();
@@ -64,7 +65,7 @@ fn answer_all(connector: &Connector, asked: &Receiver<Question>, brokers: &Atomi
                     _ = answer.send(found.unwrap_or_else(|| Err("it did not describe the topic".into())));
                 }
             }
-            // A failure vouches for nothing, so all who have waited for it may share it, rather than fail in turn.
+            // A failure confirms nothing, so even the questions that came during the request may share it, rather than fail in turn.
             Err(why) => {
                 for question in questions.into_iter().chain(asked.try_iter()) {
                     _ = question.answer.send(Err(why.clone()));
@@ -76,7 +77,7 @@ fn answer_all(connector: &Connector, asked: &Receiver<Question>, brokers: &Atomi
 
 struct Connection {
     client: Client,
-    /// In the order in which they are asked. Those that were slow to answer move to the back.
+    /// The brokers, in the order in which they are asked. Those that were slow to answer move to the back.
     brokers: Vec<i32>,
 }
 
@@ -86,7 +87,7 @@ impl Connection {
         let metadata =
             client.fetch_metadata(Some(any_topic), TIMEOUT).map_err(|error| client::explain(&client, error))?;
         let mut brokers: Vec<_> = metadata.brokers().iter().map(|broker| broker.id()).collect();
-        // Start with the one that has just answered, which also spreads the nodes' questions over the brokers.
+        // The broker that has just answered goes first, which also spreads the nodes' questions over the brokers.
         let first = brokers.iter().position(|id| *id == metadata.orig_broker_id()).unwrap_or(0);
         brokers.rotate_left(first);
         Ok(Self { client, brokers })

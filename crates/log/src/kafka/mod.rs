@@ -1,6 +1,6 @@
 //! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
 //!
-//! `reader` decides what can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
+//! `reader` decides which records can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
 //! `cluster` and `describer` have what readers share, and `prefetch` bounds their memory. `client` and `native` hold the
 //! unsafe calls.
 
@@ -32,13 +32,16 @@ use topic::Topic;
 /// A topic is forgotten when nobody has used it for this long, and a cluster's connections close with its last topic.
 const UNUSED: Duration = Duration::from_secs(120);
 
-/// By servers, credentials and name, with the time of the last use. Tables with other credentials share no connections.
+/// Topics by their servers, credentials and name, each with the time of its last use. Tables with different credentials
+/// share no connections.
 type Known = BTreeMap<((String, Credentials), String), (Arc<Topic>, Instant)>;
 
+/// All the Kafka topics that this process uses.
 pub struct Topics {
     known: Mutex<Known>,
+    /// The operator's properties for librdkafka.
     pub properties: Vec<(String, String)>,
-    /// For what all the readers have fetched ahead.
+    /// The memory for what all the readers have fetched ahead.
     pub buffers: Budget,
 }
 
@@ -50,7 +53,9 @@ impl Default for Topics {
 
 impl Topics {
     fn get(&self, KafkaTopic { servers, name, credentials, .. }: &KafkaTopic) -> Arc<Topic> {
-        let (mut topics, now, login) = (self.known.lock(), Instant::now(), (servers.clone(), credentials.clone()));
+        let mut topics = self.known.lock();
+        let now = Instant::now();
+        let login = (servers.clone(), credentials.clone());
         topics.retain(|_, (topic, used)| now - *used < UNUSED || Arc::strong_count(topic) > 1);
         let cluster = topics.iter().find(|((its, _), _)| *its == login).map(|(_, (topic, _))| topic.cluster.clone());
         let (topic, used) = topics.entry((login, name.clone())).or_insert_with(|| {
@@ -67,7 +72,8 @@ impl Topics {
     }
 
     pub async fn offsets_at(&self, topic: &KafkaTopic, time: Option<Millis>) -> Result<Vec<Offset>, LogError> {
-        let (topic, partitions) = (self.get(topic), self.partitions(topic).await?);
+        let partitions = self.partitions(topic).await?;
+        let topic = self.get(topic);
         let ask = move || topic.cluster.offsets_at(&topic.name, partitions, time).map_err(|why| topic.unavailable(why));
         cluster::off_the_runtime(ask).await
     }

@@ -16,8 +16,10 @@ use std::{
 
 /// When a broker has not described a topic after this long, the next one is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// How many records one call to librdkafka takes. Taking them in bulk shares the cost of its locks.
 const RECORDS_A_CALL: usize = 512;
 
+/// One thing that a consumer has received.
 pub enum Item<'a> {
     Record(Record<'a>, Message<'a>),
     /// Every committed record before this offset has been given.
@@ -54,6 +56,7 @@ impl Message<'_> {
     }
 }
 
+/// An error that librdkafka has put in a partition's stream of records.
 pub struct Failure {
     code: RDKafkaRespErr,
     /// For damage that the client found, the first offset of the batch.
@@ -62,7 +65,7 @@ pub struct Failure {
 }
 
 impl Failure {
-    /// A batch fails its checksum or cannot be decompressed, or the broker cannot find its way through its own file.
+    /// Whether a batch fails its checksum or cannot be decompressed, or the broker cannot read its own file.
     pub fn is_damage(&self) -> bool {
         use RDKafkaRespErr::*;
         [RD_KAFKA_RESP_ERR__BAD_MSG, RD_KAFKA_RESP_ERR__BAD_COMPRESSION, RD_KAFKA_RESP_ERR_INVALID_MSG]
@@ -76,6 +79,7 @@ impl Failure {
     }
 }
 
+/// librdkafka's low-level consumer of one partition, which belongs to no consumer group.
 pub struct PartitionConsumer {
     pub client: Arc<Client>,
     topic: *mut rd_kafka_topic_t,
@@ -87,7 +91,7 @@ pub struct PartitionConsumer {
 unsafe impl Send for PartitionConsumer {}
 
 impl PartitionConsumer {
-    /// It fetches nothing before [`Self::seek`].
+    /// Makes a consumer, which fetches nothing before [`Self::seek`].
     pub fn new(client: Arc<Client>, topic: &str, partition: Partition) -> Result<Self, String> {
         let name = CString::new(topic).map_err(|error| error.to_string())?;
         // SAFETY: the client and the name are alive. `Self` destroys the topic before the client.
@@ -113,7 +117,7 @@ impl PartitionConsumer {
         }
     }
 
-    /// Hands over some of what has arrived, without waiting. Says whether there may be more.
+    /// Calls `each` with some of what has arrived, without waiting. Returns whether there may be more.
     pub fn take(&mut self, mut each: impl FnMut(Item)) -> bool {
         let mut messages = [ptr::null_mut(); RECORDS_A_CALL];
         // SAFETY: the topic is alive, and `messages` has the room that we state.
@@ -169,9 +173,10 @@ impl Drop for PartitionConsumer {
     }
 }
 
+/// What Kafka says about a topic.
 #[derive(Clone)]
 pub struct Description {
-    /// From the topic's id. Zero with brokers older than Kafka 2.8.
+    /// The identity is made from the topic's id. It is zero with brokers older than Kafka 2.8.
     pub identity: LogIdentity,
     /// The id of each partition's leader, or [`NO_LEADER`].
     pub leaders: Arc<[i32]>,
@@ -185,7 +190,7 @@ impl Description {
     }
 }
 
-/// By the topic's name.
+/// Each topic's description, or Kafka's reason for giving none, by the topic's name.
 pub type Descriptions = BTreeMap<String, Result<Description, String>>;
 
 /// Asks the `brokers` in turn, each without waiting long for those before it, and takes the first answer. Also returns
@@ -279,7 +284,7 @@ unsafe fn description_of(topic: *const rd_kafka_TopicDescription_t) -> Result<De
     }
 }
 
-/// Of this thread's last call.
+/// The error of this thread's last call to librdkafka.
 fn last_error() -> String {
     // SAFETY: librdkafka's descriptions of errors are C strings that outlive this call.
     unsafe { text(rd_kafka_err2str(rd_kafka_last_error())) }

@@ -1,14 +1,14 @@
 //! Shares the memory for librdkafka's queues among the partitions that can fill them.
 //!
 //! A consumer with a backlog fetches ahead until its queue is full, so hundreds of them would take gigabytes. One that
-//! keeps up has only what arrived in the last moment. So a consumer needs a *turn* while it has a backlog or nobody
-//! empties it, and is closed if it cannot have one. While there are turns enough for all, nobody waits.
+//! keeps up has only what arrived in the last moment. So a consumer needs a *turn*, which is a reservation of memory, while it
+//! has a backlog or nobody empties it. It is closed if it cannot have one. While there is memory for all, nobody waits.
 
 use baton_types::{Budget, Reservation};
 use futures::{FutureExt, future::BoxFuture};
 use std::time::{Duration, Instant};
 
-/// A full queue with its bookkeeping, one more reply from Kafka, and the fetch that is made of them.
+/// The memory of one turn: a full queue with its bookkeeping, one more reply from Kafka, and the fetch that is made of them.
 const TURN_BYTES: u64 = 16 << 20;
 /// While memory is short, a turn ends after this long. Opening a consumer again takes a small share of that.
 const TURN_LENGTH: Duration = Duration::from_secs(2);
@@ -16,8 +16,9 @@ const TURN_LENGTH: Duration = Duration::from_secs(2);
 /// One reader's claim on the memory.
 pub struct Prefetch {
     budget: Budget,
+    /// The reader's turn, and when it began.
     turn: Option<(Reservation, Instant)>,
-    /// Its place in the queue, which it keeps from one wait to the next.
+    /// The reader's place in the queue for a turn, which it keeps from one wait to the next.
     queued: Option<BoxFuture<'static, Reservation>>,
 }
 
@@ -43,7 +44,7 @@ impl Prefetch {
         match &self.turn {
             None => self.turn = self.budget.try_reserve(TURN_BYTES).map(|reservation| (reservation, Instant::now())),
             Some((_, since)) if since.elapsed() > TURN_LENGTH && self.budget.available() < TURN_BYTES => {
-                self.turn = None
+                self.turn = None;
             }
             Some(_) => {}
         }
@@ -58,6 +59,7 @@ impl Prefetch {
         self.queued = None;
     }
 
+    /// Whether the reader has had its turn for longer than [`TURN_LENGTH`].
     pub fn has_had_its_time(&self) -> bool {
         self.turn.as_ref().is_some_and(|(_, since)| since.elapsed() > TURN_LENGTH)
     }

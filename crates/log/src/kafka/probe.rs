@@ -1,4 +1,5 @@
-//! Reads parts of a partition outside the stream of events: to compare them with bookmarks, or to size up damage.
+//! Reads some of a partition's records apart from the stream of events: to compare them with bookmarks, or to find how far
+//! damage reaches.
 
 use super::{
     cluster::TIMEOUT,
@@ -16,10 +17,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Between two looks at what has arrived, while nothing has.
+/// The pause between two looks at what has arrived, while nothing has.
 const POLL_PAUSE: Duration = Duration::from_millis(2);
 
-/// It moves the consumer, which must be put back afterwards.
+/// Reads with a borrowed consumer. It moves the consumer's position, so the owner must seek afterwards.
 pub struct Probe<'a> {
     pub topic: &'a Topic,
     pub consumer: &'a mut PartitionConsumer,
@@ -33,7 +34,8 @@ impl Probe<'_> {
         mut visit: impl FnMut(Record) -> ControlFlow<()>,
     ) -> Result<Option<Failure>, LogError> {
         self.consumer.seek(from).map_err(|why| self.topic.unavailable(why))?;
-        let (mut outcome, mut last_arrival) = (None, Instant::now());
+        let mut outcome = None;
+        let mut last_arrival = Instant::now();
         while last_arrival.elapsed() < TIMEOUT {
             let more = self.consumer.take(|item| {
                 last_arrival = Instant::now();
@@ -63,7 +65,8 @@ impl Probe<'_> {
 
     /// The first offset after the damaged batch at the start of `offsets`. `None` if a second reading finds no damage.
     ///
-    /// The client does not say where a damaged batch ends. But Kafka answers a fetch with the batch that has the offset.
+    /// The client does not say where a damaged batch ends. But Kafka answers a fetch with the whole batch that has the offset,
+    /// so this searches for the first offset whose fetch does not meet the same damage.
     pub fn end_of_damage(&mut self, offsets: Offsets) -> Result<Option<Offset>, LogError> {
         let Some(damage) = self.damage_at(offsets.start)? else { return Ok(None) };
         // Invariant: `inside` is in the batch, and `beyond` is not. Steps double until they overshoot, and then halve.
@@ -71,7 +74,8 @@ impl Probe<'_> {
         while inside + 1 < beyond {
             let offset = inside + step.min((beyond - inside) / 2);
             if self.damage_at(Offset(offset))?.is_some_and(|other| other.is_same_damage_as(&damage)) {
-                (inside, step) = (offset, step.saturating_mul(2));
+                inside = offset;
+                step = step.saturating_mul(2);
             } else {
                 beyond = offset;
             }

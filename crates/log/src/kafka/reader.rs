@@ -1,4 +1,4 @@
-//! Reads one partition, in a task of its own.
+//! Reads one Kafka partition, in a task of its own.
 //!
 //! librdkafka carries on at the same offset when a topic is deleted and made again, or when a broker comes back with
 //! other records there, and it skips what it cannot decompress. So there are three rules:
@@ -34,8 +34,9 @@ use tokio::{
 
 /// How often a reader that keeps up collects what has arrived. Collecting in bulk is what makes a record cheap.
 const PACE: Duration = Duration::from_millis(50);
-/// The same, while nothing arrives.
+/// How often a reader looks for records while none arrive.
 const IDLE_PACE: Duration = Duration::from_millis(100);
+/// The pause after a fetch has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// After this long without records, the partition's leader is asked for its end. librdkafka waits for a dead leader in
 /// silence, which would look like a lag of zero.
@@ -46,21 +47,23 @@ const IDLE_DESCRIPTION_AGE: Duration = Duration::from_secs(1);
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// A fetch of this size says that its consumer has a backlog, or so many events that it soon could.
 const BUSY_BYTES: usize = 512 << 10;
-/// A reader that has waited this long for memory says so.
+/// A reader that has waited this long for memory fails the fetch, so that the operator sees why it is not reading.
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader that starts more offsets than this before the partition's end takes a client of its own.
 const LARGEST_SHARED_BACKLOG: u64 = 2_000;
-/// So does one that gets a fetch of this size.
+/// A reader that gets a fetch of this size takes a client of its own too.
 const LARGEST_SHARED_FETCH_BYTES: usize = 192 << 10;
-/// It keeps that client until its fetches have been smaller than this for [`OWN_CLIENT_LINGER`].
+/// A reader keeps its own client until its fetches have been smaller than this for [`OWN_CLIENT_LINGER`].
 const QUIET_FETCH_BYTES: usize = 16 << 10;
+/// It is long enough that a short lull does not cost a new client.
 const OWN_CLIENT_LINGER: Duration = Duration::from_secs(5);
 
+/// The handle of a reader's task. Cancelling a fetch loses nothing, since its result waits here for the next call.
 pub struct KafkaReader {
     topic: Arc<Topic>,
     /// The task fetches only on demand, so no records pile up here.
     demands: mpsc::Sender<()>,
-    /// The answer to a demand is still to be received.
+    /// Whether the answer to a demand is still to be received.
     has_asked: bool,
     fetched: mpsc::Receiver<Result<Fetched, LogError>>,
 }
@@ -79,6 +82,7 @@ impl Reader for KafkaReader {
     }
 }
 
+/// Starts a task that reads from the position `at`, and ends when the returned reader is dropped.
 pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, buffers: Budget) -> KafkaReader {
     let topic = at.topic.clone();
     let (demands, demanded) = mpsc::channel(1);
@@ -107,6 +111,7 @@ async fn keep_pace(pace: Duration) {
     }
 }
 
+/// The state of a reader's task.
 struct Cursor {
     at: Position,
     with_envelopes: bool,
@@ -116,9 +121,9 @@ struct Cursor {
     /// The broker that led the partition when the topic was last described.
     leader: i32,
     session: Option<Session>,
-    /// Until then it does not use the shared client.
+    /// The reader does not use the shared client until this time.
     own_client_until: Instant,
-    /// Of the next fetch. It is zero while more is waiting.
+    /// The pace of the next fetch. It is zero while more records are waiting.
     pace: Duration,
     prefetch: Prefetch,
     /// A loss is final for this reader, even if the log later grows past `next` again.
@@ -132,15 +137,16 @@ struct Arrived {
     payloads: Vec<u8>,
     /// Each record's offset, and where its payload ends.
     ends: Vec<(Offset, usize)>,
-    /// `None` if they are not wanted.
+    /// The records' envelopes, or `None` if they are not wanted.
     envelopes: Option<Vec<Envelope>>,
     envelope_bytes: usize,
-    /// For all the records.
+    /// The bookmark that stands for all the records.
     bookmark: Option<Bookmark>,
     /// What came after the records. All that follows it is dropped.
     interruption: Option<Interruption>,
 }
 
+/// A reason to verify the log before any further record is handed on.
 enum Interruption {
     Failure(Failure),
     LeaderEpoch(Option<u32>),
@@ -178,6 +184,7 @@ impl Arrived {
 }
 
 impl Cursor {
+    /// Answers each demand with one fetch.
     async fn run(mut self, mut demanded: mpsc::Receiver<()>, hand_on: mpsc::Sender<Result<Fetched, LogError>>) {
         loop {
             match timeout(STALLED_AFTER, demanded.recv()).await {
@@ -197,6 +204,7 @@ impl Cursor {
         }
     }
 
+    /// Fetches once, and then keeps or closes the consumer.
     async fn advance(&mut self) -> Result<Fetched, LogError> {
         if let Some(loss) = &self.loss {
             return Err(loss.clone());
@@ -215,12 +223,13 @@ impl Cursor {
         fetched
     }
 
-    /// After a fetch: a consumer that is busy goes on only with a client of its own and a turn. A quiet one needs neither.
+    /// Decides after a fetch how to go on. A busy consumer needs a client of its own and a turn, and a quiet one neither.
     async fn settle(&mut self, fetched: &Fetched) {
         let Some((is_shared, end)) = self.session.as_ref().map(|it| (it.consumer.is_shared(), it.end)) else { return };
         let bytes: usize = fetched.records.iter().map(|(_, record)| record.len()).sum();
         let is_busy = bytes >= BUSY_BYTES || fetched.records.len() >= FETCH_RECORDS;
-        if is_busy || bytes >= if is_shared { LARGEST_SHARED_FETCH_BYTES } else { QUIET_FETCH_BYTES } {
+        let own_client_bytes = if is_shared { LARGEST_SHARED_FETCH_BYTES } else { QUIET_FETCH_BYTES };
+        if is_busy || bytes >= own_client_bytes {
             self.want_own_client();
         }
         let has_caught_up = self.at.next >= end;
@@ -242,20 +251,22 @@ impl Cursor {
         Instant::now() < self.own_client_until
     }
 
-    /// A record that waits in a shared client keeps the whole of Kafka's reply in memory, so no turn would cover it.
+    /// Closes the consumer unless it has a turn. A shared one is always closed: a record that waits in a shared client keeps
+    /// the whole of Kafka's reply in memory, which no turn would cover.
     async fn close_unless_its_turn(&mut self) {
         if self.session.as_ref().is_some_and(|it| it.consumer.is_shared() || !self.prefetch.keep_turn()) {
             self.close().await;
         }
     }
 
-    /// The next fetch opens a new consumer at `next`, and verifies the log as after any other interruption.
+    /// Closes the consumer. The next fetch opens a new one at `next`, and verifies the log as after any other interruption.
     async fn close(&mut self) {
         if let Some(session) = self.session.take() {
             self.blocking(move |_| drop(session)).await;
         }
     }
 
+    /// Runs `work`, which may wait for the partition's leader, on one of that broker's threads.
     fn blocking<T: Send + 'static, F: FnOnce(&Position) -> T + Send + 'static>(
         &self,
         work: F,
@@ -264,6 +275,7 @@ impl Cursor {
         async move { cluster.blocking(leader, move || work(&at)).await }
     }
 
+    /// Opens a consumer at `next`: on a shared client if little is waiting, and otherwise on its own, once it has a turn.
     async fn open(&mut self, log: LogIdentity) -> Result<Session, LogError> {
         let backlog = self.blocking(Position::committed).await?.end.0.saturating_sub(self.at.next.0);
         let is_shared = backlog <= LARGEST_SHARED_BACKLOG && !self.wants_own_client();
@@ -280,6 +292,7 @@ impl Cursor {
         opened
     }
 
+    /// Collects what has arrived, and hands it on by the three rules at the top of this file.
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
         keep_pace(std::mem::replace(&mut self.pace, IDLE_PACE)).await;
         let session = match self.session.take() {
@@ -287,7 +300,7 @@ impl Cursor {
             None => {
                 let topic = self.confirm(Duration::ZERO).await?;
                 if self.at.partition.0 >= topic.partitions() && self.at.next == Offset(0) {
-                    // It has no events until it is added to the topic.
+                    // The partition has no events until it is added to the topic.
                     return Ok(self.hand_on(topic.identity, Arrived::default(), self.at.next));
                 }
                 self.open(topic.identity).await?
@@ -299,7 +312,8 @@ impl Cursor {
         if has_reconnected {
             arrived = Arrived { next: self.at.next, ..Arrived::default() };
         }
-        let (is_empty, interruption) = (arrived.next == self.at.next, arrived.interruption.take());
+        let is_empty = arrived.next == self.at.next;
+        let interruption = arrived.interruption.take();
         let is_idle = is_empty && interruption.is_none() && !has_reconnected;
         let is_check_due = is_idle && session.last_heard.elapsed() >= IDLE_CHECK_AFTER;
         let age = if is_idle && !is_check_due { IDLE_DESCRIPTION_AGE } else { Duration::ZERO };
@@ -351,15 +365,21 @@ impl Cursor {
         Ok(fetched)
     }
 
+    /// Moves the reader's position past what has arrived, and returns that as a fetch.
     fn hand_on(&mut self, log: LogIdentity, arrived: Arrived, end: Offset) -> Fetched {
-        let (mut payloads, mut start) = (Bytes::from(arrived.payloads), 0);
-        let split = |(offset, end)| (offset, payloads.split_to(end - std::mem::replace(&mut start, end)));
-        let records: Vec<_> = arrived.ends.into_iter().map(split).collect();
+        let mut payloads = Bytes::from(arrived.payloads);
+        let mut records = Vec::with_capacity(arrived.ends.len());
+        let mut payload_start = 0;
+        for (offset, payload_end) in arrived.ends {
+            records.push((offset, payloads.split_to(payload_end - payload_start)));
+            payload_start = payload_end;
+        }
         let bookmark = arrived.bookmark;
         if let Some(bookmark) = bookmark {
             self.at.bookmarks.push(bookmark);
         }
-        let offsets = std::mem::replace(&mut self.at.next, arrived.next)..arrived.next;
+        let offsets = self.at.next..arrived.next;
+        self.at.next = arrived.next;
         Fetched {
             log,
             offsets,
@@ -375,10 +395,11 @@ impl Cursor {
         let is_another = |topic: &Description| self.expected.is_some_and(|expected| expected != topic.identity);
         let mut topic = self.at.topic.describe(age).await?;
         if is_another(&topic) && !age.is_zero() {
-            // An earlier answer may be of the topic before ours.
+            // A cached description may be of an older topic with the same name.
             topic = self.at.topic.describe(Duration::ZERO).await?;
         }
-        let (log, is_another) = (topic.identity, is_another(&topic));
+        let log = topic.identity;
+        let is_another = is_another(&topic);
         self.leader = topic.leaders.get(self.at.partition.0 as usize).copied().unwrap_or(NO_LEADER);
         if is_another {
             let mut reason = format!(

@@ -1,4 +1,4 @@
-//! A few of a topic's latest records, as an ingester would read them.
+//! Samples a few of a topic's latest records, as an ingester would read them.
 
 use super::{cluster::off_the_runtime, reader, session::Position, topic::Topic};
 use crate::{LogError, Reader};
@@ -12,11 +12,13 @@ use std::{
 
 /// Of the partitions that have records, this many are read.
 const MAX_PARTITIONS: usize = 4;
-/// For finding those partitions, and again for reading each. An open transaction can hide a partition's end for good.
+/// The timeout for finding those partitions, and again for reading each. An open transaction can hide a partition's end for good.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// About `count` of the topic's latest records, in equal shares from a few partitions.
 pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {
-    let (asked, partitions) = (topic.clone(), topic.describe(Duration::ZERO).await?.partitions());
+    let partitions = topic.describe(Duration::ZERO).await?.partitions();
+    let asked = topic.clone();
     let filled = off_the_runtime(move || filled(&asked, partitions)).await.map_err(|why| topic.unavailable(why))?;
     let share = count / filled.len().max(1);
     let readers: Vec<_> = filled
@@ -42,6 +44,7 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<(Bytes, Envel
     Ok(records)
 }
 
+/// The first few partitions that have records, each with the offsets that it holds.
 fn filled(topic: &Topic, partitions: u32) -> Result<Vec<(Partition, Offsets)>, String> {
     let started = Instant::now();
     let partitions = (0..partitions).map(Partition);

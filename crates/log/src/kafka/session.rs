@@ -1,4 +1,4 @@
-//! Puts a consumer at an offset, once the log is seen to go on from there. Everything here waits for Kafka.
+//! Puts a consumer at an offset, once the log is seen to go on from there. Everything here blocks while it waits for Kafka.
 
 use super::{
     cluster::{self, Consumer},
@@ -21,6 +21,7 @@ pub struct Session {
     pub connections: u64,
     /// Where the partition ended when its leader was last asked.
     pub end: Offset,
+    /// When the partition's leader last gave records or answered.
     pub last_heard: Instant,
     pub evidence: Evidence,
 }
@@ -31,23 +32,25 @@ impl Session {
     }
 }
 
-/// Where a reader is.
+/// Where a reader is in its partition.
 #[derive(Clone)]
 pub struct Position {
     pub topic: Arc<Topic>,
     pub partition: Partition,
     /// The first offset that has not been handed on.
     pub next: Offset,
-    /// Of the records before `next`.
+    /// The bookmarks of the records before `next`.
     pub bookmarks: Bookmarks,
 }
 
 impl Position {
+    /// Opens a consumer at this position.
     pub fn open(&self, is_shared: bool, log: LogIdentity) -> Result<Session, LogError> {
         let Topic { cluster, name, .. } = &*self.topic;
-        let consumer = match is_shared {
-            true => cluster.shared_consumer(name, self.partition),
-            false => cluster.own_consumer(name, self.partition),
+        let consumer = if is_shared {
+            cluster.shared_consumer(name, self.partition)
+        } else {
+            cluster.own_consumer(name, self.partition)
         };
         self.verify(consumer.map_err(|why| self.topic.unavailable(why))?, log)
     }
@@ -71,7 +74,7 @@ impl Position {
         self.topic.cluster.held(&self.topic.name, self.partition).map_err(|why| self.topic.unavailable(why))
     }
 
-    /// The same, through the consumer's own connection if it has one.
+    /// Like [`Self::committed`], but through the consumer's own connection if it has one.
     fn committed_by(&self, consumer: &Consumer) -> Result<Offsets, LogError> {
         if consumer.is_shared() {
             return self.committed();
@@ -91,7 +94,7 @@ impl Position {
         held.map_err(|why| self.topic.unavailable(why))
     }
 
-    /// For a consumer that has had no records for a while.
+    /// Checks a consumer that has had no records for a while: the leader must answer, and the partition must not have shrunk.
     pub fn check_idle(&self, session: Session, log: LogIdentity) -> Result<Session, LogError> {
         let end = self.committed_by(&session.consumer)?.end;
         if end < self.next {

@@ -9,10 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// A topic, with its last description.
 pub struct Topic {
     pub cluster: Arc<Cluster>,
     pub name: String,
-    /// When it was last asked for with success, and the answer.
+    /// When a description was last asked for with success, and the answer.
     last: Mutex<Option<(Instant, Description)>>,
 }
 
@@ -21,16 +22,18 @@ impl Topic {
         Self { cluster, name: name.into(), last: Mutex::default() }
     }
 
-    /// The answer to a question that was asked after this call began, or less than `age` before.
+    /// Describes the topic, by a request that was sent after this call began or less than `age` before.
     pub async fn describe(&self, age: Duration) -> Result<Description, LogError> {
         if let Some((_, description)) = self.last.lock().as_ref().filter(|(asked, _)| asked.elapsed() < age) {
             return Ok(description.clone());
         }
-        let (asked, answer) = (Instant::now(), self.cluster.describer.describe(&self.name).await);
+        let asked = Instant::now();
+        let answer = self.cluster.describer.describe(&self.name).await;
         *self.last.lock() = answer.clone().ok().map(|description| (asked, description));
         answer.map_err(|why| self.unavailable(why))
     }
 
+    /// An error that may pass, which names the topic and its cluster.
     pub fn unavailable(&self, why: impl Display) -> LogError {
         let servers = &self.cluster.connector.servers;
         LogError::Unavailable(format!("cannot read the topic {} from Kafka at {servers}: {why}", self.name))
