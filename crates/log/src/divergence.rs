@@ -59,7 +59,7 @@ pub trait Replay {
 }
 
 /// How far a reader has come in a partition, and what it read on the way.
-pub struct Place<'a> {
+pub struct ReadPosition<'a> {
     pub log: LogIdentity,
     /// The first offset that has not been read.
     pub next: Offset,
@@ -75,9 +75,9 @@ pub enum Evidence {
     None,
 }
 
-/// Fails with [`LogError::Lost`] unless reading can go on at `place`, in a partition that now has the offsets `held`.
-pub fn verify(place: &Place, held: &Offsets, partition: &mut dyn Replay) -> Result<Evidence, LogError> {
-    let Place { log, next, bookmarks } = *place;
+/// Fails with [`LogError::Lost`] unless reading can go on at `position`, in a partition that now has the offsets `held`.
+pub fn verify(position: &ReadPosition, held: &Offsets, partition: &mut dyn Replay) -> Result<Evidence, LogError> {
+    let ReadPosition { log, next, bookmarks } = *position;
     let mut comparison = Comparison { bookmarks, next, held: held.clone(), partition };
     if next < held.start {
         let reason = format!("Kafka has deleted offsets {next} to {}, which had not been read", held.start);
@@ -92,23 +92,23 @@ pub fn verify(place: &Place, held: &Offsets, partition: &mut dyn Replay) -> Resu
     }
     let cause =
         "Kafka's log has diverged, as after an unclean leader election or the loss of writes that were not synced";
-    Err(comparison.common_prefix()?.into_loss(cause, place))
+    Err(comparison.common_prefix()?.into_loss(cause, position))
 }
 
 /// The start of the log, as far as it is the same as what was read.
-pub(crate) struct Common {
+pub(crate) struct CommonPrefix {
     /// The records before this offset are known to be the same.
     pub end: Offset,
     /// The bookmarks of those records, and of the following ones that may be the same.
     pub bookmarks: Bookmarks,
 }
 
-impl Common {
-    /// The error for a reader at `place`, which tells the operator what a skip would do.
-    pub(crate) fn into_loss(self, cause: &str, place: &Place) -> LogError {
+impl CommonPrefix {
+    /// The error for a reader at `position`, which tells the operator what a skip would do.
+    pub(crate) fn into_loss(self, cause: &str, position: &ReadPosition) -> LogError {
         let resume = self.end;
         let latest = self.bookmarks.end();
-        let next = place.next;
+        let next = position.next;
         let reason = if next <= resume {
             format!("{cause}, since offset {next} was read")
         } else if latest <= resume {
@@ -127,7 +127,7 @@ impl Common {
                  over them, so they may be missed"
             )
         };
-        LogError::Lost { reason, resume, log: place.log, bookmarks: self.bookmarks, is_expired: false }
+        LogError::Lost { reason, resume, log: position.log, bookmarks: self.bookmarks, is_expired: false }
     }
 }
 
@@ -209,7 +209,7 @@ impl Comparison<'_> {
     /// Finds how much of the log is as it was read. All is known to be, up to the newest intact bookmark. The records after
     /// that are in doubt, up to the first that is certainly new: they have the leader epoch that was read there, but Kafka
     /// uses an epoch twice if its metadata goes back too.
-    fn common_prefix(&mut self) -> Result<Common, LogError> {
+    fn common_prefix(&mut self) -> Result<CommonPrefix, LogError> {
         let all = self.bookmarks.as_slice();
         let mut bookmarks = self.intact_bookmarks()?;
         let end = bookmarks.end().max(self.held.start);
@@ -223,7 +223,7 @@ impl Comparison<'_> {
             ControlFlow::Continue(())
         })?;
         bookmarks.append(in_doubt);
-        Ok(Common { end, bookmarks })
+        Ok(CommonPrefix { end, bookmarks })
     }
 }
 
@@ -278,11 +278,11 @@ mod tests {
             bookmarks.push(ten.iter().fold(None, |earlier, record| Some(record.bookmark_after(earlier))).unwrap());
         }
         let (log, held) = (LogIdentity(1), Offset(held.start)..Offset(held.end));
-        let error = verify(&Place { log, next: Offset(103), bookmarks: &bookmarks }, &held, &mut now).err()?;
+        let error = verify(&ReadPosition { log, next: Offset(103), bookmarks: &bookmarks }, &held, &mut now).err()?;
         let LogError::Lost { reason, resume, bookmarks, .. } = error else { panic!("{error}") };
         let latest = resume.max(bookmarks.end());
         for next in [resume, latest] {
-            verify(&Place { log, next, bookmarks: &bookmarks.before(next) }, &held, &mut now).unwrap();
+            verify(&ReadPosition { log, next, bookmarks: &bookmarks.before(next) }, &held, &mut now).unwrap();
         }
         assert_eq!(reason.contains("twice"), resume < latest);
         Some((resume.0, latest.0))
@@ -346,8 +346,8 @@ mod tests {
 
     #[test]
     fn a_reader_that_has_read_no_record_resumes_at_the_start() {
-        let place = Place { log: LogIdentity(1), next: Offset(500), bookmarks: &Bookmarks::default() };
-        let found = verify(&place, &(Offset(0)..Offset(100)), &mut as_read());
+        let position = ReadPosition { log: LogIdentity(1), next: Offset(500), bookmarks: &Bookmarks::default() };
+        let found = verify(&position, &(Offset(0)..Offset(100)), &mut as_read());
         assert!(matches!(found, Err(LogError::Lost { resume: Offset(0), .. })), "{found:?}");
     }
 }

@@ -3,7 +3,7 @@
 //! Each start of the log node is a *run*. A run gives an offset to one record only, and no two runs have the same identity.
 //! So a run and an offset identify a record together with all those before it, and neither a hash nor a clock is needed.
 
-use crate::divergence::{Common, Place};
+use crate::divergence::{CommonPrefix, ReadPosition};
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
 use baton_types::Offset;
 
@@ -13,24 +13,24 @@ pub fn written_by(writer: LogIdentity, offset: Offset) -> Bookmark {
 }
 
 /// What a reader has in common with a log that begins at `start`, and whose `writers` stopped at these offsets.
-pub fn common_prefix(place: &Place, start: Offset, writers: &[(LogIdentity, Offset)]) -> Common {
-    let read = place.bookmarks.as_slice();
+pub fn common_prefix(position: &ReadPosition, start: Offset, writers: &[(LogIdentity, Offset)]) -> CommonPrefix {
+    let read = position.bookmarks.as_slice();
     for bookmark in read.iter().rev() {
         if let Some(&(_, stopped)) = writers.iter().find(|(writer, _)| writer.0 == bookmark.fingerprint) {
             let end = stopped.min(bookmark.offset.next());
-            return Common { end: end.max(start), bookmarks: ending_at(end, *bookmark, place.bookmarks) };
+            return CommonPrefix { end: end.max(start), bookmarks: ending_at(end, *bookmark, position.bookmarks) };
         }
     }
     // Only the oldest bookmark can stand for several runs, and it names the last of them. The log may have the others.
     let Some(oldest) = read.first().filter(|oldest| oldest.leader_epoch.is_none()) else {
-        return Common { end: start, bookmarks: Bookmarks::default() };
+        return CommonPrefix { end: start, bookmarks: Bookmarks::default() };
     };
     let mut in_doubt = Bookmarks::default();
-    if let Some(&(writer, stopped)) = writers.iter().rfind(|(writer, _)| *writer != place.log) {
+    if let Some(&(writer, stopped)) = writers.iter().rfind(|(writer, _)| *writer != position.log) {
         let several = Bookmark { leader_epoch: None, ..written_by(writer, stopped) };
         in_doubt = ending_at(stopped.min(oldest.offset), several, &in_doubt);
     }
-    Common { end: start, bookmarks: in_doubt }
+    CommonPrefix { end: start, bookmarks: in_doubt }
 }
 
 /// The `earlier` bookmarks up to `end`, with `last` moved to the record before it.

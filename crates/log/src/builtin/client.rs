@@ -1,7 +1,7 @@
 //! The client of the built-in log, which calls the log node.
 
-use super::{bookmarks, format, node::APPEND_BYTES};
-use crate::{Fetched, LogError, Reader, divergence::Place};
+use super::{bookmarks, format, node::MAX_APPEND_BYTES};
+use crate::{Fetched, LogError, Reader, divergence::ReadPosition};
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
@@ -37,8 +37,8 @@ impl Client {
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         let records = format::pack(records);
-        if records.len() > APPEND_BYTES {
-            return Err(LogError::Invalid(format!("send at most {} MiB of events at once", APPEND_BYTES >> 20)));
+        if records.len() > MAX_APPEND_BYTES {
+            return Err(LogError::Invalid(format!("send at most {} MiB of events at once", MAX_APPEND_BYTES >> 20)));
         }
         self.call(AppendLog { table, partition, once, records }, APPEND_TIMEOUT).await?.map_err(LogError::Invalid)
     }
@@ -82,14 +82,14 @@ impl Reader for BuiltinReader {
                 });
             }
             LogReply::Diverged { log, reason, start, writers } => {
-                let place = Place { log, next: self.next.from, bookmarks: &self.bookmarks };
-                return Err(bookmarks::common_prefix(&place, start, &writers).into_loss(&reason, &place));
+                let position = ReadPosition { log, next: self.next.from, bookmarks: &self.bookmarks };
+                return Err(bookmarks::common_prefix(&position, start, &writers).into_loss(&reason, &position));
             }
         };
         let from = self.next.from;
         let mut records = Vec::new();
         // The first batch may start before `from`, but a start after it would leave records out.
-        let mut sound = next <= from;
+        let mut well_formed = next <= from;
         for batch in &batches {
             let unpacked = format::unpack(batch, |record| {
                 if next >= from {
@@ -97,9 +97,9 @@ impl Reader for BuiltinReader {
                 }
                 next.0 += 1;
             });
-            sound &= unpacked.is_some();
+            well_formed &= unpacked.is_some();
         }
-        if !sound || next < from {
+        if !well_formed || next < from {
             return Err(LogError::Unavailable("the built-in log gave a malformed reply".into()));
         }
         self.next.from = next;

@@ -13,7 +13,7 @@
 
 use super::{
     format,
-    index::{Group, Index, Stored},
+    index::{Group, Index, StoredBatch},
 };
 use baton_storage::{Store, StoreError};
 use baton_types::Env;
@@ -154,11 +154,12 @@ impl Disk {
     }
 
     /// Reads one batch. Returns `None` if it is damaged or its file is gone.
-    pub async fn read(&self, Stored { batch, file, at }: Stored) -> Result<Option<Bytes>, StoreError> {
+    pub async fn read(&self, StoredBatch { batch, file, at }: StoredBatch) -> Result<Option<Bytes>, StoreError> {
         let range = at..at + batch.bytes as usize;
-        let is_sound = |bytes: &Bytes| bytes.len() == batch.bytes as usize && format::checksum(bytes) == batch.checksum;
+        let is_intact =
+            |bytes: &Bytes| bytes.len() == batch.bytes as usize && format::checksum(bytes) == batch.checksum;
         let cached = self.cache.lock().files.get(&file).cloned();
-        if let Some(bytes) = cached.and_then(|whole| Some(whole.slice_ref(whole.get(range.clone())?))).filter(is_sound)
+        if let Some(bytes) = cached.and_then(|whole| Some(whole.slice_ref(whole.get(range.clone())?))).filter(is_intact)
         {
             return Ok(Some(bytes));
         }
@@ -166,7 +167,7 @@ impl Disk {
         // every partition's events.
         match self.store.get_range(&group_path(file), range).await {
             Err(StoreError::NotFound(_)) => Ok(None),
-            bytes => Ok(Some(bytes?).filter(is_sound)),
+            bytes => Ok(Some(bytes?).filter(is_intact)),
         }
     }
 

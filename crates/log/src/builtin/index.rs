@@ -5,7 +5,7 @@
 //! offset. If that run is unknown here, or ended below the offset, the disk was wiped or rolled back, and the same
 //! offsets may now name other records. The reader's bookmarks then tell from which offset on (see `bookmarks.rs`).
 
-use super::receipts::{Once, Receipts};
+use super::receipts::{AppendId, Receipts};
 use baton_catalog::LogIdentity;
 use baton_types::{Offset, Partition, TableId};
 use serde::{Deserialize, Serialize};
@@ -21,33 +21,33 @@ const RUN_BITS: u32 = 48;
 const MAX_RANDOM_STEP: u64 = 1 << 28;
 
 /// One partition of one table.
-pub type Lane = (TableId, Partition);
+pub type TablePartition = (TableId, Partition);
 
 /// The head of a group file.
 #[derive(Serialize, Deserialize)]
 pub struct Group {
     pub run: LogIdentity,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<GroupEntry>,
 }
 
 /// One append in a group.
 #[derive(Serialize, Deserialize)]
-pub struct Entry {
-    pub lane: Lane,
-    pub once: Option<Once>,
-    pub batch: Batch,
+pub struct GroupEntry {
+    pub partition: TablePartition,
+    pub once: Option<AppendId>,
+    pub batch: BatchMeta,
 }
 
 /// Describes the records of one append.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Batch {
+pub struct BatchMeta {
     pub first: Offset,
     pub records: u32,
     pub bytes: u32,
     pub checksum: u64,
 }
 
-impl Batch {
+impl BatchMeta {
     pub fn end(&self) -> Offset {
         Offset(self.first.0 + u64::from(self.records))
     }
@@ -55,8 +55,8 @@ impl Batch {
 
 /// A batch, with the number of its group file and the byte at which it starts there.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Stored {
-    pub batch: Batch,
+pub struct StoredBatch {
+    pub batch: BatchMeta,
     pub file: u64,
     pub at: usize,
 }
@@ -72,7 +72,7 @@ pub enum Loss {
 /// Consecutive batches that one run appended.
 pub struct Located {
     pub writer: LogIdentity,
-    pub batches: Vec<Stored>,
+    pub batches: Vec<StoredBatch>,
 }
 
 /// The log's whole state but for its records. A snapshot stores it.
@@ -85,16 +85,16 @@ pub struct Index {
     pub receipts: Receipts,
     /// The runs whose offsets still mean what they did, in ascending order.
     runs: VecDeque<LogIdentity>,
-    lanes: BTreeMap<Lane, LaneIndex>,
+    partitions: BTreeMap<TablePartition, PartitionIndex>,
     /// The run before `run`, for as long as no snapshot has made `run` durable. Nothing is appended meanwhile.
     #[serde(skip)]
     pub previous_run: Option<LogIdentity>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct LaneIndex {
+struct PartitionIndex {
     /// The batches in the order of their offsets. There is a gap only where a file was lost.
-    batches: VecDeque<Stored>,
+    batches: VecDeque<StoredBatch>,
     end: Offset,
     /// The runs that have appended here, and where each began.
     runs: VecDeque<(LogIdentity, Offset)>,
@@ -103,7 +103,7 @@ struct LaneIndex {
     asked: Offset,
 }
 
-impl LaneIndex {
+impl PartitionIndex {
     fn start(&self) -> Offset {
         self.batches.front().map_or(self.end, |stored| stored.batch.first)
     }
@@ -143,16 +143,16 @@ impl Index {
     /// Adds the next group file, whose batches start at byte `at`.
     pub fn add_file(&mut self, group: Group, mut at: usize) {
         self.run.0 = self.run.0.max(group.run.0);
-        for Entry { lane, once, batch } in group.entries {
-            let lane = self.lanes.entry(lane).or_default();
-            if lane.runs.back().is_none_or(|(last, _)| last.0 < group.run.0) {
-                lane.runs.push_back((group.run, lane.end));
-                lane.runs.drain(..lane.runs.len().saturating_sub(RUNS_KEPT));
+        for GroupEntry { partition, once, batch } in group.entries {
+            let partition = self.partitions.entry(partition).or_default();
+            if partition.runs.back().is_none_or(|(last, _)| last.0 < group.run.0) {
+                partition.runs.push_back((group.run, partition.end));
+                partition.runs.drain(..partition.runs.len().saturating_sub(RUNS_KEPT));
             }
             if batch.records > 0 {
-                lane.batches.push_back(Stored { batch, file: self.next_file, at });
+                partition.batches.push_back(StoredBatch { batch, file: self.next_file, at });
             }
-            lane.end = batch.end();
+            partition.end = batch.end();
             at += batch.bytes as usize;
             if let Some(once) = once {
                 self.receipts.note(once, batch.first..batch.end());
@@ -168,33 +168,34 @@ impl Index {
         self.next_file = file;
     }
 
-    pub fn end(&self, lane: Lane) -> Offset {
-        self.lanes.get(&lane).map_or(Offset(0), |lane| lane.end)
+    pub fn end(&self, partition: TablePartition) -> Offset {
+        self.partitions.get(&partition).map_or(Offset(0), |partition| partition.end)
     }
 
     /// The consecutive batches from the one that holds `from`, until they pass `bytes` or their writer changes. There are
     /// none if `from` is the partition's end.
     pub fn locate(
         &mut self,
-        lane: Lane,
+        partition: TablePartition,
         from: Offset,
         expected: Option<LogIdentity>,
         mut bytes: usize,
     ) -> Result<Located, Loss> {
-        let lane = self.lanes.entry(lane).or_default();
+        let partition = self.partitions.entry(partition).or_default();
         let run = expected.unwrap_or(self.run);
         if run.0 >> RUN_BITS != self.run.0 >> RUN_BITS {
-            return Err(lane.diverged("the built-in log has started over on an empty disk"));
+            return Err(partition.diverged("the built-in log has started over on an empty disk"));
         }
-        if run != self.run && !self.runs.contains(&run) || from > lane.end_of(run) {
-            return Err(lane.diverged("the built-in log has lost files, or gone back to an older disk"));
+        if run != self.run && !self.runs.contains(&run) || from > partition.end_of(run) {
+            return Err(partition.diverged("the built-in log has lost files, or gone back to an older disk"));
         }
-        let writer = lane.writer_of(from);
-        let writer_end = lane.end_of(writer);
-        lane.asked = lane.asked.max(from);
+        let writer = partition.writer_of(from);
+        let writer_end = partition.end_of(writer);
+        partition.asked = partition.asked.max(from);
         let mut found = Vec::new();
         let mut next = from;
-        for stored in lane.batches.range(lane.batches.partition_point(|stored| stored.batch.end() <= from)..) {
+        for stored in partition.batches.range(partition.batches.partition_point(|stored| stored.batch.end() <= from)..)
+        {
             if stored.batch.first > next || stored.batch.first >= writer_end || bytes == 0 {
                 break;
             }
@@ -202,23 +203,23 @@ impl Index {
             bytes = bytes.saturating_sub(stored.batch.bytes as usize);
             found.push(*stored);
         }
-        if found.is_empty() && from < lane.end {
-            let resume = lane.batches.iter().map(|stored| stored.batch.first).find(|first| *first > from);
-            return Err(Loss::Gap { resume: resume.unwrap_or(lane.end) });
+        if found.is_empty() && from < partition.end {
+            let resume = partition.batches.iter().map(|stored| stored.batch.first).find(|first| *first > from);
+            return Err(Loss::Gap { resume: resume.unwrap_or(partition.end) });
         }
         Ok(Located { writer, batches: found })
     }
 
     /// Forgets the batches that end by `before`. A release that was meant for a log which has since been lost must not delete
     /// this one's records, so it counts only as far as a reader of this log has come.
-    pub fn release(&mut self, lane: Lane, before: Offset) {
-        let Some(lane) = self.lanes.get_mut(&lane) else { return };
-        let before = if before.0 == u64::MAX { before } else { before.min(lane.asked) };
-        lane.batches.drain(..lane.batches.partition_point(|stored| stored.batch.end() <= before));
+    pub fn release(&mut self, partition: TablePartition, before: Offset) {
+        let Some(partition) = self.partitions.get_mut(&partition) else { return };
+        let before = if before.0 == u64::MAX { before } else { before.min(partition.asked) };
+        partition.batches.drain(..partition.batches.partition_point(|stored| stored.batch.end() <= before));
     }
 
     pub fn files_in_use(&self) -> BTreeSet<u64> {
-        self.lanes.values().flat_map(|lane| &lane.batches).map(|stored| stored.file).collect()
+        self.partitions.values().flat_map(|partition| &partition.batches).map(|stored| stored.file).collect()
     }
 }
 

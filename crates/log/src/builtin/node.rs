@@ -3,8 +3,8 @@
 use super::{
     disk::Disk,
     format,
-    index::{Batch, Entry, Group, Index, Lane, Located, Loss},
-    receipts::{Once, Seen},
+    index::{BatchMeta, Group, GroupEntry, Index, Located, Loss, TablePartition},
+    receipts::{AppendId, Seen},
 };
 use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
@@ -20,17 +20,17 @@ use tokio::{
 };
 
 /// The most bytes in one append.
-pub const APPEND_BYTES: usize = 128 << 20;
+pub const MAX_APPEND_BYTES: usize = 128 << 20;
 /// The most bytes of appends that wait for the disk. Further appends are refused.
-const QUEUE_BYTES: usize = 2 * APPEND_BYTES;
+const QUEUE_BYTES: usize = 2 * MAX_APPEND_BYTES;
 /// The bytes that an append counts for in the queue beside its records, so that tiny appends are bounded too.
-const APPEND_OVERHEAD: usize = 1024;
+const APPEND_OVERHEAD_BYTES: usize = 1024;
 /// A group ends with the batch that passes this size.
 const GROUP_BYTES: usize = 16 << 20;
 /// The most bytes of batches that are being read for fetches. Further fetches wait.
 const READING_BYTES: u64 = 128 << 20;
 /// The least time from one group to the next. It bounds the number of files.
-const GROUP_PACE: Duration = Duration::from_millis(4);
+const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(4);
 /// How long a fetch at the end of a partition waits for new records.
 const LONG_POLL: Duration = Duration::from_millis(100);
 /// How often unneeded files are deleted and a snapshot is written. This also bounds how much a restart must read.
@@ -53,17 +53,17 @@ pub struct LogNode {
 }
 
 /// The reply to an append. The outer error may pass. The inner one is final, and is sent to the client as text.
-type Outcome = Result<Result<Offsets, String>, CallError>;
+type AppendOutcome = Result<Result<Offsets, String>, CallError>;
 
 struct Queued {
     append: Append,
-    reply: oneshot::Sender<Outcome>,
+    reply: oneshot::Sender<AppendOutcome>,
     _room: OwnedSemaphorePermit,
 }
 
 struct Append {
-    lane: Lane,
-    once: Option<Once>,
+    partition: TablePartition,
+    once: Option<AppendId>,
     records: u32,
     batch: Bytes,
 }
@@ -101,23 +101,23 @@ impl LogNode {
         written
     }
 
-    async fn append(&self, AppendLog { table, partition, once, records: batch }: AppendLog) -> Outcome {
-        let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= APPEND_BYTES) else {
+    async fn append(&self, AppendLog { table, partition, once, records: batch }: AppendLog) -> AppendOutcome {
+        let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= MAX_APPEND_BYTES) else {
             return Ok(Err("the batch of events is malformed or too large".into()));
         };
-        let _room = self.room.clone().try_acquire_many_owned((batch.len() + APPEND_OVERHEAD) as u32);
+        let _room = self.room.clone().try_acquire_many_owned((batch.len() + APPEND_OVERHEAD_BYTES) as u32);
         let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
-        let lane = (table, partition);
+        let partition = (table, partition);
         let (reply, replied) = oneshot::channel();
-        let once = once.map(|(producer, sequence)| Once::new(lane, &producer, sequence));
-        _ = self.queue.send(Queued { append: Append { lane, once, records, batch }, reply, _room });
+        let once = once.map(|(producer, sequence)| AppendId::new(partition, &producer, sequence));
+        _ = self.queue.send(Queued { append: Append { partition, once, records, batch }, reply, _room });
         replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
     }
 
     /// Writes the queued appends in groups, and replies to each once its group is durable.
     async fn commit_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Queued>) {
         while let Some(first) = queue.recv().await {
-            let next_at = Instant::now() + GROUP_PACE;
+            let next_at = Instant::now() + MIN_GROUP_INTERVAL;
             let mut bytes = first.append.batch.len();
             let mut waiting = vec![first];
             while bytes < GROUP_BYTES
@@ -144,13 +144,13 @@ impl LogNode {
     }
 
     async fn fetch(&self, FetchLog { table, partition, from, expected }: FetchLog) -> Result<LogReply, CallError> {
-        let lane = (table, partition);
+        let partition = (table, partition);
         let until = Instant::now() + LONG_POLL;
         let mut grown = self.grown.subscribe();
         let (log, end, Located { writer, batches: mut located }) = loop {
             let (log, end, located) = {
                 let mut index = self.disk.index.lock();
-                (index.durable_run(), index.end(lane), index.locate(lane, from, expected, FETCH_BYTES))
+                (index.durable_run(), index.end(partition), index.locate(partition, from, expected, FETCH_BYTES))
             };
             match located {
                 Err(Loss::Gap { resume }) => {
@@ -225,20 +225,20 @@ fn plan<'a>(
     // The partitions' ends and the receipts, as the earlier appends of this group have changed them.
     let mut ends = BTreeMap::new();
     let mut planned = BTreeMap::new();
-    let outcomes = appends.map(|&Append { lane, once, records, batch: ref bytes }| {
+    let outcomes = appends.map(|&Append { partition, once, records, batch: ref bytes }| {
         let seen = |once| planned.get(&once).cloned().map_or_else(|| index.receipts.seen(once), Seen::At);
         match once.map_or(Seen::Never, seen) {
             Seen::At(offsets) => Ok(offsets),
             Seen::TooLongAgo => Err("this producer's sequence is too old to tell whether it was appended".into()),
             Seen::Never => {
-                let end = ends.entry(lane).or_insert_with(|| index.end(lane));
+                let end = ends.entry(partition).or_insert_with(|| index.end(partition));
                 let batch =
-                    Batch { first: *end, records, bytes: bytes.len() as u32, checksum: format::checksum(bytes) };
+                    BatchMeta { first: *end, records, bytes: bytes.len() as u32, checksum: format::checksum(bytes) };
                 *end = batch.end();
                 if let Some(once) = once {
                     planned.insert(once, batch.first..batch.end());
                 }
-                entries.push(Entry { lane, once, batch });
+                entries.push(GroupEntry { partition, once, batch });
                 batches.push(bytes.clone());
                 Ok(batch.first..batch.end())
             }

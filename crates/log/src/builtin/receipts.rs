@@ -1,20 +1,20 @@
 //! Makes appends idempotent, by keeping a *receipt* for each recent one: the offsets that its producer and sequence got.
 
-use super::index::Lane;
+use super::index::TablePartition;
 use baton_types::Offsets;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// At least this many of the newest appends are remembered, and at most twice as many.
-const RECEIPTS: usize = if cfg!(test) { 4 } else { 1 << 17 };
+const RECEIPTS_PER_GENERATION: usize = if cfg!(test) { 4 } else { 1 << 17 };
 
 /// Identifies one append: a hash of its partition and producer, and its sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Once(u128, u64);
+pub struct AppendId(u128, u64);
 
-impl Once {
-    pub fn new((table, partition): Lane, producer: &str, sequence: u64) -> Self {
+impl AppendId {
+    pub fn new((table, partition): TablePartition, producer: &str, sequence: u64) -> Self {
         Self(xxh3_128(format!("{table}/{partition}/{producer}").as_bytes()), sequence)
     }
 }
@@ -31,13 +31,13 @@ pub enum Seen {
 /// The receipts of recent appends. Each field has two generations, the newer first. When the newer is full, the older is dropped.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Receipts {
-    offsets: [BTreeMap<Once, Offsets>; 2],
+    offsets: [BTreeMap<AppendId, Offsets>; 2],
     /// Each producer's highest sequence whose receipt has been dropped.
     dropped: [BTreeMap<u128, u64>; 2],
 }
 
 impl Receipts {
-    pub fn seen(&self, once: Once) -> Seen {
+    pub fn seen(&self, once: AppendId) -> Seen {
         match self.offsets.iter().find_map(|offsets| offsets.get(&once)) {
             Some(offsets) => Seen::At(offsets.clone()),
             None if self.dropped.iter().any(|dropped| dropped.get(&once.0) >= Some(&once.1)) => Seen::TooLongAgo,
@@ -45,9 +45,9 @@ impl Receipts {
         }
     }
 
-    pub fn note(&mut self, once: Once, offsets: Offsets) {
-        for Once(producer, sequence) in age(&mut self.offsets).into_keys() {
-            age(&mut self.dropped);
+    pub fn note(&mut self, once: AppendId, offsets: Offsets) {
+        for AppendId(producer, sequence) in rotate(&mut self.offsets).into_keys() {
+            rotate(&mut self.dropped);
             let highest = self.dropped[0].entry(producer).or_default();
             *highest = sequence.max(*highest);
         }
@@ -56,8 +56,12 @@ impl Receipts {
 }
 
 /// Makes room in the newer generation, and returns what is dropped for it.
-fn age<K, V>([newer, older]: &mut [BTreeMap<K, V>; 2]) -> BTreeMap<K, V> {
-    if newer.len() < RECEIPTS { BTreeMap::new() } else { std::mem::replace(older, std::mem::take(newer)) }
+fn rotate<K, V>([newer, older]: &mut [BTreeMap<K, V>; 2]) -> BTreeMap<K, V> {
+    if newer.len() < RECEIPTS_PER_GENERATION {
+        BTreeMap::new()
+    } else {
+        std::mem::replace(older, std::mem::take(newer))
+    }
 }
 
 #[cfg(test)]
@@ -67,10 +71,11 @@ mod tests {
 
     #[test]
     fn a_forgotten_sequence_is_refused_and_not_taken_for_new() {
-        let (mut receipts, once) = (Receipts::default(), |sequence| Once::new(Lane::default(), "p", sequence));
+        let (mut receipts, once) =
+            (Receipts::default(), |sequence| AppendId::new(TablePartition::default(), "p", sequence));
         (0..100).for_each(|n| receipts.note(once(n), Offset(n)..Offset(n + 1)));
         let seen = [0, 96, 100].map(|n| receipts.seen(once(n)));
         assert_eq!(seen, [Seen::TooLongAgo, Seen::At(Offset(96)..Offset(97)), Seen::Never]);
-        assert!(receipts.offsets.iter().all(|generation| generation.len() <= RECEIPTS));
+        assert!(receipts.offsets.iter().all(|generation| generation.len() <= RECEIPTS_PER_GENERATION));
     }
 }

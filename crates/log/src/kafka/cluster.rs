@@ -29,7 +29,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(3);
 /// How many threads may wait for one Kafka cluster. Each broker has its share, so that a dead one cannot take them all.
 const WAITING_THREADS: usize = 32;
 /// A broker's share of those threads is at least this, however many brokers there are.
-const LEAST_THREADS_PER_BROKER: usize = 2;
+const MIN_THREADS_PER_BROKER: usize = 2;
 
 /// The properties of every client that fetches records. The operator cannot override them.
 const CONSUMER_SETTINGS: &[(&str, &str)] = &[
@@ -70,12 +70,12 @@ struct SharedClient {
 }
 
 /// One partition's use of a shared client. No other reader can read the partition through that client until this is dropped.
-struct Seat {
+struct SharedUse {
     shared: Arc<SharedClient>,
     partition: (String, Partition),
 }
 
-impl Drop for Seat {
+impl Drop for SharedUse {
     fn drop(&mut self) {
         self.shared.partitions.lock().remove(&self.partition);
     }
@@ -85,12 +85,12 @@ impl Drop for Seat {
 pub struct Consumer {
     /// This field is dropped first, since the consumer must have stopped before another reader can take its place.
     native: PartitionConsumer,
-    seat: Option<Seat>,
+    shared_use: Option<SharedUse>,
 }
 
 impl Consumer {
     pub fn is_shared(&self) -> bool {
-        self.seat.is_some()
+        self.shared_use.is_some()
     }
 }
 
@@ -121,34 +121,37 @@ impl Cluster {
 
     /// Runs `work`, which may wait for the broker `leader`, on one of that broker's threads.
     pub async fn blocking<T: Send + 'static>(&self, leader: i32, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let share = (WAITING_THREADS / self.describer.brokers().max(1)).max(LEAST_THREADS_PER_BROKER);
+        let share = (WAITING_THREADS / self.describer.brokers().max(1)).max(MIN_THREADS_PER_BROKER);
         let threads = self.threads.lock().entry(leader).or_insert_with(|| Arc::new(Semaphore::new(share))).clone();
         let _thread = threads.acquire().await;
-        off_the_runtime(work).await
+        run_blocking(work).await
     }
 
     pub fn own_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
         let client = Arc::new(self.connector.connect(CONSUMER_SETTINGS)?);
-        Ok(Consumer { native: PartitionConsumer::new(client, topic, partition)?, seat: None })
+        Ok(Consumer { native: PartitionConsumer::new(client, topic, partition)?, shared_use: None })
     }
 
     pub fn shared_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
-        let seat = self.seat((topic.into(), partition))?;
-        Ok(Consumer { native: PartitionConsumer::new(seat.shared.client.clone(), topic, partition)?, seat: Some(seat) })
+        let shared_use = self.shared_use((topic.into(), partition))?;
+        Ok(Consumer {
+            native: PartitionConsumer::new(shared_use.shared.client.clone(), topic, partition)?,
+            shared_use: Some(shared_use),
+        })
     }
 
     /// Finds a shared client that does not read this partition yet, or makes one.
-    fn seat(&self, partition: (String, Partition)) -> Result<Seat, String> {
+    fn shared_use(&self, partition: (String, Partition)) -> Result<SharedUse, String> {
         let mut all = self.shared.lock();
         all.retain(|shared| shared.strong_count() > 0);
         let free = all.iter().filter_map(Weak::upgrade).find(|it| it.partitions.lock().insert(partition.clone()));
         if let Some(shared) = free {
-            return Ok(Seat { shared, partition });
+            return Ok(SharedUse { shared, partition });
         }
         let client = Arc::new(self.connector.connect(&[CONSUMER_SETTINGS, SHARED_SETTINGS].concat())?);
         let shared = Arc::new(SharedClient { client, partitions: Mutex::new([partition.clone()].into()) });
         all.push(Arc::downgrade(&shared));
-        Ok(Seat { shared, partition })
+        Ok(SharedUse { shared, partition })
     }
 
     /// See [`crate::Log::offsets_at`].
@@ -201,7 +204,7 @@ pub fn held(client: &Client, topic: &str, partition: Partition) -> Result<Offset
 }
 
 /// Runs `work` on a thread that may block, and passes on its panic.
-pub async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(done) => done,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

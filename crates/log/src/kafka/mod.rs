@@ -30,15 +30,15 @@ use std::{
 use topic::Topic;
 
 /// A topic is forgotten when nobody has used it for this long, and a cluster's connections close with its last topic.
-const UNUSED: Duration = Duration::from_secs(120);
+const FORGET_TOPIC_AFTER: Duration = Duration::from_secs(120);
 
 /// Topics by their servers, credentials and name, each with the time of its last use. Tables with different credentials
 /// share no connections.
-type Known = BTreeMap<((String, Credentials), String), (Arc<Topic>, Instant)>;
+type KnownTopics = BTreeMap<((String, Credentials), String), (Arc<Topic>, Instant)>;
 
 /// All the Kafka topics that this process uses.
 pub struct Topics {
-    known: Mutex<Known>,
+    known: Mutex<KnownTopics>,
     /// The operator's properties for librdkafka.
     pub properties: Vec<(String, String)>,
     /// The memory for what all the readers have fetched ahead.
@@ -56,7 +56,7 @@ impl Topics {
         let mut topics = self.known.lock();
         let now = Instant::now();
         let login = (servers.clone(), credentials.clone());
-        topics.retain(|_, (topic, used)| now - *used < UNUSED || Arc::strong_count(topic) > 1);
+        topics.retain(|_, (topic, used)| now - *used < FORGET_TOPIC_AFTER || Arc::strong_count(topic) > 1);
         let cluster = topics.iter().find(|((its, _), _)| *its == login).map(|(_, (topic, _))| topic.cluster.clone());
         let (topic, used) = topics.entry((login, name.clone())).or_insert_with(|| {
             let properties = self.properties.iter().cloned().chain(credentials.reveal().clone()).collect();
@@ -75,7 +75,7 @@ impl Topics {
         let partitions = self.partitions(topic).await?;
         let topic = self.get(topic);
         let ask = move || topic.cluster.offsets_at(&topic.name, partitions, time).map_err(|why| topic.unavailable(why));
-        cluster::off_the_runtime(ask).await
+        cluster::run_blocking(ask).await
     }
 
     pub async fn sample(

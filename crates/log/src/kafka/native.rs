@@ -17,7 +17,7 @@ use std::{
 /// When a broker has not described a topic after this long, the next one is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// How many records one call to librdkafka takes. Taking them in bulk shares the cost of its locks.
-const RECORDS_A_CALL: usize = 512;
+const RECORDS_PER_CALL: usize = 512;
 
 /// One thing that a consumer has received.
 pub enum Item<'a> {
@@ -119,10 +119,10 @@ impl PartitionConsumer {
 
     /// Calls `each` with some of what has arrived, without waiting. Returns whether there may be more.
     pub fn take(&mut self, mut each: impl FnMut(Item)) -> bool {
-        let mut messages = [ptr::null_mut(); RECORDS_A_CALL];
+        let mut messages = [ptr::null_mut(); RECORDS_PER_CALL];
         // SAFETY: the topic is alive, and `messages` has the room that we state.
         let count =
-            unsafe { rd_kafka_consume_batch(self.topic, self.partition, 0, messages.as_mut_ptr(), RECORDS_A_CALL) };
+            unsafe { rd_kafka_consume_batch(self.topic, self.partition, 0, messages.as_mut_ptr(), RECORDS_PER_CALL) };
         let Ok(count) = usize::try_from(count) else {
             let code = RDKafkaRespErr::RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION;
             each(Item::Failure(Failure { code, offset: -1, reason: "no such partition".into() }));
@@ -148,10 +148,10 @@ impl PartitionConsumer {
                 rd_kafka_message_destroy(message);
             }
         }
-        if count < RECORDS_A_CALL {
+        if count < RECORDS_PER_CALL {
             client::poll(&self.client);
         }
-        count == RECORDS_A_CALL
+        count == RECORDS_PER_CALL
     }
 
     /// Where the partition ended at the last fetch.

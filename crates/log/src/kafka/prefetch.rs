@@ -60,7 +60,7 @@ impl Prefetch {
     }
 
     /// Whether the reader has had its turn for longer than [`TURN_LENGTH`].
-    pub fn has_had_its_time(&self) -> bool {
+    pub fn is_turn_over(&self) -> bool {
         self.turn.as_ref().is_some_and(|(_, since)| since.elapsed() > TURN_LENGTH)
     }
 }

@@ -12,7 +12,7 @@
 //! a client of its own, which costs several threads.
 
 use super::{
-    cluster::{TIMEOUT, off_the_runtime},
+    cluster::{TIMEOUT, run_blocking},
     native::{Description, Failure, Item, NO_LEADER},
     prefetch::Prefetch,
     session::{Position, Session},
@@ -33,9 +33,9 @@ use tokio::{
 };
 
 /// How often a reader that keeps up collects what has arrived. Collecting in bulk is what makes a record cheap.
-const PACE: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a reader looks for records while none arrive.
-const IDLE_PACE: Duration = Duration::from_millis(100);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a fetch has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// After this long without records, the partition's leader is asked for its end. librdkafka waits for a dead leader in
@@ -50,9 +50,9 @@ const BUSY_BYTES: usize = 512 << 10;
 /// A reader that has waited this long for memory fails the fetch, so that the operator sees why it is not reading.
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader that starts more offsets than this before the partition's end takes a client of its own.
-const LARGEST_SHARED_BACKLOG: u64 = 2_000;
+const MAX_SHARED_BACKLOG: u64 = 2_000;
 /// A reader that gets a fetch of this size takes a client of its own too.
-const LARGEST_SHARED_FETCH_BYTES: usize = 192 << 10;
+const MAX_SHARED_FETCH_BYTES: usize = 192 << 10;
 /// A reader keeps its own client until its fetches have been smaller than this for [`OWN_CLIENT_LINGER`].
 const QUIET_FETCH_BYTES: usize = 16 << 10;
 /// It is long enough that a short lull does not cost a new client.
@@ -87,7 +87,7 @@ pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, 
     let topic = at.topic.clone();
     let (demands, demanded) = mpsc::channel(1);
     let (hand_on, fetched) = mpsc::channel(1);
-    let cursor = Cursor {
+    let task = ReaderTask {
         leader_epoch: at.bookmarks.as_slice().last().and_then(|last| last.leader_epoch),
         at,
         with_envelopes,
@@ -95,24 +95,24 @@ pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, 
         leader: NO_LEADER,
         session: None,
         own_client_until: Instant::now(),
-        pace: Duration::ZERO,
+        poll_interval: Duration::ZERO,
         prefetch: Prefetch::new(buffers),
         loss: None,
     };
-    tokio::spawn(cursor.run(demanded, hand_on));
+    tokio::spawn(task.run(demanded, hand_on));
     KafkaReader { topic, demands, has_asked: false, fetched }
 }
 
-/// Waits for the next multiple of `pace`. All readers wake together, so that they share their questions to Kafka.
-async fn keep_pace(pace: Duration) {
+/// Waits for the next multiple of `poll_interval`. All readers wake together, so that they share their questions to Kafka.
+async fn wait_for_tick(poll_interval: Duration) {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    if let Some(past) = START.elapsed().as_nanos().checked_rem(pace.as_nanos()) {
-        sleep(pace - Duration::from_nanos(past as u64)).await;
+    if let Some(past) = START.elapsed().as_nanos().checked_rem(poll_interval.as_nanos()) {
+        sleep(poll_interval - Duration::from_nanos(past as u64)).await;
     }
 }
 
 /// The state of a reader's task.
-struct Cursor {
+struct ReaderTask {
     at: Position,
     with_envelopes: bool,
     expected: Option<LogIdentity>,
@@ -123,8 +123,8 @@ struct Cursor {
     session: Option<Session>,
     /// The reader does not use the shared client until this time.
     own_client_until: Instant,
-    /// The pace of the next fetch. It is zero while more records are waiting.
-    pace: Duration,
+    /// The poll interval of the next fetch. It is zero while more records are waiting.
+    poll_interval: Duration,
     prefetch: Prefetch,
     /// A loss is final for this reader, even if the log later grows past `next` again.
     loss: Option<LogError>,
@@ -183,7 +183,7 @@ impl Arrived {
     }
 }
 
-impl Cursor {
+impl ReaderTask {
     /// Answers each demand with one fetch.
     async fn run(mut self, mut demanded: mpsc::Receiver<()>, hand_on: mpsc::Sender<Result<Fetched, LogError>>) {
         loop {
@@ -211,7 +211,7 @@ impl Cursor {
         }
         let fetched = self.fetch().await;
         match &fetched {
-            Ok(fetched) => self.settle(fetched).await,
+            Ok(fetched) => self.keep_or_close(fetched).await,
             Err(error) => {
                 self.loss = matches!(error, LogError::Lost { .. }).then(|| error.clone());
                 self.close().await;
@@ -224,11 +224,11 @@ impl Cursor {
     }
 
     /// Decides after a fetch how to go on. A busy consumer needs a client of its own and a turn, and a quiet one neither.
-    async fn settle(&mut self, fetched: &Fetched) {
+    async fn keep_or_close(&mut self, fetched: &Fetched) {
         let Some((is_shared, end)) = self.session.as_ref().map(|it| (it.consumer.is_shared(), it.end)) else { return };
         let bytes: usize = fetched.records.iter().map(|(_, record)| record.len()).sum();
         let is_busy = bytes >= BUSY_BYTES || fetched.records.len() >= FETCH_RECORDS;
-        let own_client_bytes = if is_shared { LARGEST_SHARED_FETCH_BYTES } else { QUIET_FETCH_BYTES };
+        let own_client_bytes = if is_shared { MAX_SHARED_FETCH_BYTES } else { QUIET_FETCH_BYTES };
         if is_busy || bytes >= own_client_bytes {
             self.want_own_client();
         }
@@ -238,7 +238,7 @@ impl Cursor {
             self.close().await;
         } else if is_busy {
             self.close_unless_its_turn().await;
-        } else if has_caught_up || self.prefetch.has_had_its_time() {
+        } else if has_caught_up || self.prefetch.is_turn_over() {
             self.prefetch.end_turn();
         }
     }
@@ -278,7 +278,7 @@ impl Cursor {
     /// Opens a consumer at `next`: on a shared client if little is waiting, and otherwise on its own, once it has a turn.
     async fn open(&mut self, log: LogIdentity) -> Result<Session, LogError> {
         let backlog = self.blocking(Position::committed).await?.end.0.saturating_sub(self.at.next.0);
-        let is_shared = backlog <= LARGEST_SHARED_BACKLOG && !self.wants_own_client();
+        let is_shared = backlog <= MAX_SHARED_BACKLOG && !self.wants_own_client();
         if is_shared {
             self.prefetch.leave_queue();
         } else if !self.prefetch.wait_for_turn(TURN_TIMEOUT).await {
@@ -294,7 +294,7 @@ impl Cursor {
 
     /// Collects what has arrived, and hands it on by the three rules at the top of this file.
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
-        keep_pace(std::mem::replace(&mut self.pace, IDLE_PACE)).await;
+        wait_for_tick(std::mem::replace(&mut self.poll_interval, IDLE_POLL_INTERVAL)).await;
         let session = match self.session.take() {
             Some(session) => session,
             None => {
@@ -325,7 +325,7 @@ impl Cursor {
             }
         };
         if !is_idle {
-            self.pace = if more { Duration::ZERO } else { PACE };
+            self.poll_interval = if more { Duration::ZERO } else { POLL_INTERVAL };
         }
 
         if let Some(bookmark) = arrived.bookmark.as_mut().filter(|_| session.evidence == Evidence::None) {
@@ -425,7 +425,7 @@ async fn collect(mut session: Session, mut arrived: Arrived, leader_epoch: Optio
     if !more {
         return (session, arrived, more);
     }
-    off_the_runtime(move || {
+    run_blocking(move || {
         while more && arrived.has_room() {
             more = session.consumer.take(|item| arrived.add(item, leader_epoch));
         }

@@ -1,6 +1,6 @@
 //! Samples a few of a topic's latest records, as an ingester would read them.
 
-use super::{cluster::off_the_runtime, reader, session::Position, topic::Topic};
+use super::{cluster::run_blocking, reader, session::Position, topic::Topic};
 use crate::{LogError, Reader};
 use baton_catalog::Bookmarks;
 use baton_types::{Budget, Offset, Offsets, Partition, shaping::Envelope};
@@ -19,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {
     let partitions = topic.describe(Duration::ZERO).await?.partitions();
     let asked = topic.clone();
-    let filled = off_the_runtime(move || filled(&asked, partitions)).await.map_err(|why| topic.unavailable(why))?;
+    let filled = run_blocking(move || filled(&asked, partitions)).await.map_err(|why| topic.unavailable(why))?;
     let share = count / filled.len().max(1);
     let readers: Vec<_> = filled
         .into_iter()

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     LogError,
-    divergence::{self, Evidence, Place},
+    divergence::{self, Evidence, ReadPosition},
 };
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition};
@@ -63,8 +63,9 @@ impl Position {
         }
         let connections = consumer.client.context().established();
         let held = self.held(&consumer)?;
-        let place = Place { log, next: self.next, bookmarks: &self.bookmarks };
-        let evidence = divergence::verify(&place, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
+        let position = ReadPosition { log, next: self.next, bookmarks: &self.bookmarks };
+        let evidence =
+            divergence::verify(&position, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
         consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
         Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence })
     }

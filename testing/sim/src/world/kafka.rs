@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_log::{
     Fetched, Log, LogError, Reader, Stream,
-    divergence::{self, Place, Record, Replay},
+    divergence::{self, ReadPosition, Record, Replay},
 };
 use baton_types::{Millis, Offset, Offsets, Partition, TableId};
 use bytes::Bytes;
@@ -153,7 +153,7 @@ impl Reader for KafkaReader {
         self.client.reach().await?;
         let lane = &mut kafka.0.lock()[lane];
         let kept = lane.kept.clone();
-        divergence::verify(&Place { log: IDENTITY, next: self.from, bookmarks: &self.bookmarks }, &kept, lane)?;
+        divergence::verify(&ReadPosition { log: IDENTITY, next: self.from, bookmarks: &self.bookmarks }, &kept, lane)?;
         // It may end inside a hole. It has the records of one leader epoch.
         let mut offsets = self.from..kept.end.min(Offset(self.from.0 + process.world.dice.spread(1, 200)));
         let mut read: Vec<Record> = Vec::new();
