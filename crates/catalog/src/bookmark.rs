@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 const MAX_BOOKMARKS: usize = 32;
 /// Leader epochs that keep a bookmark of their own. The other bookmarks are spread over the offsets.
 const MAX_EPOCHS: usize = 12;
-/// The most that is read again to compare digests. That happens for each partition whenever its reader connects.
+/// The most bytes that are read again to compare digests. Each partition does that whenever its reader connects.
 const MAX_REREAD_BYTES: u64 = 4 << 20;
-/// What an offset adds to that beside its payload, so that tiny records and aborted transactions are bounded too.
+/// What each offset adds to those bytes beside its payload, so that tiny records and aborted transactions count too.
 const BYTES_PER_OFFSET: u64 = 32;
 
 /// Describes the records after the previous bookmark, up to and including the one at `offset`.
@@ -27,17 +27,17 @@ pub struct Bookmark {
     pub leader_epoch: Option<u32>,
     /// The highest Kafka timestamp among these records.
     pub max_timestamp: Millis,
-    /// Of all these records. It is empty in the built-in log.
+    /// The digest of all these records. It is empty in the built-in log.
     pub digest: Digest,
     /// Kafka had begun a new leader epoch before these records, and had none of the earlier ones left to compare.
     pub follows_unverified: bool,
 }
 
-/// Stands for some Kafka records. The digests of neighbours add up.
+/// A checksum of some Kafka records. The digests of neighbouring ranges add up to the digest of both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
     pub records: u64,
-    /// Of their payloads.
+    /// The total size of the records' payloads.
     pub bytes: u64,
     /// The wrapping sum of their hashes.
     pub hash: u64,
@@ -59,7 +59,8 @@ impl Bookmark {
     }
 }
 
-/// In the order of their offsets. They lie close together near the newest record, and further apart towards the oldest.
+/// A partition's bookmarks, in the order of their offsets. They lie close together near the newest record, and further
+/// apart towards the oldest.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bookmarks(Vec<Bookmark>);
 
@@ -68,12 +69,12 @@ impl Bookmarks {
         &self.0
     }
 
-    /// The first `count`.
+    /// The first `count` bookmarks.
     pub fn prefix(&self, count: usize) -> Self {
         Self(self.0[..count].to_vec())
     }
 
-    /// Those whose records all lie before `offset`.
+    /// The bookmarks whose records all lie before `offset`.
     pub fn before(&self, offset: Offset) -> Self {
         self.prefix(self.0.partition_point(|bookmark| bookmark.offset < offset))
     }
@@ -114,8 +115,8 @@ impl Bookmarks {
     /// are few enough to be read again.
     pub fn advance(&mut self, mut bookmark: Bookmark) {
         let can_join = |last: &mut Bookmark| {
-            let [bytes, records] =
-                [last.digest.bytes + bookmark.digest.bytes, last.digest.records + bookmark.digest.records];
+            let bytes = last.digest.bytes + bookmark.digest.bytes;
+            let records = last.digest.records + bookmark.digest.records;
             last.leader_epoch == bookmark.leader_epoch && reread_bytes(bytes, records) <= MAX_REREAD_BYTES
         };
         if let Some(last) = self.0.pop_if(can_join) {

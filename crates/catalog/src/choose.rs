@@ -1,4 +1,5 @@
-//! Chooses, for each part of the forest, whether to read its summaries, its second copies, its samples, or what is below it.
+//! Chooses, for each subtree of the timeline, whether to read its summaries, its second copies, its samples, or what is
+//! below it.
 //!
 //! All choices give the same answer. They are compared by an estimate of the rows that they read.
 
@@ -20,13 +21,15 @@ const CHEAP_ROWS: f64 = 4.0 * PIECE_ROWS;
 const BLOCK_ROWS: f64 = 1_024.0;
 /// A row that an index leads to costs this many rows that are read in order.
 pub const INDEXED_ROW_COST: f64 = 20.0;
-/// A comparison looks at most this many generations down. Upkeep builds forests that are shallower.
+/// A comparison looks at most this many generations down. Background jobs build forests that are shallower.
 const COMPARISON_DEPTH: u8 = 8;
 
+/// Plans one scan over the timeline of one table version.
 pub(crate) struct Chooser<'a, 's, F> {
     table: &'a Table,
     scan: &'s Scan,
     window: Interval,
+    /// Tells whether a summary can answer the scan.
     answers: F,
     /// The scan's filter keeps to a sample, so stored samples may answer it.
     is_sampled: bool,
@@ -42,9 +45,10 @@ struct Usable {
     levels: Vec<Option<Level>>,
 }
 
+/// A summary, second copy or sample that can answer the scan.
 struct Candidate {
     id: SummaryId,
-    /// It is a second copy or a sample.
+    /// Whether it is a second copy or a sample, which have rows rather than groups.
     has_rows: bool,
     is_sample: bool,
     /// How many values of its first key the filter picks, if it picks any.
@@ -60,7 +64,7 @@ struct Offer<'a> {
     cost: f64,
     /// The time that is left for the segment's raw rows or its children.
     rest: Intervals,
-    /// What is below might supply the same time for less.
+    /// Whether the raw rows or children below the segment might supply the same time for less.
     has_rival: bool,
 }
 
@@ -70,7 +74,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         Self { table, scan, window, answers, is_sampled, can_subtract: false, usable: OnceCell::new() }
     }
 
-    pub fn for_reader_that(self, can_subtract: bool) -> Self {
+    pub fn with_subtraction(self, can_subtract: bool) -> Self {
         Self { can_subtract, ..self }
     }
 
@@ -82,7 +86,9 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         wanted: &Intervals,
         mut accepted: impl FnMut(&PlannedSegment) -> bool,
     ) -> Option<Vec<PlannedSegment<'a>>> {
-        let (mut planned, mut open) = (Vec::new(), Vec::new());
+        let mut planned = Vec::new();
+        // Summary segments, each with the time that its children must still supply.
+        let mut open = Vec::new();
         let mut visit = |segment: &'a SegmentEntry, wanted: &Intervals, open: &mut Vec<_>| {
             let before = planned.len();
             open.extend(self.visit(segment, wanted, &mut planned));
@@ -99,7 +105,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         Some(planned)
     }
 
-    /// Plans what the segment itself supplies. Returns the time that its children must, if it has any.
+    /// Plans what the segment itself supplies. For a summary, returns the time that its children must supply.
     fn visit(
         &self,
         segment: &'a SegmentEntry,
@@ -133,7 +139,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         !segment.file.spans.meets(wanted) || lacks_values()
     }
 
-    /// Takes whole buckets, coarsest first, each level from the section that costs least.
+    /// What the segment and its attachments can supply of `wanted`. Whole buckets are taken, coarsest first, and each
+    /// level comes from the section that costs least.
     fn offer(&self, segment: &'a SegmentEntry, wanted: &Intervals) -> Offer<'a> {
         let (table, spans) = (self.table, &segment.file.spans);
         let has_copies = || table.physical.summaries.iter().any(|it| it.definition.is_copy());
@@ -156,7 +163,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         let has_rival = usable.summaries.iter().any(is_absent);
         let mut offer = Offer { rest: spans.intersect(wanted), has_rival, ..Offer::default() };
         // The levels mostly come from one summary in one file, whose stale time is then worked out once.
-        let (mut stale_source, mut stale) = (None, Intervals::default());
+        let mut stale_source = None;
+        let mut stale = Intervals::default();
         for &level in &usable.levels {
             let share = time_share(spans, &offer.rest);
             let at_level = sections.iter().filter(|(_, _, section, _)| section.level == level);
@@ -202,7 +210,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         offer
     }
 
-    /// What the time that an offer supplies would cost without it, if that is no more, and is below `limit`.
+    /// The cost of reading the offer's time from below the segment instead, if that is at most the offer's cost and at
+    /// most `limit`.
     fn cheaper_cost(
         &self,
         segment: &'a SegmentEntry,
@@ -214,11 +223,13 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         if segment.is_summary() && (!offer.has_rival || offer.cost <= CHEAP_ROWS) {
             return None;
         }
-        let (supplied, limit) = (segment.file.spans.intersect(wanted).subtract(&offer.rest), limit.min(offer.cost));
+        let supplied = segment.file.spans.intersect(wanted).subtract(&offer.rest);
+        let limit = limit.min(offer.cost);
         Some(self.cost_below(segment, &supplied, limit, depth)).filter(|cost| *cost <= limit)
     }
 
-    /// Of a segment's own raw rows, or of the best plan for its children. It stops counting once it has passed `limit`.
+    /// The cost of a segment's own raw rows, or of the best plan for its children. Counting stops once it has passed
+    /// `limit`.
     fn cost_below(&self, segment: &'a SegmentEntry, wanted: &Intervals, limit: f64, depth: u8) -> f64 {
         if wanted.is_empty() {
             return 0.0;
@@ -319,7 +330,8 @@ fn section_cost(section: &SummarySection, picked: Option<usize>, time_share: f64
     PIECE_ROWS + sorted_rows_read(section.rows, section.rows_per_value, picked, time_share)
 }
 
-/// Of rows that are sorted by a key and then by time. Time prunes only where a value has several blocks of rows.
+/// Estimates how many rows are read from a section that is sorted by a key and then by time, if the filter picks
+/// `picked` values of that key. Time prunes only where a value has several blocks of rows.
 pub(crate) fn sorted_rows_read(rows: u64, rows_per_value: u32, picked: Option<usize>, time_share: f64) -> f64 {
     let (rows, per_value) = (rows as f64, f64::from(rows_per_value.max(1)));
     let of_values = picked.map_or(rows, |values| rows.min(values as f64 * per_value));

@@ -22,15 +22,20 @@ const WALL_JITTER: Millis = 5 * SECOND;
 /// agreed with it. Otherwise the next jump ahead would be believed at once.
 const WRONG_START_AFTER: Millis = HOUR;
 
+/// A table's clock, which follows the wall clock no faster than measured time allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PacedClock {
+    /// The time that coordinators have measured on their monotonic clocks since the last start.
     measured: Millis,
+    /// The last reading of the wall clock.
     wall: Millis,
+    /// The fast hand, for steps that can be undone.
     reversible: Millis,
+    /// The slow hand, for steps that cannot be undone.
     irreversible: Millis,
     /// What the wall clock read at the last start.
     started_at: Millis,
-    /// What was `measured` when the wall clock was last behind neither that nor the slow hand.
+    /// The value of `measured` when the wall clock was last behind neither `started_at` nor the slow hand.
     last_confirmed: Millis,
 }
 

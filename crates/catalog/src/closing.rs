@@ -18,9 +18,11 @@ use baton_types::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// Which of a table's days are closed, and which summaries each of them keeps. That set of summaries is the day's
+/// *list*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Closing {
-    /// Invariant: no day and no list is in two of them.
+    /// Invariant: no day and no list of summaries is in two entries.
     pub closed: Vec<ClosedDays>,
     /// All days before this midnight are closed. A later day is closed only if it has had a leaf.
     pub closed_before: Millis,
@@ -34,6 +36,7 @@ pub struct Closing {
     pub(crate) forgotten: Vec<String>,
 }
 
+/// Closed days that keep the same list of summaries.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClosedDays {
     pub days: Intervals,
@@ -61,6 +64,7 @@ impl Default for Closing {
     }
 }
 
+/// The start of the UTC day that contains `time`.
 pub(crate) fn midnight_before(time: Millis) -> Millis {
     time - time.rem_euclid(DAY)
 }
@@ -88,7 +92,7 @@ impl Closing {
         self.closed.iter().map(|closed| closed.days.hull().to).max().unwrap_or(Interval::ALL.from)
     }
 
-    /// Also serves for the definitions that the table file no longer has.
+    /// The summaries that closed days keep, including those that the table file no longer declares.
     pub fn summaries(&self) -> impl Iterator<Item = &KeptSummary> {
         self.closed.iter().flat_map(|closed| &closed.summaries)
     }

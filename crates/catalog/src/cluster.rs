@@ -18,7 +18,8 @@ pub struct Catalog {
     pub epoch: Epoch,
     /// The address of the coordinator that claimed `epoch`.
     pub leader: Option<String>,
-    /// Files and requests stamped below this can no longer be committed (rule 7). It only rises.
+    /// Files and requests that are stamped below this version can no longer be committed (rule 7 in ARCHITECTURE.md).
+    /// The floor only rises.
     pub floor: Version,
     #[serde(deserialize_with = "crate::codec::map")]
     pub nodes: OrdMap<NodeId, Arc<Node>>,
@@ -28,7 +29,8 @@ pub struct Catalog {
     pub tables: OrdMap<TableId, Arc<Table>>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub users: OrdMap<String, Arc<User>>,
-    /// The last few dropped tables that used the built-in log, which may still have their events, with their partitions.
+    /// The partition counts of the last few dropped tables that used the built-in log, which may still have their
+    /// events.
     #[serde(deserialize_with = "crate::codec::map")]
     pub dropped_logs: OrdMap<TableId, u32>,
     /// Asynchronous queries and exports, while they run and while their results are kept.
@@ -41,7 +43,9 @@ pub struct Catalog {
     pub(crate) requests: OrdMap<(Version, u64), Version>,
     /// The latest changes that came with a client's key: the version that made each, and its [`crate::Receipt::reply`].
     pub(crate) receipts: RecentMap<RequestKey, (Version, Vec<u8>), RECEIPTS_KEPT>,
+    /// How many node ids have been given out. An id is never used again.
     pub(crate) nodes_ever: u32,
+    /// The highest table id that has been given out.
     pub(crate) last_table: TableId,
     /// The newest format that may be written, which every node can read. Only [`crate::Op::FinishUpgrade`] raises it.
     pub format: Format,
@@ -78,6 +82,7 @@ impl Catalog {
     }
 }
 
+/// A member of the cluster, as it registered itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Node {
     /// Unique in the cluster, and the same after a restart.
@@ -88,6 +93,7 @@ pub struct Node {
     pub zone: String,
 }
 
+/// What a node does. ARCHITECTURE.md describes each role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -100,6 +106,12 @@ pub enum Role {
 
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(["log", "ingester", "server", "coordinator", "broker"][*self as usize])
+        f.write_str(match self {
+            Self::Log => "log",
+            Self::Ingester => "ingester",
+            Self::Server => "server",
+            Self::Coordinator => "coordinator",
+            Self::Broker => "broker",
+        })
     }
 }

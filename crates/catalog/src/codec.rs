@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Why stored bytes could not be decoded.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Damaged {
     #[error("its checksum does not match")]
@@ -15,6 +16,7 @@ pub enum Damaged {
     Format(#[from] FormatError),
 }
 
+/// Encodes a value in the oldest format that can hold it, and appends a checksum.
 pub fn encode(value: &impl Serialize) -> Bytes {
     encode_at_least(Format::OLDEST, value)
 }
@@ -26,6 +28,7 @@ pub(crate) fn encode_at_least(least: Format, value: &impl Serialize) -> Bytes {
     bytes.into()
 }
 
+/// Verifies the checksum that [`encode`] appended, and decodes the value.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
     match bytes.split_last_chunk() {
         Some((checked, sum)) if xxh3_64(checked) == u64::from_le_bytes(*sum) => Ok(format::decode(checked)?),
@@ -33,7 +36,8 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
     }
 }
 
-/// Every stored [`OrdMap`] is decoded by this. Its own decoder reserves whatever length the bytes claim.
+/// Decodes a stored [`OrdMap`]. Every one must go through here, since the map's own decoder reserves whatever length
+/// the bytes claim.
 pub(crate) fn map<'de, D: Deserializer<'de>, K, V>(from: D) -> Result<OrdMap<K, V>, D::Error>
 where
     K: Deserialize<'de> + Ord + Clone,

@@ -13,22 +13,26 @@ use baton_types::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// How many dropped tables [`Catalog::dropped_logs`] remembers. The limit keeps snapshots small.
 const DROPPED_LOGS_KEPT: usize = 256;
 /// Stands for the version that carried out a request that was refused. No commit has it.
 const NO_VERSION: Version = Version(0);
 
+/// One entry of the catalog's sequence: the ops that turn one version into the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
-    /// So that a commit found at another position is not applied there.
+    /// The version that this commit makes. It is stored so that a commit found at another position is not applied
+    /// there.
     pub version: Version,
     /// Tells a writer's commit from a rival's that says the same.
     pub nonce: u64,
     pub at: Millis,
     pub ops: Vec<Op>,
-    /// The cluster's before these ops. That of the first commit is the newest that the cluster's founder knows.
+    /// The cluster's format before these ops. In the first commit it is the newest format that the writer knows.
     pub format: Format,
 }
 
+/// One change to the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
     /// Starts the next epoch. It fences the last leader, whose next append finds its position taken.
@@ -41,8 +45,9 @@ pub enum Op {
         node: NodeId,
         draining: bool,
     },
-    /// Its places among holders and owners count as empty from here on.
+    /// Removes a node. Wherever it is named as a holder or an owner, that place counts as empty from here on.
     Forget(NodeId),
+    /// Raises [`Catalog::floor`], and forgets the requests that are stamped below it.
     RaiseFloor(Version),
     /// Goes before the ops of a client's request, so that they are refused if it arrives again or very late.
     Once {
@@ -70,18 +75,22 @@ pub enum Op {
     FinishUpgrade(Format),
 }
 
+/// One change to a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TableOp {
+    /// Replaces the table's definition.
     Update(Arc<TableSpec>),
     /// The log now has this many partitions.
     Partitions(u32),
-    /// A new leader gets a new epoch.
+    /// Names the ingesters of a partition. A new leader gets a new epoch, which fences the old one.
     Assign {
         partition: Partition,
         leader: Option<NodeId>,
         follower: Option<NodeId>,
     },
+    /// Saves the next events of a partition, and so moves `saved`.
     Checkpoint(Checkpoint),
+    /// Swaps the checkpoints of `offsets` for segments with the same rows, and so moves `sealed`.
     Seal {
         partition: Partition,
         epoch: Epoch,
@@ -105,16 +114,18 @@ pub enum TableOp {
         segment: FileId,
         holders: Holders,
     },
-    /// A replacement takes its fence here.
+    /// Starts a load. If the load replaces an interval, its fence (each partition's `saved` offset) is taken here, so
+    /// events that are saved later are not replaced.
     BeginLoad {
         load: LoadId,
         replace: Option<Interval>,
     },
+    /// Adds files to a load. Queries do not see them until the load is finished.
     Stage {
         load: LoadId,
         files: Vec<SegmentMeta>,
     },
-    /// Refused unless exactly `files` files were staged.
+    /// Makes a load's rows visible. It is refused unless exactly `files` files were staged.
     FinishLoad {
         load: LoadId,
         files: u64,
@@ -124,7 +135,7 @@ pub enum TableOp {
     Delete {
         interval: Interval,
         filter: Filter,
-        /// It changes what the deletion costs, and never which rows it hides.
+        /// The probe changes what the deletion costs, and never which rows it hides.
         probe: Option<Probe>,
     },
     /// Undoes the replacement that was committed at this version.
@@ -145,7 +156,7 @@ pub enum TableOp {
     /// Puts a summary of sibling segments, as of `read_at`, above them. It takes the place of those in `absorbs`.
     Summarise {
         read_at: Version,
-        /// Those of these that have no section in `file` did not pay.
+        /// The summaries that the job tried. One that has no section in `file` was not worthwhile.
         tried: Vec<SummaryId>,
         covers: Vec<FileId>,
         absorbs: Vec<FileId>,
@@ -153,7 +164,8 @@ pub enum TableOp {
     },
     /// Removes a summary or an attachment. What it covered stays.
     Dissolve(FileId),
-    /// Moves `cut` past the stretches at the front of a tail that have `lost` files, without the rows of those.
+    /// Moves `cut` past the entries at the front of a tail that have `lost` files, and gives up the rows of those
+    /// files.
     GiveUp {
         partition: Partition,
         lost: Vec<FileId>,
@@ -176,7 +188,8 @@ pub enum TableOp {
         revision: u64,
         choices: Arc<Choices>,
     },
-    /// Adds a file that stands for the same rows as `host`, as of `read_at`. Those of `tried` that it lacks did not pay.
+    /// Adds a file that stands for the same rows as `host`, as of `read_at`. The summaries in `tried` that the file
+    /// lacks were not worthwhile.
     Attach {
         read_at: Version,
         host: FileId,
@@ -247,14 +260,16 @@ pub enum Refusal {
     /// The catalog has moved on since the op was made. Look at it again.
     #[error("{0}")]
     Stale(String),
-    /// It cannot share a commit with an op that is already in the draft.
+    /// The op cannot share a commit with an op that is already in the draft.
     #[error("it must wait for the next commit")]
     NextCommit,
     /// This request was carried out before, by the commit of this version.
     #[error("already done, at version {0}")]
     Repeated(Version),
+    /// The op names a table, node, load or user that does not exist.
     #[error("{0}")]
     NotFound(String),
+    /// The op breaks a rule, so sending it again will not help.
     #[error("{0}")]
     Invalid(String),
 }
@@ -279,16 +294,21 @@ pub(crate) struct Step<'a> {
 }
 
 impl Step<'_> {
-    /// For files that may last. One of them in a pack would keep the erased rows of its neighbours for as long.
+    /// Checks that segments which may be kept for long can enter the catalog. None may be in a pack, since it would
+    /// keep the erased rows of its neighbours in that pack for as long as it lives.
     pub fn admit<'a>(&self, files: impl IntoIterator<Item = &'a SegmentMeta>) -> Result<(), Refusal> {
-        files.into_iter().try_for_each(|whole| {
-            require!(whole.file.packed.is_none(), Invalid, "{} is packed, and is no checkpoint", whole.file.id);
-            self.admit_checkpoint(Some(whole))
-        })
+        for meta in files {
+            require!(meta.file.packed.is_none(), Invalid, "{} is packed, and is no checkpoint", meta.file.id);
+            self.admit_checkpoint(Some(meta))?;
+        }
+        Ok(())
     }
 
+    /// As [`Self::admit`], but the file may be in a pack.
     pub fn admit_checkpoint(&self, file: Option<&SegmentMeta>) -> Result<(), Refusal> {
-        file.map_or(Ok(()), |whole| self.admit_ref(&whole.file).and_then(|()| crate::sound::file(whole)))
+        let Some(meta) = file else { return Ok(()) };
+        self.admit_ref(&meta.file)?;
+        crate::sound::file(meta)
     }
 
     /// Rule 7: a file below the floor may already have been deleted as garbage.
@@ -299,7 +319,8 @@ impl Step<'_> {
 }
 
 impl Catalog {
-    /// The next version. Its writer has checked the commit, so a refusal means damage or a bug.
+    /// Returns the version that `commit` makes of this one. The commit's writer has checked it, so a refusal means
+    /// damage or a bug.
     pub fn apply(&self, commit: Commit) -> Result<Self, Refusal> {
         require!(commit.version == self.version.next(), Invalid, "it is meant for position {}", commit.version);
         let mut next = Self { version: commit.version, at: commit.at, format: commit.format, ..self.clone() };
@@ -307,7 +328,8 @@ impl Catalog {
         Ok(next)
     }
 
-    /// A request's first outcome is its only one.
+    /// Records the outcome of a request, or refuses if it has one already. This is why a retry cannot take effect
+    /// twice.
     fn decide(&mut self, stamp: Version, id: u64, done_at: Version) -> Result<(), Refusal> {
         require!(stamp >= self.floor, Stale, "the request is too old to tell whether it was carried out");
         match self.requests.insert((stamp, id), done_at) {
@@ -317,11 +339,14 @@ impl Catalog {
         }
     }
 
-    /// May leave `self` half changed when it refuses.
+    /// Applies one op. A refusal may leave `self` half changed, so callers work on a clone.
     fn perform(&mut self, op: Op, nonce: u64, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
         match op {
-            Op::Lead { address } => (self.epoch, self.leader) = (Epoch(self.epoch.0.saturating_add(1)), Some(address)),
+            Op::Lead { address } => {
+                self.epoch = Epoch(self.epoch.0.saturating_add(1));
+                self.leader = Some(address);
+            }
             Op::Register(node) => {
                 require!(self.nodes_ever < u32::MAX, Invalid, "there have been too many nodes");
                 let id = self.node(&node.name).map(|(id, _)| id).unwrap_or_else(|| {
@@ -333,10 +358,10 @@ impl Catalog {
             Op::Drain { node, draining } => {
                 require!(self.nodes.contains_key(&node), NotFound, "there is no such node");
                 if draining {
-                    self.draining.insert(node)
+                    self.draining.insert(node);
                 } else {
-                    self.draining.remove(&node)
-                };
+                    self.draining.remove(&node);
+                }
             }
             Op::Forget(node) => {
                 self.nodes.remove(&node);
@@ -361,7 +386,8 @@ impl Catalog {
                     Invalid,
                     "table {name} exists; change it with `baton table update`"
                 );
-                // A restore forgets the latest tables, but the built-in log has their events, by id. So ids leap.
+                // A restore forgets the latest tables, but the built-in log still has their events, by id. Ids
+                // therefore advance by a random step, so that a new table does not inherit those events.
                 let leap = if self.last_table == TableId::default() { 1 } else { 1 + (nonce >> 32) };
                 let id = self.last_table.0.checked_add(leap).map(TableId);
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
@@ -375,7 +401,9 @@ impl Catalog {
                 if self.dropped_logs.len() >= DROPPED_LOGS_KEPT {
                     self.dropped_logs = self.dropped_logs.without_min().1;
                 }
-                self.dropped_logs.extend(table.builtin_partitions().map(|count| (id, count)));
+                if let Some(partitions) = table.builtin_partitions() {
+                    self.dropped_logs.insert(id, partitions);
+                }
             }
             Op::StartClocks(wall) => {
                 let mut step =
@@ -419,7 +447,8 @@ impl Draft {
 
     /// Adds all of `ops` or none.
     pub fn add(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<(), Refusal> {
-        let (mut next, mut retired) = (self.next.clone(), Vec::new());
+        let mut next = self.next.clone();
+        let mut retired = Vec::new();
         let ops: Vec<_> = ops.into_iter().collect();
         for op in &ops {
             crate::rules::check(&next, op)?;

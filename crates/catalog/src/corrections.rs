@@ -19,6 +19,7 @@ use std::{collections::BTreeMap, sync::Arc};
 /// All the corrections of one table may take this much of the catalog. Further deletions go without.
 const MAX_TABLE_BYTES: usize = 16 << 20;
 
+/// The rows that one deletion erased, and which summaries still count them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Corrections {
     /// Segment files with the erased rows, one for each raw file that had any, and one for the tails.
@@ -39,7 +40,7 @@ pub struct Corrections {
 }
 
 impl Corrections {
-    /// Of one deletion's files and times. Its commit must stay well below what etcd takes in one request.
+    /// The limit on one deletion's files and times. Its commit must stay well below what etcd takes in one request.
     pub const MAX_BYTES: usize = 512 << 10;
 
     fn bytes(&self) -> usize {
@@ -77,8 +78,9 @@ impl Table {
         Some(columns)
     }
 
-    /// `found` has the `columns` of **all** visible raw rows that match, within the deletion's `reach`, by segment or with
-    /// `None` for the tails. They are at the milliseconds in `times`. `None` if they are too large.
+    /// Builds the corrections of a deletion, or returns `None` if they are too large. `found` must have the `columns`
+    /// of **all** visible raw rows that match within the deletion's `reach`, by segment or with `None` for the tails.
+    /// `times` has the millisecond of each of those rows.
     pub fn corrections(
         &self,
         reach: &Intervals,
@@ -109,8 +111,9 @@ impl Table {
         Some(counted_by)
     }
 
-    /// Whether a change may have touched a row at one of these milliseconds. A deletion that has all its rows knows
-    /// theirs. Going by its minutes, one in some hundreds of concurrent deletions would lose its corrections.
+    /// Whether a change may have touched a row at one of these milliseconds. If the change is a deletion with complete
+    /// corrections, the exact times of its rows are compared. Comparing its whole minutes instead would cost one in
+    /// some hundreds of concurrent deletions their corrections.
     fn may_have_touched(&self, change: &Change, times: &Intervals) -> bool {
         let erased = self.complete_corrections(change.version).filter(|_| change.only_removes);
         change.appended.is_none() && erased.map_or(&change.spans, |it| &it.times).meets(times)
@@ -139,7 +142,7 @@ impl Table {
         (!is_contested && has_room).then_some(corrections)
     }
 
-    /// Those of the deletion at `version`, if they have all the rows that it hides.
+    /// The corrections of the deletion at `version`, if they have all the rows that it hides.
     fn complete_corrections(&self, version: Version) -> Option<&Corrections> {
         let tombstone =
             &self.tombstones[self.tombstones.binary_search_by_key(&version, |tombstone| tombstone.version).ok()?];
@@ -156,8 +159,9 @@ impl Table {
         has_columns
     }
 
-    /// Hands on the corrections of `sources` to the summary segment that a job has made of them. It lacks the tombstones up to
-    /// `as_of`. Without this, a summary that is renewed while deletions keep coming would be out of date from its start.
+    /// Hands on the corrections of `sources` to `heir`, the summary segment that a job has made of them. The job has
+    /// applied the tombstones up to `as_of`, so only later ones matter. Without this, a summary that is renewed while
+    /// deletions keep coming would be out of date from its start.
     pub(crate) fn inherit_corrections(&mut self, heir: FileId, as_of: Version, sources: &[Arc<SegmentEntry>]) {
         for tombstone in self.tombstones.iter_mut().filter(|tombstone| tombstone.version > as_of) {
             let Some(corrections) = &tombstone.corrections else { continue };

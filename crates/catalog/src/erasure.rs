@@ -40,7 +40,7 @@ pub struct Reach {
 }
 
 impl Reach {
-    /// That of a tombstone which may hide rows anywhere in its interval.
+    /// The reach of a tombstone that may hide rows anywhere in its interval.
     pub(crate) fn whole(interval: Interval) -> Self {
         Self { times: interval.into(), spared: Vec::new(), probed: Vec::new() }
     }
@@ -79,7 +79,8 @@ impl Table {
     pub(crate) fn reach_of(&self, interval: Interval, probe: Probe) -> Option<(Reach, Intervals)> {
         let Probe { read_at, times, mut spared, no_new_match_until, .. } = probe;
         let mut times: Vec<_> = times.iter().collect();
-        let (mut probed, mut times_in_tails) = (self.fence(), Vec::new());
+        let mut probed = self.fence();
+        let mut times_in_tails = Vec::new();
         let is_cleared = |change: &Change| change.appended.is_some() && change.version <= no_new_match_until;
         for change in self.changes.after(read_at)?.filter(|change| !change.only_removes && !is_cleared(change)) {
             match self.appended_to_tail(change) {
@@ -115,22 +116,30 @@ impl Table {
         self.events_between(&older.fence(), &self.fence(), interval)
     }
 
-    /// Hidden ones included.
+    /// The events between two fences, including hidden ones. `None` if some have left the tail.
     fn events_between(&self, from: &[Offset], to: &[Offset], interval: Interval) -> Option<Vec<TailPiece>> {
         let mut pieces = Vec::new();
         for (partition, tail) in self.partitions() {
             let offsets = fence_of(from, partition)..fence_of(to, partition);
             if !offsets.is_empty() {
-                let piece =
-                    TailPiece { table: self.id, partition, offsets, intervals: interval.into(), hidden: Vec::new() };
-                pieces.push(Some(piece).filter(|piece| piece.offsets.start >= tail.cut)?);
+                if offsets.start < tail.cut {
+                    return None;
+                }
+                pieces.push(TailPiece {
+                    table: self.id,
+                    partition,
+                    offsets,
+                    intervals: interval.into(),
+                    hidden: Vec::new(),
+                });
             }
         }
         Some(pieces)
     }
 
-    /// Notes that none of the [`Self::unprobed_events`] matches. Until then the tombstone is tested on them, with a fence of its
-    /// own, and a run of deletions would add a test for each to every query of the tail.
+    /// Notes that none of the [`Self::unprobed_events`] matches. Until then queries evaluate the tombstone's filter on
+    /// those events, with a fence of its own, so a run of deletions would add one predicate each to every query of the
+    /// tail.
     pub(crate) fn finish_probe(&mut self, version: Version) -> Result<(), Refusal> {
         let tombstone = self.tombstones.iter_mut().find(|tombstone| tombstone.version == version);
         let tombstone =
@@ -141,8 +150,9 @@ impl Table {
     }
 }
 
-/// Joins the conditions that list values of the same expression, so that a thousand erasures are one test of a row.
-/// Those that blank columns stay in the order of their commits, since one may blank a column that an earlier one tests.
+/// Joins the conditions that list values of the same expression, so that a thousand erasures become one predicate.
+/// Conditions that blank columns stay in the order of their commits, since one may blank a column that an earlier one
+/// reads.
 pub(crate) fn join_lists(hidden: Vec<HiddenRows>) -> Vec<HiddenRows> {
     let (mut lists, mut others, mut blanking) = (Vec::new(), Vec::new(), Vec::new());
     for next in hidden {

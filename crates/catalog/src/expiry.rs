@@ -20,18 +20,21 @@ use std::sync::Arc;
 /// The undo period is timed in this many steps, so rows may be kept longer than it by one of them.
 const UNDO_STEPS: Millis = 32;
 
-/// Invariant: `kept_from <= accepted_from <= visible_from`.
+/// A table's clock and its retention horizons. Invariant: `kept_from <= accepted_from <= visible_from`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expiry {
-    /// It runs even while no rows age, so that a later retention need not believe the wall clock. It is absent only
-    /// within a commit, until [`crate::Op::StartClocks`].
+    /// The clock runs even while no rows age, so that a later retention need not believe the wall clock. It is absent
+    /// only within a commit, until [`crate::Op::StartClocks`].
     pub clock: Option<PacedClock>,
     /// The clock that is to be restarted, while `clock` is absent.
     stopped_clock: Option<PacedClock>,
     /// Counts the changes of this state, so that a [`Tick`] is never applied to another than it was made from.
     revision: u64,
+    /// Queries do not see rows before this time.
     pub visible_from: Millis,
+    /// Ingesters do not store events before this time.
     pub accepted_from: Millis,
+    /// Rows before this time are deleted for good.
     pub kept_from: Millis,
     /// Raw rows before this are cold: see [`Table::is_cold`]. It is independent of the other horizons.
     pub local_from: Millis,
@@ -42,7 +45,8 @@ pub struct Expiry {
     hidden: Vec<HiddenSince>,
 }
 
-/// All rows before `before` have been hidden, and too old by the slow hand of the clock, without a break since the clock had `measured` this much.
+/// All rows before `before` have been hidden, and too old by the slow hand of the clock, without a break since the
+/// clock had `measured` this much.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct HiddenSince {
     before: Millis,
@@ -75,7 +79,7 @@ impl Default for Expiry {
     }
 }
 
-/// What says where a table's horizons may stand.
+/// The settings from which a table's horizons are computed.
 #[derive(Clone, Copy)]
 struct Rules<'a> {
     spec: &'a TableSpec,
@@ -103,13 +107,15 @@ impl Rules<'_> {
 }
 
 impl Expiry {
-    /// `clock` must be this state's own, advanced by time that was measured after the state was read.
+    /// Makes a tick. `clock` must be this state's own, advanced by time that was measured after the state was read.
     pub fn tick(&self, clock: PacedClock, undo: Millis) -> Tick {
         Tick { revision: self.revision, clock, undo }
     }
 
+    /// The state after a tick.
     fn after(&self, Tick { clock, undo, .. }: Tick, rules: Rules) -> Self {
-        let (mut next, measured) = (self.clone(), clock.measured());
+        let mut next = self.clone();
+        let measured = clock.measured();
         // What this very tick hides is timed from the next one, since its commit is later than its clock.
         let timed_before = self.hidden.last().map_or(self.kept_from, |last| last.before);
         let is_new_step = self.hidden.last().is_none_or(|it| measured.saturating_sub(it.measured) >= undo / UNDO_STEPS);
@@ -199,7 +205,7 @@ impl Table {
         self.apply_retention(Some(clock), step)
     }
 
-    /// After the retention, or the chunk that rounds it, has changed.
+    /// Moves the horizons after the retention, or the chunk that rounds it, has changed.
     pub(crate) fn apply_retention(&mut self, clock: Option<PacedClock>, step: &mut Step) -> Result<(), Refusal> {
         let mut next = self.expiry.clone();
         next.follow(clock, self.expiry_rules());
@@ -207,15 +213,16 @@ impl Table {
         self.set_expiry(next, step)
     }
 
-    /// After the table has been declared anew, in place of `before`. See [`Self::closing_at`] for `has_new_list`.
+    /// Updates closing and expiry after the table has been declared anew, in place of `before`. See
+    /// [`Self::closing_at`] for `has_new_list`.
     pub(crate) fn apply_ages(
         &mut self,
         before: &TableSpec,
         has_new_list: bool,
         step: &mut Step,
     ) -> Result<(), Refusal> {
-        // A first retention hides rows by a clock that its sender has confirmed, whichever was running before.
-        // One that has been closing days runs on, since it is timing their undo period.
+        // When a table first gets a retention, its clock restarts from a wall time that the sender has confirmed. A
+        // clock that has been closing days runs on instead, since it is timing their undo period.
         let was_closing = before.keep.raw.is_some() && self.spec.keep.raw.is_some();
         let begins_to_age = self.spec.needs_clock() && !before.needs_clock();
         let restarts_clock =

@@ -32,6 +32,7 @@ pub struct Forgetting {
 }
 
 impl Forgetting {
+    /// Whether the leaf has a summary that may hold values of the forgotten columns.
     pub(crate) fn changes(&self, leaf: &SegmentEntry) -> bool {
         leaf.sections().iter().any(|section| !self.unaffected.contains(&section.summary))
     }
@@ -115,7 +116,7 @@ impl Table {
         hulls.widen(&Level::Day.grain())
     }
 
-    /// The lists of summaries that the leaves in `interval` have.
+    /// The closed days, with their lists of summaries, that have a leaf in `interval`.
     fn lists_in(&self, interval: Interval) -> impl Iterator<Item = &ClosedDays> {
         let days = self.rolled_up_days(interval);
         self.closing.closed.iter().filter(move |closed| closed.days.meets(&days))
@@ -194,7 +195,7 @@ impl Table {
         let interval = self.check_deletion(interval, step)?;
         let dropped = self.judge_forgetting(interval, &filter, &forget)?;
         let Forget { columns, .. } = forget;
-        // Also of days without a leaf yet: a job may be making one.
+        // This includes the summaries of days without a leaf yet, since a job may be making one.
         let unaffected =
             self.closing.summaries().filter(|it| !holds_any(&it.definition, &columns)).map(|it| it.id).collect();
         if self.leaves(interval).next().is_some() {

@@ -11,11 +11,14 @@ use baton_types::{Content, FileId, Interval, Intervals, LoadId, Offset, SegmentM
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Table {
+    /// Each partition's `saved` offset. A tombstone or a replacement with this fence spares all events that are saved
+    /// later.
     pub(crate) fn fence(&self) -> Vec<Offset> {
         self.tails.iter().map(|tail| tail.saved).collect()
     }
 
-    /// Removes a part with its attachments, unless it was itself an attachment that has gone with its host.
+    /// Removes a segment with its attachments, and retires their files. It does nothing for an attachment that has
+    /// already gone with its host.
     pub(crate) fn retire(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
         let segments = self.timeline.attachments(id).chain(self.timeline.get(id));
         for id in segments.map(|segment| segment.id()).collect::<Vec<_>>() {
@@ -29,14 +32,16 @@ impl Table {
         self.tombstones.push(Arc::new(tombstone));
     }
 
-    /// Segments compare their `as_of` with a tombstone's version, which is ambiguous if one commit both loads and tombstones.
+    /// Defers an op to the next commit unless this one has so far only appended events to the table. Segments compare
+    /// their `as_of` with a tombstone's version, which is ambiguous if one commit both loads rows and adds a tombstone.
     pub(crate) fn require_own_version(&self, step: &Step) -> Result<(), Refusal> {
         let earlier = self.changes.after(Version(step.version.0 - 1));
         let alone = earlier.is_some_and(|mut changes| changes.all(|change| change.appended.is_some()));
         if alone { Ok(()) } else { Err(Refusal::NextCommit) }
     }
 
-    /// Refuses unless the load is under way. Only of a load that is known to be abandoned may we say "run it again".
+    /// Refuses unless the load is under way. The refusal advises "run it again" only if the load is known to be
+    /// abandoned, since running a finished load again would add its rows twice.
     fn open_load(&mut self, id: LoadId) -> Result<&mut Load, Refusal> {
         self.loads.get_mut(&id).ok_or_else(|| match self.ended_loads.get(&id) {
             Some(LoadEnd::Finished { version, files }) => {
@@ -65,7 +70,9 @@ impl Table {
         sampled: Option<SampledLoad>,
         step: &Step,
     ) -> Result<(), Refusal> {
-        sampled.map_or(Ok(()), |sampled| sampled.check(replace))?;
+        if let Some(sampled) = sampled {
+            sampled.check(replace)?;
+        }
         require!(!self.loads.contains_key(&id), Invalid, "the load has begun already");
         if let Some(interval) = replace {
             let chunk = self.spec.chunk;
@@ -97,12 +104,15 @@ impl Table {
         if let Some(file) = files.iter().find(|file| file.spans.hull().from < self.expiry.visible_from) {
             return Err(self.too_old_to_load(file));
         }
-        files.iter_mut().filter_map(|file| file.ranges.take()).for_each(|ranges| self.ranges.include(&ranges));
+        for ranges in files.iter_mut().filter_map(|file| file.ranges.take()) {
+            self.ranges.include(&ranges);
+        }
         let load = self.open_load(id)?;
         load.at = step.at;
         for file in files {
             require!(matches!(file.content, Content::Rows { .. }), Invalid, "only raw rows can be loaded");
-            let (allowed, rows) = (load.replace.unwrap_or(Interval::ALL), file.spans.hull());
+            let rows = file.spans.hull();
+            let allowed = load.replace.unwrap_or(Interval::ALL);
             require!(allowed.covers(rows), Invalid, "rows in {rows} reach outside the replaced interval {allowed}");
             let allowed = load.sampled.map_or(Interval::ALL, |sampled| sampled.interval);
             require!(allowed.covers(rows), Invalid, "rows in {rows} reach outside the sampled interval {allowed}");
@@ -190,7 +200,7 @@ impl Table {
         Ok(())
     }
 
-    /// What holds for every kind of deletion. Returns the part of the interval in which rows can be.
+    /// Makes the checks that every kind of deletion needs. Returns the part of the interval in which rows can be.
     pub(crate) fn check_deletion(&self, interval: Interval, step: &Step) -> Result<Interval, Refusal> {
         self.require_own_version(step)?;
         let interval = interval.intersect(Interval::ALL);
@@ -206,7 +216,8 @@ impl Table {
         forgetting: Option<Forgetting>,
         step: &Step,
     ) {
-        let (version, at, fence) = (step.version, step.at, self.fence());
+        let Step { version, at, .. } = *step;
+        let fence = self.fence();
         let mut probe = probe.filter(|probe| probe.read_at < version && !filter.is_true());
         let corrections = probe.as_mut().and_then(|it| self.admit_corrections(interval, it));
         let probed = probe.and_then(|probe| self.reach_of(interval, probe));
@@ -225,6 +236,7 @@ impl Table {
         }));
     }
 
+    /// The index of the tombstone of the replacement at `version`, if that can still be undone.
     fn restorable(&self, version: Version) -> Result<usize, Refusal> {
         let found =
             self.tombstones.iter().position(|tombstone| tombstone.version == version && tombstone.is_restorable());
@@ -265,7 +277,7 @@ impl Table {
         Ok(())
     }
 
-    /// The parts with no row that any later version can see.
+    /// The segments with no row that any later version can see.
     fn dead_segments(&self) -> BTreeSet<FileId> {
         let expired = Interval::new(Interval::ALL.from, self.expiry.kept_from);
         let total: Vec<_> = self
@@ -288,6 +300,7 @@ impl Table {
         near.filter(|segment| is_dead(segment)).map(|segment| segment.id()).collect()
     }
 
+    /// Whether the tombstone hides nothing any more and cannot be rolled back, so that it can be removed.
     fn is_spent(&self, tombstone: &Tombstone) -> bool {
         let window = if tombstone.reach.is_all_probed(&tombstone.fence) {
             tombstone.reach.times.hull()
@@ -303,7 +316,8 @@ impl Table {
             && self.timeline.descendants(None, window).iter().all(|segment| tombstone.over(segment).is_none())
     }
 
-    /// Whether a raw segment or a leaf must keep its rows apart from those of others, if it was read at `read_at`.
+    /// Whether a job that read the table at `read_at` must not merge this raw segment or leaf with others, because a
+    /// replacement or a tombstone still needs to tell its rows apart.
     pub fn is_frozen(&self, segment: &SegmentEntry, read_at: Version) -> bool {
         // Compaction forgets offsets, so it must not take in rows above a fence that it has not applied.
         let crosses = |interval: Interval, fence: &[Offset]| match &segment.origin {
@@ -341,7 +355,8 @@ impl Table {
             && self.tombstones.iter().all(|tombstone| tombstone.over(segment).is_none())
     }
 
-    /// Rule 6: swaps exactly the inputs, and only if all are current. Whatever was appended meanwhile stays.
+    /// Swaps exactly the inputs for the outputs, and only if all inputs are current (rule 6). Whatever was appended
+    /// meanwhile stays.
     pub(crate) fn compact(
         &mut self,
         read_at: Version,
@@ -377,7 +392,8 @@ impl Table {
         let mut below = parent;
         while let Some(id) = below {
             let children = self.timeline.children(Some(id), Interval::ALL).flat_map(|child| child.file.spans.iter());
-            let (spans, node) = (children.collect::<Intervals>(), self.timeline.current(id)?);
+            let spans: Intervals = children.collect();
+            let node = self.timeline.current(id)?;
             if spans.subtract(&node.file.spans).is_empty() {
                 break;
             }

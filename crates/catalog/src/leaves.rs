@@ -17,12 +17,13 @@ use baton_types::{
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Table {
+    /// The rolled-up leaves that touch `window`.
     pub fn leaves(&self, window: Interval) -> impl Iterator<Item = &Arc<SegmentEntry>> {
         let closed = window.intersect(Interval::new(Interval::ALL.from, self.closing.end()));
         self.timeline.children(None, closed).filter(|segment| segment.is_rolled_up())
     }
 
-    /// The list of the days that a leaf is in.
+    /// The summaries and samples that a leaf's days keep.
     pub fn kept_in(&self, leaf: &SegmentEntry) -> &[KeptSummary] {
         self.closing.stretch_at(leaf.file.spans.hull().from).map_or(&[], |(_, summaries)| summaries)
     }
@@ -33,7 +34,7 @@ impl Table {
         listing.flat_map(|closed| closed.days.iter()).any(|days| self.leaves(days).next().is_some())
     }
 
-    /// Also of a summary that only closed days still keep.
+    /// The definition of a summary or sample, even of one that only closed days still keep.
     pub fn definition_of(&self, id: SummaryId) -> Option<&Summary> {
         let kept = self.physical.summaries_and_samples().chain(self.closing.summaries()).find(|it| it.id == id);
         kept.map(|it| &*it.definition)

@@ -12,20 +12,22 @@ use baton_types::{FileId, Millis, QueryId, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// Each running query commits a renewal every few seconds, and holds a round's rows in its broker.
+/// Running queries are limited, since each commits a renewal every few seconds and holds a round's rows in its broker.
 const MAX_RUNNING: usize = 64;
 const MAX_RUNNING_PER_OWNER: usize = 16;
 /// A query that has missed three renewals has probably lost its broker, and must not keep its owner from starting it again.
 const ABANDONED_AFTER_MS: u64 = 6_000;
 /// An owner's further query takes the place of its oldest one that has ended.
 const MAX_RECORDS_PER_OWNER: usize = 100;
-/// All records are in every snapshot of the catalog.
+/// The records of all owners are limited, since they are in every snapshot of the catalog.
 const MAX_RECORDS: usize = 5_000;
-/// It may be the query that kills its brokers.
+/// A query is taken over at most this often, since it may be the query itself that kills its brokers.
 const MAX_TAKEOVERS: u8 = 3;
 const SAVED_SUFFIX: &str = "query";
+/// A failed query's message is cut to this length, since it is stored in the catalog.
 const MAX_MESSAGE_BYTES: usize = 1_000;
 
+/// The catalog's record of one asynchronous query or export.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LongQuery {
     pub owner: QueryOwner,
@@ -37,7 +39,7 @@ pub struct LongQuery {
     pub changed: Version,
     pub changed_at: Millis,
     pub state: QueryState,
-    /// What is at [`Self::saved_path`], once another broker could run the query from that.
+    /// The object at [`Self::saved_path`], once it has been stored. Another broker can run the query from it.
     pub saved: Option<StoredObject>,
     takeovers: u8,
 }
@@ -53,17 +55,17 @@ pub struct StoredObject {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct QueryOwner {
     pub token: u64,
-    /// Of the rights that the query ran with.
+    /// The hash of the rights that the query ran with.
     pub rights: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum QueryState {
-    /// With the thousandths of its rows that it has read.
+    /// The query has read this many thousandths of its rows.
     Running(u16),
     /// Its result is at [`LongQuery::result_path`].
     Done(StoredObject),
-    /// With the code and the message of the API's error.
+    /// The query has failed with this error of the API.
     Failed { code: String, message: String },
 }
 
@@ -73,6 +75,7 @@ impl QueryState {
     }
 }
 
+/// One change to a [`LongQuery`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum QueryOp {
     Begin {
@@ -107,13 +110,14 @@ impl LongQuery {
         self.is_running() && self.saved.is_some() && self.takeovers < MAX_TAKEOVERS
     }
 
-    /// It depends on the result, since two brokers may each store one, with statistics of its own.
+    /// Where the result is stored. The path depends on the result's hash, since two brokers may each store one, with
+    /// statistics of its own.
     pub fn result_path(&self, id: QueryId, result: &StoredObject) -> String {
         let hash: String = result.sha256[..8].iter().map(|byte| format!("{byte:02x}")).collect();
         self.path(id, &hash)
     }
 
-    /// Of the request, its owner and the pinned catalog.
+    /// Where the request, its owner and the pinned catalog are stored, for a broker that takes the query over.
     pub fn saved_path(&self, id: QueryId) -> String {
         self.path(id, SAVED_SUFFIX)
     }
@@ -173,16 +177,19 @@ impl Catalog {
                 require!(is_abandoned, Stale, "query {id} has a broker, or cannot be taken over");
                 self.renew_long_query(id)?.takeovers += 1;
             }
-            QueryOp::Forget => _ = self.long_queries.remove(&id),
+            QueryOp::Forget => {
+                self.long_queries.remove(&id);
+            }
         }
         Ok(())
     }
 
-    /// Refuses once the query has ended.
+    /// Renews a query's lease and returns its record. It refuses once the query has ended.
     fn renew_long_query(&mut self, id: QueryId) -> Result<&mut LongQuery, Refusal> {
         let running = self.long_queries.get_mut(&id).filter(|query| query.is_running());
         let query = Arc::make_mut(running.ok_or_else(|| Refusal::NotFound(format!("query {id} has ended")))?);
-        (query.changed, query.changed_at) = (self.version, self.at);
+        query.changed = self.version;
+        query.changed_at = self.at;
         Ok(query)
     }
 

@@ -10,6 +10,7 @@ const LAYOUTS_KEPT: usize = 64;
 /// The files of older samples than these are dropped at once. This is room for two or three large ladders.
 const FORMER_SAMPLES_KEPT: usize = 256;
 
+/// The layout, summaries and samples that a table's files should have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Physical {
     /// Rises whenever the choices or the declaration change.
@@ -21,26 +22,37 @@ pub struct Physical {
     pub summaries: Vec<KeptSummary>,
     /// The declared samples, with the chosen ones added.
     pub ladder: Ladder,
-    /// Those of the ladder, in the order of [`Ladder::samples`].
+    /// The samples of the ladder, in the order of [`Ladder::samples`].
     pub samples: Vec<KeptSummary>,
-    /// Those of earlier ladders, newest first. Their files serve until the current samples have been built, often from them.
+    /// The samples of earlier ladders, newest first. Their files serve until the current samples have been built, often
+    /// from them.
     pub former_samples: Vec<KeptSummary>,
     /// The layouts that files may have, oldest first. The last is the current one.
     pub layouts: Arc<[(LayoutId, Layout)]>,
 }
 
+/// A summary, second copy or sample that a table keeps.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeptSummary {
     pub id: SummaryId,
     pub definition: Arc<Summary>,
+    /// Whether the table file declares it. Otherwise Baton chose it.
     pub is_declared: bool,
 }
 
 impl Physical {
     pub(crate) fn of(declared: &Arc<TableSpec>) -> Result<Self, Refusal> {
-        let (choices, summaries, ladder, samples, former_samples, layouts) = Default::default();
-        Self { revision: 0, choices, spec: declared.clone(), summaries, ladder, samples, former_samples, layouts }
-            .redeclared(declared)
+        let empty = Self {
+            revision: 0,
+            choices: Arc::default(),
+            spec: declared.clone(),
+            summaries: Vec::new(),
+            ladder: Ladder::default(),
+            samples: Vec::new(),
+            former_samples: Vec::new(),
+            layouts: Arc::default(),
+        };
+        empty.redeclared(declared)
     }
 
     pub(crate) fn redeclared(&self, declared: &TableSpec) -> Result<Self, Refusal> {
@@ -76,7 +88,7 @@ impl Physical {
         let mut layouts: Vec<_> = self.layouts.iter().filter(|(_, earlier)| *earlier != layout).cloned().collect();
         layouts.push((layout.id(), layout));
         layouts.drain(..layouts.len().saturating_sub(LAYOUTS_KEPT));
-        // Ingesters are told anew whenever the address changes, so it stays if only summaries were chosen.
+        // Ingesters are sent the spec anew whenever this `Arc` changes, so it is reused if only summaries were chosen.
         let spec = if spec == *self.spec { self.spec.clone() } else { Arc::new(spec) };
         Ok(Self {
             revision: self.revision.saturating_add(1),
@@ -119,7 +131,7 @@ impl Physical {
 /// How much of one summary exists.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Coverage {
-    /// Of one copy of all its sections.
+    /// The size of one copy of all its sections.
     pub bytes: u64,
     pub rows: u64,
     /// The raw rows that some level of it stands for. Those that are in several levels count once.
@@ -129,10 +141,12 @@ pub struct Coverage {
 }
 
 impl Table {
-    /// For each summary that has any section, also if it has been dropped since. It looks at every segment.
+    /// The coverage of each summary that has any section, even if it has been dropped since. This looks at every
+    /// segment.
     /// Rolled-up leaves do not count: they have no raw rows to be compared with, and no choice can drop them.
     pub fn coverage(&self) -> BTreeMap<SummaryId, Coverage> {
-        let (mut all, mut spans) = (BTreeMap::<_, Coverage>::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut all = BTreeMap::<_, Coverage>::new();
+        let mut spans = BTreeMap::<_, Vec<_>>::new();
         for segment in self.timeline.iter().filter(|segment| !segment.is_rolled_up()) {
             let Content::Summaries(sections) = &segment.file.content else { continue };
             for levels in sections.chunk_by(|a, b| a.summary == b.summary) {

@@ -1,4 +1,5 @@
-//! From one version of a table to the pieces that hold each of its rows exactly once (promises 1 and 2).
+//! Turns one version of a table into the pieces that hold each of its rows exactly once (promises 1 and 2 in
+//! ARCHITECTURE.md).
 
 use crate::{SegmentEntry, Table, Tail, choose::Chooser, erasure::join_lists, table::Change, tombstone::Tombstone};
 use baton_types::{
@@ -27,6 +28,7 @@ pub struct TailPiece {
     pub hidden: Vec<HiddenRows>,
 }
 
+/// A piece, together with the timeline's entry for the segment that it reads.
 #[derive(Clone, Debug)]
 pub struct PlannedSegment<'a> {
     pub segment: &'a SegmentEntry,
@@ -40,6 +42,7 @@ impl PlannedSegment<'_> {
     }
 }
 
+/// All the pieces that one scan must read.
 #[derive(Clone, Debug, Default)]
 pub struct ScanPlan<'a> {
     pub segments: Vec<PlannedSegment<'a>>,
@@ -51,10 +54,10 @@ pub struct ScanPlan<'a> {
     pub needs_correction: bool,
 }
 
-/// What brings a partial from an older version to this one.
+/// What brings a cached partial result from an older version to this one.
 #[derive(Clone, Debug, Default)]
 pub struct CatchUp {
-    /// To be added.
+    /// The events whose rows are to be added to the partial.
     pub appended: Vec<TailPiece>,
     /// Whether the rows in the [`crate::Corrections`] of all newer tombstones are then to be subtracted, within its intervals.
     pub has_erasures: bool,
@@ -70,7 +73,7 @@ impl ScanPlan<'_> {
     }
 
     /// Adds what [`Table::plan_appended`] gave for other time, in the same version. Where a partition's new offsets are
-    /// wanted in both stretches of time, they become one piece, so that their batches are opened once.
+    /// wanted in both ranges of time, they become one piece, so that their batches are opened once.
     pub fn add_appended(&mut self, appended: Vec<TailPiece>) {
         let planned = self.tails.len();
         for mut new in appended {
@@ -113,8 +116,9 @@ impl Table {
         plan
     }
 
-    /// Likewise, but in time that was loaded as a sample it reads the rows that were loaded, as if they were all.
-    /// That is for those who ask what the table stores, such as a deletion, and never for a client's query.
+    /// As [`Self::plan_for_reader`], but in time that was loaded as a sample it reads the rows that were loaded, as if
+    /// they were all. That is for callers that ask what the table stores, such as a deletion, and never for a client's
+    /// query.
     pub fn plan_stored_rows(
         &self,
         scan: &Scan,
@@ -125,7 +129,7 @@ impl Table {
         self.plan_while(scan, intervals, answers, can_subtract, |_| true).expect("every piece is accepted")
     }
 
-    /// Likewise, but `None` as soon as a piece of a file is not `accepted`.
+    /// As [`Self::plan_stored_rows`], but returns `None` as soon as a piece of a segment is not `accepted`.
     pub(crate) fn plan_while(
         &self,
         scan: &Scan,
@@ -136,10 +140,11 @@ impl Table {
     ) -> Option<ScanPlan<'_>> {
         let wanted = intervals.intersect(&self.retained().into());
         let roots = self.timeline.children(None, wanted.hull()).filter(|segment| !segment.is_rolled_up());
-        let chooser = Chooser::new(self, scan, wanted.hull(), &answers).for_reader_that(can_subtract);
+        let chooser = Chooser::new(self, scan, wanted.hull(), &answers).with_subtraction(can_subtract);
         let segments = chooser.plan_while(roots, &wanted.intersect(&self.kept().into()), &mut accepted)?;
         let needs_correction = can_subtract && segments.iter().any(|planned| !self.erased_in(planned).is_empty());
-        let (in_forest, mut plan) = (segments.len(), ScanPlan { segments, needs_correction, ..ScanPlan::default() });
+        let in_forest = segments.len();
+        let mut plan = ScanPlan { segments, needs_correction, ..ScanPlan::default() };
         for leaf in self.leaves(wanted.hull()) {
             self.plan_leaf(leaf, scan, &wanted, &answers, &mut plan);
         }
@@ -167,7 +172,7 @@ impl Table {
         chooser.plan_while(tops, &intervals.intersect(&self.kept().into()), |_| true).expect("every piece is accepted")
     }
 
-    /// The same rows as a piece of a summary, a second copy or a sample stands for, from what that was derived from.
+    /// Plans the rows that a summary, a second copy or a sample stands for, from the segments that it was derived from.
     pub fn plan_below<'a>(
         &'a self,
         segment: &'a SegmentEntry,
@@ -190,13 +195,15 @@ impl Table {
         segment.file.spans.meets(&piece.intervals).then_some(piece)
     }
 
-    /// Tombstones that hide all of an interval shorten `wanted`. The others must be applied row by row.
+    /// Applies the tombstones to `wanted`. One that hides all of an interval shortens `wanted`, and the others are
+    /// returned, to be applied row by row. `over` tells what a tombstone hides of the rows in question.
     pub(crate) fn unmasked(
         &self,
         wanted: &Intervals,
         over: impl Fn(&Tombstone) -> Option<HiddenRows>,
     ) -> (Intervals, Vec<HiddenRows>) {
-        let (mut intervals, mut by_row) = (wanted.clone(), Vec::new());
+        let mut intervals = wanted.clone();
+        let mut by_row = Vec::new();
         for hidden in self
             .tombstones
             .iter()
@@ -239,9 +246,11 @@ impl Table {
         self.plan_catch_up(since, intervals, None).map(|catch_up| catch_up.appended)
     }
 
-    /// Likewise, but the versions may also differ by deletions whose rows can be subtracted from a partial of `subtractable`.
+    /// As [`Self::plan_appended`], but the versions may also differ by deletions whose rows can be subtracted from a
+    /// partial of `subtractable`.
     pub fn plan_catch_up(&self, since: Version, intervals: &Intervals, subtractable: Option<&Scan>) -> Option<CatchUp> {
-        let (mut appended, mut has_erasures) = (Vec::<(Partition, Offsets)>::new(), false);
+        let mut appended = Vec::<(Partition, Offsets)>::new();
+        let mut has_erasures = false;
         for change in self.changes.after(since)?.filter(|change| change.spans.meets(intervals)) {
             if change.only_removes && subtractable.is_some_and(|scan| self.has_all_erased_rows(change.version, scan)) {
                 has_erasures = true;
@@ -253,7 +262,8 @@ impl Table {
                 None => appended.push((partition, offsets)),
             }
         }
-        // No tombstone is applied to them. If one hides any of them in `intervals`, those are among the rows that are subtracted.
+        // No tombstone is applied to the appended events. Any that one hides in `intervals` are among the rows that are
+        // subtracted.
         let piece = |(partition, offsets)| TailPiece {
             table: self.id,
             partition,

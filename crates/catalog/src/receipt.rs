@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Receipts take about 80 bytes each, so this adds under a megabyte to a snapshot.
 pub const RECEIPTS_KEPT: usize = 10_000;
-/// For each table. An ended load takes about 20 bytes.
+/// How many ended loads each table remembers. One takes about 20 bytes.
 pub const ENDED_LOADS_KEPT: usize = 1_000;
 
 /// A hash of a client's `Idempotency-Key` and of whatever scopes it, such as the user.

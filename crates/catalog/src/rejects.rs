@@ -7,9 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A table keeps its newest files until they have this many events,
+/// A table keeps its newest files of rejected events until they have this many events.
 const EVENTS_KEPT: u64 = 1_000;
-/// or are this many.
+/// A table keeps at most this many of those files, however few events they have.
 const FILES_KEPT: usize = 200;
 
 /// A file with a list of rejected events, either as [`baton_types::Reject`] or as [`crate::RejectedRecord`].
@@ -33,7 +33,10 @@ impl RejectFile {
 
     /// `None` unless `bytes` are the file that `file` names.
     pub fn decode<T: DeserializeOwned>(bytes: &[u8], file: &FileRef) -> Option<Vec<T>> {
-        Self::is_intact(bytes, file).then(|| crate::decode(bytes).ok())?
+        if !Self::is_intact(bytes, file) {
+            return None;
+        }
+        crate::decode(bytes).ok()
     }
 }
 
@@ -47,7 +50,7 @@ pub struct KeptRejects {
 }
 
 impl KeptRejects {
-    /// They are forgotten after this long, since their pack also has other tables' rejected events.
+    /// Rejected events are forgotten after this long, since their pack also has other tables' rejected events.
     pub const LIFETIME: Millis = 7 * DAY;
 }
 

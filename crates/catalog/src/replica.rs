@@ -13,12 +13,14 @@ use tokio::{
 
 /// The sequence is trimmed only up to the oldest of these, so a damaged snapshot can be rebuilt from the one before.
 const SNAPSHOTS_KEPT: usize = 2;
-/// A call to the sequence that takes longer is given up and made again.
+/// A call to the sequence that takes longer than this is given up and made again.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after a failed call to the sequence. It is short, since queries and checkpoints wait for the retry.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How often an idle replica reads, so that it is never far behind.
 const IDLE_READ: Duration = Duration::from_millis(250);
 
+/// Why the catalog could not be read or extended.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum CatalogError {
     #[error("the catalog cannot be reached: {0}")]
@@ -40,11 +42,13 @@ impl From<StoreError> for CatalogError {
 
 type Head = Result<Arc<Catalog>, CatalogError>;
 
+/// A node's copy of the catalog, which a background task keeps up to date.
 pub struct Replica {
     sequence: Arc<dyn Sequence>,
     snapshots: Snapshots,
     newest: watch::Sender<Arc<Catalog>>,
-    /// Bounded by the requests in flight on this node.
+    /// The callers of [`Self::head`] that wait for the next read. The requests in flight on this node bound their
+    /// number.
     askers: mpsc::UnboundedSender<oneshot::Sender<Head>>,
     /// Why the last read of the head failed, if it did.
     read_failure: Mutex<Option<CatalogError>>,
@@ -53,15 +57,23 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// For a catalog that has never taken over from another.
+    /// Starts a replica of a catalog that has never taken over from another, and so has its snapshots in the first
+    /// folder.
     pub fn start(env: Arc<dyn Env>, sequence: Arc<dyn Sequence>, store: Arc<dyn Store>) -> Arc<Self> {
         Self::start_with(&*env, sequence, Snapshots::new(env.clone(), store, FIRST_SNAPSHOTS))
     }
 
+    /// Starts a replica that begins from one of these snapshots.
     pub fn start_with(env: &dyn Env, sequence: Arc<dyn Sequence>, snapshots: Snapshots) -> Arc<Self> {
         let (askers, asked) = mpsc::unbounded_channel();
-        let (newest, read_failure, commit_failure) = Default::default();
-        let replica = Arc::new(Self { sequence, snapshots, newest, askers, read_failure, commit_failure });
+        let replica = Arc::new(Self {
+            sequence,
+            snapshots,
+            newest: watch::Sender::default(),
+            askers,
+            read_failure: Mutex::default(),
+            commit_failure: Mutex::default(),
+        });
         env.start(replica.clone().follow(asked));
         replica
     }
@@ -94,15 +106,18 @@ impl Replica {
     }
 
     async fn follow(self: Arc<Self>, mut asked: mpsc::UnboundedReceiver<oneshot::Sender<Head>>) {
-        let mut waiting = Vec::new();
+        let mut waiting: Vec<oneshot::Sender<Head>> = Vec::new();
         loop {
-            // Those who ask from here on wait for the next read: this one may have been sent before they arrived.
+            // Callers that ask from here on wait for the next read, since this one may have been sent before they
+            // arrived.
             let head = self.catch_up().await;
             if let Err(error) = &head {
                 tracing::warn!(%error, "cannot read the catalog");
             }
             *self.read_failure.lock() = head.as_ref().err().cloned();
-            waiting.drain(..).for_each(|asker: oneshot::Sender<Head>| drop(asker.send(head.clone())));
+            for asker in waiting.drain(..) {
+                _ = asker.send(head.clone());
+            }
             if head.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
@@ -152,7 +167,8 @@ impl Replica {
     /// Makes a draft the next version. After a failure it sends the same bytes again, and when the position is taken it
     /// looks at whose they are (rule 1), so it returns only when the outcome is known or no longer ours to act on.
     pub async fn commit(&self, draft: Draft) -> Head {
-        let (position, bytes) = (draft.commit.version, codec::encode_at_least(draft.next.format, &draft.commit));
+        let position = draft.commit.version;
+        let bytes = codec::encode_at_least(draft.next.format, &draft.commit);
         let outcome = self.append(position, bytes).await;
         *self.commit_failure.lock() = None;
         outcome?;

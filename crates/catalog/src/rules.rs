@@ -6,6 +6,7 @@
 use crate::{Catalog, Grant, Op, Refusal, Table, TableOp, UserOp, commit::require, decode, encode};
 use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
 
+/// Users are limited, since all of them are in every snapshot and in every node's memory.
 const MOST_USERS: usize = 100_000;
 
 pub(crate) fn invalid(error: SpecError) -> Refusal {
@@ -53,7 +54,7 @@ fn check_further_timestamps(format: Format, spec: &TableSpec) -> Result<(), Refu
 
 fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), Refusal> {
     match op {
-        // Its definition follows from one that is gone, so `perform` has the better reason to refuse it.
+        // The new definition is based on one that has been replaced, so `perform` has the better reason to refuse it.
         TableOp::UpdateIfUnchanged { declared_at, .. } if *declared_at != table.declared_at => Ok(()),
         TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => catalog.check_update(table, spec),
         TableOp::Tune { choices, .. } => check_choices(&table.spec, choices),
@@ -90,9 +91,9 @@ fn check_choices(declared: &TableSpec, choices: &Choices) -> Result<(), Refusal>
 
 /// Checks a filter that is to be stored, and so applied to queries that did not ask for it: a deletion's or a grant's.
 pub fn check_stored_filter(filter: &Filter) -> Result<(), Refusal> {
-    // One that could be committed but not read back would stop every replica.
+    // A filter that could be committed but not read back would stop every replica.
     require!(decode::<Filter>(&encode(filter)).is_ok(), Invalid, "the filter is nested too deeply");
-    // One that fails on a single row would fail every query that reads the row, and the job that purges it.
+    // A filter that fails on a single row would fail every query that reads the row, and the job that purges it.
     require!(
         !filter.can_fail(),
         Invalid,

@@ -11,7 +11,7 @@ use crate::{
 use baton_types::{Content, SegmentMeta, Summary, SummaryId, Version, sample::Sampling, scan::Scan};
 use std::sync::Arc;
 
-/// Of the files that a roll-up writes or reads, only those of samples have a section without time buckets.
+/// The sample that a roll-up's input or output holds, if any. Only samples have a section without time buckets there.
 pub(crate) fn sample_in(file: &SegmentMeta) -> Option<SummaryId> {
     let Content::Summaries(sections) = &file.content else { return None };
     sections.first().filter(|section| section.level.is_none()).map(|section| section.summary)

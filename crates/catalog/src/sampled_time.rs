@@ -25,7 +25,7 @@ pub struct SampledLoad {
 pub struct SampledTime {
     time: Intervals,
     pub one_in: u32,
-    /// That of its last load. A later tombstone that hides all of an interval takes that interval out of `time`.
+    /// The version of its last load. A later tombstone that hides all of an interval takes that interval out of `time`.
     version: Version,
 }
 
@@ -106,7 +106,10 @@ impl Table {
             };
             match tidied.iter_mut().find(can_join) {
                 _ if time.is_empty() => {}
-                Some(earlier) => (earlier.time, earlier.version) = (earlier.time.union(&time), sampled.version),
+                Some(earlier) => {
+                    earlier.time = earlier.time.union(&time);
+                    earlier.version = sampled.version;
+                }
                 None => tidied.push(SampledTime { time, ..*sampled }),
             }
         }

@@ -53,12 +53,12 @@ pub struct Sampler<'a> {
 /// How a plan compares with a budget.
 #[derive(Clone, Copy)]
 enum Verdict {
-    /// With the rows of files that the filter of its sample is tried on.
+    /// The plan is within the budget. The sample's filter is evaluated on `filtered_rows` rows of segments.
     Fits {
         filtered_rows: f64,
     },
     TooLarge,
-    /// It needs rows that have been rolled up, or were never loaded.
+    /// The plan needs rows that have been rolled up, or were never loaded.
     Gone,
 }
 
@@ -94,6 +94,7 @@ impl<'a> Sampler<'a> {
         Some(sampled(&counts, &sampling))
     }
 
+    /// Takes in the result of the [`Self::pilot`]: the count of all rows, and then one count for each condition.
     pub fn learn_from_pilot(&mut self, counts: &[i64]) {
         let Some((&all, picked)) = counts.split_first() else { return };
         let share = |count: i64| ((count as f64 + PILOT_PADDING_ROWS) / all as f64).min(1.0);
@@ -101,6 +102,7 @@ impl<'a> Sampler<'a> {
         self.shares = columns.zip(picked.iter().copied().map(share)).collect();
     }
 
+    /// The sample to read, or `None` if the exact scan fits the budget or no sample can serve.
     pub fn choose(&self, need: &Need) -> Option<Sampling> {
         if self.judge(self.scan, None, self.row_budget).fits() {
             return None;
@@ -117,7 +119,8 @@ impl<'a> Sampler<'a> {
         choices.into_iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|(sampling, _)| sampling)
     }
 
-    /// See [`baton_types::Snapshot::summarised`]. It runs from the first whole bucket to where summaries have caught up.
+    /// The time that summaries answer exactly: from the first whole bucket to where they have caught up. See
+    /// [`baton_types::Snapshot::summarised`].
     pub fn summarised(&self) -> Intervals {
         let answers = |summary: &Summary| (self.answers)(summary, self.scan);
         let is_grouped = |summary: &Summary| matches!(summary.shape, SummaryShape::Groups { .. });
@@ -160,7 +163,8 @@ impl<'a> Sampler<'a> {
         methods
     }
 
-    /// With the rows that its filter is tried on. If no level is within the budget, it is the sparsest.
+    /// The densest level that is within the budget, or else the sparsest, with the number of rows that its filter is
+    /// evaluated on.
     fn densest_within(&self, scan: &Scan, method: Method, row_budget: f64) -> Option<(Sampling, f64)> {
         let mut sparsest = None;
         for level in sample::levels() {
@@ -174,7 +178,8 @@ impl<'a> Sampler<'a> {
         sparsest
     }
 
-    /// It stops planning once the budget is spent, so the time that it takes follows the budget and not the window.
+    /// Compares the plan of a scan with the budget. Planning stops once the budget is spent, so the time that this
+    /// takes follows the budget and not the window.
     fn judge(&self, scan: &Scan, level: Option<u8>, row_budget: f64) -> Verdict {
         if !self.table.time_lacking_rows(&scan.filter, self.intervals).is_empty() {
             return Verdict::Gone;
@@ -244,12 +249,12 @@ impl<'a> Sampler<'a> {
 
     fn rows_read_in_tail(&self, piece: &TailPiece) -> f64 {
         let entries = self.table.tails[piece.partition.0 as usize].entries_in(&piece.offsets);
-        let files = entries.iter().flat_map(|stretch| &stretch.files);
+        let files = entries.iter().flat_map(|entry| &entry.files);
         let rows: f64 = files.map(|file| file.rows() as f64 * choose::time_share(&file.spans, &piece.intervals)).sum();
         rows * self.share_sought(&self.table.physical.current_layout().1)
     }
 
-    /// The share of the rows that finding the picked values in this layout is as costly as.
+    /// The cost of finding the picked values in this layout, as a share of the cost of reading all rows.
     fn share_sought(&self, layout: &Layout) -> f64 {
         let by_index = layout.indexes.iter().map(|name| self.share_of(Some(name)) * choose::INDEXED_ROW_COST);
         by_index.fold(self.share_of(layout.sort_by.first().map(String::as_str)), f64::min)

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 /// The snapshot of a large catalog has hundreds of megabytes.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The catalog's snapshots in one folder of deep storage.
 pub struct Snapshots {
     env: Arc<dyn Env>,
     store: Arc<dyn Store>,
@@ -26,7 +27,7 @@ impl Snapshots {
         Self { newest_allowed: version, ..self }
     }
 
-    /// Returns the snapshot's size.
+    /// Stores a snapshot of this version, and returns its size in bytes.
     pub async fn store(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
         let path = self.path(catalog.version);
         // A snapshot that the release before cannot read would end the way back to it, once the commits are trimmed.

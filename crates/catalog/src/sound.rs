@@ -1,11 +1,12 @@
-//! What the rest of this crate relies on. A checksum says only that a file is as it was written, so it is checked too.
+//! Checks of the invariants that the rest of this crate relies on. A checksum says only that a commit or a snapshot is
+//! as it was written, not that its contents make sense, so they are checked too.
 
 use crate::{Refusal, Table, Tail, TailEntry, commit::require};
 use baton_types::{Content, FileRef, Interval, Offset, SegmentMeta, TIME, TableId, TableSpec};
 use imbl::OrdMap;
 use std::sync::Arc;
 
-/// Of a file's bytes or rows. It keeps sums over millions of files from overflowing.
+/// The limit on a file's bytes and on its rows. It keeps sums over millions of files from overflowing.
 const MAX_SIZE: u64 = 1 << 40;
 
 pub(crate) fn size(file: &FileRef) -> Result<(), Refusal> {
@@ -36,6 +37,7 @@ pub(crate) fn spec(spec: &TableSpec) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// Whether the tail's entries cover `[cut, saved)` without a gap or an overlap, and one of their edges is `sealed`.
 fn is_tiled(tail: &Tail) -> bool {
     let edges = || [tail.cut].into_iter().chain(tail.entries.iter().map(|entry| entry.offsets.end));
     let follows = |(edge, entry): (Offset, &Arc<TailEntry>)| entry.offsets.start == edge && edge < entry.offsets.end;
@@ -55,7 +57,7 @@ fn table(table: &Table) -> Result<(), Refusal> {
     require!(appended.all(|it| (it.0 as usize) < table.tails.len()), Invalid, "a change names no partition");
     // A segment that no root leads to would be left out of every answer, or be its own ancestor.
     let reached = table.timeline.descendants(None, Interval::ALL).len();
-    require!(reached == table.timeline.len(), Invalid, "the parts are not a forest");
+    require!(reached == table.timeline.len(), Invalid, "the segments are not a forest");
     // Plans look for leaves only among the roots in closed days.
     let leaves = table.timeline.iter().filter(|segment| segment.is_rolled_up()).count();
     require!(table.leaves(Interval::ALL).count() == leaves, Invalid, "a rolled-up leaf is out of place");

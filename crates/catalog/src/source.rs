@@ -8,6 +8,8 @@ use baton_types::{Format, Offset, Partition, TableSpec, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// The partition of a log that one of a table's partitions is read from.
+///
 /// A table's partitions are numbered as they are found, and each stays with its log for good, since its offsets are that
 /// log's. With one topic, they have the topic's own numbers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ impl LogPartition {
 }
 
 impl Tail {
-    /// `partition` is this tail's number in its table.
+    /// The log partition that this tail is read from. `partition` is this tail's number in its table.
     pub fn log_partition(&self, spec: &TableSpec, partition: Partition) -> LogPartition {
         self.source.clone().unwrap_or_else(|| match spec.source.kafka {
             Some(_) => LogPartition::Kafka { topic: spec.topic().into(), partition },
@@ -119,7 +121,8 @@ impl Table {
         let until: Vec<_> = self.tails.iter().map(|tail| tail.saved).collect();
         let has_made_rows = self.earlier_definitions.last().is_none_or(|last| last.until != until);
         if has_made_rows && (is_reshaped || next.columns != self.spec.columns) {
-            let (spec, declared_at) = (self.spec.clone(), self.declared_at);
+            let spec = self.spec.clone();
+            let declared_at = self.declared_at;
             self.earlier_definitions.push(Arc::new(EarlierDefinition { spec, declared_at, until }));
             self.forget_definitions();
         }

@@ -14,17 +14,18 @@ fn require_summaries(file: &SegmentMeta) -> Result<&[SummarySection], Refusal> {
 }
 
 impl Table {
-    /// Whether a job has built the summary for this segment, or has found that it does not pay there.
+    /// Whether a job has built the summary for this segment, or has found that it is not worthwhile there.
     pub fn has_tried(&self, segment: &SegmentEntry, summary: SummaryId) -> bool {
         segment.unprofitable.contains(&summary) || self.timeline.has_section(segment, summary)
     }
 
-    /// Those of `tried` that have no section. Summaries that the table has dropped are forgotten.
+    /// The summaries in `tried` that have no section in `built`, leaving out those that the table has dropped.
     fn unprofitable(&self, tried: &[SummaryId], built: &[SummarySection]) -> Box<[SummaryId]> {
         let kept = self.physical.summaries_and_samples().map(|summary| summary.id);
         kept.filter(|id| tried.contains(id) && built.iter().all(|section| section.summary != *id)).collect()
     }
 
+    /// Applies [`crate::TableOp::Summarise`].
     pub(crate) fn summarise(
         &mut self,
         read_at: Version,
@@ -38,7 +39,7 @@ impl Table {
         let parent = children[0].parent;
         require!(children.iter().all(|child| !child.is_attachment()), Invalid, "an attachment cannot be covered");
         require!(children.iter().all(|child| !child.is_rolled_up()), Invalid, "a rolled-up leaf cannot be covered");
-        require!(children.iter().all(|child| child.parent == parent), Stale, "the parts are no longer siblings");
+        require!(children.iter().all(|child| child.parent == parent), Stale, "the segments are no longer siblings");
         require!(absorbs.iter().all(|id| covers.contains(id)), Invalid, "a summary absorbs only what it covers");
         let unprofitable = self.unprofitable(tried, require_summaries(&file)?);
         let spans: Intervals = children.iter().flat_map(|child| child.file.spans.iter()).collect();
@@ -56,6 +57,7 @@ impl Table {
         absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))
     }
 
+    /// Applies [`crate::TableOp::Attach`].
     pub(crate) fn attach(
         &mut self,
         read_at: Version,
@@ -80,6 +82,7 @@ impl Table {
         self.timeline.insert(SegmentEntry { parent: Some(host.id()), ..SegmentEntry::new(file, origin, read_at) })
     }
 
+    /// Applies [`crate::TableOp::Repack`].
     pub(crate) fn repack(&mut self, inputs: &[FileId], mut file: SegmentMeta, step: &mut Step) -> Result<(), Refusal> {
         let segments = inputs.iter().map(|id| self.timeline.current(*id)).collect::<Result<Vec<_>, _>>()?;
         let Some(first) = segments.first() else { return Err(Refusal::Invalid("there is nothing to repack".into())) };
@@ -87,7 +90,7 @@ impl Table {
         require!(
             first.is_derived() && (segments.len() == 1 || segments.iter().all(|segment| is_beside_first(segment))),
             Invalid,
-            "only one summary, or attachments of one part, can be repacked"
+            "only one summary, or attachments of one segment, can be repacked"
         );
         let is_known = |section| segments.iter().any(|segment| segment.sections().contains(section));
         require!(require_summaries(&file)?.iter().all(is_known), Invalid, "repacking cannot change a section");

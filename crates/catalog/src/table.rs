@@ -17,21 +17,22 @@ use std::{collections::BTreeMap, sync::Arc};
 /// Further unreadable segments are only logged. An operator who has so many will restore everything.
 const MAX_UNREADABLE: usize = 1_000;
 
+/// One version of one table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
-    /// As its owner declared it. Files are written by [`Physical::spec`].
+    /// The definition as its owner declared it. Files are written by [`Physical::spec`].
     pub spec: Arc<TableSpec>,
     /// The version that created or last updated `spec`. Clients know it as the revision, or the `ETag`.
     pub declared_at: Version,
-    /// Oldest first.
+    /// The replaced definitions whose rows are still in the tails, oldest first.
     #[serde(with = "Since0_3")]
     pub earlier_definitions: Vec<Arc<EarlierDefinition>>,
     pub physical: Arc<Physical>,
-    /// By partition.
+    /// One tail for each partition, indexed by its number.
     pub tails: Vec<Arc<Tail>>,
     pub timeline: Timeline,
-    /// Oldest first.
+    /// The tombstones that may still hide rows, oldest first.
     pub tombstones: Vec<Arc<Tombstone>>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub loads: OrdMap<LoadId, Load>,
@@ -39,10 +40,11 @@ pub struct Table {
     pub closing: Arc<Closing>,
     /// The time that has only a sample of its rows, oldest load first. Tombstones may hide some: see [`Table::sampled_times`].
     pub(crate) sampled: Arc<Vec<SampledTime>>,
-    /// Hold every value that was ever saved or staged. They never shrink, so they hold after a rollback too.
+    /// Bounds on every value that was ever saved or staged. They never shrink, so they hold after a rollback too.
     pub ranges: ValueRanges,
     /// The rows that were not stored because they were older than the retention when they were read.
     pub too_old: u64,
+    /// The records that were not stored because they did not fit the table.
     pub rejected: u64,
     /// The records that gave no row, by the table's `explode` or `where`.
     #[serde(with = "Since0_3")]
@@ -64,15 +66,17 @@ pub struct Table {
 /// A load whose files are still arriving. Queries do not see it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
+    /// The interval whose rows the load replaces, if it does not just add rows.
     pub replace: Option<Interval>,
     pub sampled: Option<SampledLoad>,
+    /// Each partition's `saved` offset when the load began. A replacement spares the events from there on.
     pub fence: Vec<Offset>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub files: OrdMap<FileId, SegmentMeta>,
     /// The uploads that came with a key, and the version that staged each.
     #[serde(deserialize_with = "crate::codec::map")]
     pub uploads: OrdMap<RequestKey, Version>,
-    /// When it was last heard of.
+    /// When the load began or last staged a file.
     pub at: Millis,
 }
 
@@ -146,7 +150,7 @@ impl Table {
         if self.is_cold(file) { 0 } else { self.spec.replicas.into() }
     }
 
-    /// Of all its files in deep storage, but for garbage.
+    /// The size of all its files in deep storage, not counting garbage.
     pub fn deep_bytes(&self) -> u64 {
         self.timeline.bytes() + self.files_outside_timeline().map(|file| file.bytes).sum::<u64>()
     }
@@ -155,7 +159,7 @@ impl Table {
         self.timeline.iter().map(|segment| segment.file.file).chain(self.files_outside_timeline())
     }
 
-    /// Those of tails, of loads under way and of rejected events.
+    /// The files of tails, of loads under way and of rejected events.
     pub fn files_outside_timeline(&self) -> impl Iterator<Item = FileRef> + '_ {
         let tails = self.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
         let staged = self.loads.values().flat_map(|load| load.files.values());
@@ -174,8 +178,10 @@ impl Table {
         self.timeline.current(segment)?;
         let unreadable = Arc::make_mut(&mut self.unreadable);
         unreadable.retain(|id, _| *id != segment && self.timeline.get(*id).is_some());
-        unreadable.extend(reason.map(|reason| (segment, reason)));
-        require!(unreadable.len() <= MAX_UNREADABLE, Invalid, "too many parts are unreadable");
+        if let Some(reason) = reason {
+            unreadable.insert(segment, reason);
+        }
+        require!(unreadable.len() <= MAX_UNREADABLE, Invalid, "too many segments are unreadable");
         Ok(())
     }
 
@@ -188,7 +194,8 @@ impl Table {
                 self.redefine(&spec, step);
                 let before = self.spec.clone();
                 self.grow(spec.source.builtin_partitions().unwrap_or(0));
-                (self.spec, self.declared_at) = (spec, step.version);
+                self.spec = spec;
+                self.declared_at = step.version;
                 self.apply_ages(&before, self.summaries_to_keep() != list, step)
             }
             TableOp::UpdateIfUnchanged { declared_at, spec } => {
@@ -267,16 +274,19 @@ pub(crate) struct Changes {
     complete_after: Version,
 }
 
+/// One change to the rows that a table has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Change {
     pub version: Version,
+    /// The time in which rows changed.
     pub spans: Intervals,
     /// `None` if it did more than append events from the stream.
     pub appended: Option<(Partition, Offsets)>,
-    /// It is a deletion, so it brought no row that a probe of an earlier version could have missed.
+    /// Whether the change is a deletion, which brings no row that a probe of an earlier version could have missed.
     pub only_removes: bool,
 }
 
+/// How many changes a table remembers. A cached partial that is older than these is computed again.
 const CHANGES_KEPT: usize = 16_384;
 
 impl Changes {
@@ -311,7 +321,7 @@ impl Changes {
         self.recent.iter().filter_map(|change| Some(change.appended.as_ref()?.0))
     }
 
-    /// Newest first; `None` if some have been forgotten.
+    /// The changes after `version`, newest first. `None` if some of them have been forgotten.
     pub fn after(&self, version: Version) -> Option<impl Iterator<Item = &Change>> {
         (version >= self.complete_after).then(|| self.recent.iter().rev().take_while(move |it| it.version > version))
     }

@@ -15,14 +15,20 @@ use baton_types::{
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
 
+/// The state of one partition of a table.
+///
 /// Invariant: `cut <= sealed <= saved`; `entries` tile `[cut, saved)` in order, and `sealed` is one of their edges.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tail {
+    /// Rises whenever the leader changes or must start reading again. Ops with an older epoch are refused.
     pub epoch: Epoch,
     pub leader: Option<NodeId>,
     pub follower: Option<NodeId>,
+    /// Servers answer for the events below this offset.
     pub cut: Offset,
+    /// The events below this offset are in seals or in the timeline.
     pub sealed: Offset,
+    /// The events below this offset are in deep storage, and every query counts them.
     pub saved: Offset,
     pub entries: Vec<Arc<TailEntry>>,
     /// How many times checkpoints have been merged, or a tail entry rewritten.
@@ -32,23 +38,23 @@ pub struct Tail {
     pub source: Option<LogPartition>,
     /// The log that `saved` points into, once something has been read.
     pub log: Option<LogIdentity>,
-    /// Of the records before `saved`. They tell whether that log still has what was read from it.
+    /// Bookmarks of the records before `saved`. They tell whether that log still has what was read from it.
     pub bookmarks: Bookmarks,
     /// When reading last went on in a log that could not be compared: see [`crate::Bookmark::follows_unverified`].
     pub unverified_at: Option<Millis>,
-    /// While it is set, no checkpoint commits. Only a skip ends it.
+    /// Why reading has stopped, if it has. No checkpoint commits until a skip clears this.
     pub stop: Option<Stop>,
-    /// Our offsets less the log's. Ours start at 0 whatever the source's `start`, and never go back, as a log does that has
-    /// started over or diverged.
+    /// Our offsets minus the log's. Ours start at 0 whatever the source's `start`, and never go back, while those of a
+    /// log that has started over or diverged do.
     pub shift: i64,
-    /// The last few.
+    /// The last few gaps that were accepted, oldest first.
     pub skips: Vec<Skip>,
     #[serde(skip)]
     outline: Outline,
 }
 
-/// What planning needs of each tail entry, side by side: every query looks at every partition's. It is worked out when
-/// first asked for, and forgotten when the tail is opened for a change.
+/// A cache of what planning needs of each tail entry, in one array, since every query looks at every partition's
+/// entries. It is computed when first asked for, and cleared by [`Table::tail_mut`].
 #[derive(Clone, Debug, Default)]
 struct Outline(OnceLock<Box<[Outlined]>>);
 
@@ -59,6 +65,7 @@ struct Outlined {
     rows: u64,
 }
 
+/// The outline follows from the entries, so it plays no part in comparing tails.
 impl PartialEq for Outline {
     fn eq(&self, _: &Self) -> bool {
         true
@@ -81,7 +88,8 @@ pub struct TailEntry {
     pub digest: RowDigest,
 }
 
-/// A hash of some rows' values, however they are ordered or encoded. Those of two sets of rows add up to that of both.
+/// A hash of some rows' values, however they are ordered or encoded. The digests of two sets of rows add up to the
+/// digest of both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowDigest(pub u64);
 
@@ -118,6 +126,7 @@ impl TailEntry {
     }
 }
 
+/// An ingester's request to save the events of `offsets`, whose rows are in `file`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub partition: Partition,
@@ -125,7 +134,7 @@ pub struct Checkpoint {
     pub offsets: Offsets,
     pub file: Option<SegmentMeta>,
     pub log: LogIdentity,
-    /// Of the records in `offsets`.
+    /// Bookmarks of the records in `offsets`.
     pub bookmarks: Bookmarks,
     /// How many columns the table had when the events were parsed.
     pub columns: u32,
@@ -145,15 +154,17 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// How many rejected events of one checkpoint are kept with their reasons, for `sys.rejected`.
     pub const MAX_REJECTS: usize = 100;
 }
 
-/// Swaps consecutive checkpoints for one with the same rows. It keeps the tail of a thin partition short, and frees packs.
+/// Swaps consecutive checkpoints for one with the same rows. It keeps the tail of a quiet partition short, and frees
+/// packs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Merge {
     pub partition: Partition,
     pub epoch: Epoch,
-    /// What [`Tail::merges`] must be.
+    /// The value that [`Tail::merges`] must have, so that a merge is applied only once.
     pub merges: u64,
     pub offsets: Offsets,
     pub file: Option<SegmentMeta>,
@@ -177,7 +188,7 @@ pub struct Stop {
     pub resume: Offset,
     /// With `bookmarks`, what the tail will know of the log after that skip.
     pub log: LogIdentity,
-    /// They reach beyond `resume` if the records there may or may not be those that were read.
+    /// These bookmarks reach beyond `resume` if the records there may or may not be those that were read.
     pub bookmarks: Bookmarks,
 }
 
@@ -197,14 +208,16 @@ pub struct Skip {
     pub to: Offset,
 }
 
+/// How many skips a tail remembers for operators. Tails are sent whole, so the list must stay short.
 const SKIPS_KEPT: usize = 32;
 
 impl Tail {
-    /// The log's own name for one of our offsets.
+    /// Converts one of our offsets to the log's. See [`Self::shift`].
     pub fn log_offset(&self, ours: Offset) -> Offset {
         Offset(ours.0.saturating_sub_signed(self.shift))
     }
 
+    /// Converts one of the log's offsets to ours.
     pub fn our_offset(&self, logs: Offset) -> Offset {
         Offset(logs.0.saturating_add_signed(self.shift))
     }
@@ -246,9 +259,10 @@ impl Tail {
         self.outline.0.get_or_init(|| self.entries.iter().map(outlined).collect())
     }
 
-    /// From the first tail entry that may have rows in `intervals` to the last.
+    /// The offsets from the first tail entry that may have rows in `intervals` to the last.
     pub fn touching(&self, intervals: &Intervals) -> Option<Offsets> {
-        let (hull, both) = (intervals.hull(), self.outline().iter().zip(&self.entries));
+        let hull = intervals.hull();
+        let both = self.outline().iter().zip(&self.entries);
         let mut touching = both.filter(|(it, entry)| it.hull.overlaps(hull) && entry.touches(intervals));
         let first = touching.next()?;
         Some(first.0.offsets.start..touching.next_back().unwrap_or(first).0.offsets.end)
@@ -260,6 +274,7 @@ impl Tail {
         from_last.filter(|it| it.offsets.start < offsets.end).map(|it| it.rows).sum()
     }
 
+    /// The index of the tail entry that ends at `offset`.
     fn ending_at(&self, offset: Offset) -> Result<usize, Refusal> {
         let found = self.entries.binary_search_by_key(&offset, |entry| entry.offsets.end);
         found.map_err(|_| Refusal::Stale(format!("no checkpoint or seal ends at offset {offset}")))
@@ -275,8 +290,11 @@ impl Tail {
     ) -> Result<(), Refusal> {
         let first = self.entries.partition_point(|entry| entry.offsets.end <= offsets.start);
         let replaced = first..=self.ending_at(offsets.end)?;
+        // Otherwise the new entry would leave a gap before it. Each caller has checked its offsets for this.
+        assert_eq!(self.entries[first].offsets.start, offsets.start, "whole tail entries are replaced");
         let old: Vec<_> = self.entries[replaced.clone()].iter().flat_map(|entry| &entry.files).collect();
-        let (had, has) = (raw_rows(old.iter().copied())?, raw_rows(&files)?);
+        let had = raw_rows(old.iter().copied())?;
+        let has = raw_rows(&files)?;
         require!(had == has, Invalid, "the new files have {has} rows, but their checkpoints have {had}");
         step.retired.extend(old.iter().map(|old| old.file));
         let cutoffs = self.cutoffs_in(&offsets);
@@ -285,8 +303,11 @@ impl Tail {
         Ok(())
     }
 
+    /// Appends a tail entry from `saved` to `to`, and moves `saved` there.
     fn extend(&mut self, to: Offset, file: Option<SegmentMeta>, cutoffs: Vec<Cutoff>, digest: RowDigest, at: Millis) {
-        let (offsets, files) = (self.saved..to, Vec::from_iter(file));
+        assert!(self.saved < to, "`saved` never goes back, and no tail entry is empty");
+        let offsets = self.saved..to;
+        let files = Vec::from_iter(file);
         self.entries.push(Arc::new(TailEntry { offsets, files, at, cutoffs, digest }));
         self.saved = to;
     }
@@ -309,8 +330,13 @@ impl Table {
         Ok(tail)
     }
 
+    /// The tail of a partition, for a sender that leads it in `epoch`. A former leader is fenced here.
     fn owned_tail(&mut self, partition: Partition, epoch: Epoch) -> Result<&mut Tail, Refusal> {
-        Some(self.tail_mut(partition)?).filter(|tail| tail.epoch == epoch).ok_or(Refusal::Fenced)
+        let tail = self.tail_mut(partition)?;
+        if tail.epoch != epoch {
+            return Err(Refusal::Fenced);
+        }
+        Ok(tail)
     }
 
     pub(crate) fn assign(
@@ -320,8 +346,11 @@ impl Table {
         follower: Option<NodeId>,
     ) -> Result<(), Refusal> {
         let tail = self.tail_mut(partition)?;
-        tail.epoch.0 = tail.epoch.0.saturating_add(u64::from(tail.leader != leader));
-        (tail.leader, tail.follower) = (leader, follower);
+        if tail.leader != leader {
+            tail.epoch.0 = tail.epoch.0.saturating_add(1);
+        }
+        tail.leader = leader;
+        tail.follower = follower;
         Ok(())
     }
 
@@ -371,17 +400,25 @@ impl Table {
         if bookmarks.as_slice().iter().any(|bookmark| bookmark.follows_unverified) {
             tail.unverified_at = Some(step.at);
         }
-        bookmarks.as_slice().iter().for_each(|bookmark| tail.bookmarks.push(*bookmark));
+        for bookmark in bookmarks.as_slice() {
+            tail.bookmarks.push(*bookmark);
+        }
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets.clone());
         }
-        ranges.iter().for_each(|ranges| self.ranges.include(ranges));
+        if let Some(ranges) = &ranges {
+            self.ranges.include(ranges);
+        }
         self.filtered = self.filtered.saturating_add(filtered);
         self.too_old = self.too_old.saturating_add(too_old);
         self.rejected = self.rejected.saturating_add(rejected);
-        records.map_or(Ok(()), |records| self.keep_records(records, step))?;
-        let at = step.at;
-        rejects.map_or(Ok(()), |rejects| self.keep_rejects(KeptRejects { rejects, partition, offsets, at }, step))
+        if let Some(records) = records {
+            self.keep_records(records, step)?;
+        }
+        if let Some(rejects) = rejects {
+            self.keep_rejects(KeptRejects { rejects, partition, offsets, at: step.at }, step)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn seal(
@@ -426,10 +463,13 @@ impl Table {
         tail.replace(offsets, files, at, step)
     }
 
+    /// Moves the seals up to `to` from the tail into the timeline. Both change in one commit, so no version has their
+    /// rows twice or not at all.
     pub(crate) fn handoff(&mut self, partition: Partition, to: Offset, step: &mut Step) -> Result<(), Refusal> {
         let tail = self.tail_mut(partition)?;
         require!(to <= tail.sealed, Stale, "only offsets up to {} are sealed", tail.sealed);
         let handed: Vec<_> = tail.entries.drain(..=tail.ending_at(to)?).collect();
+        assert_eq!(handed[0].offsets.start, tail.cut, "a handoff leaves no gap after the timeline's offsets");
         tail.cut = to;
         for entry in handed {
             for file in &entry.files {
@@ -441,7 +481,8 @@ impl Table {
         Ok(())
     }
 
-    /// It is a handoff, so no later version asks an ingester for these offsets, and no earlier one is answered short.
+    /// Drops lost files from the front of a tail. This ends in a handoff, so no later version asks an ingester for
+    /// these offsets, and no earlier version gets an answer that lacks them.
     pub(crate) fn give_up(&mut self, partition: Partition, lost: &[FileId], step: &mut Step) -> Result<(), Refusal> {
         let tail = self.tail_mut(partition)?;
         let blocked = tail.blocked_by(lost).len();
@@ -497,7 +538,8 @@ impl Table {
             tail.shift = shift.ok_or_else(|| Refusal::Invalid(format!("offset {resume} is out of range")))?;
         }
         tail.log = Some(log);
-        tail.epoch.0 = tail.epoch.0.saturating_add(1); // what was read before the skip must not be committed after it
+        // What was read before the skip must not be committed after it.
+        tail.epoch.0 = tail.epoch.0.saturating_add(1);
         tail.record(Skip { at: step.at, from, to: resume });
         Ok(())
     }

@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{ops::Bound, sync::Arc};
 
+/// The servers that have loaded a segment.
 pub type Holders = SmallVec<[NodeId; 4]>;
 
+/// A segment's place in a table's timeline.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SegmentEntry {
     pub file: SegmentMeta,
@@ -26,34 +28,26 @@ pub struct SegmentEntry {
     pub parent: Option<FileId>,
     /// The servers that have loaded it. A hint: any server can read it from deep storage.
     pub holders: Holders,
-    /// The summaries that were tried for it and did not pay at any level, so that they are not tried again.
+    /// The summaries that were tried for it and were not worthwhile at any level, so that they are not tried again.
     pub unprofitable: Box<[SummaryId]>,
 }
 
+/// How a segment came into the timeline.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Origin {
-    /// Its rows carry their offsets, so a fence can cut through it.
-    Stream {
-        partition: Partition,
-        offsets: Offsets,
-    },
+    /// A seal that has been handed off. Its rows carry their offsets, so a fence can cut through it.
+    Stream { partition: Partition, offsets: Offsets },
+    /// A file of a batch load.
     Load,
-    /// How often its most travelled row has been rewritten by compaction, and whether it is one range of the sort key.
-    Compacted {
-        rewrites: u8,
-        shard: bool,
-    },
-    Summarised {
-        rows: u64,
-    },
+    /// The output of compaction. `rewrites` is the most times that any of its rows has been compacted, and `shard`
+    /// tells whether it is one range of the sort key.
+    Compacted { rewrites: u8, shard: bool },
+    /// A summary of its children, which had this many raw rows.
+    Summarised { rows: u64 },
     /// Summaries that were added to its host later, or a second copy of its host's rows. It goes when the host does.
-    Attached {
-        rows: u64,
-    },
+    Attached { rows: u64 },
     /// Summaries that have taken the place of at most this many raw rows, or so many rows of a sample. Nothing else has them.
-    RolledUp {
-        rows: u64,
-    },
+    RolledUp { rows: u64 },
 }
 
 impl Origin {
@@ -98,7 +92,7 @@ impl SegmentEntry {
         matches!(self.origin, Origin::Attached { .. })
     }
 
-    /// Empty for raw rows.
+    /// The sections of summaries, copies and samples in the segment. There are none if it holds raw rows.
     pub fn sections(&self) -> &[SummarySection] {
         match &self.file.content {
             Content::Summaries(sections) => sections,
@@ -136,7 +130,8 @@ impl SegmentEntry {
 /// The size that attachments are listed under. No child has it.
 const ATTACHED: u8 = 0;
 
-/// Siblings are ordered by size and then by start, so those that overlap a window are one short range for each size.
+/// A segment's key in the index by time. Siblings are ordered by size and then by start, so those that overlap a window
+/// are one short range for each size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
     parent: Option<FileId>,
@@ -146,6 +141,7 @@ struct Place {
     id: FileId,
 }
 
+/// The segments of a table, indexed by id and by parent and time.
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
     by_id: OrdMap<FileId, Arc<SegmentEntry>>,
@@ -164,17 +160,17 @@ impl Timeline {
         self.by_id.is_empty()
     }
 
-    /// In the raw files, hidden ones included.
+    /// The number of rows in the raw segments, including hidden ones.
     pub fn rows(&self) -> u64 {
         self.rows
     }
 
-    /// Of one copy of every segment.
+    /// The size of one copy of every segment.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    /// Of one copy of every segment that a server holds.
+    /// The size of one copy of every segment that a server holds.
     pub fn local_bytes(&self) -> u64 {
         self.local_bytes
     }
@@ -187,7 +183,7 @@ impl Timeline {
         self.by_id.values()
     }
 
-    /// The parts with a higher id than this, in the order of their ids.
+    /// The segments with a higher id than this, in the order of their ids.
     pub fn after(&self, id: FileId) -> impl Iterator<Item = &Arc<SegmentEntry>> {
         self.by_id.range((Bound::Excluded(id), Bound::Unbounded)).map(|(_, segment)| segment)
     }
@@ -262,6 +258,7 @@ impl Timeline {
         })
     }
 
+    /// The segment with this id, or a refusal if it has left the timeline.
     pub(crate) fn current(&self, id: FileId) -> Result<Arc<SegmentEntry>, Refusal> {
         self.get(id).cloned().ok_or_else(|| Refusal::Stale(format!("{id} is no longer part of the table")))
     }
@@ -293,7 +290,7 @@ impl Timeline {
         self.insert(segment)
     }
 
-    /// A summary's children move up to its parent. Its attachments must have been removed.
+    /// Removes a segment, whose attachments must have been removed already. A summary's children move up to its parent.
     pub(crate) fn remove(&mut self, id: FileId) -> Result<Arc<SegmentEntry>, Refusal> {
         let segment = self.take(id)?;
         let orphans: Vec<_> = self.children(Some(id), Interval::ALL).map(|child| child.id()).collect();

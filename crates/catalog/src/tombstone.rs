@@ -7,6 +7,7 @@ use crate::{Corrections, Forgetting, Origin, Reach, SegmentEntry};
 use baton_types::{FileId, HiddenRows, Interval, Intervals, Millis, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 
+/// Hides the rows in `interval` that match `filter` and that the table had at `version`, up to the `fence`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tombstone {
     pub version: Version,
@@ -21,6 +22,7 @@ pub struct Tombstone {
     pub forgetting: Option<Forgetting>,
 }
 
+/// Why a tombstone was added.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
     /// A replacement that can still be undone. Until then, neither what it hides nor what it `added` is compacted.
@@ -43,7 +45,7 @@ impl Cause {
     }
 }
 
-/// Partitions that were added after the fence was taken lie wholly above it.
+/// The offset of a fence in one partition. Partitions that were added after the fence was taken lie wholly above it.
 pub(crate) fn fence_of(fence: &[Offset], partition: Partition) -> Offset {
     fence.get(partition.0 as usize).copied().unwrap_or_default()
 }
@@ -60,12 +62,13 @@ impl Tombstone {
         (offsets.start < fence && is_reached).then(|| self.hidden((fence < offsets.end).then_some(fence)))
     }
 
-    /// What it hides in a segment. A summary for which this is anything is out of date in the [`Reach::times`].
+    /// What the tombstone hides in a segment. If it hides anything in a summary, that summary is out of date in the
+    /// [`Reach::times`].
     pub fn over(&self, segment: &SegmentEntry) -> Option<HiddenRows> {
         self.over_during(segment, &segment.file.spans)
     }
 
-    /// Likewise, for a reader that wants only the segment's rows in `wanted`.
+    /// As [`Self::over`], for a reader that wants only the segment's rows in `wanted`.
     pub(crate) fn over_during(&self, segment: &SegmentEntry, wanted: &Intervals) -> Option<HiddenRows> {
         let Self { reach, fence, .. } = self;
         match &segment.origin {

@@ -1,4 +1,5 @@
-//! Who may do what. It is in the catalog, so a change holds for every later request on every broker.
+//! Users, their rights and their limits. They are in the catalog, so a change holds for every later request on every
+//! broker.
 
 use crate::{Catalog, Refusal, commit::require};
 use baton_types::{TableId, scan::Filter};
@@ -26,6 +27,7 @@ pub struct UserLimits {
     pub millicores: Option<NonZero<u32>>,
 }
 
+/// What a user may do with one table, or with all others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
     pub rights: Vec<Right>,
@@ -37,15 +39,16 @@ pub struct Grant {
 #[serde(rename_all = "lowercase")]
 pub enum Right {
     Read,
-    /// To add rows.
+    /// The right to add rows.
     Write,
-    /// Everything.
+    /// The right to do everything, which includes the other rights.
     Admin,
 }
 
+/// One change to a user.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum UserOp {
-    /// With the hash of its token.
+    /// Creates the user, with the hash of its token.
     Create([u8; 32]),
     NewToken([u8; 32]),
     /// Replaces what the user had for that table, or for all others. Without a grant it is left with no right there.
@@ -66,7 +69,8 @@ impl User {
         self.tables.is_empty() && self.wildcard.as_ref().is_some_and(|grant| grant.allows(Right::Admin))
     }
 
-    /// Just removing the entry could widen the user's rights, since the grant on `*` would take its place.
+    /// Ends the user's rights on a table. Just removing the entry could widen them, since the grant on `*` would take
+    /// its place.
     fn revoke(&mut self, table: &str) {
         if self.wildcard.is_some() {
             self.tables.insert(table.into(), Grant::default());
