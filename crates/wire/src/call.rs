@@ -8,12 +8,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
+/// Why a call to another node gave no result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
     /// No reply came. The request may have been carried out, or may yet be.
     #[error("{0}")]
     Unreachable(String),
-    /// Ask another coordinator.
+    /// The coordinator is a standby, so the caller should ask another.
     #[error("this coordinator does not lead")]
     NotLeader,
     /// The catalog refused the change, and nothing happened.
@@ -22,17 +23,19 @@ pub enum CallError {
     /// The query is at fault or over a limit; another node would say the same, unless it is `Overloaded`.
     #[error(transparent)]
     Query(#[from] QueryError),
-    /// The node could not do it. Trying again, there or elsewhere, may help.
+    /// The node could not carry the request out. Trying again, there or elsewhere, may help.
     #[error("{0}")]
     Failed(String),
 }
 
-/// Is told the size of a large reply before any of it is received, and may refuse it.
+/// A callback that is told the size of a large reply before any of it is received, and may refuse it.
 pub type AdmitReply<'a> = &'a (dyn Fn(usize) -> Result<(), CallError> + Sync);
 
+/// Carries encoded requests to other nodes: over TCP, or in memory in the simulation.
 #[async_trait]
 pub trait Transport: Send + Sync + 'static {
-    /// Delivers a reply whole or not at all. May wait for ever; dropping the call cancels the work on the other side.
+    /// Sends a request, and returns its reply whole or not at all. It has no timeout of its own. Dropping the call
+    /// cancels the work on the other side.
     async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError>;
 
     /// Like [`Self::exchange`], for a caller that must count the memory of replies. A transport within one process
@@ -45,12 +48,12 @@ pub trait Transport: Send + Sync + 'static {
 /// The listening side of a node. Its future may be dropped at any await, when the caller leaves.
 #[async_trait]
 pub trait Handler: Send + Sync + 'static {
-    /// Gives what [`answer`] made. An `Err` reaches the caller as it is.
+    /// Returns the reply as [`answer`] encodes it. An `Err` reaches the caller as it is.
     async fn handle(&self, request: Request) -> Result<Bytes, CallError>;
 }
 
 impl dyn Handler {
-    /// What a transport does with a request that has arrived.
+    /// Decodes a request that has arrived, handles it, and returns the encoded reply or error.
     pub async fn respond(&self, request: &[u8]) -> Bytes {
         let reply = match decode_request(request) {
             Ok(request) => {
@@ -71,6 +74,7 @@ pub trait Call: Into<Request> + Send {
     type Reply: Serialize + DeserializeOwned + Send;
 }
 
+/// Encodes the reply to a call of type `C`.
 pub fn answer<C: Call>(reply: C::Reply) -> Result<Bytes, CallError> {
     Ok(encode(&Ok::<_, CallError>(reply)))
 }
@@ -83,7 +87,9 @@ pub(crate) fn encode(message: &impl Serialize) -> Bytes {
     format::encode(message).into()
 }
 
+/// Typed calls with a timeout, for every [`Transport`].
 pub trait TransportExt: Transport {
+    /// Sends a request and decodes its reply. After `time_limit` it gives up with [`CallError::Unreachable`].
     fn call<C: Call>(
         &self,
         address: &str,
@@ -93,7 +99,8 @@ pub trait TransportExt: Transport {
         self.call_admitting(address, call, time_limit, &|_| Ok(()))
     }
 
-    /// While it is decoded, a reply takes twice the bytes that `admit` was told.
+    /// As [`Self::call`], but `admit` may refuse a large reply. While it is decoded, a reply takes twice the bytes that
+    /// `admit` was told.
     fn call_admitting<C: Call>(
         &self,
         address: &str,

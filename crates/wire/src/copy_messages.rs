@@ -11,13 +11,13 @@ pub struct CopyTail {
     pub table: TableId,
     pub partition: Partition,
     pub offsets: Offsets,
-    /// The reply has as many batches as fit so many decoded bytes, which may be none.
+    /// The reply has as many batches as fit in this many decoded bytes, which may be none.
     pub most_bytes: u64,
 }
 
-/// Asks a partition's leader for the file of the checkpoint that starts at `from`, as soon as it has been encoded. That is
-/// before it is saved, so it counts only if a commit then lists a file with its checksum. There is none in the reply if the
-/// checkpoint has been saved already, is larger than `most_bytes`, or is long in coming.
+/// Asks a partition's leader for the file of the checkpoint that starts at `from`, as soon as it has been encoded. That
+/// is before it is saved, so it counts only if a commit then lists a file with its checksum. The reply has no file if
+/// the checkpoint has been saved already, is larger than `most_bytes`, or takes long to come.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyUnsaved {
     pub table: TableId,
@@ -26,12 +26,12 @@ pub struct CopyUnsaved {
     pub most_bytes: u64,
 }
 
-/// Exactly the valid events of `offsets`. In a reply, each batch starts where the one before it ends.
+/// A copy of exactly the valid events of `offsets`. In a reply, each batch starts where the one before it ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopiedBatch {
     pub offsets: Offsets,
     pub spans: Intervals,
-    /// How long ago it was saved.
+    /// How long ago the batch was saved.
     pub age: Millis,
     pub segments: Vec<Bytes>,
 }
@@ -41,7 +41,8 @@ pub struct CopiedBatch {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Striping {
     pub table: TableId,
-    /// A power of two. So when it doubles, servers keep half of their copies and need no new ones.
+    /// The number of stripes. It is a power of two, so when it doubles, servers keep half of their copies and need no
+    /// new ones.
     pub stripes: u32,
     /// Only files that end after this time are in a stripe.
     pub since: Millis,
@@ -59,7 +60,7 @@ impl Striping {
     }
 }
 
-/// Has a server make an extra copy of a file that is about to be committed. Answered when it has, or cannot.
+/// Asks a server to make an extra copy of a file that is about to be committed. The reply comes once it has, or cannot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyAhead {
     pub file: FileRef,

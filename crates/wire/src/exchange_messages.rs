@@ -20,16 +20,18 @@ pub struct RunsId(pub u64);
 /// What a scan or a stage gave on one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Produced {
+    /// The groups themselves, as an encoded partial result.
     Partial {
         encoded: Bytes,
-        /// What it takes in memory once it has been decoded.
+        /// The memory that the partial takes once it has been decoded.
         decoded_bytes: u64,
     },
-    /// The node drops them soon, unless it gets a [`KeepRuns`].
+    /// Runs that stay on the node. It drops them soon, unless it gets a [`KeepRuns`].
     Runs { id: RunsId, bytes: u64, bytes_on_disk: u64 },
 }
 
-/// The node keeps the runs until this call is dropped, or for at most so long. So they do not outlive their query.
+/// Asks a node to keep runs until this call is dropped, or for `at_most`. Tying them to a call keeps them from
+/// outliving their query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepRuns {
     pub id: RunsId,
@@ -44,6 +46,7 @@ pub struct FetchRuns {
     pub first_run: u32,
 }
 
+/// The reply to [`FetchRuns`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchedRuns {
     /// For each run, the bytes of each partition's chunk, and the chunks.
@@ -56,13 +59,14 @@ pub struct FetchedRuns {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reduce {
     pub query: QueryId,
-    /// Has the keys and aggregates of the groups.
+    /// The scan that made the runs, which has the keys and aggregates of the groups.
     pub groups: Arc<Scan>,
     /// All the runs, each with the address of its node unless that is this one.
     pub sources: Vec<(Option<String>, RunsId)>,
     pub partitions: Range<u16>,
+    /// The stage to run over the merged groups.
     pub next: Arc<Scan>,
-    /// These three are for `next`, as in [`crate::RunScan`].
+    /// This field and the next two apply to `next`, as in [`crate::RunScan`].
     pub grouping: Grouping,
     pub memory_bytes: u64,
     pub priority: Priority,

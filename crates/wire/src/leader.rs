@@ -11,18 +11,22 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
+/// How often a node sends each coordinator a heartbeat. It is short, so that a failure is noticed in about a second.
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
+/// A heartbeat that has no reply after three intervals is given up, and the next one is sent.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(600);
 /// A node that has had no welcome for this long asks for a new leader.
 const UNLED_AFTER: Duration = Duration::from_millis(1_100);
 
+/// A node's client for the leading coordinator. It learns who leads from the replies to its heartbeats.
 pub struct Leader {
     transport: Arc<dyn Transport>,
     coordinators: Vec<String>,
-    /// This node's, as its heartbeats give it.
+    /// A random number that tells this run of the node from earlier ones. Its heartbeats carry it.
     pub incarnation: u64,
     /// The address of the coordinator with the highest epoch that has welcomed this node, and its last welcome.
     found: watch::Sender<Option<(String, Welcome)>>,
+    /// When a leader last welcomed this node.
     welcomed: Mutex<Instant>,
 }
 
@@ -35,9 +39,11 @@ impl Leader {
         node: Node,
         report: impl Fn() -> Report + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (incarnation, found) = (env.random(), watch::Sender::default());
+        let incarnation = env.random();
+        let found = watch::Sender::default();
         let leader = Arc::new(Self { transport, coordinators, incarnation, found, welcomed: Instant::now().into() });
-        let (this, clock) = (leader.clone(), env.clone());
+        let this = leader.clone();
+        let clock = env.clone();
         env.start(async move {
             let heartbeat = || {
                 let unled = this.welcomed.lock().elapsed() > UNLED_AFTER;
@@ -57,13 +63,16 @@ impl Leader {
         leader
     }
 
+    /// Sends heartbeats to one coordinator for ever. A failure is logged only if it differs from the one before.
     async fn beat(&self, address: &str, heartbeat: &(impl Fn() -> Heartbeat + Sync)) {
         let mut logged = None;
         loop {
             let next = Instant::now() + HEARTBEAT;
             let reply = self.transport.call(address, heartbeat(), HEARTBEAT_TIMEOUT).await;
             let failure = reply.as_ref().err().filter(|error| **error != CallError::NotLeader).cloned();
-            if let Some(error) = failure.as_ref().filter(|_| failure != logged) {
+            if failure != logged
+                && let Some(error) = &failure
+            {
                 tracing::warn!(coordinator = address, %error, "a heartbeat failed");
             }
             logged = failure;

@@ -1,21 +1,21 @@
-//! The requests to the built-in log. Records travel packed, as the log stores them: each after its length.
+//! The requests to the built-in log. Records travel as the log stores them, each preceded by its length.
 
 use baton_catalog::LogIdentity;
 use baton_types::{Offset, Partition, TableId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// Answered once the records are durable, or with the reason why they never will be.
+/// Appends records to a partition. The reply comes once they are durable, or gives the reason why they never will be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendLog {
     pub table: TableId,
     pub partition: Partition,
-    /// The producer and its sequence number.
+    /// The producer's name and its sequence number, by which the log recognises a repeated append.
     pub once: Option<(String, u64)>,
     pub records: Bytes,
 }
 
-/// Answered when there are records at `from`, or in about 100 ms.
+/// Reads records from `from` on. The reply comes when there are any, or in about 100 ms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchLog {
     pub table: TableId,
@@ -25,22 +25,20 @@ pub struct FetchLog {
     pub expected: Option<LogIdentity>,
 }
 
+/// The reply to [`FetchLog`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogReply {
     /// Consecutive batches, of which the first starts at `first` and holds the offset that was asked for.
     Batches {
         log: LogIdentity,
-        /// The run that appended all of these batches.
+        /// The run of the log's process that appended all of these batches.
         writer: LogIdentity,
         first: Offset,
         batches: Vec<Bytes>,
         end: Offset,
     },
-    Lost {
-        log: LogIdentity,
-        reason: String,
-        resume: Offset,
-    },
+    /// The log does not have the offset that was asked for. Reading could go on at `resume`.
+    Lost { log: LogIdentity, reason: String, resume: Offset },
     /// The offsets before the one that was asked for may now name other records than those that were read.
     Diverged {
         log: LogIdentity,
@@ -52,7 +50,7 @@ pub enum LogReply {
     },
 }
 
-/// The records before `before` may be deleted.
+/// Tells the log that it may delete the records before `before`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseLog {
     pub table: TableId,

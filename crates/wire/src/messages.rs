@@ -15,6 +15,7 @@ use baton_types::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// Declares [`Request`], and the type of each request's reply.
 macro_rules! requests {
     ($($name:ident -> $reply:ty;)*) => {
         #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,7 +87,7 @@ requests! {
 }
 
 impl Request {
-    /// For whom the work is, if it is a query's.
+    /// For whom the work is done, if it is part of a query.
     pub(crate) fn origin(&self) -> Origin {
         match self {
             Self::RunScan(RunScan { origin, .. }) | Self::Reduce(Reduce { origin, .. }) => *origin,
@@ -94,7 +95,7 @@ impl Request {
         }
     }
 
-    /// The reply of a node that has another role.
+    /// The error for a request that was sent to a node of another role.
     pub fn misdirected(&self) -> CallError {
         CallError::Failed(format!("this node does not take {} requests; check the addresses", self.name()))
     }
@@ -104,11 +105,11 @@ impl Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub node: Node,
-    /// Differs after each start.
+    /// A random number that differs after each start of the node.
     pub incarnation: u64,
-    /// No leader has welcomed it lately: its vote for a new one.
+    /// Whether no leader has welcomed the node lately. This is its vote for a new one.
     pub unled: bool,
-    /// Its wall clock, which the leader holds against its own before it lets anything expire.
+    /// The node's wall clock, which the leader compares with its own before it lets anything expire.
     pub clock: Millis,
     pub report: Report,
     pub build: Build,
@@ -118,16 +119,18 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     pub release: String,
-    /// The newest that it reads.
+    /// The newest format that the binary reads.
     pub format: Format,
 }
 
 impl Build {
+    /// The build of this process.
     pub fn this() -> Self {
         Self { release: baton_types::format::RELEASE.into(), format: Format::NEWEST }
     }
 }
 
+/// What a node says of its state in each heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// From ingesters, for the partitions that they lead or follow.
@@ -149,16 +152,18 @@ pub struct Report {
     pub problem: Option<String>,
 }
 
-/// How a node's requests to deep storage fare.
+/// Whether a node can reach deep storage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Reach {
     #[default]
     Fine,
-    /// It is no better a home for a partition than a node that is cut off, but keeps those that it has.
+    /// Requests may be failing. The node is no better a choice for a new partition than one that is cut off, but it
+    /// keeps those that it has.
     Doubtful,
     CutOff,
 }
 
+/// What an ingester says of one partition that it leads or follows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PartitionReport {
     pub table: TableId,
@@ -168,19 +173,20 @@ pub struct PartitionReport {
     /// How many offsets the log has beyond `saved`. Only a leader that hears from the log knows.
     pub lag: Option<u64>,
     pub state: Ingestion,
-    /// The first few files of the tail that it can neither fetch nor write again.
+    /// The first few files of the tail that the node can neither fetch nor write again.
     pub lost: Vec<FileId>,
 }
 
+/// What an ingester is doing for one partition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ingestion {
     Following,
     Reading,
-    /// The log, deep storage or the coordinator fails it. It goes on by itself when the cause has passed.
+    /// The log, deep storage or the coordinator is failing. Ingestion goes on by itself when the cause has passed.
     Slowed(String),
-    /// It waits for seals and handoffs to free memory. Another leader would do no better.
+    /// The ingester waits for seals and handoffs to free memory. Another leader would do no better.
     Full(String),
-    /// The catalog has a stop for it. An operator can skip to `resume`, in the log's own offsets.
+    /// The catalog has a stop for the partition. An operator can skip to `resume`, in the log's own offsets.
     Stopped {
         reason: String,
         /// Where it stopped. A skip must name this, not a later `saved`: a report can be older than the catalog.
@@ -206,6 +212,7 @@ impl Ingestion {
     }
 }
 
+/// The leading coordinator's reply to a [`Heartbeat`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
     pub epoch: Epoch,
@@ -217,32 +224,34 @@ pub struct Welcome {
     pub file_bytes: u64,
     /// The room for extra copies: a server's own or, for a broker, what three quarters of the servers have.
     pub extra_copy_bytes: u64,
-    /// The newest that may be written.
+    /// The newest format that may be written.
     pub format: Format,
 }
 
-/// Answered when the catalog is past `after`, or in about a second.
+/// Asks for an ingester's [`Assignments`]. The reply comes when the catalog is past `after`, or in about a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WatchTails {
     pub node: String,
     pub after: Version,
 }
 
-/// All that one ingester leads or follows, as of a committed version. It ignores any that is older than the last.
+/// All the partitions that one ingester leads or follows, as of a committed version. The ingester ignores assignments
+/// that are older than the last ones that it got.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignments {
     pub version: Version,
     pub tables: Vec<AssignedTable>,
 }
 
+/// What an ingester needs to know of a table in which it leads or follows a partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AssignedTable {
     pub id: TableId,
-    /// With the layout that new files get.
+    /// The table's definition, with the layout that new files get.
     pub spec: Arc<TableSpec>,
-    /// Those that earlier files may have. A lost file must be rebuilt in its own layout.
+    /// The layouts that earlier files may have. A lost file must be rebuilt in its own layout.
     pub layouts: Arc<[(LayoutId, Layout)]>,
-    /// Likewise, its rows must be made again by their own definition. Oldest first.
+    /// The definitions that earlier files may have, oldest first. A lost file's rows must be made again by their own.
     #[serde(with = "Since0_3")]
     pub earlier_definitions: Vec<Arc<EarlierDefinition>>,
     /// Events with an earlier time are counted as too old, and not stored.
@@ -273,6 +282,7 @@ pub struct Save {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Propose {
     pub stamp: Version,
+    /// Together with `stamp`, this identifies the request among its copies. See [`Op::Once`].
     pub id: u64,
     pub op: Op,
     /// Committed with `op`, if the client gave a key.
@@ -281,6 +291,7 @@ pub struct Propose {
     pub clock: Millis,
 }
 
+/// Asks the leading coordinator for its [`Status`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
 
@@ -292,7 +303,7 @@ pub struct GetProblems;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFormat;
 
-/// From a node whose storage settings do not fit together, so that the status can show it.
+/// Sent by a node whose storage settings do not fit together, so that the status can show it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CannotStart {
     pub node: Node,
@@ -305,7 +316,7 @@ pub struct Status {
     pub version: Version,
     pub nodes: Vec<NodeStatus>,
     pub tables: Vec<TableStatus>,
-    /// Those that run, and the last few that ended.
+    /// The jobs that are running, and the last few that ended.
     pub jobs: Vec<JobStatus>,
     /// The cores that all running servers plan to use.
     pub server_threads: u32,
@@ -323,31 +334,32 @@ pub struct NodeStatus {
     pub segments: u64,
     pub bytes: u64,
     pub problem: Option<String>,
-    /// `None` while it is silent.
+    /// The node's binary. `None` while the node is silent.
     pub build: Option<Build>,
 }
 
+/// A node's health, as the leading coordinator judges it from heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Up,
     CatchingUp,
-    /// Silent, and routed around. Its data stays where it is for the grace period.
+    /// The node is silent, and is routed around. Its data stays where it is for the grace period.
     Away,
-    /// Silent for longer than that. Its data is being copied elsewhere.
+    /// The node has been silent for longer than the grace period. Its data is being copied elsewhere.
     Lost,
     Draining,
-    /// It holds nothing, and can be stopped.
+    /// The node holds nothing, and can be stopped.
     Drained,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableStatus {
     pub id: TableId,
-    /// Parts with fewer copies on live servers than the table asks for.
+    /// The number of segments with fewer copies on live servers than the table asks for.
     pub under_replicated: u64,
     pub jobs_due: u64,
-    /// From their leaders.
+    /// The latest report of each partition's leader.
     pub partitions: Vec<PartitionReport>,
     pub problem: Option<String>,
 }
@@ -365,21 +377,21 @@ pub struct JobStatus {
     pub error: Option<String>,
 }
 
-/// Answered at once, whatever else the node is doing: it tells a silent node from a busy one.
+/// Tells a silent node from a busy one. A node replies at once, whatever else it is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
 
-/// Folds pieces into one partial. Servers take files and ingesters tails.
+/// Asks a node to scan pieces into one partial result. Servers take pieces of segments, and ingesters pieces of tails.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunScan {
     pub query: QueryId,
     pub scan: Arc<Scan>,
     pub pieces: Vec<Piece>,
-    /// Fetch from deep storage the files that the server does not hold. Otherwise it declines them.
+    /// Whether to fetch from deep storage the files that the server does not hold. Otherwise it declines them.
     pub read_through: bool,
-    /// With one, a server makes extra copies of the files that it declines, for the queries that will follow.
+    /// If this is set, a server makes extra copies of the files that it declines, for the queries that will follow.
     pub striping: Option<Striping>,
-    /// What its partials may take on the node.
+    /// The memory that the scan's partials may take on the node.
     pub memory_bytes: u64,
     pub trial: Option<Trial>,
     pub grouping: Grouping,
@@ -389,19 +401,21 @@ pub struct RunScan {
     pub origin: Origin,
 }
 
+/// One unit of a query's work: a segment's or a tail's share of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
     File(SegmentPiece),
     Tail(TailPiece),
 }
 
-/// Invariant: `produced` has all the rows of every piece that was asked for, except none of those `declined`.
+/// The reply to [`RunScan`]. Invariant: `produced` has all the rows of every piece that was asked for, except that it
+/// has none of those that were `declined`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scanned {
     pub produced: Produced,
-    /// How many pieces it has. With the declined, they must add up to those asked for.
+    /// How many pieces `produced` covers. With the declined ones, they must add up to those that were asked for.
     pub covered: u32,
-    /// Which pieces, by position, and why.
+    /// The pieces that the node did not scan, by their position in the request, each with the reason.
     pub declined: Vec<(u32, String)>,
     pub read: RowsRead,
     /// From servers, whose disks can change under a scan: the recheck that will cover the bytes that it read.
@@ -416,7 +430,7 @@ pub struct RecheckId {
     pub round: u64,
 }
 
-/// Answered when the recheck has an outcome, or after [`Self::LONGEST_WAIT`].
+/// Waits for a recheck. The reply comes when it has an outcome, or after [`Self::LONGEST_WAIT`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitRecheck(pub RecheckId);
 
@@ -424,6 +438,7 @@ impl AwaitRecheck {
     pub const LONGEST_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
 }
 
+/// The reply to [`AwaitRecheck`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Rechecked {
     NotYet,
@@ -432,6 +447,7 @@ pub enum Rechecked {
     Unconfirmed,
 }
 
+/// What a scan has read, for the statistics of its query.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowsRead {
     pub raw: u64,
@@ -444,7 +460,7 @@ pub struct RowsRead {
     pub cpu_us: u64,
 }
 
-/// Copies files from deep storage to the server's disk. Answered when all are there and verified.
+/// Asks a server to copy files from deep storage to its disk. The reply comes when all are there and verified.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
     /// Rises within an epoch, over holds and releases together, in the order in which they were decided.
@@ -456,50 +472,53 @@ pub struct Hold {
 /// Deletes the server's copies, unless it has heard from a later epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
-    /// It spares the files of later holds that have overtaken it.
+    /// As [`Hold::turn`]. The server spares the files of later holds that have overtaken this request.
     pub turn: u64,
     pub epoch: Epoch,
-    /// The server's when this was decided. A later one has forgotten those holds, and refuses.
+    /// The server's incarnation when this was decided. A later incarnation has forgotten those holds, and refuses.
     pub incarnation: u64,
     /// Files that the catalog does not refer to.
     pub garbage: Vec<FileId>,
-    /// Files that it does. A good copy of one is deleted only once deep storage is seen to have one too.
+    /// Files that the catalog does refer to. A good copy of one is deleted only once deep storage is seen to have one
+    /// too.
     pub spare: Vec<FileRef>,
     /// Files that the catalog does not refer to, but that a long query may still read. They are treated like the `spare`.
     #[serde(with = "baton_types::format::Since0_3")]
     pub leased: Vec<FileId>,
 }
 
-/// The files on the server's disk, less those that it has found damaged.
+/// Asks a server for the files on its disk, except those that it has found damaged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub epoch: Epoch,
 }
 
-/// Has a holder look at these files in deep storage, and restore from its own copy those that are damaged or missing.
+/// Asks a holder to check these files in deep storage, and to restore from its own copy those that are damaged or
+/// missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VerifyOriginals {
     pub files: Vec<FileRef>,
 }
 
-/// Has any server read a file from deep storage and check every byte. The reply describes the damage, if there is any.
+/// Asks any server to read a file from deep storage and check every byte. The reply describes the damage, if there is
+/// any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckOriginal {
     pub file: FileRef,
 }
 
-/// Writes new files to deep storage and describes them. Only the coordinator's commit makes them count.
+/// Asks a server to write new files to deep storage and describe them. Only the coordinator's commit makes them count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunJob {
-    /// For each file that it writes.
+    /// The limits on each file that the job writes.
     pub limits: FileLimits,
-    /// The most memory that it may use at a time, if the server has as much.
+    /// The most memory that the job may use at a time, if the server has as much.
     pub memory_bytes: u64,
-    /// The version that it was planned from, and the stamp of its files.
+    /// The version that the job was planned from, which is also the stamp of its files.
     pub read_at: Version,
     pub spec: Arc<TableSpec>,
     pub job: Job,
-    /// It writes these too. Their files follow those of `job`.
+    /// Samples that the job writes too. Their files follow those of `job`.
     pub samples: Vec<SampleSource>,
 }
 
@@ -512,22 +531,23 @@ impl RunJob {
 /// Where the rows for some samples come from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SampleSource {
-    /// Each holds all the rows of the next.
+    /// The samples to write, of which each holds all the rows of the next.
     pub samples: Vec<Arc<Summary>>,
-    /// They hold all the rows of the first sample.
+    /// Pieces that hold all the rows of the first sample.
     pub inputs: Vec<SegmentPiece>,
 }
 
+/// The kinds of background work that a server does for the coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
     /// Rewrites the visible rows of `inputs`.
     Compact { inputs: Vec<SegmentPiece>, cut: Cut },
-    /// Writes one file, with the sections that pay.
+    /// Writes one file, with the sections that are worthwhile.
     Summarise { sections: Vec<SectionSource>, spans: Intervals },
     /// Writes one file with these sections of files of summaries, unchanged.
     Repack { sections: Vec<SegmentPiece>, spans: Intervals },
-    /// Writes a leaf with all these summaries, whether or not they pay, or fails. It writes none if they have no rows.
-    /// The rows of `stay_raw` are rewritten as in a compaction.
+    /// Writes a leaf with all these summaries, whether or not they are worthwhile, or fails. It writes no leaf if they
+    /// have no rows. The rows of `stay_raw` are rewritten as in a compaction.
     RollUp { summaries: Vec<LeafSource>, spans: Intervals, stay_raw: Vec<SegmentPiece> },
     /// Writes nothing but [`RunJob::samples`].
     OnlySamples,
@@ -546,10 +566,11 @@ impl Job {
     }
 }
 
+/// The reply to [`RunJob`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobDone {
     pub files: Vec<SegmentMeta>,
-    /// What computing them took, on all threads.
+    /// The CPU time that computing the files took, on all threads.
     pub cpu: std::time::Duration,
 }
 

@@ -12,6 +12,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+/// For whom a request's work is done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     /// Set if the query's user has a limit on CPU. See [`baton_types::cpu_usage`].
@@ -28,12 +29,13 @@ pub struct TraceContext {
 }
 
 impl TraceContext {
-    /// From a `traceparent` header. `None` if that is malformed, or says that the trace is not recorded.
+    /// Parses a `traceparent` header. `None` if that is malformed, or says that the trace is not recorded.
     pub fn from_traceparent(header: &str) -> Option<Self> {
         let fields: Vec<&str> = header.splitn(5, '-').collect();
         let [_version, trace_id, span_id, flags, ..] = fields[..] else { return None };
         let flags = TraceFlags::new(u8::from_str_radix(flags, 16).ok()?);
-        let (trace_id, span_id) = (TraceId::from_hex(trace_id).ok()?, SpanId::from_hex(span_id).ok()?);
+        let trace_id = TraceId::from_hex(trace_id).ok()?;
+        let span_id = SpanId::from_hex(span_id).ok()?;
         Self::of(&SpanContext::new(trace_id, span_id, flags, true, Default::default()))
     }
 
@@ -71,17 +73,17 @@ impl Span {
         }
     }
 
-    /// A step on the node that has the `parent` too.
+    /// The span of a step that runs on the same node as its `parent`.
     pub fn step(parent: Option<TraceContext>, name: &'static str) -> Self {
         Self::child(parent, name, SpanKind::Internal)
     }
 
-    /// The wait for another node.
+    /// The span of a wait for another node.
     pub fn request(parent: Option<TraceContext>, name: &'static str) -> Self {
         Self::child(parent, name, SpanKind::Client)
     }
 
-    /// The work on another node's request.
+    /// The span of the work on another node's request.
     pub(crate) fn response(parent: Option<TraceContext>, name: &'static str) -> Self {
         Self::child(parent, name, SpanKind::Server)
     }
@@ -93,11 +95,11 @@ impl Span {
     fn start(name: &'static str, kind: SpanKind, parent: &Context) -> Self {
         let tracer = global::tracer("baton");
         let span = tracer.span_builder(name).with_kind(kind).start_with_context(&tracer, parent);
-        // It does not record on a node that exports no traces.
+        // The span does not record on a node that exports no traces.
         Self(span.is_recording().then_some(span))
     }
 
-    /// For its children.
+    /// The context that this span's children take as their parent.
     pub fn context(&self) -> Option<TraceContext> {
         TraceContext::of(self.0.as_ref()?.span_context())
     }
@@ -109,7 +111,7 @@ impl Span {
         }
     }
 
-    /// Ends it. One that is dropped instead, as the loser of a hedge is, has no status.
+    /// Ends the span with a status. A span that is dropped instead, as the loser of a hedge is, has no status.
     pub fn end<T>(self, outcome: &Result<T, impl Display>) {
         if let Some(mut span) = self.0 {
             span.set_status(outcome.as_ref().map_or_else(|error| Status::error(error.to_string()), |_| Status::Ok));

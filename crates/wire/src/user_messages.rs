@@ -7,13 +7,14 @@ use std::{sync::Arc, time::Duration};
 /// Asks a server, an ingester or a broker what users with limits have used there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetUsage {
-    /// From the node's last reply, if there was one.
+    /// The cursor in the node's last reply, if there was one.
     pub cursor: Option<u64>,
 }
 
+/// The reply to [`GetUsage`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Usage {
-    /// Spent since the request's cursor.
+    /// The CPU time that each account has spent since the request's cursor.
     pub cpu: Vec<(AccountId, Duration)>,
     pub cursor: u64,
     /// From brokers: how many queries each user is running there.
@@ -32,7 +33,8 @@ impl GetUsage {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Owners {
     All,
-    /// Those that were sent with the token of this hash. A name would not do: a new user can get that of a dropped one.
+    /// The queries that were sent with the token of this hash. A name would not do, since a new user can get the name
+    /// of a dropped one.
     Token([u8; 32]),
 }
 
@@ -56,7 +58,7 @@ pub struct ListedQuery {
     pub text: Arc<str>,
 }
 
-/// Has a broker cancel its running queries with this id or label. The reply says whether there were any.
+/// Asks a broker to cancel its running queries with this id or label. The reply says whether there were any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CancelQueries {
     pub name: String,

@@ -1,4 +1,4 @@
-//! Large replies are offered, not sent. The caller then pulls them, a piece at a time.
+//! Flow control for large replies. The listening end only offers them, and the caller pulls them a piece at a time.
 //!
 //! When a hundred nodes send megabytes to one broker at once, those queue in the network in front of every small reply.
 //! Pulled, they wait on their nodes instead, and the queue is never longer than [`IN_FLIGHT_BYTES`].
@@ -11,15 +11,16 @@ use tokio::{sync::Semaphore, time::timeout};
 
 /// Smaller replies are sent at once, which saves them a round trip.
 const SMALL_BYTES: usize = 128 << 10;
+/// The size of one pull. It is a quarter of [`IN_FLIGHT_BYTES`], so several peers can send at a time.
 const PIECE_BYTES: usize = 1 << 20;
-/// From all peers together. 3 ms at 10 Gbit/s.
+/// The limit on the pieces in flight from all peers together. This much takes 3 ms at 10 Gbit/s.
 const IN_FLIGHT_BYTES: usize = 4 << 20;
 /// A piece that takes longer no longer counts as in flight, so a node that has stopped holds up no other's replies.
 const PIECE_TIMEOUT: Duration = Duration::from_millis(50);
-/// For the replies of several pieces that are half received. None counts for more than a quarter of it.
+/// The memory for replies of several pieces that are half received. No reply counts for more than a quarter of it.
 const ROOM_BYTES: usize = 256 << 20;
 
-/// The calling end, shared by all its connections.
+/// The calling end's limits on pulled replies, which all its connections share.
 pub struct Intake {
     in_flight: Semaphore,
     room: Semaphore,
@@ -71,6 +72,7 @@ impl Offered {
         self.rests.len()
     }
 
+    /// Sends a small reply at once, and offers a large one.
     pub fn reply(&mut self, call: u64, reply: Bytes, outbox: &mut Outbox) -> io::Result<()> {
         if reply.len() <= SMALL_BYTES {
             return outbox.message(call, reply);

@@ -29,7 +29,7 @@ use tokio::{
 /// TCP tries again after one second, and then backs off further. A new attempt finds a healed network sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 
-/// Addresses are `HOST:PORT`.
+/// The [`Transport`] between real nodes. Addresses are `HOST:PORT`.
 #[derive(Default)]
 pub struct TcpTransport {
     peers: Mutex<HashMap<String, Arc<Peer>>>,
@@ -38,12 +38,14 @@ pub struct TcpTransport {
     credentials: Credentials,
 }
 
+/// The handle of the task that owns the connection to one address.
 struct Peer {
-    /// Bounded by `slots`: a call has at most two in it.
+    /// The queue is bounded by `slots`, since a call has at most two entries in it.
     orders: mpsc::UnboundedSender<Order>,
     slots: Arc<Semaphore>,
 }
 
+/// What a call asks of its connection's task. Each variant starts with the number of the call.
 enum Order {
     Call(u64, Bytes, Caller),
     Pull(u64, Listener),
@@ -57,17 +59,21 @@ enum Reply {
 
 type Listener = oneshot::Sender<Result<Reply, CallError>>;
 
+/// What the connection's task keeps for a call in flight.
 struct Caller {
     /// `None` between the pieces of an offered reply.
     listener: Option<Listener>,
-    /// Such a call lasts until its caller cancels it.
+    /// Whether the reply was offered. Such a call lasts until its caller cancels it.
     offered: bool,
     _slot: OwnedSemaphorePermit,
 }
 
 impl Caller {
     fn tell(&mut self, reply: Result<Reply, CallError>) {
-        _ = self.listener.take().map(|listener| listener.send(reply));
+        if let Some(listener) = self.listener.take() {
+            // The caller may have left.
+            _ = listener.send(reply);
+        }
     }
 }
 
@@ -107,7 +113,8 @@ impl Transport for TcpTransport {
         }
         let peer = self.peer(address);
         let _slot = peer.slots.clone().acquire_owned().await.expect("it is never closed");
-        let (call, (listener, replied)) = (self.last_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        let call = self.last_call.fetch_add(1, Ordering::Relaxed);
+        let (listener, replied) = oneshot::channel();
         _ = peer.orders.send(Order::Call(call, request, Caller { listener: Some(listener), offered: false, _slot }));
         let unfinished = CancelOnDrop(&peer, call);
         let failed = || CallError::Unreachable(format!("{address}: the connection has failed"));
@@ -141,6 +148,7 @@ impl Drop for CancelOnDrop<'_> {
     }
 }
 
+/// The task of one connection. When the connection fails, it fails every call that is in flight or queued.
 async fn connection(address: String, credentials: Credentials, mut orders: mpsc::UnboundedReceiver<Order>) {
     let mut callers = HashMap::new();
     let Err(error) = converse(&address, credentials, &mut orders, &mut callers).await else { return };
@@ -151,10 +159,12 @@ async fn connection(address: String, credentials: Credentials, mut orders: mpsc:
         }
     }
     let error = CallError::Unreachable(format!("{address}: {error}"));
-    callers.values_mut().for_each(|caller| caller.tell(Err(error.clone())));
+    for caller in callers.values_mut() {
+        caller.tell(Err(error.clone()));
+    }
 }
 
-/// Returns `Ok` when the transport is dropped.
+/// Connects, and then sends requests and delivers replies. It returns `Ok` when the transport is dropped.
 async fn converse(
     address: &str,
     credentials: Credentials,
@@ -163,7 +173,8 @@ async fn converse(
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
     let stream = stream.map_err(|_| io::Error::other("it cannot be reached"))??;
-    let (mut link, mut batch) = (Link::new(socket::establish(stream, credentials, true).await?), Vec::new());
+    let mut link = Link::new(socket::establish(stream, credentials, true).await?);
+    let mut batch = Vec::new();
     loop {
         tokio::select! {
             count = orders.recv_many(&mut batch, CALLS) => if count == 0 { return Ok(()) },

@@ -1,4 +1,5 @@
-//! Messages as frames. A long message is many frames, between which other messages pass.
+//! Cuts messages into frames, and puts them together again. A long message is many frames, between which other messages
+//! can pass.
 //!
 //! ```text
 //! length: u32   kind: u8   call: u64   `length` bytes   checksum: u64          (little-endian)
@@ -18,17 +19,24 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const MESSAGE_BYTES: usize = 1 << 30;
 /// What a connection may hold of unsent messages, and of half-received ones. Beyond that it is closed.
 pub const BACKLOG_BYTES: usize = 2 * MESSAGE_BYTES;
+/// The largest payload of a frame, which bounds how long a short message waits behind a long one.
 const FRAME_BYTES: usize = 64 << 10;
 const HEADER: usize = 13;
 const CHECKSUM: usize = 8;
 
+// The kinds of frames.
+/// A frame of a message that has more frames to come.
 const SEGMENT: u8 = 0;
+/// The last, or only, frame of a message.
 const LAST: u8 = 1;
+/// Cancels a call, and discards what has arrived of its message.
 const CANCEL: u8 = 2;
+/// Says only that the sender is alive.
 const ALIVE: u8 = 3;
 const OFFER: u8 = 4;
 const PULL: u8 = 5;
 
+/// What the frames so far have delivered. Each variant starts with the number of its call.
 pub enum Received {
     Message(u64, Bytes),
     Cancel(u64),
@@ -38,12 +46,14 @@ pub enum Received {
     Pull(u64),
 }
 
+/// The frames that wait to be written to a connection.
 #[derive(Default)]
 pub struct Outbox {
     framed: BytesMut,
     /// What is left of the long messages. They take turns.
     long: VecDeque<(u64, Bytes)>,
     long_bytes: usize,
+    /// How many frames have been made. The next frame's checksum is seeded with this.
     pub frames: u64,
 }
 
@@ -63,8 +73,10 @@ impl Outbox {
 
     /// Drops what is unsent of the call's message, and says whether there was any.
     pub fn withdraw(&mut self, call: u64) -> bool {
-        let rest = self.long.iter().position(|(other, _)| *other == call).and_then(|at| self.long.remove(at));
-        rest.map(|(_, rest)| self.long_bytes -= rest.len()).is_some()
+        let position = self.long.iter().position(|(other, _)| *other == call);
+        let Some((_, rest)) = position.and_then(|at| self.long.remove(at)) else { return false };
+        self.long_bytes -= rest.len();
+        true
     }
 
     pub fn cancel(&mut self, call: u64) {
@@ -99,6 +111,7 @@ impl Outbox {
     }
 
     fn frame(&mut self, kind: u8, call: u64, payload: &[u8]) {
+        debug_assert!(payload.len() <= FRAME_BYTES, "the peer would close the connection");
         let start = self.framed.len();
         self.framed.reserve(HEADER + payload.len() + CHECKSUM);
         self.framed.put_u32_le(payload.len() as u32);
@@ -110,6 +123,7 @@ impl Outbox {
     }
 }
 
+/// The bytes that have been read from a connection, and the messages that are half received.
 #[derive(Default)]
 pub struct Inbox {
     unparsed: BytesMut,
@@ -120,13 +134,13 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    /// Where to read to.
+    /// The buffer that the next read from the connection appends to.
     pub fn space(&mut self) -> &mut BytesMut {
         self.unparsed.reserve(if self.long.is_empty() { 16 << 10 } else { 4 * FRAME_BYTES });
         &mut self.unparsed
     }
 
-    /// After an error the connection is of no more use.
+    /// The next thing that has arrived whole, if there is one. After an error the connection is of no more use.
     pub fn next(&mut self) -> io::Result<Option<Received>> {
         while let Some(mut header) = self.unparsed.get(..HEADER) {
             let (length, kind, call) = (header.get_u32_le() as usize, header.get_u8(), header.get_u64_le());

@@ -19,11 +19,13 @@ use tokio::{
 
 /// While there are calls, each end sends something at least every other tick.
 const TICK: Duration = Duration::from_millis(250);
-/// Counted in ticks and not read from a clock, so that a process which wakes from a pause does not blame its peer.
+/// A peer that is silent for this many ticks is given up. Ticks are counted instead of reading a clock, so that a
+/// process which wakes from a pause does not blame its peer.
 const SILENT_TICKS: u32 = 20;
-/// Writes before the task looks for other work, such as a short message that should pass a long one.
+/// How many writes the task makes before it looks for other work, such as a short message that should pass a long one.
 const WRITES_A_TURN: usize = 2;
 
+/// One end of an established connection.
 pub struct Link<S> {
     stream: S,
     pub inbox: Inbox,
@@ -39,8 +41,15 @@ impl<S: Stream> Link<S> {
     pub fn new(stream: S) -> Self {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (inbox, outbox) = Default::default();
-        Self { stream, inbox, outbox, ticks, used: false, frames_at_last_tick: 0, silent_ticks: 0 }
+        Self {
+            stream,
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            ticks,
+            used: false,
+            frames_at_last_tick: 0,
+            silent_ticks: 0,
+        }
     }
 
     /// Sends from the outbox until something arrives in the inbox. It may be dropped at any time. All that was put in
@@ -63,11 +72,12 @@ impl<S: Stream> Link<S> {
         .await
     }
 
-    /// For a call that may end before the next turn.
+    /// Marks the link as used, for a call that may end before the next turn.
     pub fn note_call(&mut self) {
         self.used = true;
     }
 
+    /// Writes from the outbox without blocking. Returns whether it stopped only to let other work go first.
     fn write(&mut self, cx: &mut Context) -> io::Result<bool> {
         for _ in 0..WRITES_A_TURN {
             let bytes = self.outbox.ready();

@@ -17,5 +17,5 @@ pub use server::{serve, serve_with};
 pub use socket::Credentials;
 pub use tls::{NODE_NAME, Tls};
 
-/// Calls in flight on one connection. Further callers wait.
+/// The most calls that may be in flight on one connection. Further callers wait.
 const CALLS: usize = 4096;

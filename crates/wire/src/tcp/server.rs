@@ -17,17 +17,17 @@ use tokio::{
     time::sleep,
 };
 
-/// Further ones wait in the kernel's backlog.
+/// The most connections that a node accepts. Further ones wait in the kernel's backlog.
 const CONNECTIONS: usize = 8192;
-/// After a failure to accept, which mostly means that the process is out of file descriptors.
+/// The pause after a failure to accept, which mostly means that the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Never returns. Dropping it closes every connection and cancels every request.
+/// Serves requests from anybody, and never returns. Dropping it closes every connection and cancels every request.
 pub async fn serve(listener: TcpListener, handler: Arc<dyn Handler>) {
     serve_with(listener, Credentials::default(), handler).await;
 }
 
-/// Only for the nodes of one cluster, and with TLS only for those that its authority vouches for.
+/// As [`serve`], but only for the nodes of one cluster, and with TLS only for those that its authority vouches for.
 pub async fn serve_with(listener: TcpListener, credentials: Credentials, handler: Arc<dyn Handler>) {
     let mut connections = JoinSet::new();
     loop {
@@ -52,7 +52,9 @@ pub async fn serve_with(listener: TcpListener, credentials: Credentials, handler
 
 async fn converse(stream: TcpStream, credentials: Credentials, handler: Arc<dyn Handler>) -> io::Result<()> {
     let mut link = Link::new(socket::establish(stream, credentials, false).await?);
-    let (mut tasks, mut running, mut offered) = (JoinSet::new(), HashMap::new(), Offered::default());
+    let mut tasks = JoinSet::new();
+    let mut running = HashMap::new();
+    let mut offered = Offered::default();
     loop {
         let first_done = tokio::select! {
             Some(done) = tasks.join_next() => Some(done),

@@ -1,4 +1,4 @@
-//! From a TCP connection to a stream between two nodes that understand each other.
+//! Sets up a new TCP connection: its socket options, the greeting that checks the peer's release and cluster, and TLS.
 
 use super::Tls;
 use baton_types::{ClusterId, Format, Membership};
@@ -11,15 +11,16 @@ use tokio::{
 };
 use tokio_util::either::Either;
 
-/// Without TLS, and with it.
+/// The first bytes of a greeting, from a node without TLS and from one with it.
 const MAGIC: [[u8; 6]; 2] = [*b"BATON\n", *b"BATONS"];
+/// A peer that has not finished the greeting and TLS after this long is dropped, so it cannot hold a connection.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// When the peer's *kernel* has acknowledged nothing for this long, the network is cut. A busy or paused process does
 /// not look like that. Giving up ends TCP's back-off, which would outlast the cut by up to its whole length.
 const UNACKNOWLEDGED: Duration = Duration::from_secs(2);
 /// Bytes that may queue unsent in the kernel, where small messages cannot pass them.
 const UNSENT_BYTES: u32 = 128 << 10;
-/// Only to get rid of idle connections to machines that are gone.
+/// The idle time before TCP's keep-alive starts. It only serves to close idle connections to machines that are gone.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 
 /// What a node shows to its peers, and asks of them.
@@ -34,6 +35,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
+/// Makes a connection ready for frames. `dialled` tells whether this end opened it, and so is the client in TLS.
 pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled: bool) -> io::Result<impl Stream> {
     let Credentials { tls, membership } = credentials;
     stream.set_nodelay(true)?;
@@ -59,7 +61,8 @@ pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled:
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| io::Error::other("it does not greet"))?
 }
 
-/// Both ends say the same, so both can tell what is wrong. Returns whether the peer is a member of any cluster.
+/// Exchanges greetings. Both ends send one, so both can tell what is wrong. Returns whether the peer is a member of any
+/// cluster.
 async fn greet(stream: &mut impl Stream, ours: [u8; 6], is_member: bool) -> io::Result<bool> {
     stream.write_all(&[&ours[..], &[Format::NEWEST.0, is_member.into()]].concat()).await?;
     stream.flush().await?;

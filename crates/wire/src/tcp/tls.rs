@@ -15,6 +15,7 @@ use tokio_rustls::{
 /// The name in every node's certificate. Addresses are not checked: they change, and may be those of proxies.
 pub const NODE_NAME: &str = "baton-node";
 
+/// A node's TLS settings, for the connections that it opens and for those that it accepts.
 #[derive(Clone)]
 pub struct Tls {
     connector: TlsConnector,
@@ -42,16 +43,17 @@ impl Tls {
         build().map_err(io::Error::other)
     }
 
-    /// For other services that know this node by its certificate.
+    /// The client's settings, for other services that know this node by its certificate, such as etcd.
     pub fn client_config(&self) -> ClientConfig {
         ClientConfig::clone(self.connector.config())
     }
 
     pub(super) async fn secure(&self, stream: TcpStream, dialled: bool) -> io::Result<TlsStream<TcpStream>> {
         let name = ServerName::try_from(NODE_NAME).expect("a valid name");
-        let secured = match dialled {
-            true => self.connector.connect(name, stream).await.map(TlsStream::from),
-            false => self.acceptor.accept(stream).await.map(TlsStream::from),
+        let secured = if dialled {
+            self.connector.connect(name, stream).await.map(TlsStream::from)
+        } else {
+            self.acceptor.accept(stream).await.map(TlsStream::from)
         };
         let advise = |error| format!("TLS: {error}; give both nodes certificates from one `baton certs` directory");
         secured.map_err(|error| io::Error::new(error.kind(), advise(error)))
