@@ -48,7 +48,8 @@ pub(super) async fn list_segments(
     Ok(paths)
 }
 
-/// Returns the announcement's path. It must stay for as long as one of the deletions may still arrive.
+/// Records that these files are about to be deleted, if any is a segment. Returns the announcement's path. The
+/// announcement must stay for as long as one of the deletions may still arrive.
 pub(super) async fn announce(deep: &dyn Store, paths: &[String]) -> Option<String> {
     if !paths.iter().any(|path| path.starts_with(FileId::FOLDER)) {
         return None;
@@ -85,7 +86,7 @@ pub(super) async fn make_spares(deep: &dyn Store, generation: u64) -> Result<(),
             deep.restore(&spare, bytes).await?;
         }
     }
-    // A store that forbids deletions only grows.
+    // A failure is ignored, since it only leaves garbage behind.
     _ = deep.delete_many(&Vec::from_iter(inherited.into_values())).await;
     Ok(())
 }

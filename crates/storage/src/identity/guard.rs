@@ -25,27 +25,30 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// How often a node reads the owner by itself. A former owner's nodes stop about this long after a takeover.
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);
-/// One in so many of those lists all records, even if nothing seems to have changed.
+/// One in this many of those reads lists all records, even if nothing seems to have changed.
 const WATCHES_PER_LISTING: u64 = 30;
-/// Others wait for a read of the owner, so one that hangs is given up.
+/// Deletions and repairs wait for a read of the owner, so one that hangs is given up after this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a coordinator leaves a pulse. A copy of etcd is recognised once it is this old.
 const PULSE_INTERVAL: Duration = Duration::from_secs(2);
+/// A pulse that hangs is given up after this long, so that the next one can be tried.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Deleting this tests whether segments may be deleted.
 const NO_SUCH_FILE: &str = "segments/none";
 /// How long a failed write is reported, unless one succeeds. A node may have had nothing to write since.
 const WRITE_FAILURE_MEMORY: Duration = Duration::from_secs(15);
 
+/// Whether this node's catalog owns deep storage, as of the last read of the owner.
 #[derive(Clone, Debug, PartialEq)]
 enum Ownership {
     Ours,
     /// The record is gone, as when an empty mount point has taken the place of deep storage. It may come back.
     Missing,
-    /// For good.
+    /// Another catalog owns deep storage, and that is final.
     Lost(Mismatch),
 }
 
+/// Wraps deep storage, and refuses writes and deletions unless this node's catalog owns it.
 pub struct GuardedStore {
     inner: Arc<dyn Store>,
     identity: Identity,
@@ -65,18 +68,17 @@ impl GuardedStore {
         Self::with_etcd(inner, identity, None)
     }
 
-    /// For a coordinator. Before it deletes, it also makes sure that no copy of its etcd has come into use.
+    /// The guard of a coordinator. Before it deletes, it also makes sure that no copy of its etcd has come into use.
     pub fn with_etcd(inner: Arc<dyn Store>, identity: Identity, etcd: Option<Arc<EtcdSequence>>) -> Arc<Self> {
-        let (reads_begun, last_read, failed_write, failed_deletion) = Default::default();
         Arc::new(Self {
             inner,
             identity,
             etcd,
             ownership: Mutex::new(Ownership::Ours),
-            reads_begun,
-            last_read,
-            failed_write,
-            failed_deletion,
+            reads_begun: AtomicU64::new(0),
+            last_read: tokio::sync::Mutex::new(0),
+            failed_write: Mutex::new(None),
+            failed_deletion: Mutex::new(None),
         })
     }
 
@@ -166,7 +168,10 @@ impl GuardedStore {
 
     /// Where else to look for a file after this attempt to read it.
     fn spare_for(&self, path: &str, read: &Result<Bytes, StoreError>) -> Option<String> {
-        matches!(read, Err(StoreError::NotFound(_))).then(|| deletions::spare_path(self.identity.generation, path))?
+        match read {
+            Err(StoreError::NotFound(_)) => deletions::spare_path(self.identity.generation, path),
+            _ => None,
+        }
     }
 
     fn require_ownership(&self) -> Result<(), StoreError> {

@@ -41,6 +41,7 @@ impl JoiningNode<'_> {
         }
     }
 
+    /// Reads the identity in each of the three places.
     async fn survey(&self) -> Result<Findings, StoreError> {
         let owner = Owner::of(self.deep).await?;
         let mut found = Findings { folder: Identity::of_folder(self.folder).await?, ..Findings::default() };
@@ -52,7 +53,8 @@ impl JoiningNode<'_> {
         }
         found.deep = owner.identity;
         if let Some(home) = self.catalog {
-            let (identity, head) = (home.identity(self.deep).await?, home.head(self.deep).await?);
+            let identity = home.identity(self.deep).await?;
+            let head = home.head(self.deep).await?;
             let lacks_pulses = match (home, &found.deep) {
                 (CatalogHome::Etcd(etcd), Some(owner)) => !Pulses::read(self.deep, owner).await?.are_in(etcd).await?,
                 _ => false,
@@ -62,7 +64,8 @@ impl JoiningNode<'_> {
         Ok(found)
     }
 
-    /// Of racing founders one wins, by a write to wherever the catalog is. The next survey tells who that was.
+    /// Founds a new cluster. Of racing founders one wins, by a write to wherever the catalog is. The next survey tells
+    /// who that was.
     async fn found(&self) -> Result<(), StoreError> {
         let (Some(home), Some(founder)) = (self.catalog, self.founder) else { unreachable!("only founders found") };
         require_consistency(self.deep).await?;
@@ -83,6 +86,7 @@ impl JoiningNode<'_> {
         }
     }
 
+    /// Writes the catalog's identity to deep storage, as the record of its owner.
     async fn publish(&self, identity: &Identity) -> Result<(), JoinError> {
         match identity.catalog {
             CatalogAddress::Etcd { .. } => add_owner(self.deep, identity).await?,
@@ -114,7 +118,8 @@ impl JoiningNode<'_> {
     }
 }
 
-/// Succeeds also if another record has this number, so the caller must read the owner afterwards.
+/// Writes an owner's record. This also succeeds if another record has this generation, so the caller must read the
+/// owner afterwards.
 async fn add_owner(deep: &dyn Store, identity: &Identity) -> Result<(), StoreError> {
     let path = identity.owner_path();
     if deep.get_if_exists(&path).await?.is_some() {
@@ -140,9 +145,10 @@ pub struct Takeover {
 }
 
 impl Takeover {
-    /// Only reads.
+    /// Works out the next identity. It only reads, so an operator can look at the plan first.
     pub async fn plan(deep: &dyn Store, home: &CatalogHome) -> Result<Self, JoinError> {
-        let (owner, in_catalog) = (Owner::of(deep).await?, home.identity(deep).await?);
+        let owner = Owner::of(deep).await?;
+        let in_catalog = home.identity(deep).await?;
         if let (Some(deep), Some(catalog)) = (&owner.identity, &in_catalog)
             && deep.membership.cluster != catalog.membership.cluster
         {
@@ -153,7 +159,8 @@ impl Takeover {
         let known = in_catalog.as_ref().or(owner.identity.as_ref());
         let cluster = known.map_or_else(|| ClusterId(rand::random()), |identity| identity.membership.cluster);
         let snapshots = known.map_or(FIRST_SNAPSHOTS, |identity| &identity.snapshots).to_owned();
-        let (token, catalog) = (rand::random(), home.address());
+        let token = rand::random();
+        let catalog = home.address();
         // A catalog in files that already owns its deep storage has no rival history there.
         let stays_in_files = catalog == CatalogAddress::Files
             && owner.identity.as_ref().is_none_or(|former| former.catalog == CatalogAddress::Files);
@@ -173,7 +180,8 @@ impl Takeover {
         deletions::list_segments(deep, 1..=self.next.generation).await
     }
 
-    /// From its first write on, the former owner's nodes begin no deletion. If it fails halfway, plan and commit again.
+    /// Carries the takeover out. From its first write on, the former owner's nodes begin no deletion. If it fails
+    /// halfway, plan and commit again.
     pub async fn commit(&self, deep: &dyn Store, home: &CatalogHome) -> Result<(), StoreError> {
         add_owner(deep, &self.next).await?;
         if Owner::of(deep).await?.identity.as_ref() != Some(&self.next) {

@@ -1,4 +1,4 @@
-//! Decides from the three identities whether a node may start. Pure: `join` does the reading and the writing.
+//! Decides from the three identities whether a node may start. This module is pure, and `join` does the I/O.
 
 use super::{CatalogAddress, Identity, Mismatch};
 use baton_types::{Format, Version};
@@ -16,6 +16,7 @@ pub struct Findings {
     pub catalog: Option<CatalogFindings>,
 }
 
+/// What a node found in the catalog.
 #[derive(Clone, Debug)]
 pub struct CatalogFindings {
     pub address: CatalogAddress,
@@ -25,10 +26,12 @@ pub struct CatalogFindings {
     pub lacks_pulses: bool,
 }
 
+/// What a starting node is to do next.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Verdict {
+    /// All places agree on this identity.
     Join(Identity),
-    /// Nothing belongs to a cluster yet.
+    /// Nothing belongs to a cluster yet, so this node founds one.
     Found,
     /// Deep storage lacks the record that the catalog has, and is known to be this catalog's.
     Publish(Identity),
@@ -36,7 +39,7 @@ pub enum Verdict {
     Wait,
 }
 
-/// `founder` names this node if it may found a cluster.
+/// Decides what a starting node does. `founder` names this node if it may found a cluster.
 pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatch> {
     let in_catalog = found.catalog.as_ref().and_then(|catalog| catalog.identity.as_ref());
     for (place, identity) in
@@ -67,7 +70,8 @@ pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatc
 }
 
 fn check_catalog(deep: &Identity, catalog: &CatalogFindings) -> Result<(), Mismatch> {
-    let (cluster, owner) = (deep.membership.cluster, deep.catalog.clone());
+    let cluster = deep.membership.cluster;
+    let owner = deep.catalog.clone();
     match &catalog.identity {
         // A catalog in files lies inside the deep storage that it owns, so it cannot be another's.
         _ if catalog.address == CatalogAddress::Files && owner == CatalogAddress::Files => Ok(()),

@@ -31,6 +31,7 @@ const PULSES: &str = "cluster/pulses";
 const IN_FILE_CATALOG: &str = "sequence/cluster";
 const IN_NODE_FOLDER: &str = "cluster";
 
+/// The record that names a cluster, and the catalog that owns its deep storage.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     pub membership: Membership,
@@ -42,7 +43,7 @@ pub struct Identity {
     pub snapshots: String,
     /// Who made this record. Only the founder of a cluster may finish a founding that was interrupted.
     pub made_by: String,
-    /// Of this record. Records from before the first release have none.
+    /// The format of this record. Records from before the first release have none.
     #[serde(default)]
     pub format: Format,
 }
@@ -122,6 +123,7 @@ pub enum Mismatch {
     BeforeFirstRelease(&'static str),
 }
 
+/// Why a node could not join its cluster.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum JoinError {
     /// Trying again will not help.
@@ -136,13 +138,13 @@ pub enum JoinError {
     Store(#[from] StoreError),
 }
 
-/// A line of JSON for people to read, and a line with its checksum.
+/// Encodes a record as a line of JSON for people to read, and a line with its checksum.
 fn checked_line(value: &impl Serialize) -> Bytes {
     let json = serde_json::to_string(value).expect("records are serialisable");
     format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).into()
 }
 
-/// `None` if the bytes are damaged.
+/// Decodes what [`checked_line`] wrote. `None` if the bytes are damaged.
 fn read_checked_line<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (json, checksum) = str::from_utf8(bytes).ok()?.trim_end().split_once('\n')?;
     if u64::from_str_radix(checksum, 16).ok()? != xxh3_64(json.as_bytes()) {
@@ -166,7 +168,7 @@ impl Identity {
     }
 }
 
-/// The newest record in a deep storage.
+/// The newest record of an owner in a deep storage.
 #[derive(Default)]
 struct Owner {
     /// 0 if there is no record.

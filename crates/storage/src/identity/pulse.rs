@@ -1,7 +1,8 @@
 //! Tells a catalog in etcd from a copy that has the same id, even if nothing has been committed since the copy was made.
 //!
-//! Each coordinator process counts up a key of its own in etcd, and then notes the count in deep storage. The original
-//! therefore has every count that deep storage knows. A catalog that lacks one is a copy, or its copy has replaced it.
+//! Each coordinator process counts up a key of its own in etcd, and then notes the count in deep storage. Each such
+//! step is a *pulse*. The original therefore has every count that deep storage knows. A catalog that lacks one is a
+//! copy, or its copy has replaced it.
 
 use super::{Identity, checked_line, read_checked_line};
 use crate::{EtcdSequence, Store, StoreError};
@@ -14,17 +15,20 @@ const PULSES_UNTIL_STALE: u32 = 5;
 pub(super) struct Pulses(BTreeMap<String, u64>);
 
 impl Pulses {
-    /// Damaged records are left out.
+    /// Reads the counts of this catalog's processes. Damaged records are left out.
     pub async fn read(deep: &dyn Store, identity: &Identity) -> Result<Self, StoreError> {
         let mut counts = BTreeMap::new();
         for path in deep.list(&identity.pulse_folder()).await? {
             let count = deep.get_if_exists(&path).await?.and_then(|bytes| read_checked_line(&bytes));
-            counts.extend(path.rsplit('/').next().map(String::from).zip(count));
+            if let (Some(process), Some(count)) = (path.rsplit('/').next(), count) {
+                counts.insert(process.to_owned(), count);
+            }
         }
         Ok(Self(counts))
     }
 
-    /// etcd is written first and read last, so this holds for the original however the two interleave.
+    /// Whether `etcd` has reached every one of these counts. etcd is written first and read last, so this holds for the
+    /// original however the two interleave.
     pub async fn are_in(&self, etcd: &EtcdSequence) -> Result<bool, StoreError> {
         for (process, count) in &self.0 {
             if etcd.pulse_count(process).await? < *count {
@@ -47,7 +51,8 @@ impl Pulse {
         Self { name: format!("{:016x}", rand::random::<u64>()), seen: BTreeMap::new() }
     }
 
-    /// `checked` are pulses that `etcd` has been seen to have.
+    /// Leaves one pulse, and removes the records of processes that have stopped. `checked` are pulses that `etcd` has
+    /// been seen to have.
     pub async fn beat(
         &mut self,
         deep: &dyn Store,

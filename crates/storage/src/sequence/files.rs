@@ -35,11 +35,13 @@ use std::{
 
 const COMMITS: &str = "sequence/commits";
 const FLOOR: &str = "sequence/floor";
-/// A listing that races with a trim may miss the marker that is being made, so the ones before it stay.
+/// How many of the newest floor markers a trim keeps. A listing that races with a trim may miss the marker that is
+/// being made, so the ones before it stay.
 const FLOORS_KEPT: usize = 8;
 /// One read of an object store fetches at most this many commits, all at once. So it takes a few round trips at most.
 const FETCHES_AT_ONCE: usize = 64;
 
+/// A [`Sequence`] in files of a directory or of an object store.
 pub struct FileSequence {
     store: Arc<dyn Store>,
     /// The same store, if it is a directory. That needs no listing to find the head, and allows two short cuts.
@@ -93,7 +95,7 @@ impl FileSequence {
         Ok(self.is_claimed(position) || self.file(&commit_path(position.next())).await?.is_some())
     }
 
-    /// For a position whose second copy was not found.
+    /// Whether nobody has claimed a position whose second copy was not found.
     async fn is_empty(&self, position: Version) -> Result<bool, StoreError> {
         Ok(!self.was_passed(position).await? && self.file(&claim_path(position)).await?.is_none())
     }
@@ -125,7 +127,8 @@ impl FileSequence {
         Ok(Some(commit))
     }
 
-    /// The short cut for a read of nothing new.
+    /// The short cut for a read that finds nothing new: whether a [`Witness`] proves that `next` is the first empty
+    /// position.
     async fn is_surely_head(&self, next: Version) -> bool {
         let Some(dir) = self.dir.as_ref().filter(|_| next.0 > 1 && !self.is_claimed(next)) else { return false };
         if self.witness.read().as_ref().is_some_and(|witness| witness.next == next && witness.still_holds()) {
@@ -135,10 +138,12 @@ impl FileSequence {
             let paths =
                 [commit_path(Version(next.0 - 1)), claim_path(next), commit_path(next), commit_path(next.next())];
             let paths = paths.map(|path| dir.full_path(&path));
-            // No trim has begun that would delete the witness, or has let a ghost take its place.
+            // No trim has begun that would delete the witness, or has let a paused writer re-create it below the floor.
             Witness::open(next, paths).filter(|_| dir.list(FLOOR).is_ok_and(|floors| highest(&floors) < next))
         };
-        dir.reading(find).await.map(|witness| *self.witness.write() = Some(witness)).is_some()
+        let Some(witness) = dir.reading(find).await else { return false };
+        *self.witness.write() = Some(witness);
+        true
     }
 
     /// Reads an object store without regard to the floor.

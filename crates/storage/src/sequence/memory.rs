@@ -7,6 +7,7 @@ use baton_types::Version;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+/// A [`Sequence`] that lasts as long as the process.
 #[derive(Default)]
 pub struct MemorySequence {
     state: Mutex<State>,
@@ -14,8 +15,9 @@ pub struct MemorySequence {
 
 #[derive(Default)]
 struct State {
+    /// How many commits have been trimmed from the front.
     trimmed: u64,
-    /// From position `trimmed + 1`.
+    /// The commits from position `trimmed + 1` on.
     commits: Vec<Bytes>,
 }
 

@@ -14,6 +14,7 @@ use bytes::Bytes;
 /// One read returns at most this many commits.
 const READ_COMMITS: usize = 256;
 
+/// The outcome of [`Sequence::append`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Appended {
     Yes,
@@ -21,6 +22,7 @@ pub enum Appended {
     Taken,
 }
 
+/// The outcome of [`Sequence::read`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Read {
     /// The commits from the position asked for, without gaps. If `head`, none that was acknowledged before the call is
@@ -30,7 +32,8 @@ pub enum Read {
     Trimmed,
 }
 
-/// Positions start at 1. An `Err` from [`Self::append`] means that the outcome is unknown.
+/// An append-only list of commits, in which each position is written once. Positions start at 1. An `Err` from
+/// [`Self::append`] means that the outcome is unknown.
 #[async_trait]
 pub trait Sequence: Send + Sync + 'static {
     /// Durably puts `commit` at `position` unless that is taken. The caller has read the position before it.
@@ -43,7 +46,8 @@ pub trait Sequence: Send + Sync + 'static {
     async fn trim(&self, through: Version) -> Result<(), StoreError>;
 }
 
-/// The caller has read more than there is. To say "nothing new" would let it go on from a history that is gone.
+/// The error for a caller that has read more commits than there are. To say "nothing new" would let it go on from a
+/// history that is gone.
 fn ends_before(from: Version) -> StoreError {
     StoreError::Failed(format!(
         "commit {} was made but is not there: the catalog was wiped, restored or mistaken; see docs/guides/catalog.md",

@@ -1,8 +1,8 @@
 //! Tells that a sequence in a directory has not grown, without a visit to a blocking thread.
 //!
-//! A witness is the newest commit's file, opened before a look at the floor showed it to be no ghost. Trims delete in
-//! ascending order. So if the next position is empty, and *then* that very file is still in place, the next position
-//! was not emptied by a trim: it is the head.
+//! A witness is the newest commit's file, opened before a look at the floor showed that no trim had reached it. Trims
+//! delete in ascending order. So if the next position is empty, and *then* that very file is still in place, the next
+//! position was not emptied by a trim: it is the head.
 
 use baton_types::Version;
 use std::{
@@ -14,14 +14,14 @@ use std::{
 pub struct Witness {
     /// The first empty position.
     pub next: Version,
-    /// Of the newest commit, and of the files that would follow it.
+    /// The paths of the newest commit, and of the files that would follow it.
     paths: [PathBuf; 4],
     inode: u64,
     _keeps_the_inode_from_reuse: File,
 }
 
 impl Witness {
-    /// Blocks. `None` unless the first path exists and the others do not.
+    /// Opens a witness, which may block. `None` unless the first path exists and the others do not.
     pub fn open(next: Version, paths: [PathBuf; 4]) -> Option<Self> {
         let file = File::open(&paths[0]).ok()?;
         let inode = file.metadata().ok()?.ino();
@@ -29,7 +29,7 @@ impl Witness {
         empty.then_some(Self { next, paths, inode, _keeps_the_inode_from_reuse: file })
     }
 
-    /// Never blocks. `false` if in any doubt.
+    /// Whether `next` is still the first empty position. This never blocks, and is `false` if in any doubt.
     pub fn still_holds(&self) -> bool {
         self.paths[1..].iter().all(|path| cached_inode(path) == Some(None))
             && cached_inode(&self.paths[0]) == Some(Some(self.inode))

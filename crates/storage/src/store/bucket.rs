@@ -19,7 +19,7 @@ use object_store::{
 };
 use std::{ops::Range, sync::Arc, time::Duration};
 
-/// Callers have shorter deadlines of their own, which follow the size of the file.
+/// The timeout of one request. It is long, since callers have deadlines of their own that follow the size of the file.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Whose protocol a bucket speaks.
@@ -85,6 +85,7 @@ pub(super) trait Bucket: ObjectStore + PaginatedListStore {}
 
 impl<T: ObjectStore + PaginatedListStore> Bucket for T {}
 
+/// A [`Store`] under one prefix of a bucket.
 pub struct BucketStore {
     objects: PrefixStore<Arc<dyn ObjectStore>>,
     /// The same bucket without the prefix, for listings that `objects` cannot make.
@@ -94,14 +95,16 @@ pub struct BucketStore {
 }
 
 impl BucketStore {
-    /// Of `variables`, the provider's count: `AWS_*`, `GOOGLE_*` or `AZURE_*`. Fails if the bucket cannot be listed.
+    /// Connects with the provider's settings among `variables`: `AWS_*`, `GOOGLE_*` or `AZURE_*`. Fails if the bucket
+    /// cannot be listed.
     pub async fn open(
         provider: Provider,
         bucket: &str,
         prefix: &str,
         variables: Vec<(String, String)>,
     ) -> Result<Self, StoreError> {
-        let (name, usual) = (format!("{}://{bucket}/{prefix}", provider.scheme()), provider.usual_variables());
+        let name = format!("{}://{bucket}/{prefix}", provider.scheme());
+        let usual = provider.usual_variables();
         let unusable = |error| {
             StoreError::Failed(format!("cannot use {name}: {error}; check that the bucket exists, and {usual}"))
         };
@@ -171,7 +174,8 @@ impl Store for BucketStore {
         // Without the delimiter, a store that keeps its objects in directories may walk the whole bucket.
         let mut options =
             PaginatedListOptions { offset: Some(key(after)), delimiter: Some("/".into()), ..Default::default() };
-        let (folder_key, mut paths) = (key(folder) + "/", Vec::new());
+        let folder_key = key(folder) + "/";
+        let mut paths = Vec::new();
         loop {
             let page = self.bucket.list_paginated(Some(&folder_key), options.clone()).await;
             let page = page.map_err(|error| self.failed("list", folder, error))?;

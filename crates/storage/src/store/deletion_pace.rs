@@ -7,20 +7,21 @@
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Deletions take about one part in so many of a core. That is thousands of small files a second, or hundreds of megabytes.
+/// Deletions may take one core divided by this. That is thousands of small files a second, or hundreds of megabytes.
 const CORE_SHARE: u32 = 10;
 /// A thread deletes for this long at a time, since handing it the work costs more than deleting a small file does.
 pub(super) const TURN: Duration = Duration::from_millis(3);
 /// What a turn costs besides its deletions, in timers and hand-overs between threads.
 const OVERHEAD: Duration = Duration::from_micros(200);
-/// A few deletions need not wait at all.
+/// Deletions may run ahead of their rate by this much, so that a few need not wait at all.
 const BURST: Duration = Duration::from_millis(50);
 /// Even a huge file holds up the next deletion for no longer than this, since its caller may have a deadline.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
+/// A rate limiter for the CPU time that deletions take.
 #[derive(Default)]
 pub(super) struct DeletionPace {
-    /// When the deletions so far will have been paid for.
+    /// When the deletions so far will have fallen back to their share of a core.
     paid_at: Option<Instant>,
 }
 
@@ -30,6 +31,7 @@ impl DeletionPace {
         self.paid_at.map_or(Duration::ZERO, |paid_at| paid_at.saturating_duration_since(now + BURST))
     }
 
+    /// Accounts for a turn that has taken this much CPU time.
     pub fn charge(&mut self, cpu: Duration, now: Instant) {
         let price = ((cpu + OVERHEAD) * CORE_SHARE).min(LONGEST_PAUSE);
         self.paid_at = Some(self.paid_at.map_or(now, |paid_at| paid_at.max(now)) + price);

@@ -31,32 +31,34 @@ const TEMP_STALE: Duration = Duration::from_secs(600);
 /// Threads that a hung disk can hold, for reads and for writes each. Further calls wait without a thread.
 const THREADS: usize = 48;
 
+/// A [`Store`] in a directory. Its blocking calls run on a bounded number of threads.
 #[derive(Clone)]
 pub struct DirStore {
     dir: Arc<Dir>,
     readers: Arc<Semaphore>,
     writers: Arc<Semaphore>,
-    /// It is locked during a turn of deletions. The kernel makes those of one folder take turns anyway.
+    /// This is locked during a turn of deletions. The kernel serialises the deletions in one folder anyway.
     deletions: Arc<tokio::sync::Mutex<DeletionPace>>,
 }
 
-/// The blocking half.
+/// The blocking operations of a [`DirStore`].
 pub(crate) struct Dir {
     root: PathBuf,
-    /// No other process uses it, and it is only a cache.
+    /// Whether the directory is a node's own: no other process uses it, and it is only a cache.
     own: bool,
     /// Folders whose own entry, and those of their parents, this process has synced.
     durable_folders: Mutex<BTreeSet<PathBuf>>,
+    /// When stale temporary files were last removed.
     swept: Mutex<Instant>,
 }
 
 impl DirStore {
-    /// Deep storage, which other processes write too. `get` reads the file into memory.
+    /// Opens deep storage, which other processes write too. `get` reads the file into memory.
     pub fn shared(root: impl AsRef<Path>) -> Result<Self, StoreError> {
         Self::open(root.as_ref(), false)
     }
 
-    /// A node's own disk. `get` maps the file, and the mapping outlives the file's deletion.
+    /// Opens a node's own disk. `get` maps the file, and the mapping outlives the file's deletion.
     pub fn mapped(root: impl AsRef<Path>) -> Result<Self, StoreError> {
         Self::open(root.as_ref(), true)
     }
@@ -92,8 +94,9 @@ impl DirStore {
                 time::sleep(pause).await;
             }
             let mut rest = std::mem::take(paths);
-            let (deleted, cpu);
-            ((deleted, cpu), *paths) = self.writing(move |dir| (dir.delete_some(&mut rest), rest)).await;
+            let turn = move |dir: &Dir| (dir.delete_some(&mut rest), rest);
+            let ((deleted, cpu), rest) = self.writing(turn).await;
+            *paths = rest;
             pace.charge(cpu, time::Instant::now());
             deleted?;
         }
@@ -113,7 +116,8 @@ impl DirStore {
         threads: &Arc<Semaphore>,
         work: impl FnOnce(&Dir) -> T + Send + 'static,
     ) -> T {
-        let (permit, dir) = (threads.clone().acquire_owned().await, self.dir.clone());
+        let permit = threads.clone().acquire_owned().await;
+        let dir = self.dir.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _held_until_the_disk_answers = permit;
             work(&dir)
@@ -154,7 +158,8 @@ impl Store for DirStore {
     }
 
     async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
-        let (mut rest, mut outcome) = (paths.iter().cloned().collect::<VecDeque<_>>(), Ok(()));
+        let mut rest: VecDeque<_> = paths.iter().cloned().collect();
+        let mut outcome = Ok(());
         while !rest.is_empty() {
             outcome = outcome.and(self.delete_in_order(&mut rest).await);
         }
@@ -166,7 +171,7 @@ impl Store for DirStore {
         self.writing(move |dir| dir.restore(&path, &bytes).map_err(|error| dir.error("restore", &path, error))).await
     }
 
-    /// On NFS that is the server's clock.
+    /// Reads the time from a file that it has just written. On NFS that is the server's clock.
     async fn now(&self) -> Result<Option<Millis>, StoreError> {
         self.restore(CLOCK_FILE, Bytes::new()).await?;
         let written = self.reading(|dir| {
@@ -176,7 +181,10 @@ impl Store for DirStore {
     }
 
     fn fingerprint(&self, path: &str) -> Option<u64> {
-        let file = self.dir.own.then(|| fs::metadata(self.dir.root.join(path)).ok())?;
+        if !self.dir.own {
+            return None;
+        }
+        let file = fs::metadata(self.dir.root.join(path)).ok();
         let mut hasher = DefaultHasher::new();
         (file.map(|it| (it.ino(), it.size(), it.ctime(), it.ctime_nsec())), mapped::faults()).hash(&mut hasher);
         Some(hasher.finish())
@@ -186,7 +194,9 @@ impl Store for DirStore {
 impl Dir {
     /// Deletes from the front for one turn, which ends early at a failure. Also gives the CPU time that it took.
     fn delete_some(&self, paths: &mut VecDeque<String>) -> (Result<(), StoreError>, Duration) {
-        let (began, cpu_before, mut deleted) = (Instant::now(), ThreadUsage::cpu_time(), Ok(()));
+        let began = Instant::now();
+        let cpu_before = ThreadUsage::cpu_time();
+        let mut deleted = Ok(());
         while let Some(path) = paths.pop_front() {
             deleted = self.delete(&path);
             if deleted.is_err() || began.elapsed() >= deletion_pace::TURN {
@@ -253,7 +263,8 @@ impl Dir {
     }
 
     fn get_range(&self, path: &str, range: Range<usize>) -> io::Result<Bytes> {
-        let (mut file, mut bytes) = (File::open(self.root.join(path))?, Vec::with_capacity(range.len()));
+        let mut file = File::open(self.root.join(path))?;
+        let mut bytes = Vec::with_capacity(range.len());
         file.seek(SeekFrom::Start(range.start as u64))?;
         file.take(range.len() as u64).read_to_end(&mut bytes)?;
         Ok(bytes.into())
@@ -275,7 +286,7 @@ impl Dir {
         Ok(paths)
     }
 
-    /// Removed again when it is dropped, so a failed write leaves nothing behind.
+    /// Writes a temporary file. It is removed again when it is dropped, so a failed write leaves nothing behind.
     fn temp_with(&self, bytes: &[u8]) -> io::Result<NamedTempFile> {
         if let Some(mut swept) = self.swept.try_lock().filter(|swept| swept.elapsed() > TEMP_STALE) {
             *swept = Instant::now();
@@ -302,6 +313,7 @@ impl Dir {
         Ok(())
     }
 
+    /// Removes the temporary files that are at least this old.
     fn sweep(&self, older_than: Duration) {
         for entry in fs::read_dir(self.root.join(TEMP_FOLDER)).into_iter().flatten().flatten() {
             let modified = entry.metadata().and_then(|metadata| metadata.modified());
@@ -346,6 +358,7 @@ fn create_durable_dir(dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Refuses a path that is absolute, or that could otherwise leave the store's root.
 fn inside(path: &str) -> Result<String, StoreError> {
     if Path::new(path).components().all(|part| matches!(part, Component::Normal(_))) {
         Ok(path.into())

@@ -8,6 +8,7 @@ use glob::{MatchOptions, Pattern};
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStoreExt, path::Path};
 use std::{ops::Range, sync::Arc};
 
+/// One version of an object in somebody else's bucket.
 #[derive(Clone)]
 pub struct ForeignObject {
     bucket: Arc<dyn Bucket>,

@@ -15,15 +15,18 @@ use std::{
     },
 };
 
-/// From each mapping's start to its end. The handler may lock it: no thread reads a mapping while it holds the lock.
+/// The end address of each mapping, by its start address. The signal handler may lock this, since no thread reads a
+/// mapping while it holds the lock.
 static MAPPINGS: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
 static FAULTS: AtomicU64 = AtomicU64::new(0);
 static PAGE: AtomicUsize = AtomicUsize::new(0);
 
+/// How many reads of a mapped file have faulted in this process.
 pub(super) fn faults() -> u64 {
     FAULTS.load(SeqCst)
 }
 
+/// A mapped file that the SIGBUS handler knows of.
 pub(super) struct Mapping(Mmap);
 
 impl Mapping {

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, btree_map::Entry};
 
+/// A [`Store`] that lasts as long as the process.
 #[derive(Default)]
 pub struct MemoryStore {
     files: Mutex<BTreeMap<String, Bytes>>,
-    /// What its clock says. It has none until a test sets this.
+    /// The time that [`Store::now`] reports. The store has no clock until a test sets this.
     pub clock: Mutex<Option<Millis>>,
 }
 

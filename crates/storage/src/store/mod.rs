@@ -1,4 +1,4 @@
-//! Write-once files, named by paths with `/` in them.
+//! The [`Store`] trait, for write-once files that are named by paths with `/` in them, and its implementations.
 
 pub mod bucket;
 mod deletion_pace;
@@ -14,9 +14,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use std::ops::Range;
 
-/// For a store that has no request to delete several files.
+/// How many deletions run at a time, in a store that has no request to delete several files.
 const DELETES_AT_ONCE: usize = 8;
 
+/// Why a call to a store or to a sequence failed.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StoreError {
     #[error("{0} does not exist")]
@@ -56,7 +57,7 @@ pub trait Store: Send + Sync + 'static {
         }
     }
 
-    /// As much of `range` as the file has.
+    /// Reads as much of `range` as the file has.
     async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
         let whole = self.get(path).await?;
         Ok(whole.slice(range.start.min(whole.len())..range.end.min(whole.len())))
@@ -70,10 +71,10 @@ pub trait Store: Send + Sync + 'static {
         Ok(self.list(folder).await?.into_iter().filter(|path| path.as_str() > after).collect())
     }
 
-    /// Succeeds if the file does not exist.
+    /// Deletes a file. This also succeeds if the file does not exist.
     async fn delete(&self, path: &str) -> Result<(), StoreError>;
 
-    /// Deletes them in as few requests as the store allows. After an error, any of them may or may not be gone.
+    /// Deletes files in as few requests as the store allows. After an error, any of them may or may not be gone.
     async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
         let mut outcome = Ok(());
         for some in paths.chunks(DELETES_AT_ONCE) {

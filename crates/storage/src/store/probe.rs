@@ -11,9 +11,11 @@ use futures::future::join_all;
 const FOLDER: &str = "probe";
 /// Left behind by a probe that passed, so that later nodes start at once, and on a full disk.
 const PASSED: &str = "probe/passed";
+/// The race is run this often, since a flawed store may get one round right by chance.
 const ROUNDS: usize = 6;
+/// How many writers race for one name in each round.
 const WRITERS: u8 = 8;
-/// Large enough for the writes to overlap.
+/// The size of each racing write, which is large enough for the writes to overlap.
 const BYTES: usize = 128 << 10;
 
 /// Writes a file twice, and expects to see each write at once.
@@ -51,14 +53,15 @@ fn new_path() -> String {
     format!("{FOLDER}/{:016x}", rand::random::<u64>())
 }
 
-/// A store that forbids deletions only grows, which is no reason not to start.
+/// Deletes a probe's file. A store that forbids deletions only grows, which is no reason not to start.
 async fn clean_up(store: &dyn Store, path: &str) {
     if let Err(error) = store.delete(path).await {
         tracing::warn!(%error, "deep storage does not let files be deleted");
     }
 }
 
-/// Races writers for one name.
+/// Races writers for one name, and fails unless exactly one wins each time. A store that has passed before is not
+/// tested again.
 pub async fn require_atomic_create(store: &dyn Store) -> Result<(), StoreError> {
     match store.get(PASSED).await {
         Err(StoreError::NotFound(_)) => {}

@@ -31,18 +31,41 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-/// The wait before a request goes to another member. It doubles, up to the second figure.
+/// The first and the longest wait before a small read also goes to another member. The wait doubles in between.
 pub const QUICK: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(120)];
-/// The same for requests that write to etcd's disks or carry much data.
+/// As [`QUICK`], for requests that write to etcd's disks or carry much data.
 pub const HEAVY: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(300)];
 /// The wait after a member's refusal.
 const PAUSE: Duration = Duration::from_millis(5);
-/// Less than the catalog waits for a call, or we would never get as far as making new connections.
+/// A call fails after this long. That is less than the catalog waits for a call, or we would never get as far as making
+/// new connections.
 const GIVE_UP: Duration = Duration::from_millis(1500);
+/// The largest response that is accepted. gRPC's default of 4 MiB is too little for one read of many commits.
 const RESPONSE_BYTES: usize = 64 << 20;
-/// etcd gives the same code when it is merely too busy.
+/// Added to etcd's "resource exhausted". It starts with "if", since etcd gives the same code when it is merely too
+/// busy.
 const QUOTA_ADVICE: &str = "If its quota is full, run `etcdctl compact REVISION`, `etcdctl defrag --cluster` and \
                             `etcdctl alarm disarm`; see docs/guides/catalog.md";
+
+/// Why no member gave a response. Each variant has what the last member that failed said.
+#[derive(Debug, thiserror::Error)]
+pub enum EtcdError {
+    #[error("etcd refused a request: {0}. {QUOTA_ADVICE}")]
+    Exhausted(String),
+    #[error("etcd refused a request: {0}")]
+    Invalid(String),
+    /// The request names a revision that is not in etcd's history.
+    #[error("etcd refused a request: {0}")]
+    RevisionOutOfRange(String),
+    #[error("etcd is unavailable: {0}")]
+    Unavailable(String),
+}
+
+impl From<EtcdError> for StoreError {
+    fn from(error: EtcdError) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
 
 /// The thread that runs this process's connections to etcd. A task that reads etcd without a pause should run there too.
 ///
@@ -59,13 +82,14 @@ pub fn etcd_runtime() -> &'static Handle {
     &HANDLE
 }
 
+/// The connections to all members of one etcd cluster.
 pub struct Members {
     endpoints: Vec<Endpoint>,
     tls: Option<TlsConnector>,
     channels: Mutex<Vec<Channel>>,
     /// The member that answered last.
     preferred: AtomicUsize,
-    /// From the first answer. A member that was wiped and founded a cluster of its own has another.
+    /// etcd's cluster id, from the first answer. A member that was wiped and founded a cluster of its own has another.
     cluster: OnceLock<u64>,
 }
 
@@ -90,13 +114,15 @@ impl Members {
         self.cluster.get().copied()
     }
 
+    /// Sends a request to the member that answered last, and to one more member after each wait, until one answers.
     pub async fn call<C: Call>(
         &self,
         request: C,
         [mut wait, longest]: [Duration; 2],
-    ) -> Result<C::Response, StoreError> {
+    ) -> Result<C::Response, EtcdError> {
         let start = Instant::now();
-        let (mut member, mut next_at) = (self.preferred.load(Ordering::Relaxed), start + wait);
+        let mut member = self.preferred.load(Ordering::Relaxed);
+        let mut next_at = start + wait;
         let mut attempts = FuturesUnordered::from_iter([self.attempt(member, request.clone())]);
         let mut why = "no member answers".to_string();
         loop {
@@ -109,11 +135,11 @@ impl Members {
                     }
                     Err(status) => {
                         why = format!("{} says: {}", self.endpoints[answered].uri(), status.message());
-                        if status.code() == Code::ResourceExhausted {
-                            return Err(StoreError::Failed(format!("etcd refused a request: {why}. {QUOTA_ADVICE}")));
-                        }
-                        if matches!(status.code(), Code::InvalidArgument | Code::OutOfRange) {
-                            return Err(StoreError::Failed(format!("etcd refused a request: {why}")));
+                        match status.code() {
+                            Code::ResourceExhausted => return Err(EtcdError::Exhausted(why)),
+                            Code::InvalidArgument => return Err(EtcdError::Invalid(why)),
+                            Code::OutOfRange => return Err(EtcdError::RevisionOutOfRange(why)),
+                            _ => {}
                         }
                         if attempts.is_empty() || answered == member {
                             next_at = next_at.min(Instant::now() + PAUSE + start.elapsed() / 16);
@@ -123,10 +149,11 @@ impl Members {
                 () = sleep_until(next_at) => {
                     if start.elapsed() > GIVE_UP {
                         self.reconnect();
-                        return Err(StoreError::Failed(format!("etcd is unavailable: {why}")));
+                        return Err(EtcdError::Unavailable(why));
                     }
                     wait = longest.min(wait * 2);
-                    (member, next_at) = ((member + 1) % self.endpoints.len(), Instant::now() + wait);
+                    member = (member + 1) % self.endpoints.len();
+                    next_at = Instant::now() + wait;
                     attempts.push(self.attempt(member, request.clone()));
                 }
             }
@@ -149,7 +176,8 @@ impl Members {
         (member, outcome.await)
     }
 
-    /// After a long cut, TCP may take many more seconds to try an old connection again. A new one works at once.
+    /// Replaces all connections. After a long network cut, TCP may take many more seconds to try an old connection
+    /// again, while a new one works at once.
     fn reconnect(&self) {
         let _for_the_channels_tasks = etcd_runtime().enter();
         let connect = |endpoint: &Endpoint| match self.tls.clone() {

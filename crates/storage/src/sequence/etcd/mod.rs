@@ -16,27 +16,29 @@ use crate::{Appended, CatalogAddress, Read, Sequence, StoreError};
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
-use members::{HEAVY, Members, QUICK};
+use members::{EtcdError, HEAVY, Members, QUICK};
 use prost::Message;
 use proto::{Compact, DeleteRange, Entry, Equals, Operation, Put, Range, Txn};
 use tokio_rustls::rustls::ClientConfig;
 
 pub use members::etcd_runtime;
 
-/// Well below etcd's default limit of 1.5 MiB for a request.
+/// A larger commit is stored in parts of this size, which is well below etcd's default limit of 1.5 MiB for a request.
 const PART_BYTES: usize = 256 << 10;
-/// So a response has at most 8 MiB.
+/// One read returns at most this many commits, so that a response has at most 8 MiB.
 const READ_COMMITS: u64 = 32;
 /// So many commits are read together with the head, in one round trip. A busy broker is seldom further behind.
 const COMMITS_WITH_HEAD: u64 = 2;
 /// An idle catalog is never trimmed, so etcd's history is also compacted after so many pulses, or about an hour.
 const PULSES_PER_COMPACTION: u64 = 2_000;
 
+/// A [`Sequence`] under one prefix of an etcd.
 pub struct EtcdSequence {
     members: Members,
     prefix: String,
 }
 
+/// The value of a commit's key.
 #[derive(Message)]
 struct Stored {
     /// Tells this append from any other, when a repeated request finds the position taken.
@@ -54,7 +56,8 @@ impl EtcdSequence {
         Self::connect_with(endpoints, prefix, None).await
     }
 
-    /// etcd takes the common name in a client's certificate for its user.
+    /// As [`Self::connect`], with TLS if it is given. etcd takes the common name in a client's certificate for its
+    /// user.
     pub async fn connect_with(
         endpoints: &[String],
         prefix: &str,
@@ -74,14 +77,16 @@ impl EtcdSequence {
         self.value(self.identity_key()).await
     }
 
-    /// Does nothing if there is an identity already.
+    /// Sets the catalog's identity, unless it has one already.
     pub(crate) async fn set_first_identity(&self, value: Bytes) -> Result<(), StoreError> {
         let then = vec![Operation::put(self.identity_key(), value)];
-        self.members.call(Txn { condition: Some(Equals::absent(self.identity_key())), then }, HEAVY).await.map(drop)
+        self.members.call(Txn { condition: Some(Equals::absent(self.identity_key())), then }, HEAVY).await?;
+        Ok(())
     }
 
     pub(crate) async fn set_identity(&self, value: Bytes) -> Result<(), StoreError> {
-        self.members.call(Put { key: self.identity_key(), value }, HEAVY).await.map(drop)
+        self.members.call(Put { key: self.identity_key(), value }, HEAVY).await?;
+        Ok(())
     }
 
     pub(crate) async fn pulse_count(&self, process: &str) -> Result<u64, StoreError> {
@@ -90,7 +95,8 @@ impl EtcdSequence {
 
     /// Raises the count of a process, and returns it. A request that arrives late cannot lower it again.
     pub(crate) async fn count_pulse(&self, process: &str) -> Result<u64, StoreError> {
-        let (key, count) = (self.pulse_key(process), self.pulse_count(process).await? + 1);
+        let key = self.pulse_key(process);
+        let count = self.pulse_count(process).await? + 1;
         let then = vec![Operation::put(key.clone(), count.to_string().into())];
         // If the condition fails, another copy of this request has raised the count.
         let response = self.members.call(Txn { condition: Some(has_number(key, count - 1)), then }, HEAVY).await?;
@@ -100,11 +106,13 @@ impl EtcdSequence {
         Ok(count)
     }
 
-    /// etcd keeps what was deleted, and every old value of a key, until its own history is compacted.
+    /// Compacts etcd's own history up to a revision that it has reported. Until then it keeps what was deleted, and
+    /// every old value of a key.
     async fn compact(&self, revision: i64) -> Result<(), StoreError> {
         match self.members.call(Compact { revision }, HEAVY).await {
-            Err(error) if !error.to_string().contains("has been compacted") => Err(error),
-            _ => Ok(()),
+            // A revision that etcd has reported is out of range once somebody has compacted that far.
+            Ok(_) | Err(EtcdError::RevisionOutOfRange(_)) => Ok(()),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -132,7 +140,7 @@ impl EtcdSequence {
         self.number(self.head_key()).await
     }
 
-    /// 0 if the key is absent.
+    /// The number that a key holds, or 0 if the key is absent.
     async fn number(&self, key: String) -> Result<u64, StoreError> {
         number_in(&self.members.call(Range { key, end: String::new() }, QUICK).await?.entries)
     }
@@ -158,7 +166,7 @@ impl EtcdSequence {
         Ok(response.entries.pop().map(|entry| entry.value))
     }
 
-    /// `None` if a part is missing or anything is damaged.
+    /// Puts a commit together from its parts. `None` if a part is missing or anything is damaged.
     async fn assemble(&self, position: Version, value: Bytes) -> Result<Option<Bytes>, StoreError> {
         let Ok(Stored { nonce, start, further_parts }) = Stored::decode(value) else { return Ok(None) };
         let mut whole = Vec::from(start);
@@ -190,7 +198,8 @@ impl Sequence for EtcdSequence {
             stored.further_parts += 1;
         }
 
-        let (key, value) = (self.key("commits", position.0), Bytes::from(stored.encode_to_vec()));
+        let key = self.key("commits", position.0);
+        let value = Bytes::from(stored.encode_to_vec());
         let condition = has_number(self.head_key(), position.0 - 1);
         let puts = [(self.head_key(), position.to_string().into()), (key.clone(), value.clone())];
         let then = puts.map(|(key, value)| Operation::put(key, value)).into();
@@ -210,7 +219,8 @@ impl Sequence for EtcdSequence {
         if from.0 > after_head {
             return Err(super::ends_before(from));
         }
-        let (end, mut commits) = (after_head.min(from.0 + READ_COMMITS), Vec::new());
+        let end = after_head.min(from.0 + READ_COMMITS);
+        let mut commits = Vec::new();
         if end - from.0 > COMMITS_WITH_HEAD {
             entries = self.members.call(self.commits(from, end), HEAVY).await?.entries;
         }
@@ -244,7 +254,7 @@ fn number_in(entries: &[Entry]) -> Result<u64, StoreError> {
     number.ok_or_else(|| damaged(&entry.key))
 }
 
-/// An absent key counts as 0.
+/// The condition that a key holds `number`. An absent key counts as 0.
 fn has_number(key: String, number: u64) -> Equals {
     if number == 0 { Equals::absent(key) } else { Equals::value(key, number.to_string().into()) }
 }

@@ -46,7 +46,7 @@ pub struct Done {
     pub header: Option<Header>,
 }
 
-/// Linearizable. Without `end`, the one key.
+/// A linearizable read of the keys from `key` up to `end`. If `end` is empty, it reads only `key`.
 #[derive(Clone, Message)]
 pub struct Range {
     #[prost(string, tag = 1)]
@@ -93,7 +93,7 @@ pub struct Compact {
     pub revision: i64,
 }
 
-/// One that only reads is linearizable too, and sees a single revision.
+/// A transaction. One that only reads is linearizable too, and sees a single revision.
 #[derive(Clone, Message)]
 pub struct Txn {
     #[prost(message, tag = 1)]
