@@ -54,18 +54,18 @@ struct Candidate {
     /// How many values of its first key the filter picks, if it picks any.
     picked: Option<usize>,
     /// The filter picks values of another column, by which raw rows or a copy can be searched.
-    has_rival: bool,
+    has_alternative: bool,
 }
 
 /// What the files of one segment and of its attachments can supply.
 #[derive(Default)]
-struct Offer<'a> {
+struct LocalPlan<'a> {
     pieces: Vec<PlannedSegment<'a>>,
     cost: f64,
     /// The time that is left for the segment's raw rows or its children.
     rest: Intervals,
     /// Whether the raw rows or children below the segment might supply the same time for less.
-    has_rival: bool,
+    has_alternative: bool,
 }
 
 impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
@@ -116,12 +116,12 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         if self.is_pruned(segment, wanted) {
             return None;
         }
-        let offer = self.offer(segment, wanted);
-        let rest = if offer.pieces.is_empty() || self.cheaper_cost(segment, wanted, &offer, f64::MAX, 0).is_some() {
+        let local = self.local_plan(segment, wanted);
+        let rest = if local.pieces.is_empty() || self.cheaper_cost(segment, wanted, &local, f64::MAX, 0).is_some() {
             wanted.clone()
         } else {
-            planned.extend(offer.pieces);
-            offer.rest
+            planned.extend(local.pieces);
+            local.rest
         };
         if segment.is_summary() {
             return Some((segment, segment.file.spans.intersect(&rest)));
@@ -141,11 +141,11 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
 
     /// What the segment and its attachments can supply of `wanted`. Whole buckets are taken, coarsest first, and each
     /// level comes from the section that costs least.
-    fn offer(&self, segment: &'a SegmentEntry, wanted: &Intervals) -> Offer<'a> {
+    fn local_plan(&self, segment: &'a SegmentEntry, wanted: &Intervals) -> LocalPlan<'a> {
         let (table, spans) = (self.table, &segment.file.spans);
         let has_copies = || table.physical.summaries.iter().any(|it| it.definition.is_copy());
         if !segment.is_summary() && !self.is_sampled && !has_copies() {
-            return Offer::default();
+            return LocalPlan::default();
         }
         let usable = self.usable.get_or_init(|| self.usable());
         let mut sections = Vec::new();
@@ -156,17 +156,17 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             }
         }
         if sections.is_empty() {
-            return Offer::default();
+            return LocalPlan::default();
         }
         let is_absent = |it: &Candidate| !it.has_rows && sections.iter().all(|(.., present)| present.id != it.id);
         // A summary that is absent here may be below, since a parent keeps only the levels that shrink its children's.
-        let has_rival = usable.summaries.iter().any(is_absent);
-        let mut offer = Offer { rest: spans.intersect(wanted), has_rival, ..Offer::default() };
+        let has_alternative = usable.summaries.iter().any(is_absent);
+        let mut local = LocalPlan { rest: spans.intersect(wanted), has_alternative, ..LocalPlan::default() };
         // The levels mostly come from one summary in one file, whose stale time is then worked out once.
         let mut stale_source = None;
         let mut stale = Intervals::default();
         for &level in &usable.levels {
-            let share = time_share(spans, &offer.rest);
+            let share = time_share(spans, &local.rest);
             let at_level = sections.iter().filter(|(_, _, section, _)| section.level == level);
             let cheapest = at_level.min_by_key(|(_, _, section, it)| section_cost(section, it.picked, share) as u64);
             let Some(&(file, position, section, candidate)) = cheapest else { continue };
@@ -183,48 +183,48 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
                     .filter(|it| !is_applied(it) && !is_corrected(it) && it.over(file).is_some());
                 stale = tombstones.flat_map(|tombstone| tombstone.reach.times.iter()).collect();
             }
-            let fresh = offer.rest.subtract(&stale);
+            let fresh = local.rest.subtract(&stale);
             let intervals = match level.map(Level::grain) {
                 // A bucket will do if all that the segment has in it is still wanted, and up to date.
-                Some(grain) => offer.rest.widen(&grain).subtract(&spans.subtract(&fresh).widen(&grain)),
+                Some(grain) => local.rest.widen(&grain).subtract(&spans.subtract(&fresh).widen(&grain)),
                 None => fresh,
             };
             if !intervals.is_empty() {
-                offer.rest = offer.rest.subtract(&intervals);
-                offer.cost += section_cost(section, candidate.picked, time_share(spans, &intervals));
-                offer.has_rival |= candidate.has_rival;
+                local.rest = local.rest.subtract(&intervals);
+                local.cost += section_cost(section, candidate.picked, time_share(spans, &intervals));
+                local.has_alternative |= candidate.has_alternative;
                 let (intervals, hidden) = if candidate.is_sample {
-                    table.unmasked(&intervals, |tombstone| {
+                    table.apply_tombstones(&intervals, |tombstone| {
                         tombstone.over_during(file, &intervals).filter(|_| is_applied(tombstone))
                     })
                 } else {
                     (intervals, Vec::new())
                 };
                 let piece = SegmentPiece { file: file.file.file, section: position, intervals, offsets: None, hidden };
-                offer.pieces.push(PlannedSegment { segment: file, piece });
+                local.pieces.push(PlannedSegment { segment: file, piece });
             }
-            if offer.rest.is_empty() {
+            if local.rest.is_empty() {
                 break;
             }
         }
-        offer
+        local
     }
 
-    /// The cost of reading the offer's time from below the segment instead, if that is at most the offer's cost and at
+    /// The cost of reading the local plan's time from below the segment instead, if that is at most the local plan's cost and at
     /// most `limit`.
     fn cheaper_cost(
         &self,
         segment: &'a SegmentEntry,
         wanted: &Intervals,
-        offer: &Offer,
+        local: &LocalPlan,
         limit: f64,
         depth: u8,
     ) -> Option<f64> {
-        if segment.is_summary() && (!offer.has_rival || offer.cost <= CHEAP_ROWS) {
+        if segment.is_summary() && (!local.has_alternative || local.cost <= CHEAP_ROWS) {
             return None;
         }
-        let supplied = segment.file.spans.intersect(wanted).subtract(&offer.rest);
-        let limit = limit.min(offer.cost);
+        let supplied = segment.file.spans.intersect(wanted).subtract(&local.rest);
+        let limit = limit.min(local.cost);
         Some(self.cost_below(segment, &supplied, limit, depth)).filter(|cost| *cost <= limit)
     }
 
@@ -254,15 +254,15 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         if self.is_pruned(segment, wanted) {
             return 0.0;
         }
-        let offer = self.offer(segment, wanted);
-        if offer.pieces.is_empty() {
+        let local = self.local_plan(segment, wanted);
+        if local.pieces.is_empty() {
             return self.cost_below(segment, wanted, limit, depth);
         }
-        let supplied = self.cheaper_cost(segment, wanted, &offer, limit, depth).unwrap_or(offer.cost);
+        let supplied = self.cheaper_cost(segment, wanted, &local, limit, depth).unwrap_or(local.cost);
         if supplied > limit {
             supplied
         } else {
-            supplied + self.cost_below(segment, &offer.rest, limit - supplied, depth)
+            supplied + self.cost_below(segment, &local.rest, limit - supplied, depth)
         }
     }
 
@@ -299,7 +299,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             has_rows: has_rows(&kept.definition),
             is_sample: kept.definition.is_sample(),
             picked: kept.definition.values_picked_by(filter),
-            has_rival: sought.iter().any(|name| Some(*name) != kept.definition.sort_column()),
+            has_alternative: sought.iter().any(|name| Some(*name) != kept.definition.sort_column()),
         });
 
         let mut levels: Vec<_> = Level::FINE_TO_COARSE.into_iter().rev().map(Some).chain([None]).collect();

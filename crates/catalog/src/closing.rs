@@ -80,7 +80,7 @@ impl Closing {
     pub const LEVELS: [Level; 2] = [Level::Hour, Level::Day];
 
     /// The consecutive days around `time` that have one list, and that list.
-    pub fn stretch_at(&self, time: Millis) -> Option<(Interval, &[KeptSummary])> {
+    pub fn closed_days_at(&self, time: Millis) -> Option<(Interval, &[KeptSummary])> {
         self.closed.iter().find_map(|closed| {
             let days = closed.days.iter().find(|days| days.contains(time))?;
             Some((days, closed.summaries.as_slice()))
@@ -138,9 +138,9 @@ impl Closing {
     }
 
     fn release_days_closed_for(&mut self, undo: Millis, measured: Millis) {
-        let ripe = self.waiting.iter().take_while(|it| measured.saturating_sub(it.measured) >= undo).count();
-        if let Some(newest_ripe) = self.waiting.drain(..ripe).next_back() {
-            self.due_before = newest_ripe.before;
+        let due = self.waiting.iter().take_while(|it| measured.saturating_sub(it.measured) >= undo).count();
+        if let Some(newest_due) = self.waiting.drain(..due).next_back() {
+            self.due_before = newest_due.before;
         }
     }
 }

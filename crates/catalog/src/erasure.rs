@@ -143,7 +143,7 @@ impl Table {
     pub(crate) fn finish_probe(&mut self, version: Version) -> Result<(), Refusal> {
         let tombstone = self.tombstones.iter_mut().find(|tombstone| tombstone.version == version);
         let tombstone =
-            Arc::make_mut(tombstone.ok_or_else(|| Refusal::NotFound(format!("version {version} has no mask")))?);
+            Arc::make_mut(tombstone.ok_or_else(|| Refusal::NotFound(format!("version {version} has no tombstone")))?);
         tombstone.reach.probed = tombstone.fence.clone();
         self.changes.narrow(version, tombstone.reach.times.clone());
         Ok(())

@@ -123,9 +123,9 @@ impl Expiry {
             next.hidden.push(HiddenSince { before: self.accepted_from, measured });
         }
         next.follow(Some(clock), rules);
-        let ripe = next.hidden.iter().take_while(|it| measured.saturating_sub(it.measured) >= undo).count();
-        if let Some(newest_ripe) = next.hidden.drain(..ripe).next_back() {
-            next.kept_from = newest_ripe.before;
+        let due = next.hidden.iter().take_while(|it| measured.saturating_sub(it.measured) >= undo).count();
+        if let Some(newest_due) = next.hidden.drain(..due).next_back() {
+            next.kept_from = newest_due.before;
         }
         next
     }

@@ -267,13 +267,13 @@ impl Table {
 
     /// Whether [`crate::TableOp::Tidy`] would change anything.
     pub fn is_untidy(&self) -> bool {
-        !self.dead_segments().is_empty() || self.tombstones.iter().any(|tombstone| self.is_spent(tombstone))
+        !self.dead_segments().is_empty() || self.tombstones.iter().any(|tombstone| self.is_obsolete(tombstone))
     }
 
     pub(crate) fn tidy(&mut self, step: &mut Step) -> Result<(), Refusal> {
         self.dead_segments().into_iter().try_for_each(|id| self.retire(id, step))?;
         self.tidy_sampled_time();
-        self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_spent(tombstone)).cloned().collect();
+        self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_obsolete(tombstone)).cloned().collect();
         Ok(())
     }
 
@@ -301,7 +301,7 @@ impl Table {
     }
 
     /// Whether the tombstone hides nothing any more and cannot be rolled back, so that it can be removed.
-    fn is_spent(&self, tombstone: &Tombstone) -> bool {
+    fn is_obsolete(&self, tombstone: &Tombstone) -> bool {
         let window = if tombstone.reach.is_all_probed(&tombstone.fence) {
             tombstone.reach.times.hull()
         } else {

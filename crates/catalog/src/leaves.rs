@@ -25,7 +25,7 @@ impl Table {
 
     /// The summaries and samples that a leaf's days keep.
     pub fn kept_in(&self, leaf: &SegmentEntry) -> &[KeptSummary] {
-        self.closing.stretch_at(leaf.file.spans.hull().from).map_or(&[], |(_, summaries)| summaries)
+        self.closing.closed_days_at(leaf.file.spans.hull().from).map_or(&[], |(_, summaries)| summaries)
     }
 
     /// Whether some rolled-up days keep this summary.
@@ -159,8 +159,8 @@ impl Table {
         inputs: &[Arc<SegmentEntry>],
     ) -> Result<(), Refusal> {
         let hull = leaf.spans.hull();
-        let stretch = self.closing.stretch_at(hull.from).filter(|(days, _)| days.covers(hull));
-        let (_, summaries) = stretch.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
+        let closed = self.closing.closed_days_at(hull.from).filter(|(days, _)| days.covers(hull));
+        let (_, summaries) = closed.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
         let Content::Summaries(sections) = &leaf.content else { unreachable!("the caller set raw files apart") };
         let mut listed_sections = 0;
         for KeptSummary { id, definition, .. } in summaries.iter().filter(|it| !it.definition.is_sample()) {

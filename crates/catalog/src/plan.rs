@@ -190,14 +190,14 @@ impl Table {
 
     /// The visible rows of a raw segment or a leaf within `wanted`, unless there are surely none.
     pub fn rows_of(&self, segment: &SegmentEntry, wanted: &Intervals) -> Option<SegmentPiece> {
-        let (intervals, hidden) = self.unmasked(wanted, |tombstone| tombstone.over_during(segment, wanted));
+        let (intervals, hidden) = self.apply_tombstones(wanted, |tombstone| tombstone.over_during(segment, wanted));
         let piece = SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden };
         segment.file.spans.meets(&piece.intervals).then_some(piece)
     }
 
     /// Applies the tombstones to `wanted`. One that hides all of an interval shortens `wanted`, and the others are
     /// returned, to be applied row by row. `over` tells what a tombstone hides of the rows in question.
-    pub(crate) fn unmasked(
+    pub(crate) fn apply_tombstones(
         &self,
         wanted: &Intervals,
         over: impl Fn(&Tombstone) -> Option<HiddenRows>,
@@ -221,7 +221,8 @@ impl Table {
 
     fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {
         let spans = LazyCell::new(|| self.tails[partition.0 as usize].spans_in(&offsets));
-        let (intervals, hidden) = self.unmasked(wanted, |tombstone| tombstone.over_stream(partition, &offsets, &spans));
+        let (intervals, hidden) =
+            self.apply_tombstones(wanted, |tombstone| tombstone.over_stream(partition, &offsets, &spans));
         TailPiece { table: self.id, partition, offsets, intervals, hidden }
     }
 

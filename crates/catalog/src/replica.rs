@@ -14,11 +14,11 @@ use tokio::{
 /// The sequence is trimmed only up to the oldest of these, so a damaged snapshot can be rebuilt from the one before.
 const SNAPSHOTS_KEPT: usize = 2;
 /// A call to the sequence that takes longer than this is given up and made again.
-const TIMEOUT: Duration = Duration::from_secs(2);
+const SEQUENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause after a failed call to the sequence. It is short, since queries and checkpoints wait for the retry.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How often an idle replica reads, so that it is never far behind.
-const IDLE_READ: Duration = Duration::from_millis(250);
+const IDLE_READ_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Why the catalog could not be read or extended.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -49,7 +49,7 @@ pub struct Replica {
     newest: watch::Sender<Arc<Catalog>>,
     /// The callers of [`Self::head`] that wait for the next read. The requests in flight on this node bound their
     /// number.
-    askers: mpsc::UnboundedSender<oneshot::Sender<Head>>,
+    head_requests: mpsc::UnboundedSender<oneshot::Sender<Head>>,
     /// Why the last read of the head failed, if it did.
     read_failure: Mutex<Option<CatalogError>>,
     /// Why the last attempt to commit failed, until anybody's commit succeeds.
@@ -65,12 +65,12 @@ impl Replica {
 
     /// Starts a replica that begins from one of these snapshots.
     pub fn start_with(env: &dyn Env, sequence: Arc<dyn Sequence>, snapshots: Snapshots) -> Arc<Self> {
-        let (askers, asked) = mpsc::unbounded_channel();
+        let (head_requests, asked) = mpsc::unbounded_channel();
         let replica = Arc::new(Self {
             sequence,
             snapshots,
             newest: watch::Sender::default(),
-            askers,
+            head_requests,
             read_failure: Mutex::default(),
             commit_failure: Mutex::default(),
         });
@@ -81,7 +81,7 @@ impl Replica {
     /// A version no older than the head was when this was called. Calls that wait together share one read.
     pub async fn head(&self) -> Head {
         let (answer, answered) = oneshot::channel();
-        _ = self.askers.send(answer);
+        _ = self.head_requests.send(answer);
         answered.await.unwrap_or_else(|_| Err(CatalogError::Unreachable("this node is stopping".into())))
     }
 
@@ -115,13 +115,13 @@ impl Replica {
                 tracing::warn!(%error, "cannot read the catalog");
             }
             *self.read_failure.lock() = head.as_ref().err().cloned();
-            for asker in waiting.drain(..) {
-                _ = asker.send(head.clone());
+            for request in waiting.drain(..) {
+                _ = request.send(head.clone());
             }
             if head.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
-            _ = timeout(IDLE_READ, asked.recv_many(&mut waiting, usize::MAX)).await;
+            _ = timeout(IDLE_READ_INTERVAL, asked.recv_many(&mut waiting, usize::MAX)).await;
         }
     }
 
@@ -219,5 +219,5 @@ impl Replica {
 }
 
 pub(crate) async fn with_timeout<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, CatalogError> {
-    Ok(timeout(TIMEOUT, call).await.map_err(|_| CatalogError::Unreachable("it does not answer".into()))??)
+    Ok(timeout(SEQUENCE_TIMEOUT, call).await.map_err(|_| CatalogError::Unreachable("it does not answer".into()))??)
 }

@@ -57,9 +57,9 @@ impl Table {
     pub(crate) fn add_sample_leaves(&mut self, files: Vec<SegmentMeta>, read_at: Version) -> Result<(), Refusal> {
         for file in files {
             let (hull, sample) = (file.spans.hull(), sample_in(&file));
-            let stretch = self.closing.stretch_at(hull.from).filter(|(days, _)| days.covers(hull));
+            let closed = self.closing.closed_days_at(hull.from).filter(|(days, _)| days.covers(hull));
             let is_it = |kept: &KeptSummary| Some(kept.id) == sample && kept.definition.is_sample();
-            require!(stretch.is_some_and(|(_, list)| list.iter().any(is_it)), Stale, "{hull} keeps no such sample");
+            require!(closed.is_some_and(|(_, list)| list.iter().any(is_it)), Stale, "{hull} keeps no such sample");
             let origin = Origin::RolledUp { rows: sampled_rows(&file) };
             self.timeline.insert(SegmentEntry::new(file, origin, read_at))?;
         }

@@ -56,10 +56,10 @@ pub struct Tail {
 /// A cache of what planning needs of each tail entry, in one array, since every query looks at every partition's
 /// entries. It is computed when first asked for, and cleared by [`Table::tail_mut`].
 #[derive(Clone, Debug, Default)]
-struct Outline(OnceLock<Box<[Outlined]>>);
+struct Outline(OnceLock<Box<[EntryOutline]>>);
 
 #[derive(Clone, Debug)]
-struct Outlined {
+struct EntryOutline {
     offsets: Offsets,
     hull: Interval,
     rows: u64,
@@ -250,8 +250,8 @@ impl Tail {
         self.skips.drain(..self.skips.len().saturating_sub(SKIPS_KEPT));
     }
 
-    fn outline(&self) -> &[Outlined] {
-        let outlined = |entry: &Arc<TailEntry>| Outlined {
+    fn outline(&self) -> &[EntryOutline] {
+        let outlined = |entry: &Arc<TailEntry>| EntryOutline {
             offsets: entry.offsets.clone(),
             hull: entry.files.iter().map(|file| file.spans.hull()).collect::<Intervals>().hull(),
             rows: entry.files.iter().map(SegmentMeta::rows).sum(),

@@ -166,14 +166,14 @@ fn due_for_samples(
 fn first_days(table: &Table, segment: &SegmentEntry) -> Option<(Millis, Interval)> {
     let start = segment.file.spans.iter().map(|span| span.intersect(table.kept())).find(|span| !span.is_empty())?.from;
     let is_due = segment.is_rolled_up() || start < table.closing.due_before;
-    let (days, _) = table.closing.stretch_at(start).filter(|_| is_due)?;
+    let (days, _) = table.closing.closed_days_at(start).filter(|_| is_due)?;
     Some((start, days))
 }
 
 /// The job that rolls up the segments' rows within `days`, all of which keep the same summaries. Their other rows stay raw.
 /// The segments are all raw, all leaves of summaries, or all leaves of one sample.
 pub(super) fn job(table: &Table, segments: &[&Arc<SegmentEntry>], days: Interval) -> (Job, Vec<SampleSource>) {
-    let (_, list) = table.closing.stretch_at(days.from).expect("planned");
+    let (_, list) = table.closing.closed_days_at(days.from).expect("planned");
     let (samples, summaries): (Vec<_>, Vec<_>) = list.iter().partition(|it| it.definition.is_sample());
     let kept = Intervals::from(table.kept());
     let (within, outside) = (kept.intersect(&days.into()), kept.subtract(&days.into()));

@@ -22,19 +22,19 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct DeletionPace {
     /// When the deletions so far will have fallen back to their share of a core.
-    paid_at: Option<Instant>,
+    caught_up_at: Option<Instant>,
 }
 
 impl DeletionPace {
     /// How long the next turn must wait.
     pub fn pause(&self, now: Instant) -> Duration {
-        self.paid_at.map_or(Duration::ZERO, |paid_at| paid_at.saturating_duration_since(now + BURST))
+        self.caught_up_at.map_or(Duration::ZERO, |caught_up_at| caught_up_at.saturating_duration_since(now + BURST))
     }
 
     /// Accounts for a turn that has taken this much CPU time.
     pub fn charge(&mut self, cpu: Duration, now: Instant) {
-        let price = ((cpu + OVERHEAD) * CORE_SHARE).min(LONGEST_PAUSE);
-        self.paid_at = Some(self.paid_at.map_or(now, |paid_at| paid_at.max(now)) + price);
+        let delay = ((cpu + OVERHEAD) * CORE_SHARE).min(LONGEST_PAUSE);
+        self.caught_up_at = Some(self.caught_up_at.map_or(now, |caught_up_at| caught_up_at.max(now)) + delay);
     }
 }
 

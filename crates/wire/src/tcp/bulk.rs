@@ -1,4 +1,4 @@
-//! Flow control for large replies. The listening end only offers them, and the caller pulls them a piece at a time.
+//! Flow control for large replies. The listening end only offers them, and the caller pulls them a fragment at a time.
 //!
 //! When a hundred nodes send megabytes to one broker at once, those queue in the network in front of every small reply.
 //! Pulled, they wait on their nodes instead, and the queue is never longer than [`IN_FLIGHT_BYTES`].
@@ -12,51 +12,51 @@ use tokio::{sync::Semaphore, time::timeout};
 /// Smaller replies are sent at once, which saves them a round trip.
 const SMALL_BYTES: usize = 128 << 10;
 /// The size of one pull. It is a quarter of [`IN_FLIGHT_BYTES`], so several peers can send at a time.
-const PIECE_BYTES: usize = 1 << 20;
-/// The limit on the pieces in flight from all peers together. This much takes 3 ms at 10 Gbit/s.
+const FRAGMENT_BYTES: usize = 1 << 20;
+/// The limit on the fragments in flight from all peers together. This much takes 3 ms at 10 Gbit/s.
 const IN_FLIGHT_BYTES: usize = 4 << 20;
-/// A piece that takes longer no longer counts as in flight, so a node that has stopped holds up no other's replies.
-const PIECE_TIMEOUT: Duration = Duration::from_millis(50);
-/// The memory for replies of several pieces that are half received. No reply counts for more than a quarter of it.
+/// A fragment that takes longer no longer counts as in flight, so a node that has stopped holds up no other's replies.
+const FRAGMENT_TIMEOUT: Duration = Duration::from_millis(50);
+/// The memory for replies of several fragments that are half received. No reply counts for more than a quarter of it.
 const ROOM_BYTES: usize = 256 << 20;
 
 /// The calling end's limits on pulled replies, which all its connections share.
-pub struct Intake {
+pub struct PullLimiter {
     in_flight: Semaphore,
     room: Semaphore,
 }
 
-impl Default for Intake {
+impl Default for PullLimiter {
     fn default() -> Self {
         Self { in_flight: Semaphore::new(IN_FLIGHT_BYTES), room: Semaphore::new(ROOM_BYTES) }
     }
 }
 
-impl Intake {
-    /// Puts together a reply of `bytes`. `pull` gives its next piece, which has as many bytes as it is told, or fails.
+impl PullLimiter {
+    /// Puts together a reply of `bytes`. `pull` gives its next fragment, which has as many bytes as it is told, or fails.
     pub async fn fetch<F>(&self, bytes: usize, pull: impl Fn(usize) -> F) -> Result<Bytes, CallError>
     where
         F: Future<Output = Result<Bytes, CallError>>,
     {
-        if bytes <= PIECE_BYTES {
-            return self.piece(bytes, &pull).await;
+        if bytes <= FRAGMENT_BYTES {
+            return self.fragment(bytes, &pull).await;
         }
         let _room = self.room.acquire_many(bytes.min(ROOM_BYTES / 4) as u32).await;
         let mut reply = Vec::with_capacity(bytes);
         while reply.len() < bytes {
-            reply.extend_from_slice(&self.piece(PIECE_BYTES.min(bytes - reply.len()), &pull).await?);
+            reply.extend_from_slice(&self.fragment(FRAGMENT_BYTES.min(bytes - reply.len()), &pull).await?);
         }
         Ok(reply.into())
     }
 
-    async fn piece<F: Future>(&self, bytes: usize, pull: &impl Fn(usize) -> F) -> F::Output {
+    async fn fragment<F: Future>(&self, bytes: usize, pull: &impl Fn(usize) -> F) -> F::Output {
         let turn = self.in_flight.acquire_many(bytes as u32).await;
-        let mut piece = pin!(pull(bytes));
-        if let Ok(piece) = timeout(PIECE_TIMEOUT, &mut piece).await {
-            return piece;
+        let mut fragment = pin!(pull(bytes));
+        if let Ok(fragment) = timeout(FRAGMENT_TIMEOUT, &mut fragment).await {
+            return fragment;
         }
         drop(turn);
-        piece.await
+        fragment.await
     }
 }
 
@@ -85,13 +85,13 @@ impl Offered {
         Ok(())
     }
 
-    pub fn send_piece(&mut self, call: u64, outbox: &mut Outbox) -> io::Result<()> {
+    pub fn send_fragment(&mut self, call: u64, outbox: &mut Outbox) -> io::Result<()> {
         let mut rest = self.take(call).ok_or_else(|| invalid("it pulls what was not offered"))?;
-        let piece = rest.split_to(rest.len().min(PIECE_BYTES));
+        let fragment = rest.split_to(rest.len().min(FRAGMENT_BYTES));
         if !rest.is_empty() {
             self.keep(call, rest);
         }
-        outbox.message(call, piece)
+        outbox.message(call, fragment)
     }
 
     fn keep(&mut self, call: u64, rest: Bytes) {
@@ -113,19 +113,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn few_bytes_are_in_flight_and_a_stopped_node_holds_up_no_other() {
-        let (intake, in_flight) = (Intake::default(), &Cell::new(0));
+        let (pulls, in_flight) = (PullLimiter::default(), &Cell::new(0));
         let pull = |bytes| async move {
             in_flight.set(in_flight.get() + bytes);
             assert!(in_flight.get() <= IN_FLIGHT_BYTES);
-            sleep(PIECE_TIMEOUT / 10).await;
+            sleep(FRAGMENT_TIMEOUT / 10).await;
             in_flight.set(in_flight.get() - bytes);
             Ok(vec![0; bytes].into())
         };
         let sizes = (1..40).map(|it| it * 200_000);
         tokio::select! {
             biased;
-            _ = join_all((0..20).map(|_| intake.fetch(2 * PIECE_BYTES, |_| pending()))) => unreachable!(),
-            replies = join_all(sizes.clone().map(|bytes| intake.fetch(bytes, pull))) => {
+            _ = join_all((0..20).map(|_| pulls.fetch(2 * FRAGMENT_BYTES, |_| pending()))) => unreachable!(),
+            replies = join_all(sizes.clone().map(|bytes| pulls.fetch(bytes, pull))) => {
                 assert!(replies.into_iter().map(|reply| reply.unwrap().len()).eq(sizes));
             }
         }

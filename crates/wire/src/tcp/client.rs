@@ -1,9 +1,9 @@
 //! The calling end. A connection is made by the first call that needs it, and takes all its calls with it when it fails.
 
 use super::{
-    CALLS, Credentials,
-    bulk::Intake,
-    frames::{MESSAGE_BYTES, Received},
+    Credentials, MAX_CALLS,
+    bulk::PullLimiter,
+    frames::{MAX_MESSAGE_BYTES, Received},
     link::Link,
     socket,
 };
@@ -34,19 +34,19 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 pub struct TcpTransport {
     peers: Mutex<HashMap<String, Arc<Peer>>>,
     last_call: AtomicU64,
-    intake: Intake,
+    pulls: PullLimiter,
     credentials: Credentials,
 }
 
 /// The handle of the task that owns the connection to one address.
 struct Peer {
     /// The queue is bounded by `slots`, since a call has at most two entries in it.
-    orders: mpsc::UnboundedSender<Order>,
+    commands: mpsc::UnboundedSender<Command>,
     slots: Arc<Semaphore>,
 }
 
 /// What a call asks of its connection's task. Each variant starts with the number of the call.
-enum Order {
+enum Command {
     Call(u64, Bytes, Caller),
     Pull(u64, Listener),
     Cancel(u64),
@@ -61,7 +61,7 @@ type Listener = oneshot::Sender<Result<Reply, CallError>>;
 
 /// What the connection's task keeps for a call in flight.
 struct Caller {
-    /// `None` between the pieces of an offered reply.
+    /// `None` between the fragments of an offered reply.
     listener: Option<Listener>,
     /// Whether the reply was offered. Such a call lasts until its caller cancels it.
     offered: bool,
@@ -84,14 +84,14 @@ impl TcpTransport {
 
     fn peer(&self, address: &str) -> Arc<Peer> {
         let mut peers = self.peers.lock();
-        if let Some(peer) = peers.get(address).filter(|peer| !peer.orders.is_closed()) {
+        if let Some(peer) = peers.get(address).filter(|peer| !peer.commands.is_closed()) {
             return peer.clone();
         }
-        peers.retain(|_, peer| !peer.orders.is_closed());
-        let (orders, ordered) = mpsc::unbounded_channel();
-        let peer = Arc::new(Peer { orders, slots: Arc::new(Semaphore::new(CALLS)) });
+        peers.retain(|_, peer| !peer.commands.is_closed());
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let peer = Arc::new(Peer { commands, slots: Arc::new(Semaphore::new(MAX_CALLS)) });
         peers.insert(address.into(), peer.clone());
-        tokio::spawn(connection(address.into(), self.credentials.clone(), ordered));
+        tokio::spawn(connection(address.into(), self.credentials.clone(), receiver));
         peer
     }
 }
@@ -108,14 +108,18 @@ impl Transport for TcpTransport {
         request: Bytes,
         admit: AdmitReply<'_>,
     ) -> Result<Bytes, CallError> {
-        if request.len() > MESSAGE_BYTES {
+        if request.len() > MAX_MESSAGE_BYTES {
             return Err(CallError::Failed(format!("a request of {} bytes is too large to send", request.len())));
         }
         let peer = self.peer(address);
         let _slot = peer.slots.clone().acquire_owned().await.expect("it is never closed");
         let call = self.last_call.fetch_add(1, Ordering::Relaxed);
         let (listener, replied) = oneshot::channel();
-        _ = peer.orders.send(Order::Call(call, request, Caller { listener: Some(listener), offered: false, _slot }));
+        _ = peer.commands.send(Command::Call(
+            call,
+            request,
+            Caller { listener: Some(listener), offered: false, _slot },
+        ));
         let unfinished = CancelOnDrop(&peer, call);
         let failed = || CallError::Unreachable(format!("{address}: the connection has failed"));
         let bytes = match replied.await.map_err(|_| failed())?? {
@@ -128,15 +132,15 @@ impl Transport for TcpTransport {
         admit(bytes)?;
         let pull = |expected| {
             let (listener, replied) = oneshot::channel();
-            _ = peer.orders.send(Order::Pull(call, listener));
+            _ = peer.commands.send(Command::Pull(call, listener));
             async move {
                 match replied.await.map_err(|_| failed())?? {
-                    Reply::Message(piece) if piece.len() == expected => Ok(piece),
+                    Reply::Message(fragment) if fragment.len() == expected => Ok(fragment),
                     _ => Err(CallError::Unreachable(format!("{address} did not send what it had offered"))),
                 }
             }
         };
-        self.intake.fetch(bytes, pull).await
+        self.pulls.fetch(bytes, pull).await
     }
 }
 
@@ -144,17 +148,17 @@ struct CancelOnDrop<'a>(&'a Peer, u64);
 
 impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
-        _ = self.0.orders.send(Order::Cancel(self.1));
+        _ = self.0.commands.send(Command::Cancel(self.1));
     }
 }
 
 /// The task of one connection. When the connection fails, it fails every call that is in flight or queued.
-async fn connection(address: String, credentials: Credentials, mut orders: mpsc::UnboundedReceiver<Order>) {
+async fn connection(address: String, credentials: Credentials, mut commands: mpsc::UnboundedReceiver<Command>) {
     let mut callers = HashMap::new();
-    let Err(error) = converse(&address, credentials, &mut orders, &mut callers).await else { return };
-    orders.close();
-    while let Some(order) = orders.recv().await {
-        if let Order::Call(call, _, caller) = order {
+    let Err(error) = run_connection(&address, credentials, &mut commands, &mut callers).await else { return };
+    commands.close();
+    while let Some(command) = commands.recv().await {
+        if let Command::Call(call, _, caller) = command {
             callers.insert(call, caller);
         }
     }
@@ -165,10 +169,10 @@ async fn connection(address: String, credentials: Credentials, mut orders: mpsc:
 }
 
 /// Connects, and then sends requests and delivers replies. It returns `Ok` when the transport is dropped.
-async fn converse(
+async fn run_connection(
     address: &str,
     credentials: Credentials,
-    orders: &mut mpsc::UnboundedReceiver<Order>,
+    commands: &mut mpsc::UnboundedReceiver<Command>,
     callers: &mut HashMap<u64, Caller>,
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
@@ -177,24 +181,24 @@ async fn converse(
     let mut batch = Vec::new();
     loop {
         tokio::select! {
-            count = orders.recv_many(&mut batch, CALLS) => if count == 0 { return Ok(()) },
+            count = commands.recv_many(&mut batch, MAX_CALLS) => if count == 0 { return Ok(()) },
             turned = link.turn(!callers.is_empty()) => turned?,
         }
-        for order in batch.drain(..) {
-            match order {
-                Order::Call(_, _, caller) if caller.listener.as_ref().is_some_and(Listener::is_closed) => {}
-                Order::Call(call, request, caller) => {
+        for command in batch.drain(..) {
+            match command {
+                Command::Call(_, _, caller) if caller.listener.as_ref().is_some_and(Listener::is_closed) => {}
+                Command::Call(call, request, caller) => {
                     callers.insert(call, caller);
                     link.note_call();
                     link.outbox.message(call, request)?;
                 }
-                Order::Pull(call, listener) => {
+                Command::Pull(call, listener) => {
                     if let Some(caller) = callers.get_mut(&call) {
                         caller.listener = Some(listener);
                         link.outbox.pull(call);
                     }
                 }
-                Order::Cancel(call) => {
+                Command::Cancel(call) => {
                     if callers.remove(&call).is_some() {
                         link.outbox.withdraw(call);
                         link.outbox.cancel(call);

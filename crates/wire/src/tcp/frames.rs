@@ -16,17 +16,17 @@ use std::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The largest request or reply.
-pub const MESSAGE_BYTES: usize = 1 << 30;
+pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 /// What a connection may hold of unsent messages, and of half-received ones. Beyond that it is closed.
-pub const BACKLOG_BYTES: usize = 2 * MESSAGE_BYTES;
+pub const BACKLOG_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// The largest payload of a frame, which bounds how long a short message waits behind a long one.
 const FRAME_BYTES: usize = 64 << 10;
-const HEADER: usize = 13;
-const CHECKSUM: usize = 8;
+const HEADER_BYTES: usize = 13;
+const CHECKSUM_BYTES: usize = 8;
 
 // The kinds of frames.
 /// A frame of a message that has more frames to come.
-const SEGMENT: u8 = 0;
+const MORE: u8 = 0;
 /// The last, or only, frame of a message.
 const LAST: u8 = 1;
 /// Cancels a call, and discards what has arrived of its message.
@@ -42,7 +42,7 @@ pub enum Received {
     Cancel(u64),
     /// The call's reply has this many bytes, and waits to be pulled.
     Offer(u64, usize),
-    /// Asks for the next piece of an offered reply, as a message.
+    /// Asks for the next fragment of an offered reply, as a message.
     Pull(u64),
 }
 
@@ -100,9 +100,9 @@ impl Outbox {
         while self.framed.len() < 2 * FRAME_BYTES
             && let Some((call, mut rest)) = self.long.pop_front()
         {
-            let segment = rest.split_to(rest.len().min(FRAME_BYTES));
-            self.long_bytes -= segment.len();
-            self.frame(if rest.is_empty() { LAST } else { SEGMENT }, call, &segment);
+            let payload = rest.split_to(rest.len().min(FRAME_BYTES));
+            self.long_bytes -= payload.len();
+            self.frame(if rest.is_empty() { LAST } else { MORE }, call, &payload);
             if !rest.is_empty() {
                 self.long.push_back((call, rest));
             }
@@ -113,7 +113,7 @@ impl Outbox {
     fn frame(&mut self, kind: u8, call: u64, payload: &[u8]) {
         debug_assert!(payload.len() <= FRAME_BYTES, "the peer would close the connection");
         let start = self.framed.len();
-        self.framed.reserve(HEADER + payload.len() + CHECKSUM);
+        self.framed.reserve(HEADER_BYTES + payload.len() + CHECKSUM_BYTES);
         self.framed.put_u32_le(payload.len() as u32);
         self.framed.put_u8(kind);
         self.framed.put_u64_le(call);
@@ -142,22 +142,22 @@ impl Inbox {
 
     /// The next thing that has arrived whole, if there is one. After an error the connection is of no more use.
     pub fn next(&mut self) -> io::Result<Option<Received>> {
-        while let Some(mut header) = self.unparsed.get(..HEADER) {
+        while let Some(mut header) = self.unparsed.get(..HEADER_BYTES) {
             let (length, kind, call) = (header.get_u32_le() as usize, header.get_u8(), header.get_u64_le());
             if length > FRAME_BYTES {
                 return Err(invalid("a frame is too long"));
             }
-            let Some(whole) = self.unparsed.get(..HEADER + length + CHECKSUM) else { break };
-            let (frame, mut checksum) = whole.split_at(HEADER + length);
+            let Some(whole) = self.unparsed.get(..HEADER_BYTES + length + CHECKSUM_BYTES) else { break };
+            let (frame, mut checksum) = whole.split_at(HEADER_BYTES + length);
             if checksum.get_u64_le() != xxh3_64_with_seed(frame, self.frames) {
                 return Err(invalid("a frame is damaged or missing"));
             }
-            let payload = &frame[HEADER..];
+            let payload = &frame[HEADER_BYTES..];
             let received = match kind {
-                SEGMENT if self.long_bytes >= BACKLOG_BYTES || self.long.len() > 2 * super::CALLS => {
+                MORE if self.long_bytes >= BACKLOG_BYTES || self.long.len() > 2 * super::MAX_CALLS => {
                     return Err(invalid("too much is half sent"));
                 }
-                SEGMENT => {
+                MORE => {
                     self.long.entry(call).or_default().extend_from_slice(payload);
                     self.long_bytes += length;
                     None
@@ -170,14 +170,14 @@ impl Inbox {
                 }
                 ALIVE => None,
                 OFFER => match payload.try_into().map(|bytes| u32::from_le_bytes(bytes) as usize) {
-                    Ok(bytes @ 1..=MESSAGE_BYTES) => Some(Received::Offer(call, bytes)),
+                    Ok(bytes @ 1..=MAX_MESSAGE_BYTES) => Some(Received::Offer(call, bytes)),
                     _ => return Err(invalid("an offer has no possible length")),
                 },
                 PULL => Some(Received::Pull(call)),
                 _ => return Err(invalid("a frame is of an unknown kind")),
             };
             self.frames += 1;
-            self.unparsed.advance(HEADER + length + CHECKSUM);
+            self.unparsed.advance(HEADER_BYTES + length + CHECKSUM_BYTES);
             if received.is_some() {
                 return Ok(received);
             }
@@ -222,7 +222,7 @@ mod tests {
     fn nothing_is_delivered_of_a_message_that_is_cut_off_damaged_or_lacks_a_frame() {
         let mut outbox = Outbox::default();
         outbox.message(7, vec![1; 2 * FRAME_BYTES + 10].into()).unwrap();
-        let (bytes, frame) = (sent(&mut outbox), HEADER + FRAME_BYTES + CHECKSUM);
+        let (bytes, frame) = (sent(&mut outbox), HEADER_BYTES + FRAME_BYTES + CHECKSUM_BYTES);
         assert_eq!(delivered(&bytes).len(), 1);
         for at in (0..20).chain(frame - 20..frame + 20).chain(bytes.len() - 40..bytes.len()) {
             let mut flipped = bytes.clone();

@@ -18,4 +18,4 @@ pub use socket::Credentials;
 pub use tls::{NODE_NAME, Tls};
 
 /// The most calls that may be in flight on one connection. Further callers wait.
-const CALLS: usize = 4096;
+const MAX_CALLS: usize = 4096;

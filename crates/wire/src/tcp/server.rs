@@ -1,9 +1,9 @@
 //! The listening end. Each request gets a task, which is aborted when its caller or its connection goes.
 
 use super::{
-    CALLS, Credentials,
+    Credentials, MAX_CALLS,
     bulk::Offered,
-    frames::{MESSAGE_BYTES, Received, invalid},
+    frames::{MAX_MESSAGE_BYTES, Received, invalid},
     link::Link,
     socket,
 };
@@ -18,7 +18,7 @@ use tokio::{
 };
 
 /// The most connections that a node accepts. Further ones wait in the kernel's backlog.
-const CONNECTIONS: usize = 8192;
+const MAX_CONNECTIONS: usize = 8192;
 /// The pause after a failure to accept, which mostly means that the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -33,9 +33,9 @@ pub async fn serve_with(listener: TcpListener, credentials: Credentials, handler
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < CONNECTIONS => match accepted {
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((stream, peer)) => {
-                    connections.spawn(converse(stream, credentials.clone(), handler.clone()).map(move |ended| {
+                    connections.spawn(run_connection(stream, credentials.clone(), handler.clone()).map(move |ended| {
                         if let Err(error) = ended && error.kind() == io::ErrorKind::InvalidData {
                             tracing::warn!(%peer, %error, "closed a connection");
                         }
@@ -50,7 +50,7 @@ pub async fn serve_with(listener: TcpListener, credentials: Credentials, handler
     }
 }
 
-async fn converse(stream: TcpStream, credentials: Credentials, handler: Arc<dyn Handler>) -> io::Result<()> {
+async fn run_connection(stream: TcpStream, credentials: Credentials, handler: Arc<dyn Handler>) -> io::Result<()> {
     let mut link = Link::new(socket::establish(stream, credentials, false).await?);
     let mut tasks = JoinSet::new();
     let mut running = HashMap::new();
@@ -67,7 +67,9 @@ async fn converse(stream: TcpStream, credentials: Credentials, handler: Arc<dyn 
         }
         while let Some(received) = link.inbox.next()? {
             match received {
-                Received::Message(call, _) if running.len() + offered.len() >= CALLS || running.contains_key(&call) => {
+                Received::Message(call, _)
+                    if running.len() + offered.len() >= MAX_CALLS || running.contains_key(&call) =>
+                {
                     return Err(invalid("too many calls, or one twice"));
                 }
                 Received::Message(call, request) => {
@@ -82,7 +84,7 @@ async fn converse(stream: TcpStream, credentials: Credentials, handler: Arc<dyn 
                         link.outbox.cancel(call);
                     }
                 }
-                Received::Pull(call) => offered.send_piece(call, &mut link.outbox)?,
+                Received::Pull(call) => offered.send_fragment(call, &mut link.outbox)?,
                 Received::Offer(..) => return Err(invalid("a caller made an offer")),
             }
         }
@@ -91,7 +93,7 @@ async fn converse(stream: TcpStream, credentials: Credentials, handler: Arc<dyn 
 
 async fn respond(handler: Arc<dyn Handler>, call: u64, request: Bytes) -> (u64, Bytes) {
     let failure = match AssertUnwindSafe(handler.respond(&request)).catch_unwind().await {
-        Ok(reply) if reply.len() <= MESSAGE_BYTES => return (call, reply),
+        Ok(reply) if reply.len() <= MAX_MESSAGE_BYTES => return (call, reply),
         Ok(reply) => format!("a reply of {} bytes is too large to send", reply.len()),
         Err(_) => "the node met a bug in Baton; see its log".into(),
     };

@@ -17,7 +17,7 @@ const MAGIC: [[u8; 6]; 2] = [*b"BATON\n", *b"BATONS"];
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// When the peer's *kernel* has acknowledged nothing for this long, the network is cut. A busy or paused process does
 /// not look like that. Giving up ends TCP's back-off, which would outlast the cut by up to its whole length.
-const UNACKNOWLEDGED: Duration = Duration::from_secs(2);
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bytes that may queue unsent in the kernel, where small messages cannot pass them.
 const UNSENT_BYTES: u32 = 128 << 10;
 /// The idle time before TCP's keep-alive starts. It only serves to close idle connections to machines that are gone.
@@ -43,7 +43,7 @@ pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled:
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     #[cfg(target_os = "linux")]
     {
-        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
+        socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
         // Some sandboxes lack it, and it only helps latency.
         let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
     }

@@ -36,10 +36,10 @@ pub const QUICK: [Duration; 2] = [Duration::from_millis(30), Duration::from_mill
 /// As [`QUICK`], for requests that write to etcd's disks or carry much data.
 pub const HEAVY: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(300)];
 /// The wait after a member's refusal.
-const PAUSE: Duration = Duration::from_millis(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
 /// A call fails after this long. That is less than the catalog waits for a call, or we would never get as far as making
 /// new connections.
-const GIVE_UP: Duration = Duration::from_millis(1500);
+const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The largest response that is accepted. gRPC's default of 4 MiB is too little for one read of many commits.
 const RESPONSE_BYTES: usize = 64 << 20;
 /// Added to etcd's "resource exhausted". It starts with "if", since etcd gives the same code when it is merely too
@@ -142,12 +142,12 @@ impl Members {
                             _ => {}
                         }
                         if attempts.is_empty() || answered == member {
-                            next_at = next_at.min(Instant::now() + PAUSE + start.elapsed() / 16);
+                            next_at = next_at.min(Instant::now() + RETRY_PAUSE + start.elapsed() / 16);
                         }
                     }
                 },
                 () = sleep_until(next_at) => {
-                    if start.elapsed() > GIVE_UP {
+                    if start.elapsed() > CALL_TIMEOUT {
                         self.reconnect();
                         return Err(EtcdError::Unavailable(why));
                     }
