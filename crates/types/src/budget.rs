@@ -6,14 +6,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Bytes are counted in units of this many, since a semaphore hands out at most 2^32 permits at once.
 const UNIT_BYTES: u64 = 1 << 10;
 
-/// Clones share their bytes. Waiters are served in order, so large work is not starved by small.
+/// An amount of memory that work reserves from. Clones share their bytes. Waiters are served in order, so large work is
+/// not starved by small.
 #[derive(Clone, Debug)]
 pub struct Budget {
     free: Arc<Semaphore>,
     units: u32,
 }
 
-/// Gives its bytes back when it is dropped. Move it into the work that uses them, which may outlive its caller.
+/// Bytes that are taken from a [`Budget`] until this is dropped. Move it into the work that uses them, which may
+/// outlive its caller.
 #[derive(Debug)]
 #[must_use]
 pub struct Reservation(OwnedSemaphorePermit);
@@ -38,6 +40,7 @@ impl Budget {
         Reservation(self.free.clone().acquire_many_owned(self.units_for(bytes)).await.expect("it is never closed"))
     }
 
+    /// As [`Self::reserve`], but `None` if the bytes are not free now.
     pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         self.free.clone().try_acquire_many_owned(self.units_for(bytes)).ok().map(Reservation)
     }

@@ -4,8 +4,8 @@ use arrow_schema::{DataType, Field, TimeUnit};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, fmt};
 
-/// The first five are the *stored* types, which are all that files and scans tell apart. Each of the others is kept as
-/// one of those: see [`Self::stored`].
+/// The type of a column. The first five are the *stored* types, which are all that files and scans tell apart. Each of
+/// the others is kept as one of those: see [`Self::stored`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ColumnType {
@@ -33,8 +33,8 @@ impl ColumnType {
     pub const STORED: [Self; 5] = [Self::Timestamp, Self::String, Self::Long, Self::Double, Self::Boolean];
     pub const ARRAYS: [Self; 4] = [Self::StringArray, Self::LongArray, Self::DoubleArray, Self::BooleanArray];
 
-    /// A date is stored as the timestamp of its midnight in UTC. An array or a JSON value is stored as a string, which
-    /// holds its [canonical text](crate::json).
+    /// The type that files and scans use for it. A date is stored as the timestamp of its midnight in UTC. An array or
+    /// a JSON value is stored as a string, which holds its [canonical text](crate::json).
     pub fn stored(self) -> Self {
         match self {
             Self::Date => Self::Timestamp,
@@ -68,7 +68,7 @@ impl ColumnType {
         Self::ARRAYS.into_iter().find(|array| array.element() == Some(self))
     }
 
-    /// Of the stored type.
+    /// The Arrow type of the stored type.
     pub fn arrow(self) -> DataType {
         match self.stored() {
             Self::Timestamp => DataType::Timestamp(TimeUnit::Millisecond, None),
@@ -96,7 +96,7 @@ impl ColumnType {
         others.find(|it| it.name() == name && it.stored() == stored).unwrap_or(stored)
     }
 
-    /// As in a table file.
+    /// The type's name in a table file.
     pub fn name(self) -> &'static str {
         match self {
             Self::Timestamp => "timestamp",

@@ -71,6 +71,7 @@ impl TimeUnit {
     }
 }
 
+/// A decimal number, rounded down to an integer, and whether that lost nothing.
 struct Shifted {
     floor: i64,
     is_exact: bool,
@@ -86,7 +87,8 @@ fn shift_decimal(number: &str, places: i64) -> Option<Shifted> {
         return None;
     }
     let mut before_point = whole.len() as i64 + i64::from(exponent.parse::<i32>().ok()?) + places;
-    let (mut size, mut is_exact) = (0u64, true);
+    let mut size = 0u64;
+    let mut is_exact = true;
     for digit in digits {
         if before_point > 0 {
             size = size.checked_mul(10)?.checked_add((digit - b'0').into())?;
@@ -98,9 +100,10 @@ fn shift_decimal(number: &str, places: i64) -> Option<Shifted> {
     if size > 0 && before_point > 0 {
         size = size.checked_mul(10u64.checked_pow(before_point.try_into().ok()?)?)?;
     }
-    let floor = match mantissa.starts_with('-') {
-        true => 0i64.checked_sub_unsigned(size)?.checked_sub((!is_exact).into())?,
-        false => size.try_into().ok()?,
+    let floor = if mantissa.starts_with('-') {
+        0i64.checked_sub_unsigned(size)?.checked_sub((!is_exact).into())?
+    } else {
+        size.try_into().ok()?
     };
     Some(Shifted { floor, is_exact })
 }
@@ -131,17 +134,19 @@ pub fn time_in_range(time: Option<Millis>) -> Result<Millis, Expected> {
     time.filter(|time| Interval::ALL.contains(*time)).ok_or("a time in the years 1 to 9999")
 }
 
+/// Reads a number in the one unit that makes it one of the [`LIKELY_TIMES`].
 fn time_by_size(number: &str) -> Option<Millis> {
     let units = [TimeUnit::Second, TimeUnit::Milli, TimeUnit::Micro, TimeUnit::Nano];
     units.into_iter().filter_map(|unit| unit.read(number)).find(|time| LIKELY_TIMES.contains(time))
 }
 
-/// For a column without a `format`. An integer is milliseconds if it can be. The size of any other number tells its unit.
+/// Reads a number as a time, for a column without a `format`. An integer is milliseconds if it can be. The size of any
+/// other number tells its unit.
 pub fn time_of_number(number: &str) -> Result<Millis, Expected> {
     time_in_range(number.parse().ok()).or_else(|_| time_in_range(time_by_size(number).or(long(number).ok())))
 }
 
-/// For a column without a `format`. A time without a zone is in UTC.
+/// Reads text as a time, for a column without a `format`. A time without a zone is in UTC.
 pub fn time_of_text(text: &str) -> Result<Millis, Expected> {
     let time = match DateTime::parse_from_rfc3339(text) {
         Ok(time) => Some(time.timestamp_millis()),
@@ -159,12 +164,13 @@ fn unusual_time(text: &str) -> Option<Millis> {
         .or_else(|| USUAL_PATTERNS.iter().find_map(by_pattern))
 }
 
-/// Java and Go write a zone's name after its offset, as in `+01:00[Europe/Paris]` and `+0100 CET`.
+/// Removes the zone's name that Java and Go write after an offset, as in `+01:00[Europe/Paris]` and `+0100 CET`.
 fn without_zone_name(text: &str) -> &str {
     let has_offset = |time: &&str| time.split_once(':').is_some_and(|(_, rest)| rest.contains(['+', '-', 'Z']));
-    let name_start = match text.ends_with(']') {
-        true => text.rfind('['),
-        false => text.rfind(' ').filter(|space| text[space + 1..].bytes().all(|it| it.is_ascii_uppercase())),
+    let name_start = if text.ends_with(']') {
+        text.rfind('[')
+    } else {
+        text.rfind(' ').filter(|space| text[space + 1..].bytes().all(|it| it.is_ascii_uppercase()))
     };
     name_start.map(|start| &text[..start]).filter(has_offset).unwrap_or(text)
 }

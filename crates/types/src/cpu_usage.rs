@@ -24,7 +24,8 @@ thread_local! {
     static ACCOUNT: Cell<Option<AccountId>> = const { Cell::new(None) };
 }
 
-/// Its periods are numbered from a random start, so a cursor from before a restart is not taken for one of its own.
+/// This process's charges. The periods are numbered from a random start, so a cursor from before a restart is not taken
+/// for a current one.
 static LEDGER: LazyLock<Mutex<Ledger>> = LazyLock::new(|| Mutex::new(Ledger::new(rand::random::<u64>() >> 1)));
 
 /// The account of the work that this thread is doing.
@@ -32,7 +33,7 @@ pub fn current_account() -> Option<AccountId> {
     ACCOUNT.get()
 }
 
-/// For CPU time that was spent outside this process's own threads.
+/// Charges CPU time directly, such as time that was spent outside this process's own threads.
 pub fn charge(account: AccountId, cpu: Duration) {
     LEDGER.lock().charge(account, cpu, Instant::now());
 }
@@ -49,7 +50,7 @@ pub async fn charged_to<F: Future>(account: Option<AccountId>, work: F) -> F::Ou
     poll_fn(|context| measured(account, || work.as_mut().poll(context))).await
 }
 
-/// `work`, to be run elsewhere and charged to the caller's account.
+/// Wraps `work` so that it is charged to the caller's account, wherever it is run.
 pub fn inherited<F: Future>(work: F) -> impl Future<Output = F::Output> {
     charged_to(current_account(), work)
 }

@@ -7,6 +7,7 @@ use crate::{FileId, Millis, Version};
 use futures::{FutureExt, future::BoxFuture};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+/// What a node gets from its surroundings. [`SystemEnv`] is the real one.
 pub trait Env: Send + Sync + 'static {
     /// The wall clock. It may be skewed or jump, so it never carries correctness.
     fn now(&self) -> Millis;
@@ -31,16 +32,17 @@ pub trait EnvExt: Env {
         self.spawn(task.boxed());
     }
 
-    /// Work that somebody is waiting for, such as a checkpoint.
+    /// Runs CPU-heavy work that somebody is waiting for, such as a checkpoint.
     fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> BoxFuture<'static, T> {
         offload(self, false, work)
     }
 
-    /// Work that may wait while queries need the cores, such as compaction.
+    /// Runs CPU-heavy work that may wait while queries need the cores, such as compaction.
     fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> BoxFuture<'static, T> {
         offload(self, true, work)
     }
 
+    /// Draws the id of a new file.
     fn new_file(&self, stamp: Version) -> FileId {
         FileId { stamp, nonce: self.random() }
     }
@@ -58,6 +60,9 @@ fn offload<E: Env + ?Sized, T: Send + 'static>(
     env.spawn_compute(background, Box::new(move || drop(done.send(work()))));
     result.map(|result| result.expect("offloaded work panicked")).boxed()
 }
+
+/// The niceness of background work. Linux gives such a thread about a third of the weight of an ordinary one.
+const BACKGROUND_NICENESS: i32 = 5;
 
 /// The real machine.
 pub struct SystemEnv;
@@ -80,9 +85,9 @@ impl Env for SystemEnv {
             tokio::task::spawn_blocking(work);
             return;
         }
-        // A thread of its own, because a thread cannot take back the priority that it gave up.
+        // The work gets a thread of its own, because a thread cannot take back the priority that it gave up.
         std::thread::spawn(move || {
-            lower_priority(5);
+            lower_priority(BACKGROUND_NICENESS);
             work();
         });
     }

@@ -3,22 +3,25 @@
 use crate::Interval;
 use serde::{Deserialize, Serialize};
 
+/// Why a query failed. The API maps each variant to a status and a code.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum QueryError {
     /// The text is not SQL.
     #[error("{0}")]
     Syntax(String),
-    /// It is SQL, but names what does not exist, mixes types, overflows or divides by zero.
+    /// The text is SQL, but names what does not exist, mixes types, overflows or divides by zero.
     #[error("{0}")]
     Invalid(String),
+    /// The query is valid SQL that Baton cannot run.
     #[error("{0}")]
     Unsupported(String),
+    /// The user lacks a right that the query needs.
     #[error("{0}")]
     Forbidden(String),
-    /// It needs more memory than one query may have. Asking again will not help.
+    /// The query needs more memory than one query may have. Asking again will not help.
     #[error("{0}")]
     TooLarge(String),
-    /// Ask again later.
+    /// The cluster is too busy now, so the client should ask again later.
     #[error("{0}")]
     Overloaded(String),
     /// No node could answer for these intervals. Never empty.
@@ -34,14 +37,17 @@ pub enum QueryError {
     /// A bug of ours.
     #[error("internal error: {0}")]
     Internal(String),
-    /// It needs raw rows in these intervals, which have been rolled up or were never loaded. Never empty. Asking again will not help.
+    /// The query needs raw rows in these intervals, which have been rolled up or were never loaded. The list is never
+    /// empty. Asking again will not help.
     #[error("the query needs raw rows that the table does not have, in {}", describe(.0))]
     RowsGone(Vec<Missing>),
-    /// It limits the rows that it may read, and there is neither an exact answer nor an estimate within that limit.
+    /// The query limits the rows that it may read, and there is neither an exact answer nor an estimate within that
+    /// limit.
     #[error("{0}")]
     NotEstimable(String),
 }
 
+/// An interval of a table that a query could not read, and why.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Missing {
     pub table: String,
@@ -49,7 +55,11 @@ pub struct Missing {
     pub reason: String,
 }
 
+/// How many missing intervals an error's message names. The error itself has all of them.
+const MISSING_SHOWN: usize = 3;
+
 fn describe(missing: &[Missing]) -> String {
-    let shown: Vec<_> = missing.iter().take(3).map(|it| format!("{} ({})", it.interval, it.reason)).collect();
+    let shown: Vec<_> =
+        missing.iter().take(MISSING_SHOWN).map(|it| format!("{} ({})", it.interval, it.reason)).collect();
     shown.join(", ") + if missing.len() > shown.len() { ", and more" } else { "" }
 }

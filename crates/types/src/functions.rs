@@ -9,11 +9,13 @@ use std::sync::OnceLock;
 
 // SQL reads a string as a number with these functions. They are named here because `json::path_column` knows their results.
 
-/// These give null for a string that is not a number. They differ in what they do with a fraction.
+/// This function and the next two give null for a string that is not a number. They differ in what they do with a
+/// fraction.
 pub const TEXT_TO_LONG: &str = "text_to_long";
 pub const TEXT_TO_LONG_FLOOR: &str = "text_to_long_floor";
 pub const TEXT_TO_LONG_CEIL: &str = "text_to_long_ceil";
-/// For a test of equality. A string that no value of the type equals gives the smallest long, or NaN, and not null.
+/// This function and the next are for comparing for equality. A string that no value of the type equals gives the
+/// smallest long, or NaN, and not null.
 pub const TEXT_TO_EQUAL_LONG: &str = "text_to_equal_long";
 pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
 pub const TEXT_TO_NUMBER: [&str; 5] =
@@ -28,10 +30,11 @@ pub trait Kernel: Send + Sync {
     /// ordinary queries. Such a function must run where [`crate::work_budget::watched`] can stop it.
     fn may_overrun(&self) -> bool;
 
-    /// Each column has `rows` values, and so has the result.
+    /// Evaluates the call. Each column has `rows` values, and so has the result.
     fn apply(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef, QueryError>;
 }
 
+/// An upper bound on what a function costs for one row.
 #[derive(Clone, Copy, Debug)]
 pub struct WorstCase {
     pub nanos: usize,
@@ -39,16 +42,17 @@ pub struct WorstCase {
     pub longest: usize,
 }
 
+/// Finds the kernel of a call.
 pub type Library = fn(&Call) -> Result<Box<dyn Kernel>, QueryError>;
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
 
-/// Only the first call in a process has an effect.
+/// Makes the SQL engine's functions available to scans. Only the first call in a process has an effect.
 pub fn install(library: Library) {
     LIBRARY.get_or_init(|| library);
 }
 
-/// This is quick. Costly preparations, such as compiling a pattern, wait for the first row.
+/// The kernel of a call. This is quick, since costly preparations, such as compiling a pattern, wait for the first row.
 pub fn kernel(call: &Call) -> Result<Box<dyn Kernel>, QueryError> {
     let library = LIBRARY.get().ok_or_else(|| QueryError::Internal("this process has no scalar functions".into()))?;
     library(call)

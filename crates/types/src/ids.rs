@@ -1,4 +1,4 @@
-//! Numbers that must not be confused with each other.
+//! Identifiers and counters, each with a type of its own so that they cannot be confused.
 
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, str::FromStr};
@@ -52,7 +52,7 @@ impl fmt::Display for ClusterId {
     }
 }
 
-/// Nodes work together only if they agree on this.
+/// Which cluster, and which copy of it, a node belongs to. Nodes work together only if they agree on this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     pub cluster: ClusterId,
@@ -102,7 +102,7 @@ impl fmt::Display for FileId {
 impl FromStr for FileId {
     type Err = ();
 
-    /// Takes a name or a path.
+    /// Parses a file's name or its path.
     fn from_str(path: &str) -> Result<Self, ()> {
         let name = path.rsplit('/').next().and_then(|name| name.strip_suffix(".seg"));
         let (stamp, nonce) = name.and_then(|name| name.split_once('-')).ok_or(())?;

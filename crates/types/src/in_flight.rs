@@ -4,18 +4,19 @@
 use crate::QueryError;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Holders of more than this leave an eighth of the limit free, so that large requests never get a dashboard refused.
+/// A reservation of more than this must leave an eighth of the limit free, so that large requests never get a dashboard
+/// refused.
 const SMALL_BYTES: usize = 256 << 10;
 
 static LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
 static RESERVED: AtomicUsize = AtomicUsize::new(0);
 
-/// Until this is called, nothing is refused.
+/// Sets the limit on all reservations together. Until this is called, nothing is refused.
 pub fn set_limit(bytes: usize) {
     LIMIT.store(bytes, Relaxed);
 }
 
-/// Counts until it is dropped.
+/// Bytes that count towards the limit until this is dropped.
 #[derive(Debug, Default)]
 pub struct Reservation {
     bytes: usize,
@@ -31,8 +32,10 @@ impl Reservation {
         self.bytes
     }
 
+    /// Reserves more bytes, or fails and leaves the reservation as it was.
     pub fn grow(&mut self, more: usize) -> Result<(), QueryError> {
-        let (bytes, limit) = (self.bytes.saturating_add(more), LIMIT.load(Relaxed));
+        let bytes = self.bytes.saturating_add(more);
+        let limit = LIMIT.load(Relaxed);
         let limit = if bytes <= SMALL_BYTES { limit } else { limit / 8 * 7 };
         if bytes > limit {
             return Err(QueryError::TooLarge(

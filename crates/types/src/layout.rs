@@ -58,12 +58,13 @@ impl TuningMode {
 /// What tuning has added to a table's declaration. It changes what queries cost, never what they answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Choices {
-    /// Its sort columns follow the declared ones. New files are written that way.
+    /// The chosen sort columns and indexes, which follow the declared ones. New files are written that way.
     pub layout: Layout,
     /// Existing files that have rows in these intervals are rewritten in the new layout too.
     pub rewrite: Intervals,
     pub summaries: Vec<Arc<Summary>>,
-    /// Its entries follow the declared ones. They change which sample an estimate reads, but no exact answer.
+    /// The chosen samples, which follow the declared ones. They change which sample an estimate reads, but no exact
+    /// answer.
     pub samples: Ladder,
     pub notes: TuningNotes,
 }

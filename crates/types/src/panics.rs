@@ -1,6 +1,8 @@
-//! A mapped file that is overwritten while it is read can fail a bounds check. That is damage and not a bug, but only the
-//! reader's caller can tell, by looking at the file afterwards. So such a panic is handed to it, unreported. If the files
-//! are as they were, it must panic again.
+//! Catches panics that a damaged file may have caused.
+//!
+//! A mapped file that is overwritten while it is read can fail a bounds check. That is damage and not a bug, but only
+//! the reader's caller can tell, by looking at the file afterwards. So such a panic is handed to that caller,
+//! unreported. If the files are as they were, the caller must panic again.
 
 use std::{
     backtrace::Backtrace,
@@ -13,7 +15,7 @@ thread_local! {
     static HELD: Cell<Option<String>> = const { Cell::new(None) };
 }
 
-/// Runs `work`, or says how it panicked. What it has changed must then be thrown away.
+/// Runs `work`, or returns the message of its panic. Whatever `work` has changed must then be thrown away.
 pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     let outer = CONTAINED.replace(true);
     let outcome = catch_unwind(AssertUnwindSafe(work));
@@ -21,7 +23,8 @@ pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     outcome.map_err(|_| HELD.take().unwrap_or_else(|| "panicked".into()))
 }
 
-/// For the panic hook. Returns whether [`contain`] will pass this panic on.
+/// The panic hook calls this first. It returns whether [`contain`] will pass the panic on, so that the hook need not
+/// report it.
 pub fn hold(panic: &PanicHookInfo) -> bool {
     HELD.set(CONTAINED.get().then(|| format!("{panic}\n{}", Backtrace::capture())));
     CONTAINED.get()

@@ -17,17 +17,20 @@ use std::{cell::Cell, collections::LinkedList, ops::Bound};
 /// How deep filters and expressions may be when they are decoded. SQL's own bounds follow from it.
 pub const MAX_DEPTH: usize = 1_024;
 
+/// What to compute from a table's rows: a filter, and then groups or plain rows. The time to scan is given apart from
+/// it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Scan {
     pub filter: Filter,
     pub output: Output,
     /// Keeps only the first rows of the result, in order. Always exact.
     pub top: Option<Top>,
-    /// Set only by a broker, on its way to a top-N.
+    /// Limits which groups are built. Only a broker sets this, on its way to a top-N.
     pub sieve: Option<Sieve>,
 }
 
-/// Groups fall into `2^bits` buckets by hash. Only those of the open buckets are made; of the others a bound is kept.
+/// Divides groups into `2^bits` buckets by hash. Only the groups of the `open` buckets are built. Of each other bucket,
+/// only a bound is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sieve {
     pub bits: u8,
@@ -49,25 +52,29 @@ pub struct Trial {
 /// How a node keeps a scan's groups. It never changes a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grouping {
-    /// In one partial, which it sends. A thread that finds over `most_groups` groups and distinct values early on gives
-    /// the scan up as too large, since partitioning it is then faster.
+    /// The node keeps the groups in one partial, which it sends. A thread that finds over `most_groups` groups and
+    /// distinct values early on gives the scan up as too large, since partitioning it is then faster.
     Whole { most_groups: u64 },
-    /// In partitions, which it keeps for the next stage. A thread's table holds up to `table_groups` at a time.
+    /// The node keeps the groups in partitions for the next stage. A thread's hash table holds up to `table_groups` at
+    /// a time.
     Partitioned { table_groups: u64 },
 }
 
-/// What a read has to go on, besides its cost, when there is more work than cores. It never changes a result.
+/// Decides, together with their cost, which scans are served first when there is more work than cores. It never changes
+/// a result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Priority {
+    /// A query that none of the other variants describes.
     #[default]
     New,
     /// A further pass of a new query. Refusing it would waste the earlier ones.
     Continued,
-    /// One of the table's summaries answers it, so it is a question that the table's owner expects.
+    /// One of the table's summaries answers the query, so it is a question that the table's owner expects.
     Foreseen,
-    /// For a window that has been answered before.
+    /// The query is for a window that has been answered before.
     Refresh,
-    /// It has the shape of a dashboard's panel, but is not a refresh: a first opening, or a panel that is never cached.
+    /// The query has the shape of a dashboard's panel, but is not a refresh: a first opening, or a panel that is never
+    /// cached.
     Dashboard,
 }
 
@@ -77,66 +84,72 @@ impl Priority {
         matches!(self, Self::Refresh | Self::Dashboard)
     }
 
-    /// That of the next pass.
+    /// The priority of the query's next pass.
     pub fn continued(self) -> Self {
         if self == Self::New { Self::Continued } else { self }
     }
 }
 
+/// What a scan makes of the rows that pass its filter.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Output {
     /// A row for each combination of keys that occurs; without keys, exactly one row. Keys come first.
     Groups { keys: Vec<Expr>, aggregates: Vec<Aggregate> },
-    /// A row for each row.
+    /// One row of these values for each input row.
     Rows(Vec<Expr>),
 }
 
+/// A scan's `ORDER BY` and `LIMIT`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Top {
-    /// May be empty: then any rows will do.
+    /// The sort order. If it is empty, any rows will do.
     pub order: Vec<Order>,
-    /// `None` only sorts.
+    /// How many rows to keep. With `None`, the rows are only sorted.
     pub limit: Option<u64>,
 }
 
+/// One key of a sort order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Order {
-    /// Which column of the result.
+    /// The position of the column in the result.
     pub column: usize,
     pub descending: bool,
     pub nulls_first: bool,
 }
 
+/// An aggregate function over the rows that pass its own filter, as in `SUM(x) FILTER (WHERE ...)`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
     pub function: Function,
     pub filter: Filter,
 }
 
-/// All skip nulls. Over no values the counts give 0 and the others null.
+/// An aggregate function. All of them skip nulls. Over no values the counts give 0 and the others null.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Function {
+    /// `COUNT(*)`.
     Rows,
     Count(Expr),
     /// Longs are summed in 128 bits; a total outside 64 bits is an error.
     Sum(Expr),
-    /// A double. Longs are summed exactly first, and never overflow.
+    /// The result is a double. Longs are summed exactly first, and never overflow.
     Avg(Expr),
     Min(Expr),
     Max(Expr),
     CountDistinct(Expr),
     ApproxDistinct(Expr),
-    /// A double. The fraction is in millionths.
+    /// The result is a double. The fraction is in millionths.
     ApproxQuantile(Expr, u32),
 }
 
+/// A scalar expression, which has one value for each row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
     Column(Column),
     Literal(Value, ColumnType),
     /// The start of the bucket that holds the row's `__time`.
     TimeFloor(Grain),
-    /// Of a long.
+    /// Converts a long to a double.
     ToDouble(#[serde(deserialize_with = "nested")] Box<Expr>),
     /// On longs, overflow and division by zero are errors, but only in rows that the filters and cases select.
     Arithmetic(
@@ -177,7 +190,7 @@ pub struct Call {
     /// A function whose result changes for any arguments needs a new name, since nodes of two releases may share a scan.
     #[serde(serialize_with = "crate::format::call_name")]
     pub name: String,
-    /// They have exactly the types that the function takes.
+    /// The arguments, which have exactly the types that the function takes.
     #[serde(deserialize_with = "nested_list")]
     pub arguments: Vec<Expr>,
     pub kind: ColumnType,
@@ -202,7 +215,8 @@ pub enum Operator {
     Remainder,
 }
 
-/// Holds or does not: there is no third value. A comparison with null does not hold.
+/// A condition on a row. It holds or does not: unlike in SQL, there is no third value. A comparison with null does not
+/// hold.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Filter {
     All(#[serde(deserialize_with = "nested_list")] Vec<Filter>),
@@ -213,7 +227,7 @@ pub enum Filter {
     /// The values are sorted, distinct and not null.
     In(Expr, Vec<Value>),
     Range(Expr, Bound<Value>, Bound<Value>),
-    /// `%`, `_`, and `\` to escape.
+    /// SQL's `LIKE`. The pattern has the wildcards `%` and `_`, and `\` to escape them.
     Like {
         value: Expr,
         pattern: String,
@@ -236,12 +250,13 @@ fn nested<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Res
     inner
 }
 
-/// A `Vec` would reserve the length that the bytes claim, up to a megabyte at each level.
+/// As [`nested`], for a list. It is decoded as a linked list, since a `Vec` would reserve the length that the bytes
+/// claim, up to a megabyte at each level.
 fn nested_list<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Vec<T>, D::Error> {
     nested::<D, LinkedList<T>>(from).map(Vec::from_iter)
 }
 
-/// Gives what is to stand in the place of an expression or a filter.
+/// A callback that gives what is to stand in the place of an expression or a filter.
 pub type Replace<'a, T> = &'a mut dyn FnMut(&T) -> Option<T>;
 
 impl Filter {
@@ -368,7 +383,7 @@ impl Expr {
         })
     }
 
-    /// Always a [stored](ColumnType::stored) type.
+    /// The type of the expression's values, which is always a [stored](ColumnType::stored) type.
     pub fn kind(&self) -> ColumnType {
         match self {
             Self::Column(column) => column.kind.stored(),
@@ -459,8 +474,9 @@ impl Function {
         }
     }
 
-    /// Whether rows can be taken out of its state again; out of an extreme, all but those that have it. Taking a large
-    /// value out of a sum of doubles would leave only its rounding error.
+    /// Whether rows can be taken out of the function's state again. For a minimum or a maximum, that holds for all rows
+    /// but those with the extreme value. Taking a large value out of a sum of doubles would leave only its rounding
+    /// error.
     pub fn is_subtractable(&self) -> bool {
         match self {
             Self::Rows | Self::Count(_) | Self::Sum(Expr::ToDouble(_)) | Self::Avg(Expr::ToDouble(_)) => true,
@@ -504,7 +520,8 @@ impl Scan {
         let output = match &self.output {
             Output::Rows(values) => Output::Rows(values.iter().map(expr).collect::<Option<_>>()?),
             Output::Groups { keys, aggregates } => {
-                let (keys, mut aggregates) = (keys.iter().map(&mut *expr).collect::<Option<_>>()?, aggregates.clone());
+                let keys = keys.iter().map(&mut *expr).collect::<Option<_>>()?;
+                let mut aggregates = aggregates.clone();
                 for aggregate in &mut aggregates {
                     aggregate.filter = filter(&aggregate.filter)?;
                     if let Some(argument) = aggregate.function.argument_mut() {
@@ -523,7 +540,7 @@ impl Scan {
         aggregates.iter().all(|it| it.function.is_subtractable())
     }
 
-    /// About what it takes in memory. A list of values can make that megabytes.
+    /// About how much memory the scan itself takes. A list of values can make that megabytes.
     pub fn estimated_bytes(&self) -> usize {
         /// Hashing visits every field, so this counts them without a second walk to maintain.
         struct Counter(usize);
@@ -579,7 +596,7 @@ impl Scan {
         name.strip_prefix('c')?.parse().ok()
     }
 
-    /// Of [`Self::result_columns`], which are all nullable.
+    /// The Arrow schema of [`Self::result_columns`], which are all nullable.
     pub fn schema(&self) -> Schema {
         let field = |Column { name, kind }| Field::new(name, kind.arrow(), true);
         Schema::new(self.result_columns().into_iter().map(field).collect::<Vec<_>>())

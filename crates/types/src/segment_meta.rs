@@ -1,4 +1,4 @@
-//! What is known about a file without opening it.
+//! What is known about a segment without opening it.
 
 use crate::{
     FileId, Interval, Intervals, LayoutId, Level, Offset, Partition, SummaryId, Value, sample::ValueRanges,
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct FileRef {
     pub id: FileId,
     pub bytes: u64,
-    /// Of the file's footer, which holds the checksums of all else.
+    /// The checksum of the file's footer, which holds the checksums of all else.
     pub checksum: u64,
     /// Set if the file was written as a range of a pack. It then has an object of its own only after a repair.
     pub packed: Option<PackSlot>,
@@ -27,6 +27,7 @@ pub struct PackSlot {
 }
 
 impl FileRef {
+    /// The id of the pack that the file was written into, if it was.
     pub fn pack(&self) -> Option<FileId> {
         self.packed.map(|slot| FileId { stamp: self.id.stamp, nonce: slot.pack })
     }
@@ -48,7 +49,7 @@ impl FileRef {
     }
 }
 
-/// A file as its writer describes it to the catalog.
+/// A segment as its writer describes it to the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SegmentMeta {
     pub file: FileRef,
@@ -62,6 +63,7 @@ pub struct SegmentMeta {
 }
 
 impl SegmentMeta {
+    /// The limit on `spans`. Each segment's spans are in the catalog, and every query's plan looks at them.
     pub const MAX_SPANS: usize = 16;
 
     /// What the catalog is told of a file in the format of raw rows that holds a second copy or a sample.
@@ -72,7 +74,7 @@ impl SegmentMeta {
         Self { content: Content::Summaries([section].into()), ..self }
     }
 
-    /// Its raw rows; none for summaries.
+    /// The number of raw rows in the segment, which is 0 if it holds summaries.
     pub fn rows(&self) -> u64 {
         match self.content {
             Content::Rows { rows, .. } => rows,
@@ -128,6 +130,7 @@ impl FileLimits {
     }
 }
 
+/// What a segment holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Content {
     /// One section of raw rows.
@@ -161,7 +164,7 @@ pub struct SummarySection {
     pub level: Option<Level>,
     pub rows: u64,
     pub bytes: u64,
-    /// As in [`FileLayout`], for what it is sorted by first.
+    /// As in [`FileLayout`], for the key that the section is sorted by first.
     pub rows_per_value: u32,
 }
 
@@ -169,11 +172,11 @@ pub struct SummarySection {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HiddenRows {
     pub interval: Interval,
-    /// Only rows whose `__offset` is below this.
+    /// If this is set, only rows whose `__offset` is below it are hidden.
     pub below: Option<Offset>,
     pub filter: Filter,
-    /// If there are any, the rows stay, and only their values in these columns are hidden: they read as null.
-    /// That is only for rolled-up leaves.
+    /// If any columns are named here, the rows stay, and only their values in these columns are hidden: they read as
+    /// null. That is only for rolled-up leaves.
     pub blank: Vec<String>,
 }
 
@@ -183,10 +186,11 @@ pub struct Reject {
     pub partition: Partition,
     pub offset: Offset,
     pub reason: String,
-    /// Its first [`Self::SAMPLE_BYTES`].
+    /// The first [`Self::SAMPLE_BYTES`] of the event.
     pub sample: String,
 }
 
 impl Reject {
+    /// Enough for a person to recognise the event. The whole record is kept elsewhere, for a replay.
     pub const SAMPLE_BYTES: usize = 256;
 }

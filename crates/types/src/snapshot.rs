@@ -1,4 +1,4 @@
-//! Where SQL meets the cluster.
+//! The interface between SQL and the cluster: SQL hands [`TableScan`]s to a [`Snapshot`], which a broker implements.
 
 use crate::{
     Format, Intervals, Millis, QueryError, TableSpec,
@@ -44,7 +44,7 @@ impl TableScan {
 pub struct EstimateBasis {
     /// The row budget of a query that sets none.
     pub default_rows: u64,
-    /// Hold every value that the table has.
+    /// Bounds on every value that the table has.
     pub ranges: ValueRanges,
 }
 
@@ -61,7 +61,7 @@ pub trait Snapshot: Send + Sync {
 
     fn tables(&self) -> Vec<Arc<TableSpec>>;
 
-    /// The same `Arc` for as long as the table's definition is unchanged.
+    /// The definition of a table. It is the same `Arc` for as long as the definition is unchanged.
     fn table(&self, name: &str) -> Option<Arc<TableSpec>>;
 
     /// The scan's whole, final result, with the columns that [`Scan::schema`] names for [`TableScan::last`].

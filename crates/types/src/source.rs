@@ -4,11 +4,14 @@ use crate::{Millis, SpecError, TableSpec, convert, table::require};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
-/// Of a schema and its imports together. The table file is sent to every node that reads the table.
+/// The limit on a schema and its imports together. The table file is sent to every node that reads the table.
 pub const MAX_SCHEMA_BYTES: usize = 1 << 20;
+/// The most topics that one table may read.
 const MAX_TOPICS: usize = 64;
+/// How many partitions a table has in the built-in log, unless its file says.
+const DEFAULT_PARTITIONS: u32 = 4;
 
-/// A Kafka topic or several if `kafka` is set, else the built-in log.
+/// Where a table's records come from: one or more Kafka topics if `kafka` is set, and otherwise the built-in log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
@@ -51,6 +54,7 @@ pub struct Source {
     pub condition: Option<String>,
 }
 
+/// How the values of a topic's records are encoded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RecordFormat {
@@ -76,9 +80,9 @@ pub enum Start {
 }
 
 impl Source {
-    /// `None` for Kafka, which says itself how many it has.
+    /// The number of partitions in the built-in log. `None` for Kafka, which says itself how many it has.
     pub fn builtin_partitions(&self) -> Option<u32> {
-        self.kafka.is_none().then(|| self.partitions.unwrap_or(4))
+        self.kafka.is_none().then(|| self.partitions.unwrap_or(DEFAULT_PARTITIONS))
     }
 
     pub fn start(&self) -> Result<Start, SpecError> {
@@ -96,6 +100,7 @@ impl Source {
         self.explode.is_some() || self.condition.is_some() || !self.key_value_lists.is_empty()
     }
 
+    /// Whether both sources make the same rows of a record, whatever their addresses and credentials.
     pub(crate) fn decodes_like(&self, other: &Self) -> bool {
         let options = |it: &Self| {
             let schema = (it.registry.is_some(), it.schema.clone(), it.imports.clone(), it.message.clone());
@@ -170,7 +175,8 @@ impl Credentials {
     pub const REGISTRY_CA: &str = "registry.ca.pem";
     const FOR_REGISTRY: [&str; 4] =
         [Self::REGISTRY_USERNAME, Self::REGISTRY_PASSWORD, Self::REGISTRY_TOKEN, Self::REGISTRY_CA];
-    /// librdkafka has others that read files, load libraries or run commands, which a table file must not reach.
+    /// The properties of librdkafka that may be set. It has others that read files, load libraries or run commands,
+    /// which a table file must not reach.
     const FOR_KAFKA: [&str; 9] = [
         "security.protocol",
         "sasl.mechanism",
@@ -191,7 +197,7 @@ impl Credentials {
         &self.0
     }
 
-    /// Those that are librdkafka's properties.
+    /// The credentials that are librdkafka's properties.
     pub fn for_kafka(&self) -> Self {
         let mut all = self.0.clone();
         all.retain(|name, _| Self::FOR_KAFKA.contains(&name.as_str()));

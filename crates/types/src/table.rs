@@ -28,8 +28,10 @@ pub struct TableSpec {
     /// The unit of replacement and of missing intervals, and the longest that a row waits to be sealed.
     #[serde(default = "default_chunk")]
     pub chunk: Span,
+    /// How many servers hold each segment.
     #[serde(default = "default_replicas")]
     pub replicas: u8,
+    /// Rows whose time is older than this expire. `None` keeps them for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Span>,
     #[serde(default, skip_serializing_if = "Keep::is_everything")]
@@ -107,8 +109,12 @@ impl<'de> Deserialize<'de> for TableSpec {
         let (text, HiddenFields { summaries, formulas, start_offsets, credentials }) =
             <(String, _)>::deserialize(from)?;
         let mut spec: Self = serde_json::from_str(&text).map_err(serde::de::Error::custom)?;
-        spec.summaries.iter_mut().zip(summaries).for_each(|(summary, compiled)| summary.compiled = compiled);
-        (spec.formulas, spec.start_offsets, spec.source.credentials) = (formulas, start_offsets, credentials.into());
+        for (summary, compiled) in spec.summaries.iter_mut().zip(summaries) {
+            summary.compiled = compiled;
+        }
+        spec.formulas = formulas;
+        spec.start_offsets = start_offsets;
+        spec.source.credentials = credentials.into();
         Ok(spec)
     }
 }
@@ -118,6 +124,7 @@ impl<'de> Deserialize<'de> for TableSpec {
 #[error("{0}")]
 pub struct SpecError(pub String);
 
+/// Returns a [`SpecError`] with this message unless the condition holds.
 macro_rules! require {
     ($holds:expr, $($message:tt)*) => {
         if !$holds {
@@ -128,8 +135,11 @@ macro_rules! require {
 pub(crate) use require;
 
 impl TableSpec {
+    /// The most declared columns. The definition is in the catalog, and is sent to every ingester of the table.
     pub const MAX_COLUMNS: usize = 2_000;
+    /// The most partitions. Each has a tail in the catalog, which every query's plan looks at.
     pub const MAX_PARTITIONS: u32 = 4_096;
+    /// The most summaries that may be declared, and the most that may be chosen. Every query is compared with each.
     pub const MAX_SUMMARIES: usize = 64;
 
     pub fn from_json(text: &str) -> Result<Self, SpecError> {
@@ -197,6 +207,7 @@ impl TableSpec {
         Schema::new(self.columns.queryable().map(field).collect::<Vec<_>>())
     }
 
+    /// Checks the definition on its own. [`Self::validate_change`] compares it with the one before.
     pub fn validate(&self) -> Result<(), SpecError> {
         let plain = |c: char| c.is_ascii_alphanumeric() || c == '_' || c == '-';
         require!(
@@ -258,6 +269,7 @@ impl TableSpec {
         Ok(())
     }
 
+    /// Checks that `names` are distinct columns other than `__time`. `place` names their option in an error.
     pub fn validate_dimensions(&self, place: &str, names: &[String]) -> Result<(), SpecError> {
         for (i, name) in names.iter().enumerate() {
             self.known(place, name)?;
@@ -281,7 +293,9 @@ impl TableSpec {
             );
         }
         match (self.source.builtin_partitions(), next.source.builtin_partitions()) {
-            (None, Some(_)) => require!(false, "source: a table that has read from Kafka cannot use the built-in log"),
+            (None, Some(_)) => {
+                return Err(SpecError("source: a table that has read from Kafka cannot use the built-in log".into()));
+            }
             (Some(before), Some(after)) => require!(
                 after >= before,
                 "source.partitions: removing partitions would lose their events; they can only be added"
@@ -301,9 +315,11 @@ impl TableSpec {
 
     /// An earlier definition, with the addresses and credentials of the `current` one, since its own may work no more.
     pub fn connected_as(&self, current: &Self) -> Self {
-        let (mut spec, now) = (self.clone(), current.source.clone());
+        let mut spec = self.clone();
+        let now = current.source.clone();
         spec.source.registry = spec.source.registry.map(|former| now.registry.unwrap_or(former));
-        (spec.source.kafka, spec.source.credentials) = (now.kafka, now.credentials);
+        spec.source.kafka = now.kafka;
+        spec.source.credentials = now.credentials;
         spec
     }
 
@@ -318,6 +334,7 @@ impl TableSpec {
     }
 }
 
+/// The name and the type of a column.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Column {
@@ -345,7 +362,8 @@ pub struct Keep {
 }
 
 impl Keep {
-    /// The third level, which with the sparser ones is 0.2% of the rows.
+    /// By default one row in 512 outlives raw rows. That is the third level, which with the sparser ones is 0.2% of the
+    /// rows.
     const DEFAULT_SAMPLE: u64 = 512;
 
     /// The level of the densest sample that outlives raw rows, if any does.

@@ -14,13 +14,13 @@ pub const MINUTE: Millis = 60 * SECOND;
 pub const HOUR: Millis = 60 * MINUTE;
 pub const DAY: Millis = 24 * HOUR;
 
-/// As `2027-01-04T08:00:00.000Z`.
+/// Writes a time as `2027-01-04T08:00:00.000Z`.
 pub fn format(time: Millis) -> String {
     DateTime::from_timestamp_millis(time)
         .map_or_else(|| time.to_string(), |time| time.to_rfc3339_opts(SecondsFormat::Millis, true))
 }
 
-/// Takes RFC 3339. A missing zone means UTC, and a missing time of day midnight.
+/// Reads RFC 3339. A missing zone means UTC, and a missing time of day midnight.
 pub fn parse(text: &str) -> Option<Millis> {
     [text.to_owned(), format!("{text}Z"), format!("{text}:00Z"), format!("{text}T00:00:00Z")]
         .iter()
@@ -33,7 +33,7 @@ pub fn is_date(time: Millis) -> bool {
     time % DAY == 0 && Interval::ALL.contains(time)
 }
 
-/// `[from, to)`.
+/// The half-open interval of time `[from, to)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Interval {
     pub from: Millis,
@@ -129,6 +129,7 @@ impl Intervals {
         self.ending_after(other.from).first().is_some_and(|interval| interval.overlaps(other))
     }
 
+    /// Whether the two sets have an instant in common.
     pub fn meets(&self, other: &Self) -> bool {
         self.iter().any(|interval| other.overlaps(interval))
     }
@@ -232,18 +233,24 @@ impl Level {
     }
 
     pub fn name(self) -> &'static str {
-        ["minute", "hour", "day", "month"][self as usize]
+        match self {
+            Self::Minute => "minute",
+            Self::Hour => "hour",
+            Self::Day => "day",
+            Self::Month => "month",
+        }
     }
 }
 
-/// A way to cut time into buckets.
+/// A way to cut time into buckets. Druid calls this a granularity.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grain {
     pub period: Period,
-    /// The clock on the wall that the period is counted on. `None` is UTC.
+    /// The time zone whose wall clock the period is counted on. `None` is UTC.
     pub zone: Option<Tz>,
 }
 
+/// The length of a [`Grain`]'s buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Period {
     /// Buckets start at `origin + n * length`. Invariant: `0 <= origin < length <= Interval::ALL.length()`.
@@ -327,7 +334,7 @@ struct Change {
 }
 
 impl Change {
-    /// Within a day of `time`. No zone has changed twice in two days.
+    /// Finds the change within a day of `time`, by bisection. No zone has changed twice in two days.
     fn near(zone: Tz, time: Millis) -> Self {
         let (mut earlier, mut at) = (time - DAY, time + DAY);
         let (before, after) = (offset(zone, earlier), offset(zone, at));

@@ -10,7 +10,7 @@ pub enum ChoiceId {
     Index(String),
     /// A summary or a second copy.
     Summary(SummaryId),
-    /// These three are entries of the ladder of samples. Each names its column.
+    /// This variant and the next two are entries of the ladder of samples. Each names its column.
     SampleWeight(String),
     SampleValues(String),
     /// The samples are sorted by the column, or have an index on it.
@@ -39,7 +39,7 @@ pub struct ChoiceNote {
     pub measured_percent: u32,
 }
 
-/// A choice that was dropped because it did not pay. It is not made again for a while.
+/// A choice that was dropped because it was not worthwhile. It is not made again for a while.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rejection {
     pub id: ChoiceId,
@@ -48,6 +48,7 @@ pub struct Rejection {
     pub reason: String,
 }
 
+/// Tuning's record of what it has chosen and rejected for one table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TuningNotes {
     pub chosen: Vec<ChoiceNote>,
@@ -56,7 +57,7 @@ pub struct TuningNotes {
     pub learning_since: Option<Millis>,
     /// When a choice was last given up for a better one, and how many times in a row that has happened.
     pub last_replacement: Option<(Millis, u8)>,
-    /// Likewise, when the samples were last changed.
+    /// As `last_replacement`, for the last change of the samples.
     pub last_sample_change: Option<(Millis, u8)>,
 }
 

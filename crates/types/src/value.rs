@@ -7,7 +7,8 @@ use std::{
     hash::{Hash, Hasher},
 };
 
-/// Timestamps are `Long` milliseconds. Strings order by their bytes. Doubles order by [`f64::total_cmp`].
+/// A value of one of the stored types, or null. Timestamps are `Long` milliseconds. Strings order by their bytes, and
+/// doubles by [`f64::total_cmp`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Value {
     Null,

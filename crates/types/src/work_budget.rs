@@ -25,6 +25,7 @@ thread_local! {
     static BUDGET: Cell<Budget> = const { Cell::new(Budget::Unbounded) };
 }
 
+/// The error of work that has used up its budget, or is no longer wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exhausted;
 
@@ -47,13 +48,17 @@ impl Drop for Restore {
 /// taken [`MAX_WATCHED_CPU`].
 pub fn watched<T>(is_wanted: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> T {
     // The clock is first read at the first check, so that work without functions never reads it.
-    let (first, last, longest) = (Cell::new(None), Cell::new(None), Cell::new(Duration::ZERO));
+    let first_check = Cell::new(None);
+    let last_check = Cell::new(None);
+    let longest_gap = Cell::new(Duration::ZERO);
     let may_go_on = || {
         let now = ThreadUsage::now().cpu;
-        first.set(first.get().or(Some(now)));
+        let first = first_check.get().unwrap_or(now);
+        first_check.set(Some(first));
+        let gap = now - last_check.replace(Some(now)).unwrap_or(now);
         // The longest gap is left out, since it may have been other work, such as growing a large table.
-        longest.set(longest.get().max(now - last.replace(Some(now)).unwrap_or(now)));
-        now - first.get().unwrap_or(now) - longest.get() < MAX_WATCHED_CPU && is_wanted()
+        longest_gap.set(longest_gap.get().max(gap));
+        now - first - longest_gap.get() < MAX_WATCHED_CPU && is_wanted()
     };
     let is_wanted: &dyn Fn() -> bool = &may_go_on;
     // SAFETY: this only forgets the lifetime. `Restore` takes the pointer out of the budget before the borrow ends.
@@ -70,7 +75,7 @@ pub fn within<T>(steps: u64, work: impl FnOnce() -> T) -> Result<T, Exhausted> {
     spend(0).map(|()| result)
 }
 
-/// Once this has failed, it fails for the rest of the budget.
+/// Takes steps from the thread's budget. Once this has failed, it fails for the rest of the budget.
 pub fn spend(steps: usize) -> Result<(), Exhausted> {
     match BUDGET.get() {
         Budget::Unbounded => Ok(()),

@@ -12,10 +12,10 @@ use std::{
     sync::LazyLock,
 };
 
-/// Of each format that has been released, oldest first.
+/// The schema of each format that has been released, oldest first.
 const SCHEMAS: [&str; 1] = [include_str!("schema-0.2.txt")];
 
-/// What a value uses, though some nodes may not know it.
+/// The error for a value that uses a field, variant or function which some nodes may not know yet.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error(
     "{0} is new in this release, and cannot be used until `baton upgrade finish` has been run (docs/guides/upgrading.md)"
@@ -40,6 +40,7 @@ impl ser::Error for Unknown {
     }
 }
 
+/// The names that one released format knows.
 #[derive(Default)]
 struct Schema {
     /// By type: its fields and variants, and the fields of its variants, as serde names them.
@@ -48,12 +49,15 @@ struct Schema {
 }
 
 impl Schema {
-    /// A type's line ends with its name, and each indented line below starts with a member's.
+    /// Parses a schema file. A type's line ends with its name, and each indented line below starts with a member's.
     fn parse(text: &'static str) -> Self {
-        let (mut schema, mut owner) = (Self::default(), "");
+        let mut schema = Self::default();
+        let mut owner = "";
         for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
             match line.strip_prefix("function ") {
-                Some(name) => drop(schema.functions.insert(name)),
+                Some(name) => {
+                    schema.functions.insert(name);
+                }
                 None if line.starts_with(' ') => {
                     let member = line.trim_start().split([':', '(', ' ']).next().unwrap_or_default();
                     schema.members.entry(owner).or_default().insert(member);
@@ -64,7 +68,8 @@ impl Schema {
         schema
     }
 
-    /// A type that is not listed is a library's, or is reached only through a member that is not listed either.
+    /// Fails if the schema lists `owner` without this member. A type that is not listed is a library's, or is reached
+    /// only through a member that is not listed either.
     fn require(&self, owner: &str, member: &str) -> Result<(), Unknown> {
         match self.members.get(owner) {
             Some(members) if !members.contains(member) => Err(Unknown(format!("`{member}` of {owner}"))),
@@ -106,7 +111,7 @@ pub(crate) fn call_name<S: Serializer>(name: &str, to: S) -> Result<S::Ok, S::Er
     to.serialize_str(name)
 }
 
-/// A serialiser that writes nothing.
+/// A serialiser that writes nothing, and fails at the first name that its schema lacks.
 #[derive(Clone, Copy)]
 struct Checker {
     schema: &'static Schema,

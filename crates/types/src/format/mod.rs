@@ -12,7 +12,8 @@ pub(crate) use check::call_name;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 use std::{cell::Cell, fmt};
 
-/// Each release that changes anything stored or sent has the next number. The default is that of data which has none.
+/// The version of all that is stored or sent. Each release that changes any of it has the next number. The default, 0,
+/// stands for data that has no number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Format(pub u8);
 
@@ -48,6 +49,7 @@ impl fmt::Display for Format {
 /// The version of this build.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
+/// Why an encoded value cannot be read.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum FormatError {
     #[error("it was written before Baton 0.2, and no release reads that; load the data into a new cluster")]
@@ -62,10 +64,11 @@ pub enum FormatError {
 }
 
 thread_local! {
-    /// Of the value that this thread is encoding or decoding. Serde has no other way to tell a field.
+    /// The format of the value that this thread is encoding or decoding. Serde has no other way to tell a field.
     static CURRENT: Cell<Format> = const { Cell::new(Format::NEWEST) };
 }
 
+/// Runs `work` with [`CURRENT`] set to `format`.
 fn within<T>(format: Format, work: impl FnOnce() -> T) -> T {
     struct Restore(Format);
     impl Drop for Restore {
@@ -77,7 +80,8 @@ fn within<T>(format: Format, work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// The number of the oldest format that has all the fields which `value` uses, and then the value in that format.
+/// Encodes `value` in the oldest format that has all the fields which it uses, after one byte with that format's
+/// number.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     encode_at_least(Format::OLDEST, value)
 }
@@ -88,13 +92,14 @@ pub fn encode_at_least(least: Format, value: &impl Serialize) -> Vec<u8> {
     (least.0..=Format::NEWEST.0).find_map(encode_in).expect("the newest format has every field")
 }
 
+/// Decodes what [`encode`] wrote, in any format that this build reads.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
     let (format, body) =
         bytes.split_first().ok_or(FormatError::Malformed(postcard::Error::DeserializeUnexpectedEnd))?;
     decode_body(Format(*format), body)
 }
 
-/// For a file that keeps the first byte of [`encode`] elsewhere.
+/// As [`decode`], for a file that keeps the first byte of [`encode`] elsewhere.
 pub fn decode_body<T: DeserializeOwned>(format: Format, body: &[u8]) -> Result<T, FormatError> {
     within(format.readable()?, || postcard::from_bytes(body).map_err(FormatError::Malformed))
 }

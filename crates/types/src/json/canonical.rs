@@ -88,7 +88,7 @@ pub fn of_scalar(value: &Value) -> String {
     }
 }
 
-/// Appends the value that it is shown.
+/// A serde visitor that appends the canonical text of the value that it is shown.
 struct Writer<'a>(&'a mut Vec<u8>);
 
 impl Writer<'_> {
@@ -154,7 +154,8 @@ impl<'de> Visitor<'de> for Writer<'_> {
         }
         let out = self.0;
         out.push(b'{');
-        let (first, mut members) = (out.len(), Vec::new());
+        let first = out.len();
+        let mut members = Vec::new();
         let mut start = first;
         while from.next_key_seed(Writer(out))?.is_some() {
             let name = start + 1..out.len() - 1;

@@ -4,14 +4,16 @@ use super::{elements, members, of_scalar, scalar_text};
 use crate::Value;
 use std::{fmt, str::FromStr};
 
+/// A path into a JSON value, such as `$.imp[0].id`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Path(pub Vec<Step>);
 
+/// One step of a [`Path`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     /// The canonical text of a member's name, with its quotes.
     Member(String),
-    /// From 0, or from the end if it is negative.
+    /// An array's element, counted from 0, or from the end if the index is negative.
     Element(i64),
 }
 
@@ -32,17 +34,19 @@ impl Path {
         })
     }
 
-    /// The one way in which it is written. `None` if a name in it has so many quotes that it cannot be.
+    /// The canonical way to write the path. `None` if a name in it has so many kinds of quotes that it cannot be
+    /// written.
     pub fn spelling(&self) -> Option<String> {
         Some(self.to_string()).filter(|text| Self::parse(text).as_ref() == Some(self))
     }
 
     fn parse(text: &str) -> Option<Self> {
-        let (mut rest, mut steps) = (text.strip_prefix('$')?, Vec::new());
+        let mut rest = text.strip_prefix('$')?;
+        let mut steps = Vec::new();
         while !rest.is_empty() {
-            let step;
-            (step, rest) = Step::parse(rest)?;
+            let (step, after) = Step::parse(rest)?;
             steps.push(step);
+            rest = after;
         }
         Some(Self(steps))
     }

@@ -48,7 +48,7 @@ pub fn rewrite(scan: &Scan, has: &dyn Fn(&str) -> bool) -> Scan {
     scan.map_children(&mut |it| rewriter.expr(it), &mut |it| rewriter.filter(it)).expect("nothing is refused")
 }
 
-/// The column and the path, if it is `JSON_VALUE` of just those.
+/// The column and the path, if `value` is `JSON_VALUE` of just those.
 fn json_value(value: &Expr) -> Option<(&str, &str)> {
     let Expr::Call(call) = value else { return None };
     match &call.arguments[..] {
@@ -59,7 +59,7 @@ fn json_value(value: &Expr) -> Option<(&str, &str)> {
     }
 }
 
-/// The function and its argument, if it is a call with one.
+/// The function and its argument, if `value` is a call with one argument.
 fn unary_call(value: &Expr) -> Option<(&str, &Expr)> {
     let Expr::Call(call) = value else { return None };
     let [argument] = &call.arguments[..] else { return None };
@@ -81,8 +81,8 @@ fn exact_double(value: &Value) -> Option<Value> {
     (long.unsigned_abs() < 1 << f64::MANTISSA_DIGITS).then_some(Value::Double(*long as f64))
 }
 
-/// It holds the test of whether the rows have a column. [`Self::filter`] and [`Self::expr`] never give `None`: they
-/// return an option because `map_children` asks for one.
+/// Rewrites a scan to read path columns. Its closure tells whether the rows have a column. [`Self::filter`] and
+/// [`Self::expr`] never give `None`: they return an option because `map_children` asks for one.
 #[derive(Clone, Copy)]
 struct Rewriter<'a>(&'a dyn Fn(&str) -> bool);
 

@@ -20,7 +20,9 @@ fn string_length(text: &[u8]) -> usize {
 
 /// Splits `text` at its first `separator` that is outside all strings, arrays and objects.
 fn split_at_first(text: &str, separator: u8) -> (&str, &str) {
-    let (bytes, mut at, mut depth) = (text.as_bytes(), 0, 0_usize);
+    let bytes = text.as_bytes();
+    let mut at = 0;
+    let mut depth = 0_usize;
     while at < bytes.len() {
         match bytes[at] {
             b'"' => at += string_length(&bytes[at..]) - 1,
@@ -37,8 +39,11 @@ fn split_at_first(text: &str, separator: u8) -> (&str, &str) {
 fn items(text: &str, open: char, close: char) -> Option<impl Iterator<Item = &str> + Clone> {
     let mut rest = text.strip_prefix(open)?.strip_suffix(close)?;
     Some(std::iter::from_fn(move || {
-        let item;
-        (item, rest) = split_at_first(Some(rest).filter(|rest| !rest.is_empty())?, b',');
+        if rest.is_empty() {
+            return None;
+        }
+        let (item, after) = split_at_first(rest, b',');
+        rest = after;
         Some(item)
     }))
 }

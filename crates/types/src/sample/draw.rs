@@ -33,23 +33,26 @@ impl DrawGenerator {
         Self { seed, one_in: 1 }
     }
 
-    /// For rows that were sampled at this rate before they came. Their hashes are spread over the lowest share of all
-    /// hashes, as if the rows had been kept for having those.
+    /// Adapts the generator to rows that were sampled at this rate before they came. Their hashes are spread over the
+    /// lowest share of all hashes, as if the rows had been kept for having those.
     pub fn among_one_in(self, one_in: u32) -> Self {
         Self { one_in: one_in.max(1), ..self }
     }
 
-    /// Rows are numbered by their offsets, so a checkpoint that is built again from the log has the same draws.
+    /// The generator of a partition. Rows are numbered by their offsets, so a checkpoint that is built again from the
+    /// log has the same draws.
     pub fn of_partition(table: &str, partition: Partition) -> Self {
         Self::of_seed(split_mix(xxh3_64(table.as_bytes()), partition.0.into()))
     }
 
-    /// Rows are numbered by their positions in the file. `upload` tells it from the load's other files.
+    /// The generator of a loaded file, whose rows are numbered by their positions. `upload` tells it from the load's
+    /// other files.
     pub fn of_upload(load: LoadId, upload: u128) -> Self {
         Self::of_seed(xxh3_64_with_seed(&upload.to_le_bytes(), load.0))
     }
 
-    /// At least `k` with the probability 2^-k, for `k` from [`FIRST_LEVEL`] up. A lower draw is 0.
+    /// The draw of a row. It is at least `k` with the probability 2^-k, for `k` from [`FIRST_LEVEL`] up. A lower draw
+    /// is 0.
     #[inline(always)]
     pub fn draw(self, row: u64) -> i64 {
         let hash = split_mix(self.seed, row);
@@ -57,7 +60,7 @@ impl DrawGenerator {
         if zeros < FIRST_LEVEL.into() { 0 } else { zeros.into() }
     }
 
-    /// For the row at `position` among those that one record was exploded into. Estimates need rows to be drawn
+    /// The draw of the row at `position` among those that one record was exploded into. Estimates need rows to be drawn
     /// independently, so each after the first gets a draw from a generator of the record's own.
     #[inline(always)]
     pub fn draw_of_row(self, record: u64, position: u64) -> i64 {
@@ -71,7 +74,7 @@ pub fn level_of_long(value: i64) -> i64 {
     split_mix(VALUE_SEED, value as u64).leading_zeros().into()
 }
 
-/// Likewise, for the UTF-8 bytes of a string.
+/// As [`level_of_long`], for the UTF-8 bytes of a string.
 #[inline]
 pub fn level_of_text(value: &[u8]) -> i64 {
     xxh3_64_with_seed(value, VALUE_SEED).leading_zeros().into()

@@ -16,6 +16,7 @@ pub struct Ladder {
     pub distinct: Vec<String>,
 }
 
+/// A numeric column whose large values make a row likelier to be sampled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WeightedColumn {
@@ -25,7 +26,8 @@ pub struct WeightedColumn {
 }
 
 impl Ladder {
-    /// Of the weights, the orders and the distinct columns, each. Every order and distinct column multiplies the bytes.
+    /// The most weights, orders or distinct columns that a ladder may have. Every order and distinct column multiplies
+    /// the bytes.
     pub const MAX_ENTRIES: usize = 4;
     /// A scale lies between two to this power and its inverse.
     const MAX_SCALE_LOG2: i16 = 900;

@@ -38,6 +38,7 @@ pub struct Sampling {
     pub level: u8,
 }
 
+/// How a sample picks its rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Method {
     /// Each row is kept or not by its own draw. A large value in a weighted column makes it likelier to be kept.
@@ -142,7 +143,7 @@ fn weighted_columns(weights: &[Weight]) -> impl Iterator<Item = Expr> {
 }
 
 impl Sampling {
-    /// Holds for the rows that the sample keeps.
+    /// The filter that holds for the rows that the sample keeps.
     pub fn filter(&self) -> Filter {
         Filter::Range(self.method.highest_level(), Bound::Included(Value::Long(self.level.into())), Bound::Unbounded)
     }

@@ -25,12 +25,14 @@ impl ValueRanges {
         self.0.binary_search_by(|(name, ..)| name.as_str().cmp(column))
     }
 
-    /// `None` if the column has only ever been null.
+    /// The bounds on a column's values. `None` if the column has only ever been null.
     pub fn of(&self, column: &str) -> Option<(f64, f64)> {
         self.position(column).ok().map(|position| (self.0[position].1, self.0[position].2))
     }
 
+    /// Widens a column's range to include `low` and `high`.
     pub fn widen(&mut self, column: &str, low: f64, high: f64) {
+        // Adding zero makes a negative zero positive.
         let (low, high) = (-round_up(-low) + 0.0, round_up(high) + 0.0);
         match self.position(column) {
             Ok(position) if self.0[position].1 <= low && high <= self.0[position].2 => {}
@@ -42,6 +44,7 @@ impl ValueRanges {
         }
     }
 
+    /// Widens these ranges to include those of `other`.
     pub fn include(&mut self, other: &Self) {
         other.0.iter().for_each(|(column, low, high)| self.widen(column, *low, *high));
     }

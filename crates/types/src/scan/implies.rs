@@ -34,6 +34,7 @@ impl Filter {
         }
     }
 
+    /// Whether `other` holds for no row for which this holds. It may miss an exclusion, but never invents one.
     fn excludes(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::In(value, list), Self::In(same, others)) => {
@@ -44,7 +45,7 @@ impl Filter {
         }
     }
 
-    /// What it compares with constants. Such a comparison does not hold for null.
+    /// The expression that this filter compares with constants. Such a comparison does not hold for null.
     fn compared_value(&self) -> Option<&Expr> {
         match self {
             Self::In(value, _) | Self::Range(value, ..) | Self::Like { value, .. } => Some(value),

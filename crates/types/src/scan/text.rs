@@ -1,6 +1,6 @@
 //! Expressions, filters and aggregates as text: briefly for people, or as [`Sql`] for a table file.
 
-use super::{Aggregate, Call, Expr, Filter, Function, SampleFunction};
+use super::{Aggregate, Call, Expr, Filter, Function, Operator, SampleFunction};
 use crate::{ColumnType, Grain, Span, Value, json, time, time::Period};
 use std::{fmt, ops::Bound};
 
@@ -88,7 +88,8 @@ impl Style {
     }
 
     fn call(self, call: &Call) -> String {
-        let (name, arguments) = (call.name.to_uppercase(), join(call.arguments.iter().map(|it| self.expr(it)), ", "));
+        let name = call.name.to_uppercase();
+        let arguments = join(call.arguments.iter().map(|it| self.expr(it)), ", ");
         if self == Self::Sql
             && FUNCTIONS_OF_TWO_ARRAYS.contains(&call.name.as_str())
             && let [first @ Expr::Column(column), Expr::Literal(Value::String(second), _)] = &call.arguments[..]
@@ -122,7 +123,14 @@ impl Style {
             Expr::ToDouble(long) if self == Self::Sql => format!("CAST({} AS DOUBLE)", expr(long)),
             Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
             Expr::Arithmetic(left, operator, right) => {
-                format!("({} {} {})", expr(left), ["+", "-", "*", "/", "%"][*operator as usize], expr(right))
+                let sign = match operator {
+                    Operator::Add => "+",
+                    Operator::Subtract => "-",
+                    Operator::Multiply => "*",
+                    Operator::Divide => "/",
+                    Operator::Remainder => "%",
+                };
+                format!("({} {sign} {})", expr(left), expr(right))
             }
             Expr::Case(branches, otherwise) => {
                 let branches = branches.iter().map(|(when, then)| format!("WHEN {} THEN {}", filter(when), expr(then)));

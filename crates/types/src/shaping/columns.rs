@@ -11,13 +11,16 @@ pub struct DeclaredColumn {
     pub name: String,
     #[serde(rename = "type")]
     pub kind: ColumnType,
+    /// Where in a record the value is. It defaults to the field with the column's name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
+    /// How a time, or a string of bytes, is written in a record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub format: Option<String>,
+    /// An SQL expression that computes the value.
     #[serde(default, rename = "as", skip_serializing_if = "Option::is_none")]
     pub sql: Option<String>,
-    /// If not, it is read only for `as` and `where`, and queries do not know it.
+    /// Whether the column is stored. If not, it is read only for `as` and `where`, and queries do not know it.
     #[serde(default = "yes", skip_serializing_if = "bool::clone")]
     pub stored: bool,
     /// The name that it had before it was renamed.
@@ -27,7 +30,7 @@ pub struct DeclaredColumn {
     /// This and `dropped` are not for the table's owner to set: see [`crate::TableSpec::succeeding`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stored_as: Vec<Column>,
-    /// It is only a stored column that older files may have.
+    /// Whether the column has been dropped, so that it is only a stored column that older files may have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dropped: bool,
 }
@@ -46,12 +49,12 @@ impl DeclaredColumn {
         self.stored_as.first().map_or(&self.name, |newest| &newest.name)
     }
 
-    /// Newest first.
+    /// The stored columns that hold its values, newest first.
     pub fn stored_columns(&self) -> Vec<Column> {
         if self.stored_as.is_empty() { vec![self.column()] } else { self.stored_as.clone() }
     }
 
-    /// For sorting, indexing or sampling by it.
+    /// The one stored column to sort, index or sample by. A widened column has several, and is refused.
     pub fn only_stored_column(&self) -> Result<Column, SpecError> {
         require!(self.stored_as.len() <= 1, "a widened column cannot be listed here; leave out {:?}", self.name);
         Ok(Column { name: self.stored_name().into(), kind: self.kind })
@@ -74,7 +77,8 @@ impl From<Column> for DeclaredColumn {
     }
 }
 
-/// As a list it has the stored columns, which are all that files and scans know. Ingestion and SQL go by the declared ones.
+/// A table's columns. Used as a slice, it has the stored columns, which are all that files and scans know. Ingestion
+/// and SQL go by the declared ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<DeclaredColumn>", into = "Vec<DeclaredColumn>")]
 pub struct Columns {
@@ -108,7 +112,7 @@ impl Columns {
         &self.dropped
     }
 
-    /// Those that are declared with more than a name and a type.
+    /// The columns that are declared with more than a name and a type.
     pub fn mapped(&self) -> impl Iterator<Item = &DeclaredColumn> {
         let is_converted = |it: &DeclaredColumn| it.from.is_some() || it.format.is_some() || it.sql.is_some();
         self.declared.iter().filter(move |it| is_converted(it) || !it.stored || !it.stored_as.is_empty())

@@ -28,7 +28,7 @@ pub struct LastingChanges {
 }
 
 impl LastingChanges {
-    /// `next` must come from [`TableSpec::succeeding`].
+    /// The lasting changes from `current` to `next`, which must come from [`TableSpec::succeeding`].
     pub fn between(current: &TableSpec, next: &TableSpec) -> Self {
         let mut changes = Self::default();
         for column in current.columns.queryable() {
@@ -64,7 +64,8 @@ impl ColumnType {
 }
 
 impl DeclaredColumn {
-    /// What a query reads for it.
+    /// The expression that a query reads for this column: the newest of its stored columns that is not null, converted
+    /// to its type.
     pub fn value(&self) -> Expr {
         let mut stored = self.stored_columns().into_iter().rev().map(Expr::Column);
         let oldest = converted(stored.next().expect("a column has a stored column"), self.kind);
@@ -94,7 +95,8 @@ impl TableSpec {
         let no_columns = Columns::default();
         let before = current.map_or(&no_columns, |it| &it.columns);
         let mut taken: BTreeSet<_> = before.iter().map(|it| it.name.clone()).collect();
-        let (mut columns, mut continued) = (Columns::default(), BTreeSet::new());
+        let mut columns = Columns::default();
+        let mut continued = BTreeSet::new();
         for (i, column) in self.columns.declared().iter().enumerate() {
             let placed = |error| SpecError(format!("columns[{i}]: {error}"));
             let mut column = DeclaredColumn { stored_as: Vec::new(), ..column.clone() };
@@ -167,7 +169,8 @@ fn predecessor<'a>(
     next: &Columns,
 ) -> Result<Option<&'a DeclaredColumn>, SpecError> {
     let named = |name: &str| current.declared().iter().find(|it| it.name == name);
-    let (name, same_name) = (&column.name, named(&column.name));
+    let name = &column.name;
+    let same_name = named(name);
     let Some(former) = &column.was else {
         let takes_it = |other: &DeclaredColumn| other.was.as_ref() == Some(name) && named(&other.name).is_none();
         return Ok(same_name.filter(|_| !next.declared().iter().any(takes_it)));

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 /// How deep a record's values may nest, and so the most steps that a path can have.
 pub const MAX_NESTING: usize = 64;
-/// Of one `as` or `where`. Each is evaluated for every event.
+/// The limit on the text of one `as` or `where`. Each is evaluated for every event.
 const MAX_SQL_BYTES: usize = 16 << 10;
 
 /// What Kafka keeps of a record beside its value.
@@ -47,10 +47,11 @@ pub struct Formula {
     pub value: Expr,
 }
 
+/// One step of a path into a record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PathStep {
     Member(String),
-    /// From 0.
+    /// An array's element, counted from 0.
     Element(u32),
 }
 
@@ -74,6 +75,7 @@ pub enum Origin {
     Envelope(EnvelopeField),
 }
 
+/// Something that Kafka keeps beside a record's value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EnvelopeField {
     Timestamp,
@@ -127,7 +129,8 @@ impl DeclaredColumn {
 }
 
 impl TableSpec {
-    /// Without a `from`, a column is the record's field of the same name, dots and all.
+    /// Where a column's value is read from. Without a `from`, that is the record's field of the same name, dots and
+    /// all.
     pub fn origin_of(&self, column: &DeclaredColumn) -> Result<Origin, String> {
         let own_field = || Ok(Origin::Value(vec![PathStep::Member(self.field_of(&column.name).into())]));
         column.from.as_deref().map_or_else(own_field, Origin::parse)

@@ -10,7 +10,8 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// Either `by` and `aggregates`, or, for a second copy, `sort_by` and `columns`.
+/// One entry of a table file's `summaries`. It has either `by` and `aggregates` or, for a second copy, `sort_by` and
+/// `columns`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeclaredSummary {

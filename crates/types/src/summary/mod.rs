@@ -36,7 +36,7 @@ pub enum SummaryShape {
 impl Summary {
     /// A level is kept only where it has this many times fewer rows than a query would read without it.
     pub const SHRINK: u64 = 5;
-    /// Of an encoded definition. Each section of a file carries it, and each query is compared with it.
+    /// The limit on an encoded definition. Each section of a file carries it, and each query is compared with it.
     pub const MAX_BYTES: usize = 16 << 10;
 
     /// Takes aggregates as a query has them, and keeps what serves them: see [`Self::stored_form`].
@@ -68,7 +68,7 @@ impl Summary {
         self.sample_level().is_some()
     }
 
-    /// `None` unless it is a sample.
+    /// The level of the sample, or `None` if this is not a sample.
     pub fn sample_level(&self) -> Option<u8> {
         if let SummaryShape::Sample { level, .. } = self.shape { Some(level) } else { None }
     }
@@ -95,7 +95,7 @@ impl Summary {
         matches!(self.shape, SummaryShape::Copy { .. })
     }
 
-    /// Empty for a copy or a sample.
+    /// The keys that it groups by. A copy or a sample has none.
     pub fn keys(&self) -> &[Expr] {
         match &self.shape {
             SummaryShape::Groups { keys, .. } => keys,
@@ -103,7 +103,7 @@ impl Summary {
         }
     }
 
-    /// Empty for a copy or a sample.
+    /// The aggregates that it keeps. A copy or a sample has none.
     pub fn aggregates(&self) -> &[Aggregate] {
         match &self.shape {
             SummaryShape::Groups { aggregates, .. } => aggregates,
@@ -174,7 +174,7 @@ impl Summary {
                 }
                 used.extend(columns);
             }
-            SummaryShape::Sample { .. } => require!(false, "it is a sample; list it under samples"),
+            SummaryShape::Sample { .. } => return Err(SpecError("it is a sample; list it under samples".into())),
         }
         for Column { name, kind } in used {
             let is_known = table.column(name).is_some_and(|column| column.kind == *kind);
@@ -193,7 +193,9 @@ fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecEr
         require!(!aggregates[..position].contains(aggregate), "{aggregate} is there twice; remove one");
         match &aggregate.function {
             Function::CountDistinct(_) => {
-                require!(false, "{aggregate} cannot be kept; use APPROX_COUNT_DISTINCT, or make its argument a key");
+                return Err(SpecError(format!(
+                    "{aggregate} cannot be kept; use APPROX_COUNT_DISTINCT, or make its argument a key"
+                )));
             }
             Function::Sum(value) | Function::Avg(value) | Function::ApproxQuantile(value, _) => {
                 let is_number = matches!(value.kind(), ColumnType::Long | ColumnType::Double);

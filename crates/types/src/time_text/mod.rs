@@ -26,7 +26,7 @@ pub fn parse_time(text: &str, zone: Option<Tz>) -> Option<Millis> {
     read_time(text, zone).map(|(time, _)| time)
 }
 
-/// Also says whether a fraction of a millisecond was dropped.
+/// As [`parse_time`], but also says whether a fraction of a millisecond was dropped.
 pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
     let mut text = Cursor(text.trim());
     let midnight = read_date(&mut text)?.and_time(NaiveTime::MIN);
@@ -62,7 +62,8 @@ fn week_date(year: i32, week: u32, weekday: u32) -> Option<NaiveDate> {
 
 /// The time since midnight, and whether a fraction of a millisecond was dropped.
 fn read_time_of_day(text: &mut Cursor) -> Option<(Millis, bool)> {
-    let (mut millis, mut last_unit) = (0, None);
+    let mut millis = 0;
+    let mut last_unit = None;
     for (separator, unit, limit) in [("", HOUR, 24), (":", MINUTE, 60), (":", SECOND, 60)] {
         let Some(number) = text.number_after(separator, 2) else { break };
         if number >= limit {

@@ -44,6 +44,7 @@ const ABBREVIATIONS: [(&[&str], Tz); 5] = [
     (&["PST", "PDT"], Tz::America__Los_Angeles),
 ];
 
+/// A field of a time that a pattern's letters can stand for.
 #[derive(Clone, Copy, PartialEq)]
 enum Field {
     Year,
@@ -157,11 +158,13 @@ enum Part {
     Field(Field, usize),
 }
 
+/// A parsed pattern, which can both write and read times.
 pub struct Pattern(Vec<Part>);
 
 impl Pattern {
     pub fn parse(text: &str) -> Result<Self, QueryError> {
-        let (mut parts, mut quoted) = (Vec::new(), false);
+        let mut parts = Vec::new();
+        let mut quoted = false;
         let mut letters = text.chars().peekable();
         while let Some(letter) = letters.next() {
             if letter == '\'' && letters.next_if_eq(&'\'').is_none() {
@@ -199,9 +202,10 @@ impl Pattern {
         text
     }
 
-    /// `zone` counts unless the text has a zone or an offset of its own.
+    /// Reads a time that is written in this pattern. `zone` counts unless the text has a zone or an offset of its own.
     pub fn read(&self, text: &str, zone: Option<Tz>) -> Option<Millis> {
-        let (mut text, mut fields) = (Cursor(text), Fields { zone, ..Fields::default() });
+        let mut text = Cursor(text);
+        let mut fields = Fields { zone, ..Fields::default() };
         for (place, part) in self.0.iter().enumerate() {
             match part {
                 Part::Literal(literal) => text.word(literal).then_some(())?,
