@@ -152,13 +152,13 @@ impl Table {
         let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::default(), Vec::new());
         for (input, column) in columns.iter().enumerate() {
             let is_computed = column.sql.is_some();
-            let origin = match spec.origin_of(column).map_err(SpecError)? {
+            let origin = match spec.origin_of(column)? {
                 Origin::Envelope(_) if !has_envelopes => Origin::Value(vec![PathStep::Member(column.name.clone())]),
                 origin => origin,
             };
             inputs.push(Input {
                 kind: column.kind,
-                format: column.value_format().map_err(SpecError)?,
+                format: column.value_format()?,
                 label: column.from.clone().unwrap_or_else(|| spec.field_of(&column.name).into()),
             });
             match origin {
@@ -168,9 +168,9 @@ impl Table {
             }
         }
         for path in &spec.source.key_value_lists {
-            selection.add_key_value_list(&parse_path(path).map_err(SpecError)?);
+            selection.add_key_value_list(&parse_path(path)?);
         }
-        if let Some(path) = spec.exploded_path().map_err(SpecError)? {
+        if let Some(path) = spec.exploded_path()? {
             selection.explode(&path);
         }
         let field_as_read = |column: &DeclaredColumn| Some(field_of(column).filter(|_| column.sql.is_none())? as u32);

@@ -56,8 +56,10 @@ pub enum PathStep {
 }
 
 /// Reads `site.domain`, `imp[0].id` or `attributes['http.route']`. `$` is the whole record.
-pub fn parse_path(text: &str) -> Result<Vec<PathStep>, String> {
-    let wrong = || format!("{text:?} is not a path; write it like site.domain, imp[0].id or attributes['http.route']");
+pub fn parse_path(text: &str) -> Result<Vec<PathStep>, SpecError> {
+    let wrong = || {
+        SpecError(format!("{text:?} is not a path; write it like site.domain, imp[0].id or attributes['http.route']"))
+    };
     let has_root = text == "$" || text.starts_with("$.") || text.starts_with("$[");
     let path: json::Path = if has_root { text.parse() } else { format!("$.{text}").parse() }.map_err(|_| wrong())?;
     let step = |step: &Step| match step {
@@ -85,14 +87,14 @@ pub enum EnvelopeField {
 }
 
 impl Origin {
-    fn parse(text: &str) -> Result<Self, String> {
+    fn parse(text: &str) -> Result<Self, SpecError> {
         let Some(field) = text.strip_prefix("$kafka.") else { return parse_path(text).map(Self::Value) };
         Ok(Self::Envelope(match (field, field.strip_prefix("headers.")) {
             ("timestamp", _) => EnvelopeField::Timestamp,
             ("topic", _) => EnvelopeField::Topic,
             ("key", _) => EnvelopeField::Key,
             (_, Some(name)) => EnvelopeField::Header(name.into()),
-            _ => return Err("use $kafka.timestamp, $kafka.topic, $kafka.key or $kafka.headers.NAME".into()),
+            _ => return Err(SpecError("use $kafka.timestamp, $kafka.topic, $kafka.key or $kafka.headers.NAME".into())),
         }))
     }
 }
@@ -106,24 +108,30 @@ pub enum ValueFormat {
 }
 
 impl ValueFormat {
-    fn parse(text: &str, kind: ColumnType) -> Result<Self, String> {
+    fn parse(text: &str, kind: ColumnType) -> Result<Self, SpecError> {
         Ok(match (kind.stored(), text) {
             (ColumnType::Timestamp, "epoch_s") => Self::Epoch(TimeUnit::Second),
             (ColumnType::Timestamp, "epoch_ms") => Self::Epoch(TimeUnit::Milli),
             (ColumnType::Timestamp, "epoch_us") => Self::Epoch(TimeUnit::Micro),
             (ColumnType::Timestamp, "epoch_ns") => Self::Epoch(TimeUnit::Nano),
             (ColumnType::Timestamp, _) => Self::Pattern(Pattern::parse(text).map_err(|error| {
-                format!("{error}; use epoch_s, epoch_ms, epoch_us, epoch_ns or a pattern such as dd.MM.yyyy HH:mm")
+                SpecError(format!(
+                    "{error}; use epoch_s, epoch_ms, epoch_us, epoch_ns or a pattern such as dd.MM.yyyy HH:mm"
+                ))
             })?),
             (_, "hex") if kind == ColumnType::String => Self::Hex,
             (_, "base64") if kind == ColumnType::String => Self::Base64,
-            _ => return Err("only a timestamp or a date has one, or a string that takes bytes as hex or base64".into()),
+            _ => {
+                return Err(SpecError(
+                    "only a timestamp or a date has one, or a string that takes bytes as hex or base64".into(),
+                ));
+            }
         })
     }
 }
 
 impl DeclaredColumn {
-    pub fn value_format(&self) -> Result<Option<ValueFormat>, String> {
+    pub fn value_format(&self) -> Result<Option<ValueFormat>, SpecError> {
         self.format.as_ref().map(|text| ValueFormat::parse(text, self.kind)).transpose()
     }
 }
@@ -131,16 +139,16 @@ impl DeclaredColumn {
 impl TableSpec {
     /// Where a column's value is read from. Without a `from`, that is the record's field of the same name, dots and
     /// all.
-    pub fn origin_of(&self, column: &DeclaredColumn) -> Result<Origin, String> {
+    pub fn origin_of(&self, column: &DeclaredColumn) -> Result<Origin, SpecError> {
         let own_field = || Ok(Origin::Value(vec![PathStep::Member(self.field_of(&column.name).into())]));
         column.from.as_deref().map_or_else(own_field, Origin::parse)
     }
 
     /// The members that lead to the elements which become rows. Each array on the way is exploded.
-    pub fn exploded_path(&self) -> Result<Option<Vec<PathStep>>, String> {
+    pub fn exploded_path(&self) -> Result<Option<Vec<PathStep>>, SpecError> {
         let path = self.source.explode.as_deref().map(parse_path).transpose()?;
         if path.iter().flatten().any(|step| matches!(step, PathStep::Element(_))) {
-            return Err("leave out the positions in brackets, since every element gives rows".into());
+            return Err(SpecError("leave out the positions in brackets, since every element gives rows".into()));
         }
         Ok(path)
     }
