@@ -1,17 +1,17 @@
 //! Segments in deep storage. Every call has a deadline, and no whole file is handed out unverified.
 
-use crate::pack::{Pack, PackReader};
+use crate::{
+    pack::{Pack, PackReader},
+    timeout::with_timeout,
+};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef};
 use bytes::Bytes;
 use metrics::counter;
-use std::{ops::Range, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::timeout};
+use std::{ops::Range, sync::Arc};
+use tokio::sync::Semaphore;
 
-/// A call times out after this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its file.
-const TIMEOUT: Duration = Duration::from_secs(10);
-const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 /// The size that is assumed, for the timeout, of a file whose size is not known.
 const ASSUMED_FILE_BYTES: u64 = 256 << 20;
 /// How many packed files are verified at once. Each takes a thread, and one pack can bring hundreds at the same moment.
@@ -170,14 +170,4 @@ impl DeepStore {
         counter!("baton_deep_restored_files_total").increment(1);
         Ok(())
     }
-}
-
-/// Gives a call to deep storage the timeout that suits a file of `size` bytes.
-pub(crate) async fn with_timeout<T>(
-    size: u64,
-    call: impl Future<Output = Result<T, StoreError>>,
-) -> Result<T, StoreError> {
-    let time_limit = TIMEOUT + Duration::from_secs(size / SLOWEST_BYTES_PER_SECOND);
-    let late = |_| StoreError::Failed(format!("storage did not answer within {} s", time_limit.as_secs()));
-    timeout(time_limit, call).await.map_err(late)?
 }

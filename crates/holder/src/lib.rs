@@ -5,6 +5,7 @@ mod deep;
 mod exchange;
 mod pack;
 pub mod tail;
+mod timeout;
 
 pub use answer::{ScanAnswer, refusal, rows_read};
 pub use deep::{DeepStore, FetchError, WantedFile};

@@ -2,7 +2,7 @@
 //!
 //! A pack has no header. The catalog says where each file starts, and each file has its own checksums.
 
-use crate::deep::with_timeout;
+use crate::timeout::with_timeout;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef, PackSlot};
 use bytes::Bytes;
