@@ -338,7 +338,7 @@ mod tests {
         let says = |events: &[&str]| misfit(&TableSpec::from_json(spec).unwrap(), events).unwrap_or_default();
         assert_eq!(says(&[]) + &says(&[r#"{"__time": 1800000000000, "n": 1}"#, r#"{"__time": 0}"#]), "");
         assert!(says(&[r#"{"__time": 1800000000000, "n": "one"}"#]).contains("rejected"));
-        assert!(says(&[r#"{"__time": 1800000000, "n": 1}"#]).contains("not seconds"));
+        assert!(says(&[r#"{"__time": 1800000000, "n": 1}"#]).contains("epoch_s"));
         assert!(says(&[r#"{"__time": 1800000000000, "m": 1}"#]).contains("has n, which will be null"));
     }
 }
