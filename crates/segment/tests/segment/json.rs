@@ -3,7 +3,7 @@
 use crate::model::{self, Row, for_seeds};
 use baton_decode::{MAX_RECORD_BYTES, Record, Shaper};
 use baton_segment::{Rows, Split};
-use baton_types::{ColumnType, Offset, TableSpec, Value, convert};
+use baton_types::{ColumnType, Interval, Offset, TableSpec, Value, convert};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -23,6 +23,22 @@ impl<'de> Visitor<'de> for Members {
     }
 }
 
+/// A value that is written in its column's own type. Unlike the values that need converting, it is read without any of our code.
+fn plain_value(kind: ColumnType, raw: &str) -> Option<Value> {
+    let json: serde_json::Value = serde_json::from_str(raw).ok()?;
+    Some(match kind {
+        ColumnType::Timestamp => {
+            let text = json.as_str().and_then(|it| chrono::DateTime::parse_from_rfc3339(it).ok());
+            let time = text.map(|it| it.timestamp_millis()).or(raw.parse().ok());
+            Value::Long(time.filter(|&time| Interval::ALL.contains(time))?)
+        }
+        ColumnType::Long => Value::Long(raw.parse().ok()?),
+        ColumnType::Double => Value::Double(json.as_f64()? + 0.0),
+        ColumnType::Boolean => Value::Boolean(json.as_bool()?),
+        _ => Value::String(json.as_str()?.to_owned()),
+    })
+}
+
 /// The row that `record` stands for, if it is to be accepted.
 fn reference(spec: &TableSpec, record: &[u8]) -> Option<Row> {
     let mut parser = serde_json::Deserializer::from_str(str::from_utf8(record).ok()?);
@@ -31,6 +47,10 @@ fn reference(spec: &TableSpec, record: &[u8]) -> Option<Row> {
     let mut row = vec![Value::Null; spec.columns.len()];
     for (name, raw) in members {
         let Some(i) = spec.columns.iter().position(|column| column.name == name) else { continue };
+        if let Some(value) = plain_value(spec.columns[i].kind, raw.get()) {
+            row[i] = value;
+            continue;
+        }
         let json: serde_json::Value =
             match raw.get().starts_with(['-', '0', '1', '2', '3', '4', '5', '6', '7', '8', '9']) {
                 true => raw.get().into(),
