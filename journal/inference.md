@@ -34,6 +34,10 @@ The chosen rule is still wrong for a file that has both Namibia and `NA` for mis
 The console sends its sample to a broker, which infers the table with the code of `baton infer`. For the preview the records go through the ingesters' decoder into a
 real file, and are read back by a scan. So the preview cannot differ from what is stored, and the rules in TypeScript are gone. The price is an upload of up to 16 MiB for each edit of a column.
 
+At first the broker read the file in its own process. A review then aborted a broker with a Parquet footer of 200,000 nested groups, which overflowed
+its stack, and made one take 6 GB with 50 kB of compressed CSV that had no line break. A limit for each case would leave the next one open, since the
+readers are other people's. So a file is now read in the worker process that runs unbounded SQL, under the same limit on memory. With those two files the broker's peak is about 120 MB.
+
 ## What the real files taught
 
 - 17 of the 42 have no time, or lack it in some rows, and were refused. `--fixed-time` now loads them. It is not the default, since a table whose time was
