@@ -61,6 +61,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
 | [fan-out](fan-out.md) | Mirrors of tails and stripes of servers, so that more machines add capacity |
 | [dashboard-tails](dashboard-tails.md) | What made dashboards' p99 on a large cluster, and 60,000 queries/s within the limits |
+| [large-history](large-history.md) | 100 billion real events that are rolled up as they arrive, and what broke on the way |
 | [sampled-history](sampled-history.md) | The samples of 28 trillion rows on 120 servers, with faults at peak |
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |

@@ -54,8 +54,13 @@ scales the last four hours to 18 months. It assumes 3.8 million cells of summari
 |---|---|---|---|---|
 | Growing from 1,000 files on, which was not over when the count began; before there were samples | 1,990,000 | 480,000 | | 2,470,000 |
 | From 250 files on; 12 million cells in an hour | 1,280,000 | 260,000 | 170,000 | 1,700,000 |
-| **The same; shards filled to nine tenths, not three quarters; 5 million cells in an hour** | 1,100,000 | 170,000 | 170,000 | **1,440,000** |
+| The same; shards filled to nine tenths, not three quarters; 5 million cells in an hour | 1,100,000 | 170,000 | 170,000 | 1,440,000 |
+| Shards wait for eight whole files; small summaries are merged before they get a parent (15f0f7a) | 1,030,000 | 90,000 | 90,000 | 1,210,000 |
+| **The same, with partitions that seal in turn, as they now do** | 1,040,000 | 80,000 | 70,000 | **1,190,000** |
 
-The last row changed the code and an assumption at once: 12 million was a guess, and 5 million follows from the cells that we had modelled for the dashboards' summaries.
-**The aim was a million, and the test's first bound 1.3 million; this meets neither.** A section has at most 33.5 million rows, so 850,000 raw files are the floor. The rest probably comes from
-summaries with fewer than eight files below them, which are not cut anew and stay at the 20 million rows of a wave of seals.
+The third row changed the code and an assumption at once: 12 million was a guess, and 5 million follows from the cells that we had modelled for the dashboards' summaries.
+In it, eight files of 20 million rows were cut into six shards of 27 million, and the small summaries at the end of each hour stayed apart for good.
+
+**The aim was a million, and this is a fifth more.** A section has at most 33.5 million rows, so 850,000 raw files are the floor, or 940,000 with shards that are nine tenths full.
+Sealing in turn costs a rewrite: once files have grown, a row is rewritten three times and not twice. The count has the default samples only. Each further order or method that
+tuning chooses adds about as many files of samples again, and a sample of 1 in 8 adds one for each raw file for as long as that is on servers.
