@@ -23,7 +23,7 @@ const BLOCK_VERSIONS: u64 = 64;
 
 /// Names a segment in which erased rows are joined, so that a query opens few however many deletions there have been.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Key {
+enum ErasedRowsKey {
     /// Those that one summary of a file counts, of all its tombstones up to this one. A tombstone may know only some of a file's
     /// summaries, so each has a list of its own.
     InSummary(FileId, SummaryId, Version),
@@ -34,13 +34,13 @@ enum Key {
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Key, Segment> for ByBytes {
-    fn weight(&self, _: &Key, rows: &Segment) -> u64 {
+impl Weighter<ErasedRowsKey, Segment> for ByBytes {
+    fn weight(&self, _: &ErasedRowsKey, rows: &Segment) -> u64 {
         rows.decoded_bytes() + rows.metadata_bytes()
     }
 }
 
-pub(crate) struct ErasedRowsCache(Cache<Key, Segment, ByBytes, FixedState>);
+pub(crate) struct ErasedRowsCache(Cache<ErasedRowsKey, Segment, ByBytes, FixedState>);
 
 impl ErasedRowsCache {
     pub fn new() -> Arc<Self> {
@@ -54,29 +54,30 @@ impl ErasedRowsCache {
     }
 
     /// `None` if the piece needs no correction.
-    fn in_summary(&self, table: &Table, planned: &PlannedSegment) -> Option<Batch> {
+    fn in_summary(&self, table: &Table, planned: &PlannedSegment) -> Option<ErasedBatch> {
         let (file, summary, mut tombstones) =
             (planned.segment.id(), planned.summary()?.summary, table.erased_in(planned));
-        let (key, intervals) = (Key::InSummary(file, summary, tombstones.last()?.0), planned.piece.intervals.clone());
+        let (key, intervals) =
+            (ErasedRowsKey::InSummary(file, summary, tombstones.last()?.0), planned.piece.intervals.clone());
         let (mut joined, mut files) = (None, Vec::new());
         while joined.is_none()
             && let Some((version, its_files)) = tombstones.pop()
         {
-            joined = self.0.get(&Key::InSummary(file, summary, version));
+            joined = self.0.get(&ErasedRowsKey::InSummary(file, summary, version));
             files.extend(its_files.filter(|_| joined.is_none()).cloned());
         }
-        Some(Batch { key, intervals, joined, files })
+        Some(ErasedBatch { key, intervals, joined, files })
     }
 
     /// Those of all tombstones after `since`: a batch for each whole block of versions, and for each of the other tombstones.
-    fn since(&self, table: &Table, since: Version, now: Version, intervals: &Intervals) -> Vec<Batch> {
+    fn since(&self, table: &Table, since: Version, now: Version, intervals: &Intervals) -> Vec<ErasedBatch> {
         let newer = table.tombstones.iter().filter(|tombstone| tombstone.version > since);
         let with_rows = newer.filter_map(|tombstone| Some((tombstone.version, &tombstone.corrections.as_ref()?.files)));
         let tombstones: Vec<_> = with_rows.filter(|(_, files)| !files.is_empty()).collect();
         let block = |version: Version| version.0 / BLOCK_VERSIONS;
         let is_whole = |version| block(since) < block(version) && block(version) < block(now);
         let batch = |tombstones: &[(Version, &Vec<Bytes>)]| {
-            let key = Key::OfTombstones {
+            let key = ErasedRowsKey::OfTombstones {
                 table: table.id,
                 first: tombstones[0].0,
                 last: tombstones[tombstones.len() - 1].0,
@@ -85,12 +86,16 @@ impl ErasedRowsCache {
             let joined = self.0.get(&key);
             let files =
                 tombstones.iter().filter(|_| joined.is_none()).flat_map(|(_, files)| files.iter().cloned()).collect();
-            Batch { key, intervals: intervals.clone(), joined, files }
+            ErasedBatch { key, intervals: intervals.clone(), joined, files }
         };
         tombstones.chunk_by(|(a, _), (b, _)| block(*a) == block(*b) && is_whole(*a)).map(batch).collect()
     }
 
-    fn join(&self, Batch { key, intervals, joined, files }: Batch, spec: &TableSpec) -> baton_segment::Result<Input> {
+    fn join(
+        &self,
+        ErasedBatch { key, intervals, joined, files }: ErasedBatch,
+        spec: &TableSpec,
+    ) -> baton_segment::Result<Input> {
         // Another query may have joined them since the look-up.
         let segment = match joined.clone().filter(|_| files.is_empty()).or_else(|| self.0.get(&key)) {
             Some(segment) => segment,
@@ -109,8 +114,8 @@ impl ErasedRowsCache {
 }
 
 /// The erased rows within `intervals` that are in `joined` and `files`.
-struct Batch {
-    key: Key,
+struct ErasedBatch {
+    key: ErasedRowsKey,
     intervals: Intervals,
     joined: Option<Segment>,
     files: Vec<Bytes>,
@@ -118,7 +123,7 @@ struct Batch {
 
 /// Rows to take out of a partial.
 pub(crate) struct ErasedRows {
-    batches: Vec<Batch>,
+    batches: Vec<ErasedBatch>,
     cache: Arc<ErasedRowsCache>,
     spec: Arc<TableSpec>,
     limits: Limits,
@@ -149,7 +154,7 @@ pub(crate) fn write_one(mut rows: Rows) -> baton_segment::Result<Segment> {
 }
 
 impl<'a> Reader<'a> {
-    fn erased_rows(&self, batches: Vec<Batch>) -> ErasedRows {
+    fn erased_rows(&self, batches: Vec<ErasedBatch>) -> ErasedRows {
         let (cache, spec) = (self.broker.erased_rows.clone(), self.table.spec.clone());
         ErasedRows { batches, cache, spec, limits: Limits::of(self.broker.node_bytes) }
     }
@@ -172,13 +177,13 @@ impl<'a> Reader<'a> {
             Err(QueryError::Missing(_) | QueryError::Invalid(_)) => return Ok(None),
             replies => replies?,
         };
-        let (effort, reserved, probation) =
-            (replies.bytes() + erased.effort(), self.reservation(), replies.probation.clone());
+        let (effort, reserved, pending_rechecks) =
+            (replies.bytes() + erased.effort(), self.reservation(), replies.pending_rechecks.clone());
         let subtract = move || {
             let total = replies.merge_into(None, &scan, &reserved)?;
             let Some(rest) = erased.subtract_from(total, &scan) else { return Ok(None) };
             let mut replies = Replies::of_partial(rest.encode());
-            replies.probation = probation;
+            replies.pending_rechecks = pending_rechecks;
             Ok(Some(replies))
         };
         self.work(effort, subtract).await

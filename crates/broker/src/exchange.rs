@@ -28,9 +28,9 @@ use tokio::{
 const MAX_ATTEMPTS: usize = 3;
 /// A node that is silent for this long while it has a segment in a group-by is given up. Starting again is dear, so this
 /// is longer than a hedge waits.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+const PARTICIPANT_TIMEOUT: Duration = Duration::from_millis(600);
 /// A node merges no partitions if another has this many times its runs, since fetching those would cost more than it helps.
-const FAR_LARGER: u64 = 4;
+const MAX_SIZE_RATIO: u64 = 4;
 /// A result that is sent a share at a time is made from about this many bytes of runs for each share.
 const SHARE_BYTES: u64 = 4 << 20;
 
@@ -55,12 +55,12 @@ pub(crate) struct KeptRuns {
     peer: Arc<Peer>,
     id: RunsId,
     bytes: u64,
-    _keeps_them: oneshot::Sender<()>,
+    _release_on_drop: oneshot::Sender<()>,
 }
 
 impl KeptRuns {
     pub fn claim(reader: &Reader, node: NodeId, peer: Arc<Peer>, id: RunsId, bytes: u64) -> Self {
-        let (_keeps_them, dropped) = oneshot::channel::<()>();
+        let (_release_on_drop, dropped) = oneshot::channel::<()>();
         let at_most = reader.timeout();
         let keep = reader.broker.peers.hold(&peer, KeepRuns { id, at_most }, at_most);
         reader.broker.env.start(async move {
@@ -71,7 +71,7 @@ impl KeptRuns {
                 _ = dropped => {}
             }
         });
-        Self { node, peer, id, bytes, _keeps_them }
+        Self { node, peer, id, bytes, _release_on_drop }
     }
 }
 
@@ -90,7 +90,7 @@ impl From<QueryError> for Failure {
 /// Divides partitions among nodes in proportion to the bytes of runs that each keeps, so that few bytes travel.
 fn assign(bytes: &BTreeMap<NodeId, u64>, partitions: Range<usize>) -> Vec<(NodeId, Range<usize>)> {
     let largest = bytes.values().copied().max().unwrap_or(0);
-    let chosen = || bytes.iter().filter(|(_, bytes)| **bytes >= largest / FAR_LARGER);
+    let chosen = || bytes.iter().filter(|(_, bytes)| **bytes >= largest / MAX_SIZE_RATIO);
     let total: u64 = chosen().map(|(_, bytes)| bytes).sum();
     let (mut assigned, mut start, mut so_far) = (Vec::new(), partitions.start, 0);
     for (&node, bytes) in chosen() {
@@ -118,7 +118,7 @@ impl GroupBy<'_> {
             let attempt = async { self.finish(&self.make_groups().await?, 0..PARTITIONS).await };
             match attempt.await {
                 Ok(rows) => return Ok(rows),
-                Err(failure) => self.may_start_again(failure, &mut attempts)?,
+                Err(failure) => self.check_restart(failure, &mut attempts)?,
             }
         }
     }
@@ -136,7 +136,7 @@ impl GroupBy<'_> {
                 Ok(()) => return Ok(()),
                 // A later stage can group by a sum of doubles, whose last bits, and so whose partition, may then differ.
                 Err(Failure::Lost(why)) if has_later_groups && unsent.start > 0 => return Err(lost(&why)),
-                Err(failure) => self.may_start_again(failure, &mut attempts)?,
+                Err(failure) => self.check_restart(failure, &mut attempts)?,
             }
         }
     }
@@ -155,7 +155,7 @@ impl GroupBy<'_> {
         Ok(())
     }
 
-    fn may_start_again(&self, failure: Failure, attempts: &mut usize) -> Result<(), QueryError> {
+    fn check_restart(&self, failure: Failure, attempts: &mut usize) -> Result<(), QueryError> {
         *attempts += 1;
         match failure {
             Failure::Query(error) => Err(error),
@@ -255,7 +255,7 @@ impl GroupBy<'_> {
         };
         let silence = |peer| {
             Box::pin(async move {
-                broker.peers.silence(peer, SILENCE_TIMEOUT).await;
+                broker.peers.until_silent(peer, PARTICIPANT_TIMEOUT).await;
                 Failure::Lost(format!("{}: it does not answer", peer.name))
             })
         };
@@ -272,7 +272,7 @@ impl GroupBy<'_> {
         let (catalog, peers, now) = (self.reader.catalog, &self.reader.broker.peers, Instant::now());
         let nodes = catalog.nodes.iter().filter(|(_, node)| matches!(node.role, Role::Server | Role::Ingester));
         let known = nodes.filter_map(|(&id, _)| Some((id, peers.get(catalog, id)?)));
-        known.min_by_key(|(_, peer)| peers.disfavour(peer, now)).ok_or_else(|| lost("no server is running"))
+        known.min_by_key(|(_, peer)| peers.health_penalty(peer, now)).ok_or_else(|| lost("no server is running"))
     }
 }
 

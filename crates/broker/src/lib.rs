@@ -11,7 +11,7 @@ mod exchange;
 mod gather;
 mod lease;
 mod memory;
-mod openings;
+mod miss_throttle;
 mod overload;
 mod peers;
 mod pinned;
@@ -54,7 +54,7 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use {gather::Reader, peers::Peers, pinned::Pinned, reuse::Windows, strategy::Strategy};
+use {gather::Reader, peers::Peers, pinned::Pinned, reuse::WindowCache, strategy::Strategy};
 
 pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use busy::BusyConfig;
@@ -197,14 +197,14 @@ pub struct AsOf {
 /// How long a query waits for the catalog, for example during an election.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A partial answer is planned again for as long as more goes missing, but not for ever.
-const PARTIAL_ROUNDS: usize = 8;
+const MAX_PARTIAL_ROUNDS: usize = 8;
 /// How long one broker waits for another to list or cancel queries.
 const OTHER_BROKER_TIMEOUT: Duration = Duration::from_secs(2);
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// The files of a load are copied to servers before its commit.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
 /// Checked in place. Such files come by the hundred, and a thread for each would keep megabytes of heap.
-const SMALL_UPLOAD: usize = 64 << 10;
+const SMALL_UPLOAD_SIZE: usize = 64 << 10;
 /// An upload takes up to this many times its size in memory while it is read and checked.
 pub const UPLOAD_COPIES: u64 = 2;
 
@@ -220,7 +220,7 @@ pub struct Broker {
     busy: busy::BusyTables,
     /// Scans the mirrors of tails.
     pool: Arc<Pool>,
-    windows: Windows,
+    windows: WindowCache,
     erased_rows: Arc<corrections::ErasedRowsCache>,
     merging: Arc<memory::MergeMemory>,
     quarantine: quarantine::Quarantine,
@@ -231,7 +231,7 @@ pub struct Broker {
     sieves: SieveSizes,
     running: Semaphore,
     quotas: quota::Quotas,
-    gate: overload::Gate,
+    admission: overload::AdmissionControl,
     shapes: shapes::Shapes,
     partitioning: Partitioning,
     tuning: TuningConfig,
@@ -259,7 +259,7 @@ impl Broker {
             rechecks: rechecks::Rechecks::new(env.clone(), transport.clone()),
             peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
-            windows: Windows::new(
+            windows: WindowCache::new(
                 config.cache_bytes,
                 config.background_refresh,
                 config.least_prefetched_step,
@@ -273,7 +273,7 @@ impl Broker {
             sieves: config.sieves,
             running: Semaphore::new(config.max_queries),
             partitioning: config.partitioning,
-            gate: overload::Gate::default(),
+            admission: overload::AdmissionControl::default(),
             shapes: shapes::Shapes::default(),
             tuning: config.tuning,
             query_log: tuning::QueryLog::new(&name, config.tuning.log_bytes, config.tuning.log_retention, env.random()),
@@ -401,7 +401,7 @@ impl Broker {
                         return Ok(Answer { value, missing, as_of: AsOf { now, catalog, tables }, stats: Some(stats) });
                     }
                     Err(QueryError::Missing(more) | QueryError::RowsGone(more))
-                        if options.allow_partial && round < PARTIAL_ROUNDS =>
+                        if options.allow_partial && round < MAX_PARTIAL_ROUNDS =>
                     {
                         missing.extend(more);
                     }
@@ -522,8 +522,8 @@ impl Broker {
 
 /// Whether checking the file and giving its rows draws is quick. Constant columns let a small file have many rows.
 fn is_small_upload(upload: &Bytes) -> bool {
-    let has_few_rows = |segment: Segment| segment.sections().iter().all(|section| section.rows() <= SMALL_UPLOAD);
-    upload.len() <= SMALL_UPLOAD && Segment::from_bytes(upload.clone()).ok().is_none_or(has_few_rows)
+    let has_few_rows = |segment: Segment| segment.sections().iter().all(|section| section.rows() <= SMALL_UPLOAD_SIZE);
+    upload.len() <= SMALL_UPLOAD_SIZE && Segment::from_bytes(upload.clone()).ok().is_none_or(has_few_rows)
 }
 
 /// Mixes the file into its key, so that a client that gives two files one key loses neither.

@@ -16,50 +16,51 @@ use tokio::time::{Instant, sleep};
 /// A read of more rows is heavy.
 pub(crate) const LIGHT_ROWS: u64 = 30_000_000;
 /// Longer than any failover, so that the loss of a node refuses nothing.
-const OVERDUE: Duration = Duration::from_secs(1);
-const MOST_LIGHT_OVERDUE: usize = 128;
-const MOST_HEAVY_OVERDUE: usize = 64;
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+const MAX_LIGHT_OVERDUE: usize = 128;
+const MAX_HEAVY_OVERDUE: usize = 64;
 /// Heavy reads are refused first: as soon as this many light ones suffer.
 const LIGHT_OVERDUE_THAT_STOP_HEAVY: usize = 32;
 /// A node's refusal turns away at most so many more, if they come within so long.
-const MOST_TURNED_AWAY: u32 = 32;
-const PAUSE: Duration = Duration::from_millis(100);
+const MAX_SHED_PER_REFUSAL: u32 = 32;
+const SHEDDING_PERIOD: Duration = Duration::from_millis(100);
 /// A refusal that is the first for so long turns away none. Each further one turns away about twice as many as the last.
-const CALM: Duration = Duration::from_millis(500);
+const SHEDDING_RESET_AFTER: Duration = Duration::from_millis(500);
 /// Each has eight times the rows of the one before.
-const SIZES: usize = u64::BITS.div_ceil(3) as usize;
+const SIZE_CLASSES: usize = u64::BITS.div_ceil(3) as usize;
 
 #[derive(Default)]
-pub(crate) struct Gate {
+pub(crate) struct AdmissionControl {
     /// For each [`rank`]: light ones, then heavy ones.
     overdue: [[AtomicUsize; 2]; 4],
-    pauses: [Mutex<Pause>; SIZES],
+    shedding: [Mutex<Shedding>; SIZE_CLASSES],
 }
 
 /// For the new reads of one size.
 #[derive(Default)]
-struct Pause {
+struct Shedding {
     refused_at: Option<Instant>,
     /// How many that refusal added to those `left` to turn away.
     added: u32,
     left: u32,
 }
 
-impl Pause {
+impl Shedding {
     fn is_within(&self, length: Duration) -> bool {
         self.refused_at.is_some_and(|at| at.elapsed() < length)
     }
 
     fn extend(&mut self) {
-        self.added = if self.is_within(CALM) { MOST_TURNED_AWAY.min(2 * self.added + 1) } else { 0 };
-        self.left = self.added.saturating_add(if self.is_within(PAUSE) { self.left } else { 0 });
+        self.added =
+            if self.is_within(SHEDDING_RESET_AFTER) { MAX_SHED_PER_REFUSAL.min(2 * self.added + 1) } else { 0 };
+        self.left = self.added.saturating_add(if self.is_within(SHEDDING_PERIOD) { self.left } else { 0 });
         self.refused_at = Some(Instant::now());
     }
 
-    fn turns_away(&mut self) -> bool {
-        let turns_away = self.left > 0 && self.is_within(PAUSE);
-        self.left -= u32::from(turns_away);
-        turns_away
+    fn should_shed(&mut self) -> bool {
+        let should_shed = self.left > 0 && self.is_within(SHEDDING_PERIOD);
+        self.left -= u32::from(should_shed);
+        should_shed
     }
 }
 
@@ -73,15 +74,15 @@ fn rank(priority: Priority) -> usize {
     }
 }
 
-struct Counted<'a>(&'a AtomicUsize);
+struct OverdueGuard<'a>(&'a AtomicUsize);
 
-impl Drop for Counted<'_> {
+impl Drop for OverdueGuard<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
     }
 }
 
-impl Gate {
+impl AdmissionControl {
     /// Runs `read`, or refuses it at once.
     pub async fn admit<T>(
         &self,
@@ -90,24 +91,24 @@ impl Gate {
         read: impl Future<Output = Result<T, QueryError>>,
     ) -> Result<T, QueryError> {
         let (rank, heavy) = (rank(priority), rows > LIGHT_ROWS);
-        let pause = &self.pauses[rows.max(1).ilog2() as usize / 3];
-        let is_paused = priority == Priority::New && pause.lock().turns_away();
-        if is_paused || priority != Priority::Continued && self.is_behind(rank, heavy) {
+        let shedding = &self.shedding[rows.max(1).ilog2() as usize / 3];
+        let is_shed = priority == Priority::New && shedding.lock().should_shed();
+        if is_shed || priority != Priority::Continued && self.is_behind(rank, heavy) {
             return Err(QueryError::Overloaded("the cluster is behind with the queries that it has; try again".into()));
         }
         let mut read = std::pin::pin!(read);
         let outcome = tokio::select! {
             biased;
             done = &mut read => done,
-            () = sleep(OVERDUE) => {
+            () = sleep(OVERDUE_AFTER) => {
                 let count = &self.overdue[rank][usize::from(heavy)];
                 count.fetch_add(1, Relaxed);
-                let _until_done = Counted(count);
+                let _until_done = OverdueGuard(count);
                 read.await
             }
         };
         if priority == Priority::New && matches!(outcome, Err(QueryError::Overloaded(_))) {
-            pause.lock().extend();
+            shedding.lock().extend();
         }
         outcome
     }
@@ -116,8 +117,8 @@ impl Gate {
     fn is_behind(&self, rank: usize, heavy: bool) -> bool {
         let overdue = |weight: usize| self.overdue[..=rank].iter().map(|it| it[weight].load(Relaxed)).sum::<usize>();
         match heavy {
-            true => overdue(0) >= LIGHT_OVERDUE_THAT_STOP_HEAVY || overdue(1) >= MOST_HEAVY_OVERDUE,
-            false => overdue(0) >= MOST_LIGHT_OVERDUE,
+            true => overdue(0) >= LIGHT_OVERDUE_THAT_STOP_HEAVY || overdue(1) >= MAX_HEAVY_OVERDUE,
+            false => overdue(0) >= MAX_LIGHT_OVERDUE,
         }
     }
 }
@@ -133,16 +134,16 @@ mod tests {
     const HEAVY: u64 = LIGHT_ROWS + 1;
 
     /// A light and a heavy refresh, a light foreseen read, a light and a heavy new one, and a further pass.
-    async fn admitted(gate: &Gate) -> String {
+    async fn admitted(admission: &AdmissionControl) -> String {
         let reads =
             [(Refresh, LIGHT), (Refresh, HEAVY), (Foreseen, LIGHT), (New, LIGHT), (New, HEAVY), (Continued, HEAVY)];
-        let outcomes = join_all(reads.map(|(priority, rows)| gate.admit(priority, rows, async { Ok(()) }))).await;
+        let outcomes = join_all(reads.map(|(priority, rows)| admission.admit(priority, rows, async { Ok(()) }))).await;
         outcomes.iter().map(|it| if it.is_ok() { '+' } else { '-' }).collect()
     }
 
     #[tokio::test(start_paused = true)]
     async fn heavy_reads_go_first_refreshes_last_and_all_is_admitted_again_at_once() {
-        let gate = Gate::default();
+        let admission = AdmissionControl::default();
         for (priority, rows, count, expected) in [
             (New, HEAVY, 500, "++++-+"),
             (New, LIGHT, 40, "++++-+"),
@@ -151,45 +152,45 @@ mod tests {
             (Refresh, HEAVY, 500, "+-++-+"),
             (Refresh, LIGHT, 200, "-----+"),
         ] {
-            let stuck = join_all((0..count).map(|_| gate.admit::<()>(priority, rows, pending())));
+            let stuck = join_all((0..count).map(|_| admission.admit::<()>(priority, rows, pending())));
             let probe = async {
-                sleep(2 * OVERDUE).await;
-                admitted(&gate).await
+                sleep(2 * OVERDUE_AFTER).await;
+                admitted(&admission).await
             };
-            assert_eq!(tokio::join!(timeout(3 * OVERDUE, stuck), probe).1, expected);
-            assert_eq!(admitted(&gate).await, "++++++");
+            assert_eq!(tokio::join!(timeout(3 * OVERDUE_AFTER, stuck), probe).1, expected);
+            assert_eq!(admitted(&admission).await, "++++++");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_dashboard_is_refused_only_because_of_dashboards() {
-        let gate = Gate::default();
+        let admission = AdmissionControl::default();
         for (priority, is_admitted) in [(New, true), (Foreseen, true), (Dashboard, false)] {
-            let stuck = join_all((0..500).map(|_| gate.admit::<()>(priority, LIGHT, pending())));
+            let stuck = join_all((0..500).map(|_| admission.admit::<()>(priority, LIGHT, pending())));
             let probe = async {
-                sleep(2 * OVERDUE).await;
-                gate.admit(Dashboard, HEAVY, async { Ok(()) }).await.is_ok()
+                sleep(2 * OVERDUE_AFTER).await;
+                admission.admit(Dashboard, HEAVY, async { Ok(()) }).await.is_ok()
             };
-            assert_eq!(tokio::join!(timeout(3 * OVERDUE, stuck), probe).1, is_admitted, "{priority:?}");
+            assert_eq!(tokio::join!(timeout(3 * OVERDUE_AFTER, stuck), probe).1, is_admitted, "{priority:?}");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn repeated_refusals_by_nodes_pause_only_new_reads_of_their_size() {
-        let gate = Gate::default();
-        let refuse = |rows| gate.admit::<()>(New, rows, async { Err(QueryError::Overloaded(String::new())) });
+        let admission = AdmissionControl::default();
+        let refuse = |rows| admission.admit::<()>(New, rows, async { Err(QueryError::Overloaded(String::new())) });
         for (rows, paused) in [(HEAVY, "++++-+"), (LIGHT, "+++-++"), (HEAVY, "++++-+")] {
             for expected in [0, 1, 3, 7, 15, 31, 32, 32] {
                 _ = refuse(rows).await;
                 for _ in 0..expected {
-                    assert_eq!(admitted(&gate).await, paused);
+                    assert_eq!(admitted(&admission).await, paused);
                 }
-                assert_eq!(admitted(&gate).await, "++++++");
+                assert_eq!(admitted(&admission).await, "++++++");
             }
             _ = refuse(rows).await;
-            sleep(PAUSE).await;
-            assert_eq!(admitted(&gate).await, "++++++");
-            sleep(CALM).await;
+            sleep(SHEDDING_PERIOD).await;
+            assert_eq!(admitted(&admission).await, "++++++");
+            sleep(SHEDDING_RESET_AFTER).await;
         }
     }
 }

@@ -17,26 +17,26 @@ use tokio::time::{Instant, sleep};
 
 /// A node that leaves a ping unanswered for this long is asked last. It is far above a round trip, and far enough below
 /// the dashboards' limit during faults to ask another.
-pub(crate) const SILENCE: Duration = Duration::from_millis(60);
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(60);
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 const PING_PAUSE: Duration = Duration::from_millis(100);
 /// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.
-const SHUN: Duration = Duration::from_millis(250);
-const LONGEST_SHUN: Duration = Duration::from_secs(16);
+const FIRST_SLOW_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_SLOW_BACKOFF: Duration = Duration::from_secs(16);
 /// A server that has failed to read a file through, or been slow to, is the last to be asked to for this long.
-const POOR_READER: Duration = Duration::from_secs(30);
+const READ_THROUGH_BACKOFF: Duration = Duration::from_secs(30);
 /// One hedge is earned by this many requests of about its size, so hedges add at most 4%, and large requests cannot
 /// use up those that dashboards need.
-const HEDGE_PRICE: u32 = 25;
+const REQUESTS_PER_HEDGE: u32 = 25;
 /// For each size of request: its most rows, and how many hedges can be saved up.
-const SIZES: [(u64, u32); 4] = [(1 << 19, 400), (1 << 22, 100), (1 << 25, 25), (u64::MAX, 5)];
+const HEDGE_SIZE_CLASSES: [(u64, u32); 4] = [(1 << 19, 400), (1 << 22, 100), (1 << 25, 25), (u64::MAX, 5)];
 
 pub(crate) struct Peers {
     env: Arc<dyn Env>,
     transport: Arc<dyn Transport>,
     /// Bounded by the nodes that the catalog has ever had.
     known: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
-    hedge_credits: [AtomicU32; SIZES.len()],
+    hedge_credits: [AtomicU32; HEDGE_SIZE_CLASSES.len()],
 }
 
 pub(crate) struct Peer {
@@ -53,13 +53,13 @@ struct Health {
     unanswered_since: Option<Instant>,
     failed: bool,
     next_ping: Option<Instant>,
-    shunned: Option<(Instant, Duration)>,
-    read_poorly_at: Option<Instant>,
+    slow_backoff: Option<(Instant, Duration)>,
+    bad_read_through_at: Option<Instant>,
 }
 
 impl Peers {
     pub fn new(env: Arc<dyn Env>, transport: Arc<dyn Transport>) -> Self {
-        let hedge_credits = SIZES.map(|(_, saved)| AtomicU32::new(saved * HEDGE_PRICE));
+        let hedge_credits = HEDGE_SIZE_CLASSES.map(|(_, saved)| AtomicU32::new(saved * REQUESTS_PER_HEDGE));
         Self { env, transport, known: RwLock::default(), hedge_credits }
     }
 
@@ -91,7 +91,7 @@ impl Peers {
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.health.lock().failed = true;
         } else {
-            peer.heard();
+            peer.note_reply();
         }
         reply
     }
@@ -108,10 +108,10 @@ impl Peers {
     }
 
     /// 0 for a healthy node, more for a worse one. Pings those that are out of favour, so that they can come back.
-    pub fn disfavour(&self, peer: &Arc<Peer>, now: Instant) -> u8 {
+    pub fn health_penalty(&self, peer: &Arc<Peer>, now: Instant) -> u8 {
         let health = peer.health.lock();
-        let gone = health.failed || health.unanswered_since.is_some_and(|since| now >= since + SILENCE);
-        let slow = health.shunned.is_some_and(|(since, length)| now < since + length);
+        let gone = health.failed || health.unanswered_since.is_some_and(|since| now >= since + SILENCE_TIMEOUT);
+        let slow = health.slow_backoff.is_some_and(|(since, length)| now < since + length);
         drop(health);
         if gone {
             self.ping(peer, now);
@@ -130,7 +130,7 @@ impl Peers {
         self.env.start(async move {
             let pause = match transport.call(&peer.address, Ping, PING_TIMEOUT).await {
                 Ok(()) => {
-                    peer.heard();
+                    peer.note_reply();
                     Duration::ZERO
                 }
                 Err(_) => PING_PAUSE,
@@ -140,7 +140,7 @@ impl Peers {
     }
 
     /// Returns once the node has been silent for `limit`. While it works on a request and answers pings, never.
-    pub async fn silence(&self, peer: &Arc<Peer>, limit: Duration) {
+    pub async fn until_silent(&self, peer: &Arc<Peer>, limit: Duration) {
         loop {
             sleep(limit / 2).await;
             let now = Instant::now();
@@ -153,8 +153,8 @@ impl Peers {
 
     /// With its limit.
     fn hedge_credit(&self, rows: u64) -> (&AtomicU32, u32) {
-        let size = SIZES.partition_point(|(most, _)| *most < rows);
-        (&self.hedge_credits[size], SIZES[size].1 * HEDGE_PRICE)
+        let size = HEDGE_SIZE_CLASSES.partition_point(|(most, _)| *most < rows);
+        (&self.hedge_credits[size], HEDGE_SIZE_CLASSES[size].1 * REQUESTS_PER_HEDGE)
     }
 
     pub fn earn_hedge(&self, rows: u64) {
@@ -165,7 +165,7 @@ impl Peers {
     }
 
     pub fn spend_hedge(&self, rows: u64) -> bool {
-        let spend = |credit: u32| credit.checked_sub(HEDGE_PRICE);
+        let spend = |credit: u32| credit.checked_sub(REQUESTS_PER_HEDGE);
         self.hedge_credit(rows).0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok()
     }
 }
@@ -191,7 +191,7 @@ impl Peer {
         self.outstanding.load(Ordering::Relaxed)
     }
 
-    fn heard(&self) {
+    fn note_reply(&self) {
         let mut health = self.health.lock();
         (health.unanswered_since, health.failed) = (None, false);
     }
@@ -201,20 +201,20 @@ impl Peer {
         self.health.lock().failed
     }
 
-    pub fn read_poorly(&self) {
-        self.health.lock().read_poorly_at = Some(Instant::now());
+    pub fn note_bad_read_through(&self) {
+        self.health.lock().bad_read_through_at = Some(Instant::now());
     }
 
-    pub fn is_poor_reader(&self) -> bool {
-        self.health.lock().read_poorly_at.is_some_and(|at| at.elapsed() < POOR_READER)
+    pub fn had_bad_read_through(&self) -> bool {
+        self.health.lock().bad_read_through_at.is_some_and(|at| at.elapsed() < READ_THROUGH_BACKOFF)
     }
 
-    pub fn overtaken(&self) {
+    pub fn note_lost_to_hedge(&self) {
         let (now, mut health) = (Instant::now(), self.health.lock());
-        health.shunned = Some(match health.shunned {
+        health.slow_backoff = Some(match health.slow_backoff {
             Some(current @ (since, length)) if now < since + length => current,
-            Some((since, length)) if now < since + 4 * length => (now, LONGEST_SHUN.min(2 * length)),
-            _ => (now, SHUN),
+            Some((since, length)) if now < since + 4 * length => (now, MAX_SLOW_BACKOFF.min(2 * length)),
+            _ => (now, FIRST_SLOW_BACKOFF),
         });
     }
 }

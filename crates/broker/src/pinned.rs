@@ -28,13 +28,13 @@ use tokio::sync::mpsc::Sender;
 const QUICK_STAGE_NANOS: usize = 500_000;
 
 /// An estimate's default budget with one server. Errors depend on the rows that are read, however small the cluster.
-const LEAST_ROW_BUDGET: u64 = 20_000_000;
+const MIN_ROW_BUDGET: u64 = 20_000_000;
 /// Each further server adds so many rows, up to the full budget at 121 servers.
 const ROWS_PER_SERVER: u64 = 250_000;
 const FULL_ROW_BUDGET: u64 = 50_000_000;
 
 fn default_row_budget(servers: usize) -> u64 {
-    (LEAST_ROW_BUDGET + ROWS_PER_SERVER * servers.saturating_sub(1) as u64).min(FULL_ROW_BUDGET)
+    (MIN_ROW_BUDGET + ROWS_PER_SERVER * servers.saturating_sub(1) as u64).min(FULL_ROW_BUDGET)
 }
 
 /// The pilots that a query has run, with their counts. They outlast a round, so that a partial answer reads the same sample.

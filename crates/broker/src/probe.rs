@@ -27,10 +27,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A search that was refused as overload is sent again after this, since rewriting the table would add far more load.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
 /// At most this many files are asked whether they hold a match, which bounds the size of the deletion's tombstone.
-const MOST_FILES_ASKED: usize = 4_096;
+const MAX_FILES_ASKED: usize = 4_096;
 const FILES_ASKED_AT_ONCE: usize = 8;
 /// A deletion with more matches than this carries no corrections. So many rows would hardly fit [`Corrections::MAX_BYTES`].
-const MOST_CORRECTED_ROWS: u64 = 32_768;
+const MAX_CORRECTED_ROWS: u64 = 32_768;
 
 /// The search of one version of one table.
 struct Search<'a> {
@@ -115,7 +115,7 @@ impl<'a> Search<'a> {
         let scan = Arc::new(Scan::count(filter.clone()));
         let near = self.table.timeline.descendants(None, times.hull()).into_iter().map(Arc::as_ref);
         let files: Vec<_> = near.filter(|segment| !segment.is_summary() && segment.file.spans.meets(times)).collect();
-        let asks: Vec<_> = files.iter().take(MOST_FILES_ASKED).map(|segment| self.count_in(&scan, segment)).collect();
+        let asks: Vec<_> = files.iter().take(MAX_FILES_ASKED).map(|segment| self.count_in(&scan, segment)).collect();
         let answers: Vec<_> = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE).collect().await;
         files.into_iter().zip(answers.into_iter().chain(std::iter::repeat(None))).collect()
     }
@@ -136,10 +136,10 @@ impl<'a> Search<'a> {
         counted: &[(&'a SegmentEntry, Option<u64>)],
     ) -> Option<Corrections> {
         let matches = counted.iter().map(|(_, matches)| *matches).sum::<Option<u64>>()?;
-        let columns = self.table.columns_to_correct().filter(|_| matches <= MOST_CORRECTED_ROWS)?;
+        let columns = self.table.columns_to_correct().filter(|_| matches <= MAX_CORRECTED_ROWS)?;
         let output = Output::Rows(columns.iter().cloned().map(Expr::Column).collect());
         // The tails' matches have not been counted.
-        let top = Some(Top { order: Vec::new(), limit: Some(MOST_CORRECTED_ROWS + 1) });
+        let top = Some(Top { order: Vec::new(), limit: Some(MAX_CORRECTED_ROWS + 1) });
         let scan = Arc::new(Scan { filter: filter.clone(), output, top, sieve: None });
 
         let wanted = times.intersect(&self.table.kept().into());
@@ -155,7 +155,7 @@ impl<'a> Search<'a> {
         let mut answers = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE);
         let (mut found, mut moments, mut bytes) = (Vec::new(), Vec::<Millis>::new(), 0);
         while let Some(answer) = answers.next().await {
-            let (segment, rows) = answer.filter(|(_, rows)| rows.num_rows() as u64 <= MOST_CORRECTED_ROWS)?;
+            let (segment, rows) = answer.filter(|(_, rows)| rows.num_rows() as u64 <= MAX_CORRECTED_ROWS)?;
             if rows.num_rows() > 0 {
                 moments.extend(rows.column(0).as_primitive::<TimestampMillisecondType>().values());
                 let columns = columns.clone();

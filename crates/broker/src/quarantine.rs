@@ -10,9 +10,9 @@ use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 /// The first time it may well be chance. Each further time doubles how long the scan is refused.
-const FIRST_TERM: Duration = Duration::from_secs(5);
+const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
 /// The longest term, and also how long a scan is remembered after its term has ended.
-const LONGEST_TERM: Duration = Duration::from_secs(3_600);
+const MAX_QUARANTINE: Duration = Duration::from_secs(3_600);
 
 /// By the hash of the scan: until when it is refused, and for how long that was.
 #[derive(Default)]
@@ -37,11 +37,11 @@ impl Quarantine {
     /// Returns the error for the query that found out.
     pub fn add(&self, scan: u64) -> QueryError {
         let (mut scans, now) = (self.0.write(), Instant::now());
-        scans.retain(|_, (until, _)| now < *until + LONGEST_TERM);
+        scans.retain(|_, (until, _)| now < *until + MAX_QUARANTINE);
         let term = match scans.get(&scan) {
             Some((until, _)) if now < *until => return refusal(*until - now),
-            Some((_, last)) => LONGEST_TERM.min(2 * *last),
-            None => FIRST_TERM,
+            Some((_, last)) => MAX_QUARANTINE.min(2 * *last),
+            None => FIRST_QUARANTINE,
         };
         scans.insert(scan, (now + term, term));
         metrics::counter!("baton_broker_quarantined_scans_total").increment(1);
@@ -57,7 +57,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_the_scan_itself_is_refused_and_for_longer_each_time() {
         let quarantine = Quarantine::default();
-        for term in [FIRST_TERM, 2 * FIRST_TERM, 4 * FIRST_TERM] {
+        for term in [FIRST_QUARANTINE, 2 * FIRST_QUARANTINE, 4 * FIRST_QUARANTINE] {
             // Several queries may find out together.
             _ = [quarantine.add(1), quarantine.add(1)];
             sleep(term - Duration::from_secs(1)).await;

@@ -17,13 +17,13 @@ use std::{
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whether one recheck found the bytes intact. It is empty until that is known.
-type Outcome = Arc<OnceLock<bool>>;
+type RecheckResult = Arc<OnceLock<bool>>;
 
 /// The rechecks that a partial depends on, less some that have confirmed it already.
 #[derive(Clone, Default)]
-pub(crate) struct Probation(Vec<Outcome>);
+pub(crate) struct PendingRechecks(Vec<RecheckResult>);
 
-impl Probation {
+impl PendingRechecks {
     /// For the sum of two partials.
     pub fn with(mut self, other: &Self) -> Self {
         self.forget_confirmed();
@@ -49,7 +49,7 @@ pub(crate) struct Rechecks {
     env: Arc<dyn Env>,
     transport: Arc<dyn Transport>,
     /// Series are random, so the ids of different servers differ.
-    awaited: Arc<Mutex<BTreeMap<RecheckId, Outcome>>>,
+    awaited: Arc<Mutex<BTreeMap<RecheckId, RecheckResult>>>,
 }
 
 impl Rechecks {
@@ -58,11 +58,11 @@ impl Rechecks {
     }
 
     /// The probation of a reply that came from the node at `address`, and named this recheck.
-    pub fn probation(&self, address: &str, recheck: Option<RecheckId>) -> Probation {
-        let Some(id) = recheck else { return Probation::default() };
+    pub fn pending_rechecks(&self, address: &str, recheck: Option<RecheckId>) -> PendingRechecks {
+        let Some(id) = recheck else { return PendingRechecks::default() };
         let outcome = match self.awaited.lock().entry(id) {
-            Entry::Occupied(known) => return Probation(vec![known.get().clone()]),
-            Entry::Vacant(new) => new.insert(Outcome::default()).clone(),
+            Entry::Occupied(known) => return PendingRechecks(vec![known.get().clone()]),
+            Entry::Vacant(new) => new.insert(RecheckResult::default()).clone(),
         };
         let (transport, awaited, address) = (self.transport.clone(), self.awaited.clone(), address.to_owned());
         self.env.start(async move {
@@ -70,7 +70,7 @@ impl Rechecks {
             metrics::counter!("baton_broker_unconfirmed_rechecks_total").increment((!is_intact).into());
             awaited.lock().remove(&id).map(|outcome| outcome.set(is_intact));
         });
-        Probation(vec![outcome])
+        PendingRechecks(vec![outcome])
     }
 }
 

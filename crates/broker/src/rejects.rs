@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 
 /// One query reads about this many files at most. The tables that have any share them equally.
-const MOST_FILES: usize = 2_000;
+const MAX_FILES: usize = 2_000;
 const FILES_AT_ONCE: usize = 128;
 /// A file is in memory as it was fetched, as events, and as rows of the answer.
 const COPIES: usize = 4;
@@ -19,7 +19,7 @@ pub(crate) type Rejects = BTreeMap<TableId, Vec<Reject>>;
 /// Adds to `memory` what they take.
 pub(crate) async fn read(broker: &Broker, catalog: &Catalog, memory: &mut Reservation) -> Result<Rejects, QueryError> {
     let tables = || catalog.tables.values().filter(|table| !table.rejects.is_empty());
-    let share = MOST_FILES.div_ceil(tables().count().max(1));
+    let share = MAX_FILES.div_ceil(tables().count().max(1));
     let mut files = Vec::new();
     for table in tables() {
         files.extend(table.rejects.iter().rev().take(share).map(|kept| (table.id, kept)));

@@ -79,7 +79,7 @@ impl Broker {
         let schemas = schemas.map_err(|error| CallError::Failed(error.to_string()))?;
 
         let accepted_from = table.expiry.visible_from;
-        let mut batch = Batch { spec, schemas, accepted_from, waiting, tally: Tally::default() };
+        let mut batch = ReplayBatch { spec, schemas, accepted_from, waiting, tally: Tally::default() };
         let (mut files, mut rows) = (0, 0);
         while !batch.waiting.is_empty() {
             let uploads;
@@ -105,7 +105,7 @@ impl Broker {
 }
 
 /// Records on their way to rows.
-struct Batch {
+struct ReplayBatch {
     spec: Arc<TableSpec>,
     schemas: Schemas,
     /// Rows with an earlier time are too old.
@@ -123,7 +123,7 @@ struct Tally {
     reason: Option<String>,
 }
 
-impl Batch {
+impl ReplayBatch {
     /// Takes at least one waiting record, and more until their rows have `most_bytes`. Gives the files of those rows.
     fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Bytes>, Refusal> {
         let invalid = |error: &dyn std::error::Error| Refusal::Invalid(error.to_string());

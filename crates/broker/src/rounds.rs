@@ -51,15 +51,15 @@ where
 }
 
 #[derive(Clone)]
-enum Source<'a> {
-    SegmentEntry(PlannedSegment<'a>),
+enum SlicePiece<'a> {
+    Segment(PlannedSegment<'a>),
     Tail(TailPiece),
 }
 
 /// A piece of the plan, or a stretch of its time.
 #[derive(Clone)]
 struct Slice<'a> {
-    source: Source<'a>,
+    source: SlicePiece<'a>,
     /// The time that its files have rows in. It only guides where the slice is cut.
     spans: Intervals,
     /// An estimate. It is at least 1, so that halving the rows of a round makes it smaller.
@@ -69,19 +69,19 @@ struct Slice<'a> {
 impl<'a> Slice<'a> {
     fn of_segment(planned: PlannedSegment<'a>) -> Self {
         let rows = planned.summary().map_or(planned.segment.rows(), |section| section.rows).max(1);
-        Self { spans: planned.segment.file.spans.clone(), rows, source: Source::SegmentEntry(planned) }
+        Self { spans: planned.segment.file.spans.clone(), rows, source: SlicePiece::Segment(planned) }
     }
 
     fn of_tail(tail: TailPiece, table: &Table) -> Self {
         let spans = table.tail_files(&tail).flat_map(|(_, spans)| spans.iter()).collect();
         let rows = table.tails[tail.partition.0 as usize].rows_in(&tail.offsets).max(1);
-        Self { spans, rows, source: Source::Tail(tail) }
+        Self { spans, rows, source: SlicePiece::Tail(tail) }
     }
 
     fn intervals(&mut self) -> &mut Intervals {
         match &mut self.source {
-            Source::SegmentEntry(planned) => &mut planned.piece.intervals,
-            Source::Tail(tail) => &mut tail.intervals,
+            SlicePiece::Segment(planned) => &mut planned.piece.intervals,
+            SlicePiece::Tail(tail) => &mut tail.intervals,
         }
     }
 
@@ -133,7 +133,7 @@ pub(crate) struct Rounds<'a> {
     options: QueryOptions,
     lease: &'a Lease,
     /// The plan without its pieces.
-    blank: ScanPlan<'a>,
+    empty_plan: ScanPlan<'a>,
     /// The next is the last.
     pending: Vec<Slice<'a>>,
     pub trace: Mutex<Trace>,
@@ -142,12 +142,12 @@ pub(crate) struct Rounds<'a> {
 impl<'a> Rounds<'a> {
     pub fn new(reader: &Reader<'a>, intervals: &Intervals, options: QueryOptions, lease: &'a Lease) -> Self {
         let Reader { broker, table, scan, .. } = *reader;
-        let mut blank = reader.plan(intervals);
-        let mut pending: Vec<_> = std::mem::take(&mut blank.segments).into_iter().map(Slice::of_segment).collect();
-        pending.extend(std::mem::take(&mut blank.tails).into_iter().map(|tail| Slice::of_tail(tail, table)));
+        let mut empty_plan = reader.plan(intervals);
+        let mut pending: Vec<_> = std::mem::take(&mut empty_plan.segments).into_iter().map(Slice::of_segment).collect();
+        pending.extend(std::mem::take(&mut empty_plan.tails).into_iter().map(|tail| Slice::of_tail(tail, table)));
         pending.reverse();
         lease.note_planned(rows(&pending));
-        Self { broker, table, scan, options, lease, blank, pending, trace: Mutex::default() }
+        Self { broker, table, scan, options, lease, empty_plan, pending, trace: Mutex::default() }
     }
 
     /// The scan's whole result.
@@ -218,11 +218,11 @@ impl<'a> Rounds<'a> {
 
     /// The partial of one round, and the memory that was reserved for it.
     async fn read(&self, round: &[Slice<'a>]) -> Result<(Partial, OwnedReservation), QueryError> {
-        let mut plan = self.blank.clone();
+        let mut plan = self.empty_plan.clone();
         for slice in round {
             match slice.source.clone() {
-                Source::SegmentEntry(planned) => plan.segments.push(planned),
-                Source::Tail(tail) => plan.tails.push(tail),
+                SlicePiece::Segment(planned) => plan.segments.push(planned),
+                SlicePiece::Tail(tail) => plan.tails.push(tail),
             }
         }
         // The rows are those of the pinned version, but the nodes to ask may have joined or moved since.

@@ -12,7 +12,7 @@ use std::{
 };
 
 /// How many servers are asked to read a file through before it counts as missing. A whole zone may be unable to.
-const READ_THROUGHS: u8 = 8;
+const MAX_READ_THROUGHS: u8 = 8;
 /// A node is given this many rows of a scan before its pieces go to their other holders. Below that, fewer and larger
 /// partials cost less than more parallelism gains.
 const ROWS_BEFORE_SPREADING: u64 = 400_000_000;
@@ -35,11 +35,11 @@ pub(crate) struct SubRequest<'a> {
     holders: SmallVec<[NodeId; 4]>,
     first_is_fresher: bool,
     /// The nodes that gave no reply or could not read it through.
-    hopeless: SmallVec<[NodeId; 2]>,
+    excluded: SmallVec<[NodeId; 2]>,
     read_throughs: u8,
     pub last_failure: Option<Arc<str>>,
     /// Whether a node has gone while it had this piece. See [`crate::quarantine`].
-    pub outlived_a_node: bool,
+    pub was_on_failed_node: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +55,7 @@ fn share(rows: u64, spans: &Intervals, wanted: &Intervals) -> u64 {
 
 impl<'a> SubRequest<'a> {
     fn new(piece: Piece, spans: Option<&'a Intervals>, rows: u64, holders: SmallVec<[NodeId; 4]>) -> Self {
-        let (hopeless, last_failure) = (SmallVec::new(), None);
+        let (excluded, last_failure) = (SmallVec::new(), None);
         Self {
             piece,
             segment: None,
@@ -63,10 +63,10 @@ impl<'a> SubRequest<'a> {
             rows,
             holders,
             first_is_fresher: false,
-            hopeless,
+            excluded,
             read_throughs: 0,
             last_failure,
-            outlived_a_node: false,
+            was_on_failed_node: false,
         }
     }
 
@@ -99,7 +99,7 @@ impl<'a> SubRequest<'a> {
     pub fn of_tail_file(piece: SegmentPiece, spans: &'a Intervals, tail: &Self) -> Self {
         Self {
             last_failure: tail.last_failure.clone(),
-            outlived_a_node: tail.outlived_a_node,
+            was_on_failed_node: tail.was_on_failed_node,
             ..Self::new(Piece::File(piece), Some(spans), 0, SmallVec::new())
         }
     }
@@ -113,7 +113,7 @@ impl<'a> SubRequest<'a> {
     }
 
     pub fn may_read_through(&self, server: NodeId) -> bool {
-        self.read_throughs < READ_THROUGHS && !self.hopeless.contains(&server)
+        self.read_throughs < MAX_READ_THROUGHS && !self.excluded.contains(&server)
     }
 
     pub fn has_other_holder(&self) -> bool {
@@ -126,37 +126,37 @@ impl<'a> SubRequest<'a> {
         self.holders.retain(|holder| *holder != target.node);
         self.read_throughs += u8::from(target.read_through);
         if target.read_through || !replied {
-            self.hopeless.push(target.node);
+            self.excluded.push(target.node);
         }
         Self { last_failure: Some(why), ..self }
     }
 }
 
-/// Divides sub-requests among nodes. `disfavour` is `None` for a node that does not exist, and 2 or more for one that seems
+/// Divides sub-requests among nodes. `health_penalty` is `None` for a node that does not exist, and 2 or more for one that seems
 /// gone. The same `affinity` prefers the same nodes, which keeps a dashboard's requests few and their data warm.
 /// `servers` says of each whether it is likely to fail at a read-through. Also returns the sub-requests for which nobody is left.
 pub(crate) fn route<'a>(
     sub_requests: Vec<SubRequest<'a>>,
     affinity: u64,
-    mut disfavour: impl FnMut(NodeId) -> Option<u8>,
+    mut health_penalty: impl FnMut(NodeId) -> Option<u8>,
     servers: impl Fn() -> Vec<(NodeId, bool)>,
 ) -> (BTreeMap<Target, Vec<SubRequest<'a>>>, Vec<SubRequest<'a>>) {
-    let (mut routed, mut stranded) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    let (mut routed, mut unroutable) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     let mut nodes: BTreeMap<NodeId, (Option<u8>, u64)> = BTreeMap::new();
     let servers = std::cell::LazyCell::new(servers);
     for sub_request in sub_requests {
-        let mut state = |node| *nodes.entry(node).or_insert_with(|| (disfavour(node), 0));
+        let mut state = |node| *nodes.entry(node).or_insert_with(|| (health_penalty(node), 0));
         let holders = sub_request.holders.iter().enumerate().filter_map(|(position, &node)| {
-            let (disfavour, rows) = state(node);
+            let (health_penalty, rows) = state(node);
             let staler = sub_request.first_is_fresher && position > 0;
-            Some(((disfavour?, staler, rows / ROWS_BEFORE_SPREADING, mix((affinity, node))), node))
+            Some(((health_penalty?, staler, rows / ROWS_BEFORE_SPREADING, stable_hash((affinity, node))), node))
         });
         let target = holders.min().map(|(_, node)| Target { node, read_through: false }).or_else(|| {
             let Piece::File(piece) = &sub_request.piece else { return None };
             // Every broker sends a file to the same server, which then fetches it once.
             let left = servers.iter().filter(|it| sub_request.may_read_through(it.0));
             let ranked = left.filter_map(|&(node, failed)| {
-                Some((state(node).0? + 2 * u8::from(failed), mix((piece.file.id, node)), node))
+                Some((state(node).0? + 2 * u8::from(failed), stable_hash((piece.file.id, node)), node))
             });
             ranked.min().map(|(.., node)| Target { node, read_through: true })
         });
@@ -165,10 +165,10 @@ pub(crate) fn route<'a>(
                 nodes.entry(target.node).and_modify(|(_, rows)| *rows += sub_request.rows);
                 routed.entry(target).or_default().push(sub_request);
             }
-            None => stranded.push(sub_request),
+            None => unroutable.push(sub_request),
         }
     }
-    (routed, stranded)
+    (routed, unroutable)
 }
 
 /// Gives each stripe's sub-requests to one of its servers, or to a few if they are large. `load` is `None` for a server that
@@ -190,7 +190,8 @@ pub(crate) fn route_by_stripe<'a>(
             continue;
         };
         if current.get(&stripe).is_none_or(|(_, rows)| *rows >= ROWS_BEFORE_SPREADING_IN_A_STRIPE) {
-            let (before, after) = servers.split_at(mix((affinity, routed.len())) as usize % servers.len().max(1));
+            let (before, after) =
+                servers.split_at(stable_hash((affinity, routed.len())) as usize % servers.len().max(1));
             let targets = after.iter().chain(before).map(|&node| Target { node, read_through: false });
             let unused = targets.filter(|it| !routed.contains_key(it)).filter_map(|it| Some((it, load(it.node)?)));
             let least_busy = unused.take(STRIPE_CHOICES).min_by_key(|(_, load)| *load);
@@ -207,6 +208,6 @@ pub(crate) fn route_by_stripe<'a>(
     (routed, rest)
 }
 
-pub(crate) fn mix(value: impl Hash) -> u64 {
+pub(crate) fn stable_hash(value: impl Hash) -> u64 {
     foldhash::quality::FixedState::default().hash_one(value)
 }

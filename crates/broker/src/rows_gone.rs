@@ -5,11 +5,11 @@ use baton_scan::summary;
 use baton_types::{DRAW, Interval, Intervals, Level, Missing, QueryError, Summary, scan::Scan, time};
 
 /// An error names at most so many intervals. Beyond that, the time between close ones is named too.
-const MOST_INTERVALS: usize = 64;
+const MAX_INTERVALS: usize = 64;
 
 /// The error for a scan whose plan has `gone` time, with advice for each interval.
 pub(crate) fn error(table: &Table, scan: &Scan, gone: &Intervals) -> QueryError {
-    let named = gone.coarsen(MOST_INTERVALS);
+    let named = gone.coarsen(MAX_INTERVALS);
     let missing =
         |interval| Missing { table: table.spec.name.clone(), interval, reason: advice(table, scan, interval) };
     QueryError::RowsGone(named.iter().map(missing).collect())

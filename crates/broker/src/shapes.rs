@@ -4,7 +4,7 @@
 //! panel's viewers come back, and their scans are cheap on average, although a large tenant's first one can cost as much
 //! as an analyst's. So only the shape can say that this first one deserves a dashboard's place. See journal/overload.md.
 
-use crate::route::mix;
+use crate::route::stable_hash;
 use baton_types::{
     TableId,
     scan::{Expr, Output, Scan},
@@ -97,7 +97,7 @@ impl Default for Shapes {
 impl Shapes {
     pub fn observe(&self, table: TableId, scan: &Scan) -> ObservedScan {
         let shape = shape_hash(table, scan);
-        let filter = mix((shape, &scan.filter));
+        let filter = stable_hash((shape, &scan.filter));
         let is_repeat = self.seen_filters.get(&filter).is_some();
         if !is_repeat {
             self.seen_filters.insert(filter, ());

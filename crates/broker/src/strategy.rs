@@ -5,7 +5,7 @@ use baton_types::scan::{Grouping, Scan, Sieve, Trial};
 use std::sync::Arc;
 
 /// After so many sieves in a row have proved nothing, all groups are made.
-const MOST_SIEVES: u8 = 2;
+const MAX_SIEVES: u8 = 2;
 
 #[derive(Clone)]
 pub(crate) struct Strategy {
@@ -49,7 +49,7 @@ impl Strategy {
 
     /// After this one has failed, and its ceilings suggest `sieve`.
     pub fn next(&self, sieve: Option<Sieve>) -> Self {
-        let sieve = sieve.filter(|_| self.failures < MOST_SIEVES);
+        let sieve = sieve.filter(|_| self.failures < MAX_SIEVES);
         let outcome = match (&self.scan.sieve, &sieve) {
             (None, Some(_)) => "first",
             (Some(_), Some(_)) => "again",

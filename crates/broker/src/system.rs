@@ -20,7 +20,7 @@ use std::{
 
 /// How a system table is made, which says what it needs beside the catalog.
 #[derive(Clone, Copy)]
-enum Maker {
+enum Builder {
     Catalog(fn(&Catalog) -> RecordBatch),
     Status(fn(&Catalog, &Status) -> RecordBatch),
     Rejects(fn(&Catalog, &Rejects) -> RecordBatch),
@@ -30,7 +30,7 @@ enum Maker {
     LogEntries(fn(&Catalog, &[LoggedScan]) -> RecordBatch),
 }
 
-impl Maker {
+impl Builder {
     fn make(self, catalog: &Catalog, status: &Status, log: &[LoggedScan], rejects: &Rejects) -> RecordBatch {
         match self {
             Self::Rejects(make) => make(catalog, rejects),
@@ -49,23 +49,24 @@ const SEGMENT_ROW_BYTES: usize = 400;
 /// A reader of the query log has this broker's sample and that of the others.
 const LOG_COPIES: usize = 2;
 
-const TABLES: [(&str, Maker); 10] = [
-    ("segments", Maker::Catalog(segments)),
-    ("masks", Maker::Catalog(tombstones)),
-    ("rejected", Maker::Rejects(rejected)),
-    ("ingestion", Maker::Catalog(ingestion)),
-    ("skips", Maker::Catalog(skips)),
-    ("partitions", Maker::Status(partitions)),
-    ("nodes", Maker::Status(nodes)),
-    ("jobs", Maker::Status(jobs)),
-    ("tuning", Maker::LogTotals(report::tuning)),
-    ("query_log", Maker::LogEntries(report::query_log)),
+const TABLES: [(&str, Builder); 10] = [
+    ("segments", Builder::Catalog(segments)),
+    ("masks", Builder::Catalog(tombstones)),
+    ("rejected", Builder::Rejects(rejected)),
+    ("ingestion", Builder::Catalog(ingestion)),
+    ("skips", Builder::Catalog(skips)),
+    ("partitions", Builder::Status(partitions)),
+    ("nodes", Builder::Status(nodes)),
+    ("jobs", Builder::Status(jobs)),
+    ("tuning", Builder::LogTotals(report::tuning)),
+    ("query_log", Builder::LogEntries(report::query_log)),
 ];
 
 pub(crate) fn schemas() -> Vec<(&'static str, SchemaRef)> {
     static SCHEMAS: LazyLock<Vec<(&str, SchemaRef)>> = LazyLock::new(|| {
-        let schema = |maker: &Maker| maker.make(&Catalog::default(), &Status::default(), &[], &Rejects::new()).schema();
-        TABLES.iter().map(|(name, maker)| (*name, schema(maker))).collect()
+        let schema =
+            |builder: &Builder| builder.make(&Catalog::default(), &Status::default(), &[], &Rejects::new()).schema();
+        TABLES.iter().map(|(name, builder)| (*name, schema(builder))).collect()
     });
     SCHEMAS.clone()
 }
@@ -79,30 +80,30 @@ pub(crate) async fn read(
     only_user: Option<u64>,
 ) -> Result<(RecordBatch, Reservation), QueryError> {
     let unknown = || QueryError::Invalid(format!("there is no table sys.{name}"));
-    let &(_, maker) = TABLES.iter().find(|table| table.0 == name).ok_or_else(unknown)?;
+    let &(_, builder) = TABLES.iter().find(|table| table.0 == name).ok_or_else(unknown)?;
     // The other tables have a bounded number of rows for each table, partition or node.
     let segments: usize = catalog.tables.values().map(|table| table.timeline.len()).sum();
-    let mut memory = Reservation::new(match maker {
-        Maker::LogTotals(_) | Maker::LogEntries(_) => LOG_COPIES * broker.tuning.log_bytes,
+    let mut memory = Reservation::new(match builder {
+        Builder::LogTotals(_) | Builder::LogEntries(_) => LOG_COPIES * broker.tuning.log_bytes,
         _ if name == "segments" => segments * SEGMENT_ROW_BYTES,
         _ => 0,
     })?;
     let (mut status, mut log, mut rejects) = (Status::default(), Vec::new(), Rejects::new());
-    match maker {
-        Maker::Catalog(_) => {}
-        Maker::Rejects(_) => rejects = rejects::read(broker, &catalog, &mut memory).await?,
-        Maker::Status(_) => {
+    match builder {
+        Builder::Catalog(_) => {}
+        Builder::Rejects(_) => rejects = rejects::read(broker, &catalog, &mut memory).await?,
+        Builder::Status(_) => {
             status = broker.status().await.map_err(|error| QueryError::Unavailable(error.to_string()))?
         }
-        Maker::LogTotals(_) | Maker::LogEntries(_) => {
+        Builder::LogTotals(_) | Builder::LogEntries(_) => {
             log = broker.query_log.read(broker).await.map_err(|error| QueryError::Unavailable(error.to_string()))?;
         }
     }
-    if let (Maker::LogEntries(_), Some(user)) = (maker, only_user) {
+    if let (Builder::LogEntries(_), Some(user)) = (builder, only_user) {
         log.retain(|entry| entry.user == user);
     }
     let build = move || {
-        let rows = maker.make(&catalog, &status, &log, &rejects);
+        let rows = builder.make(&catalog, &status, &log, &rejects);
         let bytes = rows.get_array_memory_size();
         memory.shrink_to(bytes);
         memory.grow(bytes - memory.bytes())?;

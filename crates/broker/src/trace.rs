@@ -127,17 +127,16 @@ impl Trace {
         self.spilled_bytes += on_disk;
     }
 
-    pub fn add_step(&mut self, segment: &Self) {
+    pub fn add_step(&mut self, step: &Self) {
         self.steps += 1;
-        self.kept(segment.run_bytes, segment.spilled_bytes);
-        self.second_tries += segment.second_tries;
-        self.received_bytes += segment.received_bytes;
-        if !segment.nodes.is_empty() {
-            (self.raw_files, self.tails, self.summaries) =
-                (segment.raw_files, segment.tails, segment.summaries.clone());
+        self.kept(step.run_bytes, step.spilled_bytes);
+        self.second_tries += step.second_tries;
+        self.received_bytes += step.received_bytes;
+        if !step.nodes.is_empty() {
+            (self.raw_files, self.tails, self.summaries) = (step.raw_files, step.tails, step.summaries.clone());
         }
-        let reads = std::iter::once(segment.read).chain(std::iter::repeat(RowsRead::default()));
-        segment.nodes.iter().zip(reads).for_each(|(&node, read)| self.answered(node, read));
+        let reads = std::iter::once(step.read).chain(std::iter::repeat(RowsRead::default()));
+        step.nodes.iter().zip(reads).for_each(|(&node, read)| self.answered(node, read));
     }
 
     pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {

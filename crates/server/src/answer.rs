@@ -1,6 +1,6 @@
 //! Folds the pieces that this server can vouch for into one partial, and declines the others.
 
-use crate::{Server, recheck::Scanning, source::Source};
+use crate::{Server, recheck::Scanning, source::OpenSegment};
 use baton_catalog::SegmentPiece;
 use baton_holder::{ScanAnswer, refusal};
 use baton_scan::ScanError;
@@ -19,23 +19,23 @@ const FREE_ROUND_SHARE: u64 = 32;
 const ROUND_SHARE: u64 = 8;
 
 /// A piece, and its position in the request.
-pub type Asked<'a> = (usize, &'a SegmentPiece);
+pub type RequestedPiece<'a> = (usize, &'a SegmentPiece);
 /// Pieces that could not be read, each with the reason.
-pub type Declined<'a> = Vec<(Asked<'a>, String)>;
+pub type Declined<'a> = Vec<(RequestedPiece<'a>, String)>;
 
 #[derive(Debug, PartialEq)]
 enum Verdict<T> {
-    Sound(T),
+    Valid(T),
     /// These inputs, in ascending order, are to be declined, and the others scanned again.
-    Spoilt(Vec<usize>),
+    Damaged(Vec<usize>),
 }
 
 /// An input that `changed` under the scan can have caused any result, any error and any panic.
 fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdict<T>, CallError> {
     match scanned {
-        _ if !changed.is_empty() => Ok(Verdict::Spoilt(changed)),
-        Err(ScanError::Corrupt { input, .. }) => Ok(Verdict::Spoilt(vec![input])),
-        scanned => scanned.map(Verdict::Sound).map_err(refusal),
+        _ if !changed.is_empty() => Ok(Verdict::Damaged(changed)),
+        Err(ScanError::Corrupt { input, .. }) => Ok(Verdict::Damaged(vec![input])),
+        scanned => scanned.map(Verdict::Valid).map_err(refusal),
     }
 }
 
@@ -79,7 +79,7 @@ impl Server {
     pub(crate) async fn scan_pieces<'a>(
         &self,
         answer: &mut ScanAnswer,
-        asked: Vec<Asked<'a>>,
+        asked: Vec<RequestedPiece<'a>>,
         read_through: bool,
     ) -> Result<Declined<'a>, CallError> {
         let (mut rest, mut left) = (VecDeque::from(asked), Vec::new());
@@ -98,7 +98,7 @@ impl Server {
     pub(crate) async fn scan_open<'a>(
         &self,
         answer: &mut ScanAnswer,
-        mut open: Vec<(Asked<'a>, Source)>,
+        mut open: Vec<(RequestedPiece<'a>, OpenSegment)>,
     ) -> Result<Declined<'a>, CallError> {
         let mut left = Vec::new();
         while !open.is_empty() {
@@ -112,22 +112,22 @@ impl Server {
             }
             let mut changed = Vec::new();
             for (input, ((_, piece), source)) in open.iter().enumerate() {
-                let is_rotten = match answer.scan_to_verify() {
-                    Some(scan) => self.has_rotted(source, columns_read(scan, piece)).await,
+                let is_corrupt = match answer.scan_to_verify() {
+                    Some(scan) => self.has_corrupt_columns(source, columns_read(scan, piece)).await,
                     None => false,
                 };
-                if is_rotten || !self.is_intact(source) {
+                if is_corrupt || !self.is_intact(source) {
                     changed.push(input);
                 }
             }
-            let spoilt = match judge(scanned, changed)? {
-                Verdict::Sound(scanned) => {
+            let damaged = match judge(scanned, changed)? {
+                Verdict::Valid(scanned) => {
                     answer.add(&*self.env, &self.pool, scanned).await?;
                     break;
                 }
-                Verdict::Spoilt(inputs) => inputs,
+                Verdict::Damaged(inputs) => inputs,
             };
-            for (asked @ (_, piece), _) in spoilt.into_iter().rev().map(|input| open.remove(input)) {
+            for (asked @ (_, piece), _) in damaged.into_iter().rev().map(|input| open.remove(input)) {
                 self.segment_cache.suspect(piece.file);
                 left.push((asked, format!("its copy of {} is damaged or gone", piece.file.id)));
             }
@@ -137,7 +137,7 @@ impl Server {
 
     /// Whether bits of these columns have flipped on this server's disk without a trace. For a deletion's probe that is
     /// a column of the whole table, so it yields to queries.
-    async fn has_rotted(&self, source: &Source, columns: Vec<String>) -> bool {
+    async fn has_corrupt_columns(&self, source: &OpenSegment, columns: Vec<String>) -> bool {
         let Some(mapped) = source.on_disk() else { return false };
         let segment = mapped.segment.clone();
         self.env.background(move || segment.verify_columns_afresh(&columns).is_err()).await
@@ -146,16 +146,16 @@ impl Server {
     /// Opens pieces from the front of `rest`, at least one, until their files have about `most_bytes` of metadata.
     async fn open_round<'a>(
         &self,
-        rest: &mut VecDeque<Asked<'a>>,
+        rest: &mut VecDeque<RequestedPiece<'a>>,
         most_bytes: u64,
         read_through: bool,
         failed: &mut Declined<'a>,
-    ) -> Vec<(Asked<'a>, Source)> {
+    ) -> Vec<(RequestedPiece<'a>, OpenSegment)> {
         let (mut open, mut bytes) = (Vec::with_capacity(rest.len()), 0);
         while let Some(&asked) = rest.front().filter(|_| bytes <= most_bytes) {
             if let Some(mapped) = self.segment_cache.opened(&asked.1.file) {
                 bytes += mapped.segment.metadata_bytes();
-                open.push((asked, Source::Disk(mapped)));
+                open.push((asked, OpenSegment::Disk(mapped)));
                 rest.pop_front();
                 continue;
             }
@@ -188,7 +188,7 @@ mod tests {
     #[test]
     fn a_changed_file_is_declined_whether_its_scan_panicked_or_not() {
         for scanned in [panicked(), Ok(())] {
-            assert_eq!(judge(scanned, vec![1]), Ok(Verdict::Spoilt(vec![1])));
+            assert_eq!(judge(scanned, vec![1]), Ok(Verdict::Damaged(vec![1])));
         }
     }
 

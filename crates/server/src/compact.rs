@@ -5,8 +5,8 @@
 
 use crate::{
     Server,
-    job::{Run, failed},
-    source::private,
+    job::{JobContext, failed},
+    source::with_private_copy,
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
@@ -22,11 +22,11 @@ use std::{
 };
 
 /// Scattered rows are split over this many buckets at most. Those from further back stay together.
-const MOST_EDGES: usize = 36;
+const MAX_EDGES: usize = 36;
 /// Rows are expected to grow by at most this factor when they are sorted together.
 const EXPECTED_GROWTH: f64 = 1.25;
 /// A slice gets at least this much memory, which spares small merges a second try.
-const LEAST_SLICE_BYTES: u64 = 16 << 20;
+const MIN_SLICE_BYTES: u64 = 16 << 20;
 /// A shard starts at a prefix of at most this length, or the sample of a column of long strings would be huge.
 const SHARD_PREFIX_BYTES: usize = 256;
 
@@ -49,7 +49,7 @@ pub(crate) struct Selection {
 impl Server {
     pub(crate) async fn compact(
         &self,
-        run: &Run,
+        run: &JobContext,
         pieces: &[SegmentPiece],
         cut: Cut,
     ) -> Result<Vec<SegmentMeta>, CallError> {
@@ -86,7 +86,7 @@ impl Server {
     /// Stores the selected rows in the layout of `spec`, and shows each file to `written`.
     pub(crate) async fn write_slices(
         &self,
-        run: &Run,
+        run: &JobContext,
         spec: &Arc<TableSpec>,
         selection: Arc<Selection>,
         cut: Cut,
@@ -103,7 +103,7 @@ impl Server {
         let mut slices: Vec<_> = cut_evenly(all, count).rev().collect();
         let (mut files, mut outgrew_guess) = (Vec::new(), false);
         while let Some(slice) = slices.pop() {
-            let guess = selection.expected(&slice).writing_memory().max(LEAST_SLICE_BYTES);
+            let guess = selection.expected(&slice).writing_memory().max(MIN_SLICE_BYTES);
             let memory = if outgrew_guess { run.memory } else { guess.min(run.memory) };
             let (selected, rows) = (selection.clone(), slice.clone());
             let (spec, limits, split) = (spec.clone(), run.limits, split.clone());
@@ -135,7 +135,7 @@ impl Selection {
     pub(crate) fn of(inputs: &[Input]) -> Result<Self, ScanError> {
         let mut selection = Self { inputs: Vec::new(), hull: Interval::new(Millis::MAX, Millis::MIN) };
         for input in inputs {
-            let view = private(input);
+            let view = with_private_copy(input);
             let (section, rows) = (&view.segment.sections()[view.section], visible_rows(&view)?);
             let (times, count) = (section.times()?, rows.as_ref().map_or(section.rows(), Vec::len) as u64);
             selection.hull = Interval::new(selection.hull.from.min(times.min()), selection.hull.to.max(times.max()));
@@ -145,7 +145,7 @@ impl Selection {
     }
 
     /// Each input that has some of the slice, and which of its selected rows those are.
-    fn segments(&self, slice: &Range<u64>) -> impl Iterator<Item = (&Selected, Range<u64>)> {
+    fn input_ranges(&self, slice: &Range<u64>) -> impl Iterator<Item = (&Selected, Range<u64>)> {
         let mut end = 0;
         self.inputs.iter().filter_map(move |input| {
             let start = end;
@@ -161,7 +161,7 @@ impl Selection {
             let all_rows = input.segment.sections()[input.section].rows();
             input.segment.decoded_bytes() as f64 * (rows.end - rows.start) as f64 / all_rows as f64
         };
-        self.segments(slice).map(share).sum::<f64>() as u64
+        self.input_ranges(slice).map(share).sum::<f64>() as u64
     }
 
     fn expected(&self, slice: &Range<u64>) -> FileLimits {
@@ -179,11 +179,11 @@ impl Selection {
         memory: u64,
     ) -> Result<Vec<Segment>, Error> {
         let mut rows = Rows::new(spec);
-        for (input, segment) in self.segments(&slice) {
+        for (input, range) in self.input_ranges(&slice) {
             let selected = match &input.rows {
-                Some(rows) => Some(rows[segment.start as usize..segment.end as usize].to_vec()),
-                None if segment == (0..input.count) => None,
-                None => Some((segment.start as u32..segment.end as u32).collect()),
+                Some(rows) => Some(rows[range.start as usize..range.end as usize].to_vec()),
+                None if range == (0..input.count) => None,
+                None => Some((range.start as u32..range.end as u32).collect()),
             };
             rows.push_section(&input.segment, input.section, selected)?;
         }
@@ -206,7 +206,7 @@ fn month_edges(hull: Interval, now: Millis) -> Vec<Millis> {
     let grain = Level::Month.grain();
     let newest = grain.bucket(hull.to.min(now)).to;
     let back = std::iter::successors(Some(newest), |edge| Some(grain.floor(edge - 1)));
-    let mut edges: Vec<_> = back.take_while(|edge| *edge > hull.from).take(MOST_EDGES).collect();
+    let mut edges: Vec<_> = back.take_while(|edge| *edge > hull.from).take(MAX_EDGES).collect();
     edges.reverse();
     edges
 }
@@ -223,7 +223,7 @@ fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, 
     /// With so many, a shard is seldom over 5% larger than it was meant to be.
     const SAMPLES_A_FILE: usize = 2_048;
     let (step, mut sample) = ((file_rows as usize / SAMPLES_A_FILE).max(1), Vec::new());
-    for input in inputs.iter().map(private) {
+    for input in inputs.iter().map(with_private_copy) {
         let section = &input.segment.sections()[input.section];
         let column = section.column(&key.name)?;
         let value = |row| column.and_then(|it| Some(shortened(it.value(it.get(row)?)))).unwrap_or(Value::Null);

@@ -3,7 +3,7 @@
 //! They are a cache that no catalog knows of: a copy is made when a broker asks for the file, and dropped when none has
 //! for a while. It has no name on the disk, so a restart leaves nothing behind. This module decides, and the segment cache fetches.
 
-use crate::segment_cache::Mapped;
+use crate::segment_cache::MappedSegment;
 use baton_types::{FileRef, TableId};
 use baton_wire::Striping;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -13,17 +13,17 @@ use tokio::time::Instant;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A copy makes room for another only if it has been idle for this long. Otherwise, when busy tables do not all fit,
 /// the server would fetch the same files again and again.
-const LEAST_IDLE_TO_EVICT: Duration = Duration::from_secs(10);
+const MIN_IDLE_TO_EVICT: Duration = Duration::from_secs(10);
 /// A file that could not be copied is not tried again for this long.
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
 /// A table's striping counts as in use for this long after a broker last named it.
 const STRIPING_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each copy is a mapping, of which Linux allows a process 65,530 by default.
-const MOST_COPIES: usize = 4_096;
+const MAX_COPIES: usize = 4_096;
 
 enum Copy {
     Fetching,
-    Ready { mapped: Arc<Mapped>, used: Instant },
+    Ready { mapped: Arc<MappedSegment>, used: Instant },
     Failed { at: Instant },
 }
 
@@ -42,7 +42,7 @@ impl ExtraCopies {
         Self { copies: BTreeMap::new(), most_bytes: 0, most_metadata_bytes, stripings: BTreeMap::new() }
     }
 
-    pub fn get(&mut self, file: &FileRef) -> Option<Arc<Mapped>> {
+    pub fn get(&mut self, file: &FileRef) -> Option<Arc<MappedSegment>> {
         let Some(Copy::Ready { mapped, used }) = self.copies.get_mut(file) else { return None };
         *used = Instant::now();
         Some(mapped.clone())
@@ -67,7 +67,7 @@ impl ExtraCopies {
         self.copies.iter().filter(|(_, copy)| !matches!(copy, Copy::Failed { .. })).map(|(file, _)| file.bytes).sum()
     }
 
-    fn ready(&self) -> impl Iterator<Item = (&FileRef, &Mapped, Instant)> {
+    fn ready(&self) -> impl Iterator<Item = (&FileRef, &MappedSegment, Instant)> {
         self.copies.iter().filter_map(|(file, copy)| match copy {
             Copy::Ready { mapped, used } => Some((file, &**mapped, *used)),
             Copy::Fetching | Copy::Failed { .. } => None,
@@ -88,14 +88,14 @@ impl ExtraCopies {
         loop {
             let metadata_bytes: u64 = self.ready().map(|(_, mapped, _)| mapped.segment.metadata_bytes()).sum();
             let fits = self.bytes() + file.bytes <= self.most_bytes
-                && self.copies.len() < MOST_COPIES
+                && self.copies.len() < MAX_COPIES
                 && metadata_bytes <= self.most_metadata_bytes;
             if fits {
                 self.copies.insert(file, Copy::Fetching);
                 return true;
             }
-            if !self.evict_idlest(LEAST_IDLE_TO_EVICT) {
-                if self.copies.len() < MOST_COPIES {
+            if !self.evict_idlest(MIN_IDLE_TO_EVICT) {
+                if self.copies.len() < MAX_COPIES {
                     self.finish(file, None);
                 }
                 return false;
@@ -103,7 +103,7 @@ impl ExtraCopies {
         }
     }
 
-    pub fn finish(&mut self, file: FileRef, mapped: Option<Mapped>) {
+    pub fn finish(&mut self, file: FileRef, mapped: Option<MappedSegment>) {
         let now = Instant::now();
         let copy = mapped.map_or(Copy::Failed { at: now }, |mapped| Copy::Ready { mapped: mapped.into(), used: now });
         self.copies.insert(file, copy);

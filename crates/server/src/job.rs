@@ -5,8 +5,8 @@
 
 use crate::{
     Server,
-    source::Source,
-    summarise::{self, Allowance, Candidate, Failure},
+    source::OpenSegment,
+    summarise::{self, Candidate, Failure, MemoryGrant},
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::Input;
@@ -44,23 +44,23 @@ fn total_rows(inputs: &[Input]) -> u64 {
     inputs.iter().map(|input| input.segment.sections()[input.section].rows() as u64).sum()
 }
 
-pub struct Opened {
-    files: BTreeMap<FileRef, Source>,
+pub struct JobInputs {
+    files: BTreeMap<FileRef, OpenSegment>,
     /// How reading them panicked, if it did.
     panic: OnceLock<String>,
 }
 
-impl Opened {
+impl JobInputs {
     pub fn inputs(&self, pieces: &[SegmentPiece]) -> Vec<Input> {
         pieces.iter().map(|piece| self.files[&piece.file].input(piece)).collect()
     }
 }
 
 /// What the steps of one job share.
-pub struct Run {
+pub struct JobContext {
     pub read_at: Version,
     pub spec: Arc<TableSpec>,
-    pub opened: Opened,
+    pub opened: JobInputs,
     pub limits: FileLimits,
     /// The most that one step may reserve.
     pub memory: u64,
@@ -74,7 +74,7 @@ impl Server {
         let opened = self.open_for_job(request.inputs()).await?;
         let RunJob { limits, memory_bytes, read_at, spec, job, samples } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
-        let run = Run { read_at, spec, opened, limits: limits.within(memory), memory, cpu: Mutex::default() };
+        let run = JobContext { read_at, spec, opened, limits: limits.within(memory), memory, cpu: Mutex::default() };
         let mut outputs = match &job {
             Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
@@ -108,7 +108,7 @@ impl Server {
     /// it ends, even if the job is cancelled, and then the caller's.
     pub(crate) async fn step<T: Send + 'static>(
         &self,
-        run: &Run,
+        run: &JobContext,
         memory: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<(T, Reservation), CallError> {
@@ -133,13 +133,13 @@ impl Server {
         Ok(files)
     }
 
-    async fn is_damaged(&self, source: &Source) -> bool {
+    async fn is_damaged(&self, source: &OpenSegment) -> bool {
         let segment = source.segment().clone();
         self.env.background(move || segment.verify_afresh().is_err()).await
     }
 
     /// Files that the server does not hold are kept in memory only up to a bound. Beyond it they are mapped from disk.
-    async fn open_for_job(&self, pieces: Vec<&SegmentPiece>) -> Result<Opened, CallError> {
+    async fn open_for_job(&self, pieces: Vec<&SegmentPiece>) -> Result<JobInputs, CallError> {
         let in_memory = &AtomicU64::new(0);
         let open = |file: FileRef| async move {
             let _fetching = if self.segment_cache.has(file.id) {
@@ -148,10 +148,11 @@ impl Server {
                 Some(self.read_through_cache.reserve(file.bytes).await)
             };
             let mut source = self.open(file, true).await.map_err(failed)?;
-            if let Source::DeepStore(segment) = &source {
+            if let OpenSegment::DeepStore(segment) = &source {
                 let bytes = segment.decoded_bytes();
                 if in_memory.fetch_add(bytes, Ordering::Relaxed) + bytes > self.read_through_cache.round_bytes() {
-                    source = Source::Disk(Arc::new(self.segment_cache.spill(file, segment).await.map_err(failed)?));
+                    source =
+                        OpenSegment::Disk(Arc::new(self.segment_cache.spill(file, segment).await.map_err(failed)?));
                 }
             }
             Ok::<_, CallError>((file, source))
@@ -159,10 +160,15 @@ impl Server {
         let files: BTreeSet<_> = pieces.iter().map(|piece| piece.file).collect();
         let opening: Vec<_> = files.into_iter().map(open).collect();
         let files = stream::iter(opening).buffer_unordered(FILES_OPENED_AT_ONCE).try_collect().await?;
-        Ok(Opened { files, panic: OnceLock::new() })
+        Ok(JobInputs { files, panic: OnceLock::new() })
     }
 
-    async fn repack(&self, run: &Run, sections: &[SegmentPiece], spans: Intervals) -> Result<Segment, CallError> {
+    async fn repack(
+        &self,
+        run: &JobContext,
+        sections: &[SegmentPiece],
+        spans: Intervals,
+    ) -> Result<Segment, CallError> {
         /// A section is checked in one copy, gathered in another, and added to a file that grows by doubling.
         const COPIES: u64 = 4;
         let inputs = run.opened.inputs(sections);
@@ -176,7 +182,12 @@ impl Server {
     }
 
     /// A step for each summary, so that a cancelled job ends soon. Those that no longer fit the file are left out.
-    async fn summarise(&self, run: &Run, sources: &[SectionSource], spans: Intervals) -> Result<Segment, CallError> {
+    async fn summarise(
+        &self,
+        run: &JobContext,
+        sources: &[SectionSource],
+        spans: Intervals,
+    ) -> Result<Segment, CallError> {
         let threads = sources.iter().map(|it| it.rows).max().unwrap_or(0).div_ceil(ROWS_A_THREAD).max(1);
         let steps = sources.chunk_by(|a, b| a.summary == b.summary).enumerate();
         let steps: Vec<_> =
@@ -195,7 +206,7 @@ impl Server {
 
     async fn summarise_one(
         &self,
-        run: &Run,
+        run: &JobContext,
         sources: &[SectionSource],
         spans: &Intervals,
     ) -> Result<SummaryWriter, CallError> {
@@ -204,14 +215,14 @@ impl Server {
         let candidates: Vec<_> = sources.iter().map(candidate).collect();
         let largest_input = largest_bytes(candidates.iter().flat_map(|candidate| &candidate.inputs));
         let (definition, spans) = (sources[0].summary.clone(), spans.clone());
-        let build = move |allowance| summarise::sections(&definition, candidates, &spans, allowance);
-        self.build_summary(run, Allowance::first(run.memory), largest_input, build).await
+        let build = move |grant| summarise::sections(&definition, candidates, &spans, grant);
+        self.build_summary(run, MemoryGrant::first(run.memory), largest_input, build).await
     }
 
     /// Nothing is stored unless every one of the summaries can be built.
     async fn roll_up(
         &self,
-        run: &Run,
+        run: &JobContext,
         sources: &[LeafSource],
         spans: &Intervals,
         stay_raw: &[SegmentPiece],
@@ -219,8 +230,8 @@ impl Server {
         let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
             let largest_input = largest_bytes(&inputs);
-            let build = move |allowance| summarise::leaf_sections(&definition, inputs, &spans, allowance);
-            let built = self.build_summary(run, Allowance::first_for_leaf(run.memory), largest_input, build);
+            let build = move |grant| summarise::leaf_sections(&definition, inputs, &spans, grant);
+            let built = self.build_summary(run, MemoryGrant::first_for_leaf(run.memory), largest_input, build);
             built.map_ok(move |sections| (nth, sections))
         };
         let rows = sources.iter().map(|source| total_rows(&run.opened.inputs(&source.inputs))).max().unwrap_or(0);
@@ -247,7 +258,7 @@ impl Server {
 
     async fn join_summaries(
         &self,
-        run: &Run,
+        run: &JobContext,
         built: Vec<SummaryWriter>,
         spans: Intervals,
     ) -> Result<Segment, CallError> {
@@ -263,18 +274,18 @@ impl Server {
     /// Most summaries are small, so each first gets little memory, which lets many be built at once.
     async fn build_summary<T: Send + 'static>(
         &self,
-        run: &Run,
-        mut allowance: Allowance,
+        run: &JobContext,
+        mut grant: MemoryGrant,
         largest_input_bytes: u64,
-        build: impl FnOnce(Allowance) -> Result<T, Failure> + Clone + Send + 'static,
+        build: impl FnOnce(MemoryGrant) -> Result<T, Failure> + Clone + Send + 'static,
     ) -> Result<T, CallError> {
         loop {
-            let (memory, build) = (allowance.memory(largest_input_bytes), build.clone());
+            let (memory, build) = (grant.memory(largest_input_bytes), build.clone());
             let turn = self.summarisers.clone().acquire_owned().await;
-            let build = move || (build(allowance), turn).0;
+            let build = move || (build(grant), turn).0;
             match self.step(run, memory, build).await?.0 {
                 Ok(sections) => return Ok(sections),
-                Err(Failure::NeedsMore(more)) => allowance = more,
+                Err(Failure::NeedsMore(more)) => grant = more,
                 Err(Failure::Scan(error)) => return Err(failed(error)),
                 Err(Failure::CannotKeep(why)) => return Err(failed(why)),
             }

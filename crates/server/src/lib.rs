@@ -188,7 +188,7 @@ impl Server {
     }
 
     /// Refuses a coordinator that has been replaced.
-    fn obey(&self, epoch: Epoch) -> Result<(), CallError> {
+    fn check_epoch(&self, epoch: Epoch) -> Result<(), CallError> {
         let welcomed = self.leader.welcome().map_or(0, |welcome| welcome.epoch.0);
         match self.epoch.fetch_max(epoch.0, Ordering::Relaxed).max(welcomed) {
             newest if newest > epoch.0 => Err(Refusal::Stale(format!("epoch {epoch} is over")).into()),
@@ -215,13 +215,13 @@ impl Handler for Server {
             Request::AwaitRecheck(AwaitRecheck(id)) => answer::<AwaitRecheck>(self.recheck.outcome(id).await),
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { turn, epoch, files }) => {
-                self.obey(epoch)?;
+                self.check_epoch(epoch)?;
                 answer::<Hold>(
                     for_all(files, |file| self.segment_cache.hold(WantedFile::Exactly(file), (epoch, turn))).await?,
                 )
             }
             Request::Release(Release { turn, epoch, incarnation, garbage, spare, leased }) => {
-                self.obey(epoch)?;
+                self.check_epoch(epoch)?;
                 if incarnation != self.leader.incarnation {
                     return Err(Refusal::Stale("the server has started again since".into()).into());
                 }
@@ -232,12 +232,12 @@ impl Handler for Server {
                 answer::<Release>(for_all(files.collect(), release).await?)
             }
             Request::Inventory(Inventory { epoch }) => {
-                self.obey(epoch)?;
+                self.check_epoch(epoch)?;
                 answer::<Inventory>(self.segment_cache.inventory().await)
             }
             Request::VerifyOriginals(VerifyOriginals { files }) => {
-                let mend = |file| async move { self.segment_cache.mend(WantedFile::Exactly(file)).await.map(drop) };
-                answer::<VerifyOriginals>(for_all(files, mend).await?)
+                let repair = |file| async move { self.segment_cache.repair(WantedFile::Exactly(file)).await.map(drop) };
+                answer::<VerifyOriginals>(for_all(files, repair).await?)
             }
             Request::CheckOriginal(CheckOriginal { file }) => match self.segment_cache.check_original(file).await {
                 Ok(()) => answer::<CheckOriginal>(None),

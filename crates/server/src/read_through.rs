@@ -4,9 +4,9 @@
 
 use crate::{
     Server,
-    answer::{Asked, Declined},
+    answer::{Declined, RequestedPiece},
     ranges::ReadPlan,
-    source::Source,
+    source::OpenSegment,
 };
 use baton_holder::{FetchError, ScanAnswer};
 use baton_types::{Reservation, scan::Scan};
@@ -19,7 +19,7 @@ const PLANS_AT_ONCE: usize = 64;
 
 /// A round of pieces that have been fetched, or have failed to be.
 struct Round<'a> {
-    open: Vec<(Asked<'a>, Source)>,
+    open: Vec<(RequestedPiece<'a>, OpenSegment)>,
     failed: Declined<'a>,
     _memory: Reservation,
 }
@@ -30,7 +30,7 @@ impl Server {
         &self,
         answer: &mut ScanAnswer,
         scan: &Arc<Scan>,
-        asked: Vec<Asked<'a>>,
+        asked: Vec<RequestedPiece<'a>>,
     ) -> Result<Declined<'a>, CallError> {
         let small_bytes = self.read_through_cache.small_file_bytes();
         // A packed file is small, and only a fetch of all of it knows where to find it.
@@ -51,7 +51,7 @@ impl Server {
         &self,
         answer: &mut ScanAnswer,
         scan: &Arc<Scan>,
-        asked: &[Asked<'a>],
+        asked: &[RequestedPiece<'a>],
     ) -> Result<Declined<'a>, CallError> {
         let planning: Vec<_> = asked.iter().map(|(_, piece)| self.ranges.plan(scan, piece)).collect();
         let (mut plans, mut declined) = (Vec::new(), Vec::new());
@@ -76,7 +76,7 @@ impl Server {
         Ok(declined)
     }
 
-    async fn fetch_round<'a>(&self, round: Option<(Vec<(Asked<'a>, ReadPlan)>, u64)>) -> Option<Round<'a>> {
+    async fn fetch_round<'a>(&self, round: Option<(Vec<(RequestedPiece<'a>, ReadPlan)>, u64)>) -> Option<Round<'a>> {
         let (plans, bytes) = round?;
         let mut round =
             Round { open: Vec::new(), failed: Vec::new(), _memory: self.read_through_cache.reserve(bytes).await };
@@ -84,7 +84,7 @@ impl Server {
             plans.into_iter().map(|(asked, plan)| (asked, self.ranges.read(plan))).unzip();
         for (asked, read) in asked.into_iter().zip(join_all(reads).await) {
             match read {
-                Ok(excerpt) => round.open.push((asked, Source::Excerpt(excerpt))),
+                Ok(excerpt) => round.open.push((asked, OpenSegment::Excerpt(excerpt))),
                 Err(error) => round.failed.push((asked, reason(&error))),
             }
         }

@@ -4,7 +4,7 @@
 //! compared with its checksum again soon afterwards. If that fails, the copy is replaced. Each reply names the round
 //! that will check what it read, and a broker keeps a partial only if that round finds no damage. See journal/rot.md.
 
-use crate::segment_cache::{Mapped, SegmentCache};
+use crate::segment_cache::{MappedSegment, SegmentCache};
 use baton_types::{Budget, Env, EnvExt, Reservation};
 use baton_wire::{AwaitRecheck, RecheckId, Rechecked};
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ pub struct Usage {
 pub struct Scanning<'a>(&'a Usage);
 
 impl<'a> Scanning<'a> {
-    pub fn begin(mapped: &'a Mapped) -> Self {
+    pub fn begin(mapped: &'a MappedSegment) -> Self {
         mapped.usage.running_scans.fetch_add(1, SeqCst);
         Self(&mapped.usage)
     }
@@ -50,7 +50,7 @@ impl Drop for Scanning<'_> {
 
 pub struct Recheck {
     /// The files that have been scanned since their last recheck. They stay here even if they are released meanwhile.
-    scanned: Mutex<Vec<(Arc<Mapped>, Reservation)>>,
+    scanned: Mutex<Vec<(Arc<MappedSegment>, Reservation)>>,
     /// For their metadata. When it runs out, the recheck comes early, and scans wait for it.
     room: Budget,
     is_full: Notify,
@@ -67,7 +67,7 @@ impl Recheck {
     }
 
     /// Call it after a scan has read the file, and before its result is used.
-    pub async fn note(&self, mapped: &Arc<Mapped>) {
+    pub async fn note(&self, mapped: &Arc<MappedSegment>) {
         if mapped.usage.awaits_recheck.load(SeqCst) {
             return;
         }
@@ -133,8 +133,8 @@ impl Recheck {
                 let started = clock.thread_cpu();
                 (recheck(scanned), clock.thread_cpu().saturating_sub(started))
             };
-            let ((bytes, rotten), cpu) = env.compute(measured).await;
-            for mapped in rotten {
+            let ((bytes, corrupt), cpu) = env.compute(measured).await;
+            for mapped in corrupt {
                 let file = mapped.segment.file_ref(mapped.id);
                 tracing::error!(file = %file.id, "a copy was damaged while in use; recent answers may have been wrong");
                 metrics::counter!("baton_server_rotten_files_total").increment(1);
@@ -149,14 +149,14 @@ impl Recheck {
 }
 
 /// Returns the bytes that were checked, and the files that failed.
-fn recheck(scanned: Vec<(Arc<Mapped>, Reservation)>) -> (u64, Vec<Arc<Mapped>>) {
-    let (mut bytes, mut rotten) = (0, Vec::new());
+fn recheck(scanned: Vec<(Arc<MappedSegment>, Reservation)>) -> (u64, Vec<Arc<MappedSegment>>) {
+    let (mut bytes, mut corrupt) = (0, Vec::new());
     for (mapped, _memory) in scanned {
         mapped.usage.awaits_recheck.store(false, SeqCst);
         match mapped.segment.recheck(|| mapped.usage.running_scans.load(SeqCst) > 0) {
             Ok(checked) => bytes += checked,
-            Err(_) => rotten.push(mapped),
+            Err(_) => corrupt.push(mapped),
         }
     }
-    (bytes, rotten)
+    (bytes, corrupt)
 }

@@ -3,8 +3,8 @@
 use crate::{
     Server,
     compact::Selection,
-    job::{Run, failed, largest_bytes},
-    source::private,
+    job::{JobContext, failed, largest_bytes},
+    source::with_private_copy,
 };
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Split};
@@ -14,7 +14,11 @@ use std::sync::Arc;
 
 impl Server {
     /// Only the first sample reads the source's inputs. Each of the others reads the one before it.
-    pub(crate) async fn write_samples(&self, run: &Run, source: &SampleSource) -> Result<Vec<SegmentMeta>, CallError> {
+    pub(crate) async fn write_samples(
+        &self,
+        run: &JobContext,
+        source: &SampleSource,
+    ) -> Result<Vec<SegmentMeta>, CallError> {
         let (mut inputs, mut files) = (run.opened.inputs(&source.inputs), Vec::new());
         if inputs.iter().flat_map(|input| &input.hidden).any(|hidden| !hidden.blank.is_empty()) {
             let spec = run.spec.clone();
@@ -58,7 +62,7 @@ fn blanked(spec: &TableSpec, input: Input) -> Result<Vec<Input>, ScanError> {
         let columns = spec.columns.iter().filter(|it| !forgotten.blank.contains(&it.name)).cloned().collect();
         let mut rewritten = Rows::new(&TableSpec { columns, ..spec.with_layout(Default::default()) });
         for input in &mut inputs {
-            let mut matching = private(input);
+            let mut matching = with_private_copy(input);
             matching.intervals = matching.intervals.intersect(&forgotten.interval.into());
             matching.hidden.push(all_but(&forgotten.filter));
             rewritten.push_section(&input.segment, input.section, visible_rows(&matching)?)?;

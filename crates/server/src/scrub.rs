@@ -29,13 +29,13 @@ pub async fn run(env: Arc<dyn Env>, segment_cache: Arc<SegmentCache>, config: Co
     loop {
         sleep(config.scrub_pause).await;
         if round == Round::Copies {
-            segment_cache.settle_doubts().await;
+            segment_cache.resolve_in_doubt().await;
         }
         let Some(id) = segment_cache.after(last).await else { continue };
         last = id;
         let checked = match round {
-            Round::Copies => segment_cache.mend_copy(id).await,
-            Round::Originals => segment_cache.mend(WantedFile::Named(id)).await,
+            Round::Copies => segment_cache.repair_copy(id).await,
+            Round::Originals => segment_cache.repair(WantedFile::Named(id)).await,
         };
         let Ok(bytes) = checked.inspect_err(|why| tracing::debug!(file = %id, why, "a file was not scrubbed")) else {
             continue;

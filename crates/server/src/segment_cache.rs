@@ -31,7 +31,7 @@ use tokio::{
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 const LIST_PAUSE: Duration = Duration::from_millis(500);
 /// A failure of the disk is reported for this long.
-const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
+const PROBLEM_SHOWN_FOR: Duration = Duration::from_secs(30);
 /// Each of them has its whole file in memory, so there are fewer if the files are large.
 const FETCHES_AT_ONCE: u64 = 8;
 /// Of originals, before their spare copies go. A server that is back after long has many, and handoffs must not wait for them.
@@ -40,10 +40,10 @@ const CHECKS_AT_ONCE: usize = 4;
 const EXTRA_FETCHES_AT_ONCE: u64 = 4;
 const EXTRA_METADATA_SHARE: u64 = 4;
 const LOCKS: usize = 256;
-const SPILLED: &str = "spilled";
+const SPILL_FOLDER: &str = "spilled";
 
 /// A copy that is open.
-pub struct Mapped {
+pub struct MappedSegment {
     pub id: FileId,
     pub segment: Segment,
     pub usage: Usage,
@@ -58,8 +58,8 @@ struct ByMetadata {
     bytes_per_file: u64,
 }
 
-impl Weighter<FileId, Arc<Mapped>> for ByMetadata {
-    fn weight(&self, _: &FileId, mapped: &Arc<Mapped>) -> u64 {
+impl Weighter<FileId, Arc<MappedSegment>> for ByMetadata {
+    fn weight(&self, _: &FileId, mapped: &Arc<MappedSegment>) -> u64 {
         mapped.segment.metadata_bytes().div_ceil(self.bytes_per_file).max(1)
     }
 }
@@ -72,7 +72,7 @@ pub struct SegmentCache {
     files: SetOnce<Mutex<BTreeSet<FileId>>>,
     /// Not among the `files`, but a failed write or deletion may have left something of them on the disk.
     in_doubt: Mutex<BTreeMap<FileId, WantedFile>>,
-    open: Cache<FileId, Arc<Mapped>, ByMetadata, FixedState>,
+    open: Cache<FileId, Arc<MappedSegment>, ByMetadata, FixedState>,
     /// Whoever writes or deletes a file holds the lock that its id picks.
     locks: Vec<tokio::sync::Mutex<()>>,
     /// The memory of the files that are being fetched to be held.
@@ -82,7 +82,7 @@ pub struct SegmentCache {
     checks: Arc<Semaphore>,
     /// The latest that each file has had since this start, so that a release which it has overtaken does not undo it.
     /// Written under the file's lock, and forgotten with the file.
-    holds: Mutex<BTreeMap<FileId, Turn>>,
+    holds: Mutex<BTreeMap<FileId, CommandOrder>>,
     /// The inputs of the running jobs. An entry is dead once its job has dropped the other end.
     job_inputs: Mutex<Vec<Weak<BTreeSet<FileId>>>>,
     problem: Mutex<Option<(Instant, String)>>,
@@ -90,7 +90,7 @@ pub struct SegmentCache {
 }
 
 /// The order in which holds and releases were decided.
-type Turn = (baton_types::Epoch, u64);
+type CommandOrder = (baton_types::Epoch, u64);
 
 impl SegmentCache {
     pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: DeepStore, config: &Config) -> Arc<Self> {
@@ -125,17 +125,17 @@ impl SegmentCache {
                 Err(_) => sleep(LIST_PAUSE).await,
             }
         };
-        for left_by_a_crash in self.on_disk(self.disk.list(SPILLED)).await.unwrap_or_default() {
+        for left_by_a_crash in self.on_disk(self.disk.list(SPILL_FOLDER)).await.unwrap_or_default() {
             _ = self.on_disk(self.disk.delete(&left_by_a_crash)).await;
         }
         _ = self.files.set(Mutex::new(paths.iter().filter_map(|path| path.parse().ok()).collect()));
     }
 
     /// The same file, mapped from the disk instead of held in memory. It has no name, so it goes with its last user.
-    pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<Mapped, String> {
+    pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<MappedSegment, String> {
         let (this, bytes, (done, outcome)) = (self.clone(), segment.bytes().clone(), oneshot::channel());
         self.env.start(async move {
-            let path = format!("{SPILLED}/{:016x}", this.env.random());
+            let path = format!("{SPILL_FOLDER}/{:016x}", this.env.random());
             let mapped = this.disk.create(&path, bytes).and_then(|()| this.disk.get(&path)).await;
             _ = this.on_disk(this.disk.delete(&path)).await;
             _ = done.send(mapped.map(|mapped| (mapped, path)));
@@ -143,7 +143,7 @@ impl SegmentCache {
         let (bytes, path) = outcome.await.map_err(|_| "the server is stopping")?.map_err(|error| error.to_string())?;
         let fingerprint = self.disk.fingerprint(&path);
         let segment = Segment::open(bytes, &file).map_err(|error| error.to_string())?;
-        Ok(Mapped { id: file.id, segment, usage: Usage::default(), path, fingerprint })
+        Ok(MappedSegment { id: file.id, segment, usage: Usage::default(), path, fingerprint })
     }
 
     /// Begins an extra copy, unless the file is here, on its way, or has no room. The receiver hears when that has ended.
@@ -166,7 +166,7 @@ impl SegmentCache {
         Some(ended)
     }
 
-    fn extra_copy(&self, file: &FileRef) -> Option<Arc<Mapped>> {
+    fn extra_copy(&self, file: &FileRef) -> Option<Arc<MappedSegment>> {
         let mapped = self.extra.lock().get(file)?;
         if !self.is_unchanged(&mapped) {
             self.extra.lock().discard(file);
@@ -179,19 +179,19 @@ impl SegmentCache {
         let result = timeout(DISK_TIMEOUT, call).await;
         let result = result.unwrap_or_else(|_| Err(StoreError::Failed("it does not answer".into())));
         if let Err(StoreError::Failed(why)) = &result {
-            self.complain(why);
+            self.report_disk_failure(why);
         }
         result
     }
 
-    fn complain(&self, why: &str) {
+    fn report_disk_failure(&self, why: &str) {
         tracing::error!(why, "the disk is failing");
         *self.problem.lock() = Some((Instant::now(), format!("its disk is full or failing: {why}")));
     }
 
     pub fn problem(&self) -> Option<String> {
         gauge!("baton_server_files").set(self.files.get().map_or(0, |files| files.lock().len()) as f64);
-        self.problem.lock().clone().filter(|(since, _)| since.elapsed() < PROBLEM_SHOWN).map(|(_, problem)| problem)
+        self.problem.lock().clone().filter(|(since, _)| since.elapsed() < PROBLEM_SHOWN_FOR).map(|(_, problem)| problem)
     }
 
     pub async fn inventory(&self) -> Vec<FileId> {
@@ -209,16 +209,16 @@ impl SegmentCache {
     }
 
     /// The copy of `file`, if it is open already and has not been written to.
-    pub fn opened(&self, file: &FileRef) -> Option<Arc<Mapped>> {
+    pub fn opened(&self, file: &FileRef) -> Option<Arc<MappedSegment>> {
         let own = self.open.get(&file.id).filter(|it| it.segment.file_ref(file.id) == *file && self.is_unchanged(it));
         own.or_else(|| (!self.has(file.id)).then(|| self.extra_copy(file))?)
     }
 
-    pub fn is_unchanged(&self, mapped: &Mapped) -> bool {
+    pub fn is_unchanged(&self, mapped: &MappedSegment) -> bool {
         self.disk.fingerprint(&mapped.path) == mapped.fingerprint
     }
 
-    pub async fn open(self: &Arc<Self>, file: FileRef) -> Result<Arc<Mapped>, String> {
+    pub async fn open(self: &Arc<Self>, file: FileRef) -> Result<Arc<MappedSegment>, String> {
         if !self.has(file.id) {
             return Err(format!("it does not hold {}", file.id));
         }
@@ -229,7 +229,7 @@ impl SegmentCache {
             Err(error) => Err(error.to_string()),
         };
         let segment = segment.inspect_err(|_| self.suspect(file))?;
-        let mapped = Arc::new(Mapped { id: file.id, segment, usage: Usage::default(), path, fingerprint });
+        let mapped = Arc::new(MappedSegment { id: file.id, segment, usage: Usage::default(), path, fingerprint });
         self.open.insert(file.id, mapped.clone());
         // A mapping that outlived a release would keep the file's space.
         if !self.has(file.id) {
@@ -254,14 +254,14 @@ impl SegmentCache {
     }
 
     /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next.
-    pub async fn hold(self: &Arc<Self>, wanted: WantedFile, turn: Turn) -> Result<(), String> {
+    pub async fn hold(self: &Arc<Self>, wanted: WantedFile, turn: CommandOrder) -> Result<(), String> {
         let this = self.clone();
-        let fetched = self.to_the_end(async move { this.install(wanted, Some(turn)).await }).await?;
-        if fetched { Ok(()) } else { self.mend(wanted).await.map(drop) }
+        let fetched = self.run_uncancellable(async move { this.install(wanted, Some(turn)).await }).await?;
+        if fetched { Ok(()) } else { self.repair(wanted).await.map(drop) }
     }
 
     /// Goes on if the caller leaves, so that a file's lock is not let go before the disk has done its part.
-    async fn to_the_end<T: Send + 'static>(
+    async fn run_uncancellable<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, String>> + Send + 'static,
     ) -> Result<T, String> {
@@ -271,9 +271,9 @@ impl SegmentCache {
     }
 
     /// Returns whether it had to fetch the file.
-    async fn install(&self, wanted: WantedFile, hold: Option<Turn>) -> Result<bool, String> {
+    async fn install(&self, wanted: WantedFile, hold: Option<CommandOrder>) -> Result<bool, String> {
         let (id, files) = (wanted.id(), self.files.wait().await);
-        let _alone = self.lock(id).lock().await;
+        let _file_lock = self.lock(id).lock().await;
         let lack = wanted.read(&*self.env, &*self.disk).await.err();
         if let Some(error) = &lack {
             self.forget(id);
@@ -290,7 +290,7 @@ impl SegmentCache {
                 }
                 written => written,
             };
-            written.map_err(|error| error.to_string()).inspect_err(|why| self.complain(why))?;
+            written.map_err(|error| error.to_string()).inspect_err(|why| self.report_disk_failure(why))?;
         } else {
             // Its write may have failed, or its writer died, before the folder was synced. Creating it again syncs that.
             match self.disk.create(&id.path(), Bytes::new()).await {
@@ -319,14 +319,19 @@ impl SegmentCache {
     }
 
     /// If the file is still `in_use`, this may be its last good copy.
-    pub async fn release(self: &Arc<Self>, id: FileId, in_use: Option<WantedFile>, turn: Turn) -> Result<(), String> {
+    pub async fn release(
+        self: &Arc<Self>,
+        id: FileId,
+        in_use: Option<WantedFile>,
+        turn: CommandOrder,
+    ) -> Result<(), String> {
         // While it only waits, it ends with its caller. The coordinator asks again.
         let check = if in_use.is_some() { Some(self.checks.clone().acquire_owned().await) } else { None };
         let this = self.clone();
-        self.to_the_end(async move {
+        self.run_uncancellable(async move {
             let _until_done = check;
             this.files.wait().await;
-            let _alone = this.lock(id).lock().await;
+            let _file_lock = this.lock(id).lock().await;
             if this.holds.lock().get(&id).is_some_and(|held| *held > turn) {
                 return Ok(());
             }
@@ -354,7 +359,11 @@ impl SegmentCache {
 
     async fn delete(&self, id: FileId) -> Result<(), String> {
         // Without a deadline: a deletion that was given up on could take a copy that has been acknowledged since.
-        self.disk.delete(&id.path()).await.map_err(|error| error.to_string()).inspect_err(|why| self.complain(why))?;
+        self.disk
+            .delete(&id.path())
+            .await
+            .map_err(|error| error.to_string())
+            .inspect_err(|why| self.report_disk_failure(why))?;
         self.in_doubt.lock().remove(&id);
         self.holds.lock().remove(&id);
         Ok(())
@@ -362,10 +371,10 @@ impl SegmentCache {
 
     /// Deletes what failures have left behind, unless it is a good copy: that goes in the inventory, for the coordinator
     /// to keep or release.
-    pub async fn settle_doubts(&self) {
+    pub async fn resolve_in_doubt(&self) {
         let (files, doubts) = (self.files.wait().await, self.in_doubt.lock().clone());
         for (id, wanted) in doubts {
-            let Ok(_alone) = self.lock(id).try_lock() else { continue };
+            let Ok(_file_lock) = self.lock(id).try_lock() else { continue };
             match wanted.read(&*self.env, &*self.disk).await {
                 _ if !self.in_doubt.lock().contains_key(&id) => {}
                 Ok(_) => {
@@ -383,7 +392,7 @@ impl SegmentCache {
     }
 
     /// Checks a file here and in deep storage, and mends either copy from the other. Returns its size.
-    pub async fn mend(&self, wanted: WantedFile) -> Result<u64, String> {
+    pub async fn repair(&self, wanted: WantedFile) -> Result<u64, String> {
         let id = wanted.id();
         let ours = wanted.read(&*self.env, &*self.disk).await;
         if !self.has(id) {
@@ -398,10 +407,10 @@ impl SegmentCache {
     }
 
     /// Checks only this server's copy, and fetches it again if it is damaged. Returns its size.
-    pub async fn mend_copy(&self, id: FileId) -> Result<u64, String> {
+    pub async fn repair_copy(&self, id: FileId) -> Result<u64, String> {
         match WantedFile::Named(id).read(&*self.env, &*self.disk).await {
             Ok(ours) => Ok(ours.bytes().len() as u64),
-            Err(_) => self.mend(WantedFile::Named(id)).await,
+            Err(_) => self.repair(WantedFile::Named(id)).await,
         }
     }
 

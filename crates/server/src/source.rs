@@ -1,6 +1,6 @@
 //! Where a file is read from: this server's disk or, read through, deep storage.
 
-use crate::{Server, ranges::cache_of, segment_cache::Mapped};
+use crate::{Server, ranges::cache_of, segment_cache::MappedSegment};
 use baton_catalog::SegmentPiece;
 use baton_holder::WantedFile;
 use baton_scan::Input;
@@ -12,14 +12,14 @@ use std::sync::Arc;
 
 /// An open file. What was read from it counts only if [`Server::is_intact`] holds afterwards.
 #[derive(Clone)]
-pub enum Source {
-    Disk(Arc<Mapped>),
+pub enum OpenSegment {
+    Disk(Arc<MappedSegment>),
     DeepStore(Segment),
     /// What one scan needs of one section.
     Excerpt(Segment),
 }
 
-impl Source {
+impl OpenSegment {
     pub fn segment(&self) -> &Segment {
         match self {
             Self::Disk(mapped) => &mapped.segment,
@@ -27,7 +27,7 @@ impl Source {
         }
     }
 
-    pub fn on_disk(&self) -> Option<&Arc<Mapped>> {
+    pub fn on_disk(&self) -> Option<&Arc<MappedSegment>> {
         match self {
             Self::Disk(mapped) => Some(mapped),
             Self::DeepStore(_) | Self::Excerpt(_) => None,
@@ -42,7 +42,7 @@ impl Source {
 }
 
 /// The same input, read through checked copies of its columns. Those take memory until the result is dropped.
-pub fn private(input: &Input) -> Input {
+pub fn with_private_copy(input: &Input) -> Input {
     Input { segment: input.segment.private_view(), ..input.clone() }
 }
 
@@ -104,22 +104,22 @@ impl ReadThroughCache {
 
 impl Server {
     /// Opens this server's copy or, failing that, the one in deep storage if it may `read_through`.
-    pub(crate) async fn open(&self, file: FileRef, read_through: bool) -> Result<Source, String> {
+    pub(crate) async fn open(&self, file: FileRef, read_through: bool) -> Result<OpenSegment, String> {
         let own = match self.segment_cache.opened(&file) {
             Some(mapped) => Ok(mapped),
             None => self.segment_cache.open(file).await,
         };
         if own.is_ok() || !read_through {
-            return own.map(Source::Disk);
+            return own.map(OpenSegment::Disk);
         }
         // Those who want the same file share one fetch.
         let fetched =
             self.read_through_cache.cache.get_or_insert_async(&file, self.deep.fetch(WantedFile::Exactly(file))).await;
-        fetched.map(Source::DeepStore).map_err(|error| format!("deep storage: {error}"))
+        fetched.map(OpenSegment::DeepStore).map_err(|error| format!("deep storage: {error}"))
     }
 
     /// Whether nothing has written to the file since it was opened.
-    pub(crate) fn is_intact(&self, source: &Source) -> bool {
+    pub(crate) fn is_intact(&self, source: &OpenSegment) -> bool {
         source.on_disk().is_none_or(|mapped| self.segment_cache.is_unchanged(mapped))
     }
 }

@@ -3,7 +3,7 @@
 //! Only the finest level that pays is built from the job's inputs, and each coarser one from the level before. A level
 //! is first tried on one of its buckets, which tells whether it will pay and about how much memory it will need.
 
-use crate::source::private;
+use crate::source::with_private_copy;
 use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_catalog::Closing;
 use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
@@ -14,14 +14,14 @@ use baton_types::{
 };
 
 /// A section whose groups need more memory than this is not built; queries read what is below it.
-const MOST_GROUP_BYTES: u64 = 768 << 20;
+const MAX_GROUP_BYTES: u64 = 768 << 20;
 /// What the groups get at the first attempt, and how many times more at each further one.
 const FIRST_GROUP_BYTES: u64 = 64 << 20;
 const GROWTH_PER_ATTEMPT: u64 = 2;
 /// Tables that double, merges, and the section's rows take up to this many times the groups' own memory.
 const GROUP_COPIES: u64 = 3;
 /// The copies of at most so many bytes of inputs are in memory at a time, unless a single input is larger.
-const MOST_ROUND_BYTES: u64 = 256 << 20;
+const MAX_ROUND_BYTES: u64 = 256 << 20;
 /// A generous bound on a group without sketches, to stop early on a section that will not pay.
 const GROUP_BYTES: usize = 160;
 const AGGREGATE_BYTES: usize = 16;
@@ -43,22 +43,22 @@ pub(crate) struct Candidate {
 
 /// The memory of one attempt at a summary.
 #[derive(Clone, Copy)]
-pub(crate) struct Allowance {
+pub(crate) struct MemoryGrant {
     group_bytes: u64,
     /// What `group_bytes` may be raised to.
     most_group_bytes: u64,
     round_bytes: u64,
 }
 
-impl Allowance {
+impl MemoryGrant {
     /// For a job that may use `memory`. The inputs' copies get one share of it, and the groups the others.
     pub fn first(memory: u64) -> Self {
         let share = memory / (GROUP_COPIES + 1);
-        let most_group_bytes = share.min(MOST_GROUP_BYTES);
+        let most_group_bytes = share.min(MAX_GROUP_BYTES);
         Self {
             group_bytes: most_group_bytes.min(FIRST_GROUP_BYTES),
             most_group_bytes,
-            round_bytes: share.min(MOST_ROUND_BYTES),
+            round_bytes: share.min(MAX_ROUND_BYTES),
         }
     }
 
@@ -85,7 +85,7 @@ impl Allowance {
 
 pub(crate) enum Failure {
     /// A level that may yet pay has outgrown its allowance. Try again with this one.
-    NeedsMore(Allowance),
+    NeedsMore(MemoryGrant),
     Scan(ScanError),
     /// A summary that a leaf must have cannot be built, so the rows stay as they are.
     CannotKeep(String),
@@ -99,8 +99,8 @@ impl<E: Into<ScanError>> From<E> for Failure {
 
 /// The memory for the groups of one level.
 #[derive(Clone, Copy)]
-struct Room {
-    allowance: Allowance,
+struct GroupMemory {
+    grant: MemoryGrant,
     /// With more than this the level would not pay.
     worthwhile_bytes: u64,
 }
@@ -110,7 +110,7 @@ pub(crate) fn sections(
     definition: &Summary,
     candidates: Vec<Candidate>,
     spans: &Intervals,
-    allowance: Allowance,
+    grant: MemoryGrant,
 ) -> Result<SummaryWriter, Failure> {
     let (mut file, mut finer) = (SummaryWriter::default(), None::<(Level, Input)>);
     for Candidate { level, mut inputs, rows } in candidates.into_iter().rev() {
@@ -125,7 +125,7 @@ pub(crate) fn sections(
                 inputs = vec![finer.clone()];
             }
         }
-        let room = Room { allowance, worthwhile_bytes: worthwhile_bytes(definition, most) };
+        let room = GroupMemory { grant, worthwhile_bytes: worthwhile_bytes(definition, most) };
         if finer.is_none()
             && let Some(groups) = estimate_groups(&scan, level, &inputs, room)?
         {
@@ -134,11 +134,13 @@ pub(crate) fn sections(
             }
             // Asking for the memory now saves the attempts that would run out of it.
             let likely_bytes = groups * group_bytes_bound(definition) as f64 * USUAL_SHARE_OF_BOUND;
-            if let Some(more) = allowance.raised_to(likely_bytes as u64) {
+            if let Some(more) = grant.raised_to(likely_bytes as u64) {
                 return Err(Failure::NeedsMore(more));
             }
         }
-        let Some(partial) = fold(&scan, &inputs, room)?.filter(|partial| partial.len() <= most) else { continue };
+        let Some(partial) = group_within_memory(&scan, &inputs, room)?.filter(|partial| partial.len() <= most) else {
+            continue;
+        };
         let mut section = SummaryWriter::default();
         if summary::section(&mut section, definition, level, partial)? {
             file.append(&section);
@@ -153,20 +155,18 @@ pub(crate) fn leaf_sections(
     definition: &Summary,
     mut inputs: Vec<Input>,
     spans: &Intervals,
-    allowance: Allowance,
+    grant: MemoryGrant,
 ) -> Result<Option<SummaryWriter>, Failure> {
     let cannot_keep = |why: &dyn std::fmt::Display| {
         Failure::CannotKeep(format!("the rows of {} stay as they are, since the {definition} {why}", spans.hull()))
     };
     let mut file = SummaryWriter::default();
     for level in Closing::LEVELS {
-        let room = Room { allowance, worthwhile_bytes: u64::MAX };
+        let room = GroupMemory { grant, worthwhile_bytes: u64::MAX };
         let mut partial = match scan_copies(&summary::scan(definition, level), &inputs, room) {
             Ok(partial) => partial,
             Err(ScanError::TooLarge(_)) => {
-                return Err(allowance
-                    .raised()
-                    .map_or_else(|| cannot_keep(&"outgrows a job's memory"), Failure::NeedsMore));
+                return Err(grant.raised().map_or_else(|| cannot_keep(&"outgrows a job's memory"), Failure::NeedsMore));
             }
             Err(error) => return Err(cannot_keep(&format_args!("fails on them: {error}"))),
         };
@@ -205,16 +205,16 @@ fn worthwhile_bytes(definition: &Summary, groups: usize) -> u64 {
 }
 
 /// Scans checked copies of the inputs, a few at a time.
-fn scan_copies(scan: &Scan, inputs: &[Input], room: Room) -> Result<Partial, ScanError> {
-    let limits = Limits::of(room.allowance.group_bytes.min(room.worthwhile_bytes) as usize);
+fn scan_copies(scan: &Scan, inputs: &[Input], room: GroupMemory) -> Result<Partial, ScanError> {
+    let limits = Limits::of(room.grant.group_bytes.min(room.worthwhile_bytes) as usize);
     let mut total = Partial::empty(scan);
     let bytes = |input: &Input| input.segment.decoded_bytes();
     let mut inputs = inputs.iter().peekable();
     while let Some(first) = inputs.next() {
-        let (mut round, mut round_bytes) = (vec![private(first)], bytes(first));
-        while let Some(next) = inputs.next_if(|next| round_bytes + bytes(next) <= room.allowance.round_bytes) {
+        let (mut round, mut round_bytes) = (vec![with_private_copy(first)], bytes(first));
+        while let Some(next) = inputs.next_if(|next| round_bytes + bytes(next) <= room.grant.round_bytes) {
             round_bytes += bytes(next);
-            round.push(private(next));
+            round.push(with_private_copy(next));
         }
         let (partial, _) = run_here(scan, &round, limits)?;
         drop(round);
@@ -227,23 +227,23 @@ fn scan_copies(scan: &Scan, inputs: &[Input], room: Room) -> Result<Partial, Sca
 }
 
 /// `None` if it outgrows its memory, and more would not help or is not to be had.
-fn fold(scan: &Scan, inputs: &[Input], room: Room) -> Result<Option<Partial>, Failure> {
+fn group_within_memory(scan: &Scan, inputs: &[Input], room: GroupMemory) -> Result<Option<Partial>, Failure> {
     match scan_copies(scan, inputs, room) {
-        Err(ScanError::TooLarge(_)) => match room.allowance.raised() {
-            Some(more) if room.allowance.group_bytes < room.worthwhile_bytes => Err(Failure::NeedsMore(more)),
+        Err(ScanError::TooLarge(_)) => match room.grant.raised() {
+            Some(more) if room.grant.group_bytes < room.worthwhile_bytes => Err(Failure::NeedsMore(more)),
             _ => Ok(None),
         },
         // An expression failed on some row. Queries that meet that row will say so, and the others read raw rows.
         Err(ScanError::Invalid(_) | ScanError::TooCostly) => Ok(None),
-        folded => Ok(Some(folded?)),
+        grouped => Ok(Some(grouped?)),
     }
 }
 
 /// How many groups the level has if all its buckets are like that of the largest input's middle row. Infinite if even
 /// that bucket cannot be built, and `None` if it has too few or too many of the rows to tell.
-fn estimate_groups(scan: &Scan, level: Level, inputs: &[Input], room: Room) -> Result<Option<f64>, Failure> {
+fn estimate_groups(scan: &Scan, level: Level, inputs: &[Input], room: GroupMemory) -> Result<Option<f64>, Failure> {
     let Some(largest) = inputs.iter().max_by_key(|input| rows_of(input)) else { return Ok(None) };
-    let middle = private(largest).segment.sections()[largest.section].times()?.get(rows_of(largest) / 2);
+    let middle = with_private_copy(largest).segment.sections()[largest.section].times()?.get(rows_of(largest) / 2);
     let bucket = Intervals::from(level.grain().bucket(middle.expect("times are never null")));
     let within = |input: &Input| Input { intervals: input.intervals.intersect(&bucket), ..input.clone() };
     let sample: Vec<_> = inputs.iter().map(within).collect();
@@ -258,7 +258,7 @@ fn estimate_groups(scan: &Scan, level: Level, inputs: &[Input], room: Room) -> R
     if !(share > 0.0 && share <= LARGEST_SAMPLE) {
         return Ok(None);
     }
-    Ok(Some(fold(scan, &sample, room)?.map_or(f64::INFINITY, |groups| groups.len() as f64 / share)))
+    Ok(Some(group_within_memory(scan, &sample, room)?.map_or(f64::INFINITY, |groups| groups.len() as f64 / share)))
 }
 
 #[cfg(test)]
@@ -282,7 +282,7 @@ mod tests {
         }
         let inputs = [Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0)];
         let summary = Summary::groups(Filter::TRUE, vec![Expr::Column(spec.columns[1].clone())], []);
-        let room = Room { allowance: Allowance::first(1 << 30), worthwhile_bytes: u64::MAX };
+        let room = GroupMemory { grant: MemoryGrant::first(1 << 30), worthwhile_bytes: u64::MAX };
         let groups = estimate_groups(&summary::scan(&summary, Level::Minute), Level::Minute, &inputs, room);
         assert_eq!(groups.ok().flatten().map(f64::round), Some(100.0 * 30.0));
     }

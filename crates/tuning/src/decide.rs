@@ -8,11 +8,11 @@ use crate::{
     density::{self, Era},
     ladder::{self, SplitLog},
     log::LoggedScan,
-    options::{DesignOption, Origin, Pricing, Structure},
+    options::{DesignOption, OptionOrigin, Pricing, Structure},
     review::{self, Verdict},
-    select::{Design, Gain, Limits},
+    select::{Design, DesignBudget, Gain},
     sort_key,
-    statistics::{Probe, Statistics},
+    statistics::{MeasurementRequest, Statistics},
     workload::{Workload, group_by},
 };
 use baton_catalog::Table;
@@ -41,11 +41,11 @@ const REPLACEMENT_SETTLING_TIMES: Millis = 5;
 const MAX_REPLACEMENT_DOUBLINGS: u8 = 8;
 /// A family counts only once the log has so many of its scans.
 const MIN_ENTRIES: usize = 5;
-const REJECTION_LASTS: Millis = DAY;
+const REJECTION_EXPIRY: Millis = DAY;
 const MAX_REJECTIONS: usize = 64;
 /// What it costs to add an event to one summary, and to rewrite a row in another layout, in nanoseconds.
-const UPKEEP_PER_EVENT: f64 = 100.0;
-const REWRITE_PER_ROW: f64 = 1_500.0;
+const MAINTENANCE_NANOS_PER_EVENT: f64 = 100.0;
+const REWRITE_NANOS_PER_ROW: f64 = 1_500.0;
 /// Old files get a new layout where that saves its cost within this time.
 const REWRITE_PAYBACK: Millis = 7 * DAY;
 
@@ -97,7 +97,7 @@ pub struct Inputs<'a> {
 
 /// What the table's choices should be. They equal the current ones if nothing is to change.
 /// It fails with the measurements that it needs; add them to `statistics` and call it again.
-pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<Probe>> {
+pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<MeasurementRequest>> {
     let (table, eras) = (inputs.table, density::eras(inputs.table, inputs.now));
     if eras.is_empty() || table.stored_rows() < inputs.policy.min_rows && !inputs.is_advice {
         return Ok(Choices::clone(&table.physical.choices));
@@ -110,7 +110,11 @@ pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<P
 }
 
 /// Everything but the samples.
-fn decide_for_exact_scans(inputs: &Inputs, eras: &[Era], statistics: &Statistics) -> Result<Choices, Vec<Probe>> {
+fn decide_for_exact_scans(
+    inputs: &Inputs,
+    eras: &[Era],
+    statistics: &Statistics,
+) -> Result<Choices, Vec<MeasurementRequest>> {
     let (table, workload) = (inputs.table, Workload::new(inputs.log, eras, statistics, inputs.now));
     statistics.require_complete()?;
     let pricing = Pricing { inputs, workload: &workload, statistics };
@@ -118,7 +122,7 @@ fn decide_for_exact_scans(inputs: &Inputs, eras: &[Era], statistics: &Statistics
     statistics.require_complete()?;
 
     let mut round = Round::new(inputs, &workload, &existing);
-    round.drop_what_does_not_pay();
+    round.drop_useless_choices();
     let current = round.design(round.current_key(), round.kept.iter().copied());
     let is_settled = !round.is_learning() && !round.is_first() && !inputs.is_advice;
     let min_share = if is_settled { inputs.policy.threshold(SETTLED_FAMILY_SHARE) } else { 0.0 };
@@ -130,7 +134,7 @@ fn decide_for_exact_scans(inputs: &Inputs, eras: &[Era], statistics: &Statistics
     statistics.require_complete()?;
     let gain = 1.0 - proposal.design.total_penalty() / current.total_penalty();
     let is_new =
-        proposal.key != round.current_key() || proposal.design.options.iter().any(|it| it.origin == Origin::New);
+        proposal.key != round.current_key() || proposal.design.options.iter().any(|it| it.origin == OptionOrigin::New);
     let needed = inputs.policy.threshold(if is_settled { LARGE_GAIN } else { LEARNING_GAIN });
     if is_new && gain > needed {
         return Ok(round.adopt(&proposal, &current));
@@ -151,7 +155,7 @@ struct Round<'a> {
     /// What the table has, less what has been dropped in this round.
     kept: Vec<&'a DesignOption>,
     notes: TuningNotes,
-    limits: Limits,
+    limits: DesignBudget,
 }
 
 impl<'a> Round<'a> {
@@ -163,8 +167,8 @@ impl<'a> Round<'a> {
         let raw_bytes = (files - indexes.map(|option| option.bytes).sum::<f64>()).max(files / 2.0);
         let live = workload.eras.iter().filter(|era| !era.is_summarised);
         let events_per_s = live.map(|era| era.rows()).sum::<f64>() / (density::LIVE / SECOND) as f64;
-        let affordable = policy.cpu_share * inputs.cores * 1e9 / (events_per_s.max(1.0) * UPKEEP_PER_EVENT);
-        let limits = Limits {
+        let affordable = policy.cpu_share * inputs.cores * 1e9 / (events_per_s.max(1.0) * MAINTENANCE_NANOS_PER_EVENT);
+        let limits = DesignBudget {
             bytes: policy.bytes_share * raw_bytes,
             summaries: (affordable as usize).min(TableSpec::MAX_SUMMARIES),
             min_saving: policy.threshold(OPTION_GAIN),
@@ -203,8 +207,8 @@ impl<'a> Round<'a> {
     }
 
     /// One at a time, since two choices that serve the same scans each look useless beside the other.
-    fn drop_what_does_not_pay(&mut self) {
-        for option in self.kept.clone().into_iter().filter(|option| option.origin != Origin::Declared) {
+    fn drop_useless_choices(&mut self) {
+        for option in self.kept.clone().into_iter().filter(|option| option.origin != OptionOrigin::Declared) {
             let id = option.structure.id();
             let Some(note) = self.notes.note(&id) else { continue };
             let others: Vec<_> = self.kept.iter().copied().filter(|it| it.structure != option.structure).collect();
@@ -212,8 +216,8 @@ impl<'a> Round<'a> {
             match review::review(option, note, &without, self.workload, self.inputs) {
                 Verdict::Keep => continue,
                 Verdict::Unused => {}
-                Verdict::DoesNotPay(_) if option.origin == Origin::RolledUp => continue,
-                Verdict::DoesNotPay(reason) => {
+                Verdict::NotWorthwhile(_) if option.origin == OptionOrigin::RolledUp => continue,
+                Verdict::NotWorthwhile(reason) => {
                     let (definition, at) = (option.structure.describe(), self.inputs.now);
                     self.notes.rejected.push(Rejection { id, definition, at, reason });
                 }
@@ -221,7 +225,7 @@ impl<'a> Round<'a> {
             self.kept = others;
         }
         let rejected = &mut self.notes.rejected;
-        rejected.retain(|it| (self.inputs.now - it.at).abs() < REJECTION_LASTS);
+        rejected.retain(|it| (self.inputs.now - it.at).abs() < REJECTION_EXPIRY);
         rejected.drain(..rejected.len().saturating_sub(MAX_REJECTIONS));
     }
 
@@ -253,8 +257,9 @@ impl<'a> Round<'a> {
     where
         'a: 'o,
     {
-        let is_fixed =
-            |option: &&DesignOption| matches!(option.origin, Origin::Declared | Origin::RolledUp) || !may_replace;
+        let is_fixed = |option: &&DesignOption| {
+            matches!(option.origin, OptionOrigin::Declared | OptionOrigin::RolledUp) || !may_replace
+        };
         let (fixed, mut open): (Vec<&DesignOption>, Vec<_>) = self.kept.iter().copied().partition(is_fixed);
         // The first column of the sort key needs no index.
         let is_redundant =
@@ -320,8 +325,8 @@ impl<'a> Round<'a> {
         }
 
         let (new, staying): (Vec<&DesignOption>, Vec<_>) =
-            design.options.iter().partition(|it| it.origin == Origin::New);
-        let merged = merge_twins(&new);
+            design.options.iter().partition(|it| it.origin == OptionOrigin::New);
+        let merged = merge_equal_groupings(&new);
         let all: Vec<&DesignOption> = staying.iter().copied().chain(&merged).collect();
         for option in &merged {
             let others = self.design(key, all.iter().copied().filter(|it| it.structure != option.structure));
@@ -383,13 +388,13 @@ impl<'a> Round<'a> {
         }
         savings.sort_by_key(|(from, _)| *from);
         let mut saved_per_row = 0.0;
-        let pays = |(_, more): &&(Millis, f64)| {
+        let is_worthwhile = |(_, more): &&(Millis, f64)| {
             saved_per_row += more;
-            saved_per_row >= self.inputs.policy.threshold(REWRITE_PER_ROW)
+            saved_per_row >= self.inputs.policy.threshold(REWRITE_NANOS_PER_ROW)
         };
         savings
             .iter()
-            .find(pays)
+            .find(is_worthwhile)
             .map_or_else(Intervals::default, |(from, _)| Interval::new(*from, Interval::ALL.to).into())
     }
 
@@ -400,7 +405,7 @@ impl<'a> Round<'a> {
         let is_in_design = |structure: Structure| options.iter().any(|option| option.structure == structure);
         choices.summaries.retain(|summary| is_in_design(Structure::Summary(summary.clone())));
         choices.layout.indexes.retain(|column| is_in_design(Structure::Index(column.clone())));
-        for option in options.iter().filter(|option| option.origin == Origin::New) {
+        for option in options.iter().filter(|option| option.origin == OptionOrigin::New) {
             match &option.structure {
                 Structure::Index(column) => choices.layout.indexes.push(column.clone()),
                 Structure::Summary(summary) => choices.summaries.push(summary.clone()),
@@ -417,7 +422,7 @@ impl<'a> Round<'a> {
 }
 
 /// New summaries with the same filter and keys become one, which shares their rows.
-fn merge_twins(options: &[&DesignOption]) -> Vec<DesignOption> {
+fn merge_equal_groupings(options: &[&DesignOption]) -> Vec<DesignOption> {
     let twins = group_by(options.iter().enumerate(), |(position, option)| match &option.structure {
         Structure::Summary(summary) if !summary.is_copy() => Ok((&summary.filter, summary.keys())),
         _ => Err(*position),
@@ -433,7 +438,12 @@ fn merge_twins(options: &[&DesignOption]) -> Vec<DesignOption> {
         let mut effects: Vec<_> = twins.iter().flat_map(|(_, twin)| twin.effects.iter().copied()).collect();
         effects.sort_by_key(|(demand, _)| *demand);
         effects.dedup_by_key(|(demand, _)| *demand);
-        DesignOption { structure, origin: Origin::New, bytes: twins.iter().map(|(_, twin)| twin.bytes).sum(), effects }
+        DesignOption {
+            structure,
+            origin: OptionOrigin::New,
+            bytes: twins.iter().map(|(_, twin)| twin.bytes).sum(),
+            effects,
+        }
     };
     twins.into_iter().map(merge).collect()
 }

@@ -13,7 +13,7 @@ pub(crate) const LIVE: Millis = 3 * MINUTE;
 /// that was loaded, so the recent past is told apart more finely.
 const ERA_AGES: [Millis; 6] = [LIVE, 15 * MINUTE, HOUR, 6 * HOUR, DAY, 7 * DAY];
 /// Neighbouring eras count as one if their densities are within this factor.
-const ALIKE: f64 = 1.5;
+const ALIKE_DENSITY_FACTOR: f64 = 1.5;
 
 /// A stretch of time in which rows are taken to be evenly spread.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,7 +41,7 @@ impl Era {
 
 /// A table's raw files, with those of its tails.
 pub fn raw_files(table: &Table) -> impl Iterator<Item = &SegmentMeta> {
-    let tails = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|stretch| &stretch.files);
+    let tails = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
     table.timeline.iter().map(|segment| &segment.file).chain(tails).filter(|file| file.rows() > 0)
 }
 
@@ -54,7 +54,9 @@ pub fn eras(table: &Table, now: Millis) -> Vec<Era> {
         let Some((interval, rows)) = occupied(raw_files(table), Interval::new(from, to)) else { continue };
         let is_live = to == Interval::ALL.to && interval.to < now + HOUR;
         let era = Era { interval, rows_per_ms: rows / interval.length() as f64, is_summarised: !is_live };
-        let is_alike = |newer: &Era| (1.0 / ALIKE..ALIKE).contains(&(newer.rows_per_ms / era.rows_per_ms));
+        let is_alike = |newer: &Era| {
+            (1.0 / ALIKE_DENSITY_FACTOR..ALIKE_DENSITY_FACTOR).contains(&(newer.rows_per_ms / era.rows_per_ms))
+        };
         match eras.last_mut() {
             Some(newer) if newer.is_summarised && newer.interval.from <= interval.to && is_alike(newer) => {
                 let rows = newer.rows() + rows;

@@ -24,5 +24,5 @@ mod suggest;
 mod workload;
 
 pub use decide::{Inputs, Policy, decide};
-pub use statistics::{GroupSizes, Magnitudes, Measurement, Probe, Statistics};
+pub use statistics::{GroupSizes, Magnitudes, Measurement, MeasurementRequest, Statistics};
 pub use suggest::suggestions;

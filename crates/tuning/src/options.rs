@@ -23,7 +23,7 @@ const MEASURED_COVERAGE: f64 = 0.3;
 /// With `keep.tuned`, a summary is chosen only if an hour is expected to have at most so many cells. One job holds about a
 /// third of that, but such estimates are two to four times too high. A larger hour stays in many leaves, which repeat each
 /// other's cells and can be nearly as large as the raw rows.
-const MOST_ROLLED_UP_CELLS_AN_HOUR: f64 = 32e6;
+const MAX_ROLLED_UP_CELLS_AN_HOUR: f64 = 32e6;
 /// For each row, if it cannot be measured.
 const INDEX_BYTES: f64 = 1.5;
 
@@ -55,7 +55,7 @@ impl Structure {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Origin {
+pub(crate) enum OptionOrigin {
     Declared,
     Chosen,
     /// Chosen, and rolled-up days keep it. Without it in later days, a window that spans both would have no exact answer.
@@ -65,7 +65,7 @@ pub(crate) enum Origin {
 
 pub(crate) struct DesignOption {
     pub structure: Structure,
-    pub origin: Origin,
+    pub origin: OptionOrigin,
     pub bytes: f64,
     /// For the demands that it can serve, by their positions.
     pub effects: Vec<(usize, Effect)>,
@@ -89,16 +89,16 @@ impl Pricing<'_> {
     /// What the table has now: what is declared, and then what was chosen.
     pub fn existing(&self) -> Vec<DesignOption> {
         let (table, coverage) = (self.inputs.table, self.inputs.table.coverage());
-        let origin = |is_declared| if is_declared { Origin::Declared } else { Origin::Chosen };
+        let origin = |is_declared| if is_declared { OptionOrigin::Declared } else { OptionOrigin::Chosen };
         let indexes = table.physical.spec.indexes.iter();
         let mut options: Vec<_> =
             indexes.map(|name| self.index(name, origin(table.spec.indexes.contains(name)))).collect();
         for kept in &table.physical.summaries {
             let structure = Structure::Summary(kept.definition.clone());
-            let unpriced = || DesignOption { structure, origin: Origin::New, bytes: 0.0, effects: Vec::new() };
+            let unpriced = || DesignOption { structure, origin: OptionOrigin::New, bytes: 0.0, effects: Vec::new() };
             let mut option = self.summary(&kept.definition).unwrap_or_else(unpriced);
             let is_rolled_up = !kept.is_declared && table.is_in_leaves(kept.id);
-            option.origin = if is_rolled_up { Origin::RolledUp } else { origin(kept.is_declared) };
+            option.origin = if is_rolled_up { OptionOrigin::RolledUp } else { origin(kept.is_declared) };
             if let Some(built) = coverage.get(&kept.id) {
                 let share = (built.covered_rows as f64 / self.rows()).min(1.0);
                 let bytes = built.bytes as f64;
@@ -140,13 +140,13 @@ impl Pricing<'_> {
 
         let distinct = group_by(wanted.into_iter().filter(is_valid), Summary::id).into_iter();
         let mut options: Vec<_> = distinct.filter_map(|same| self.summary(&Arc::new(same[0].clone()))).collect();
-        options.extend(columns.iter().map(|it| self.index(&it.column.name, Origin::New)));
+        options.extend(columns.iter().map(|it| self.index(&it.column.name, OptionOrigin::New)));
         options
     }
 
     fn is_too_large_for_leaves(&self, summary: &Summary) -> bool {
         let most_rows = self.workload.eras.iter().map(|era| era.rows_per_ms * HOUR as f64).fold(1.0, f64::max);
-        let is_too_large = |sizes: &GroupSizes| sizes.groups_among(most_rows) > MOST_ROLLED_UP_CELLS_AN_HOUR;
+        let is_too_large = |sizes: &GroupSizes| sizes.groups_among(most_rows) > MAX_ROLLED_UP_CELLS_AN_HOUR;
         self.inputs.table.spec.keep.tuned
             && !summary.is_copy()
             && self.statistics.groups(&summary.filter, summary.keys()).is_some_and(is_too_large)
@@ -184,10 +184,10 @@ impl Pricing<'_> {
                 (self.rows() * share * bytes_per_row, self.effects(effect))
             }
         };
-        Some(DesignOption { structure: Structure::Summary(summary.clone()), origin: Origin::New, bytes, effects })
+        Some(DesignOption { structure: Structure::Summary(summary.clone()), origin: OptionOrigin::New, bytes, effects })
     }
 
-    fn index(&self, name: &str, origin: Origin) -> DesignOption {
+    fn index(&self, name: &str, origin: OptionOrigin) -> DesignOption {
         let columns = Vec::from_iter(self.inputs.table.spec.column(name).cloned());
         let size =
             |indexes| self.statistics.bytes_per_row(&Filter::TRUE, &columns, Layout { sort_by: Vec::new(), indexes });

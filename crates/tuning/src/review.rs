@@ -20,13 +20,13 @@ const MIN_EVIDENCE: usize = 40;
 /// Only scans that a choice should make at least this much cheaper can show that it does not.
 const EXPECTED_COST_SHARE: f64 = 0.5;
 /// A choice does not pay if those scans still take this share of the time that they would take without it.
-const UNPAID_COST_SHARE: f64 = 0.9;
+const USELESS_COST_SHARE: f64 = 0.9;
 
 pub(crate) enum Verdict {
     Keep,
     Unused,
     /// With the reason, for people.
-    DoesNotPay(String),
+    NotWorthwhile(String),
 }
 
 /// The CPU time that some demands took, and what the model says of them before their gains, in nanoseconds.
@@ -61,13 +61,13 @@ fn was_built_in_vain(table: &Table, id: SummaryId) -> bool {
     tried as f64 > NEARLY_ALL * table.timeline.rows() as f64 && !is_kept()
 }
 
-fn is_telling(gain: &Gain) -> bool {
+fn is_informative(gain: &Gain) -> bool {
     gain.after + PER_SCAN <= EXPECTED_COST_SHARE * (gain.before + PER_SCAN)
 }
 
 /// For [`ChoiceNote::measured_percent`]. `current` is the design that the logged scans ran on.
 pub(crate) fn measured_percent(option: &DesignOption, current: &Design, workload: &Workload) -> u32 {
-    let evidence = Evidence::of(current.gains(option).filter(is_telling), workload);
+    let evidence = Evidence::of(current.gains(option).filter(is_informative), workload);
     if evidence.entries == 0 { 100 } else { (100.0 * evidence.measured / evidence.modelled) as u32 }
 }
 
@@ -92,16 +92,17 @@ pub(crate) fn review(
     if let ChoiceId::Summary(id) = note.id
         && was_built_in_vain(inputs.table, id)
     {
-        return Verdict::DoesNotPay("none of its levels had few enough rows to be kept".into());
+        return Verdict::NotWorthwhile("none of its levels had few enough rows to be kept".into());
     }
     let Some(built_at) = inputs.built_at else { return Verdict::Keep };
-    let evidence = Evidence::of(others.gains(option).filter(|it| asked_at(it) > built_at && is_telling(it)), workload);
+    let evidence =
+        Evidence::of(others.gains(option).filter(|it| asked_at(it) > built_at && is_informative(it)), workload);
     let without = evidence.modelled * f64::from(note.measured_percent) / 100.0;
-    if evidence.entries < MIN_EVIDENCE || evidence.measured < UNPAID_COST_SHARE * without {
+    if evidence.entries < MIN_EVIDENCE || evidence.measured < USELESS_COST_SHARE * without {
         return Verdict::Keep;
     }
     let percent = 100.0 * evidence.measured / without.max(1.0);
-    Verdict::DoesNotPay(format!(
+    Verdict::NotWorthwhile(format!(
         "once it was built, its scans took {percent:.0}% of the CPU time that they took before"
     ))
 }

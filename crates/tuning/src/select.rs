@@ -2,15 +2,15 @@
 
 use crate::{
     cost::{self, Effect, SortKey, penalty},
-    options::{DesignOption, Origin, Structure},
+    options::{DesignOption, OptionOrigin, Structure},
     workload::Workload,
 };
 
 /// Whatever its bytes, a summary takes CPU time to keep up. That is priced as this share of the budget.
-const UPKEEP_PRICE: f64 = 0.01;
+const MAINTENANCE_PRICE: f64 = 0.01;
 /// A new option displaces one that exists only if it saves this many times as much for its bytes.
 const INCUMBENT_ADVANTAGE: f64 = 2.0;
-/// A new option must save [`Limits::min_saving`] once, and once more for each such share of the budget that it takes.
+/// A new option must save [`DesignBudget::min_saving`] once, and once more for each such share of the budget that it takes.
 const SMALL_SHARE: f64 = 0.02;
 /// New options fill no more than this share of the budget, since their sizes are only estimates.
 const PLANNED_SHARE: f64 = 0.85;
@@ -110,19 +110,21 @@ impl<'a> Design<'a> {
 
     /// Adds the best option for its price until none is left that fits. What was chosen before stays if there is room
     /// for it, however little it saves at the moment.
-    pub fn fill(&mut self, mut open: Vec<&'a DesignOption>, limits: &Limits) {
+    pub fn fill(&mut self, mut open: Vec<&'a DesignOption>, limits: &DesignBudget) {
         loop {
             let (bytes, left) = (self.bytes(), self.total_penalty());
             let is_summary = |option: &DesignOption| matches!(option.structure, Structure::Summary(_));
             let summaries = self.options.iter().filter(|option| is_summary(option)).count();
             open.retain(|option| {
-                let share = if option.origin == Origin::New { PLANNED_SHARE } else { 1.0 };
+                let share = if option.origin == OptionOrigin::New { PLANNED_SHARE } else { 1.0 };
                 bytes + option.bytes <= share * limits.bytes && !(is_summary(option) && summaries >= limits.summaries)
             });
             let worth = |(position, option): (usize, &&DesignOption)| {
-                let (saving, price) = (self.saving(option), option.bytes / limits.bytes.max(1.0) + UPKEEP_PRICE);
+                let (saving, price) = (self.saving(option), option.bytes / limits.bytes.max(1.0) + MAINTENANCE_PRICE);
                 match option.origin {
-                    Origin::New => limits.is_worthwhile(option, saving, left).then_some((position, saving / price)),
+                    OptionOrigin::New => {
+                        limits.is_worthwhile(option, saving, left).then_some((position, saving / price))
+                    }
                     _ => Some((position, INCUMBENT_ADVANTAGE * saving / price)),
                 }
             };
@@ -134,8 +136,8 @@ impl<'a> Design<'a> {
 
     /// Takes out the new options that later ones have made needless, such as a summary of the busiest keys beside
     /// one of all keys.
-    pub fn without_redundant(mut self, key: &SortKey, limits: &Limits) -> Self {
-        for option in self.options.clone().into_iter().filter(|option| option.origin == Origin::New) {
+    pub fn without_redundant(mut self, key: &SortKey, limits: &DesignBudget) -> Self {
+        for option in self.options.clone().into_iter().filter(|option| option.origin == OptionOrigin::New) {
             let others = self.options.iter().copied().filter(|other| other.structure != option.structure);
             let leaner = Self::new(self.workload, key, others);
             if !limits.is_worthwhile(option, leaner.saving(option), self.total_penalty()) {
@@ -154,14 +156,14 @@ pub(crate) struct Gain {
     pub after: f64,
 }
 
-pub(crate) struct Limits {
+pub(crate) struct DesignBudget {
     pub bytes: f64,
     pub summaries: usize,
     /// A new option must save this share of the penalty that is left.
     pub min_saving: f64,
 }
 
-impl Limits {
+impl DesignBudget {
     fn is_worthwhile(&self, option: &DesignOption, saving: f64, penalty_left: f64) -> bool {
         saving > self.min_saving * penalty_left * (1.0 + option.bytes / self.bytes.max(1.0) / SMALL_SHARE)
     }

@@ -9,7 +9,7 @@ use std::{
 
 /// A measurement to take on a sample of the table.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Probe {
+pub enum MeasurementRequest {
     /// How the rows that pass the filter fall into groups.
     Groups { filter: Filter, keys: Vec<Expr> },
     /// A column's most frequent values.
@@ -126,13 +126,13 @@ impl Magnitudes {
 /// Looking up a measurement that has not been taken notes it as missing.
 #[derive(Debug, Default)]
 pub struct Statistics {
-    taken: HashMap<Probe, Measurement, FixedState>,
-    missing: RefCell<Vec<Probe>>,
+    taken: HashMap<MeasurementRequest, Measurement, FixedState>,
+    missing: RefCell<Vec<MeasurementRequest>>,
 }
 
 impl Statistics {
-    pub fn insert(&mut self, probe: Probe, measurement: Measurement) {
-        self.taken.insert(probe, measurement);
+    pub fn insert(&mut self, request: MeasurementRequest, measurement: Measurement) {
+        self.taken.insert(request, measurement);
     }
 
     pub fn measurements(&self) -> usize {
@@ -140,15 +140,15 @@ impl Statistics {
     }
 
     /// Fails with the measurements that were looked up in vain since the last call.
-    pub(crate) fn require_complete(&self) -> Result<(), Vec<Probe>> {
+    pub(crate) fn require_complete(&self) -> Result<(), Vec<MeasurementRequest>> {
         let missing = self.missing.take();
         if missing.is_empty() { Ok(()) } else { Err(missing) }
     }
 
-    fn get(&self, probe: Probe) -> Option<&Measurement> {
-        let found = self.taken.get(&probe);
-        if found.is_none() && !self.missing.borrow().contains(&probe) {
-            self.missing.borrow_mut().push(probe);
+    fn get(&self, request: MeasurementRequest) -> Option<&Measurement> {
+        let found = self.taken.get(&request);
+        if found.is_none() && !self.missing.borrow().contains(&request) {
+            self.missing.borrow_mut().push(request);
         }
         found
     }
@@ -156,7 +156,7 @@ impl Statistics {
     pub(crate) fn groups(&self, filter: &Filter, keys: &[Expr]) -> Option<&GroupSizes> {
         let mut keys = keys.to_vec();
         keys.sort_by_cached_key(Expr::to_string);
-        match self.get(Probe::Groups { filter: filter.clone(), keys })? {
+        match self.get(MeasurementRequest::Groups { filter: filter.clone(), keys })? {
             Measurement::Groups(sizes) => Some(sizes),
             _ => None,
         }
@@ -169,28 +169,28 @@ impl Statistics {
     }
 
     pub(crate) fn frequent_values(&self, column: &Column) -> &[(Value, f64)] {
-        match self.get(Probe::FrequentValues(column.clone())) {
+        match self.get(MeasurementRequest::FrequentValues(column.clone())) {
             Some(Measurement::FrequentValues(values)) => values,
             _ => &[],
         }
     }
 
     pub(crate) fn magnitudes(&self, column: &Column) -> Option<&Magnitudes> {
-        match self.get(Probe::Magnitudes(column.clone()))? {
+        match self.get(MeasurementRequest::Magnitudes(column.clone()))? {
             Measurement::Magnitudes(magnitudes) => Some(magnitudes),
             _ => None,
         }
     }
 
     pub(crate) fn bytes_per_cell(&self, summary: Summary) -> Option<f64> {
-        match self.get(Probe::CellSize(summary))? {
+        match self.get(MeasurementRequest::CellSize(summary))? {
             Measurement::BytesPerRow(bytes) => Some(*bytes),
             _ => None,
         }
     }
 
     pub(crate) fn bytes_per_row(&self, filter: &Filter, columns: &[Column], layout: Layout) -> Option<f64> {
-        match self.get(Probe::Size { filter: filter.clone(), columns: columns.to_vec(), layout })? {
+        match self.get(MeasurementRequest::Size { filter: filter.clone(), columns: columns.to_vec(), layout })? {
             Measurement::BytesPerRow(bytes) => Some(*bytes),
             _ => None,
         }

@@ -255,7 +255,7 @@ impl Scenario {
             least_tail_requests_per_s: 0.1,
             fewest_servers: 2,
             least_file_scans_per_s: 0.1,
-            time_limit: dice.duration(2_000, 30_000),
+            idle_timeout: dice.duration(2_000, 30_000),
         };
         // With little memory, a mirror has only the newest part of each tail.
         baton_broker::Config { busy, mirror_bytes: dice.one_of([200 << 10, 64 << 20]), ..config }

@@ -2,7 +2,7 @@
 
 use crate::{
     Broker,
-    peers::{Peer, SILENCE},
+    peers::{Peer, SILENCE_TIMEOUT},
 };
 use baton_catalog::{Catalog, Tail};
 use baton_holder::tail::TailBatch;
@@ -14,12 +14,12 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
 
-/// A copy is slow once it has taken [`SILENCE`], and a millisecond more for each so many bytes. The rate is low, because
+/// A copy is slow once it has taken [`SILENCE_TIMEOUT`], and a millisecond more for each so many bytes. The rate is low, because
 /// the copies of all partitions come at once.
 const SLOWEST_BYTES_PER_MS: u64 = 5_000;
 /// An ingester is given up once it has been silent for this long. While it sends copies to many brokers, its answer to a
-/// ping can wait behind them for longer than [`SILENCE`].
-const LONG_SILENCE: Duration = Duration::from_millis(200);
+/// ping can wait behind them for longer than [`SILENCE_TIMEOUT`].
+const LONG_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// An ingester that answers pings but sends no copy is given up after this long.
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -42,30 +42,30 @@ pub(super) async fn saved(
     let peers = &broker.peers;
     let mut holders: Vec<_> =
         tail.leader.into_iter().chain(tail.follower).filter_map(|it| peers.get(catalog, it)).collect();
-    holders.sort_by_cached_key(|peer| peers.disfavour(peer, Instant::now()));
+    holders.sort_by_cached_key(|peer| peers.health_penalty(peer, Instant::now()));
     let mut attempts = FuturesUnordered::new();
     for peer in &holders {
         attempts.push(saved_from(broker, peer, request.clone(), now));
         tokio::select! {
             biased;
             Some(copied) = attempts.next() => if copied.is_some() { return copied },
-            () = doubt(broker, peer, request.most_bytes / 2) => {}
+            () = until_hedge_is_due(broker, peer, request.most_bytes / 2) => {}
         }
     }
     attempts.filter_map(std::future::ready).next().await
 }
 
 /// Returns when it is time to ask another holder too: this one is silent, or slow to send about so many bytes.
-pub(super) async fn doubt(broker: &Broker, peer: &Arc<Peer>, bytes: u64) {
-    let slow_after = SILENCE + Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS);
-    _ = timeout(slow_after, broker.peers.silence(peer, SILENCE)).await;
+pub(super) async fn until_hedge_is_due(broker: &Broker, peer: &Arc<Peer>, bytes: u64) {
+    let slow_after = SILENCE_TIMEOUT + Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS);
+    _ = timeout(slow_after, broker.peers.until_silent(peer, SILENCE_TIMEOUT)).await;
 }
 
 async fn saved_from(broker: &Broker, peer: &Arc<Peer>, request: CopyTail, now: Millis) -> Option<Vec<Arc<TailBatch>>> {
     let copied = tokio::select! {
         biased;
         copied = timeout(COPY_TIMEOUT, broker.peers.call(peer, request)) => copied.ok()?.ok()?,
-        () = broker.peers.silence(peer, LONG_SILENCE) => return None,
+        () = broker.peers.until_silent(peer, LONG_SILENCE_TIMEOUT) => return None,
     };
     let bytes: usize = copied.iter().flat_map(|batch| &batch.segments).map(|segment| segment.len()).sum();
     count_copied(bytes);

@@ -7,7 +7,7 @@
 //! them all. So a mirror copies each checkpoint *ahead*, while it is being written to deep storage, and adds it once a
 //! commit lists a file with its checksum.
 
-use super::{fetch, run::Run};
+use super::{fetch, run::MirroredTail};
 use crate::{Broker, peers::Peer};
 use baton_catalog::{Catalog, Table, Tail, TailEntry, TailPiece};
 use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch, TailInputs};
@@ -35,7 +35,7 @@ use tokio::{
 const BYPASS_AFTER: Duration = Duration::from_millis(30);
 /// Only so many refreshes bypass it at a time. That is enough for hundreds a second. If thousands did, they would
 /// overload the few ingesters that are late, and so hold up the copies that all the others are waiting for.
-const MOST_BYPASSING: usize = 8;
+const MAX_BYPASSING: usize = 8;
 /// No query waits longer for a copy, and none at all for one that has taken so long already.
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
 /// Before a partition whose copy has failed is tried again.
@@ -47,7 +47,7 @@ const NEWEST_COPY_BYTES: u64 = 16 << 20;
 const USUAL_GROWTH: u64 = 2;
 const NEW_LEADERS_GROWTH: u64 = 8;
 /// A checkpoint of so many bytes is always copied ahead.
-const LEAST_AHEAD_BYTES: u64 = 64 << 10;
+const MIN_AHEAD_BYTES: u64 = 64 << 10;
 /// Older offsets are copied in steps of so many bytes, and for so many partitions at a time, to keep out of the way.
 const OLDER_COPY_BYTES: u64 = 1 << 20;
 const OLDER_COPIES_AT_ONCE: usize = 2;
@@ -91,12 +91,12 @@ impl MirrorMemory {
 pub(crate) struct Mirror {
     table: TableId,
     /// By partition.
-    runs: RwLock<Vec<Run>>,
+    runs: RwLock<Vec<MirroredTail>>,
     /// [`MirrorMemory::bytes`], of which the runs' bytes are a part.
     all_bytes: Arc<AtomicU64>,
     /// Wakes the queries that wait for the newest offsets.
     changed: Notify,
-    /// Has [`MOST_BYPASSING`] permits.
+    /// Has [`MAX_BYPASSING`] permits.
     bypassing: Arc<Semaphore>,
     is_stopped: AtomicBool,
     started: Instant,
@@ -122,14 +122,14 @@ enum End {
 
 impl Drop for Mirror {
     fn drop(&mut self) {
-        self.all_bytes.fetch_sub(self.runs.get_mut().iter().map(Run::bytes).sum(), Relaxed);
+        self.all_bytes.fetch_sub(self.runs.get_mut().iter().map(MirroredTail::bytes).sum(), Relaxed);
     }
 }
 
 impl Mirror {
     fn new(table: TableId, all_bytes: Arc<AtomicU64>) -> Self {
         let (runs, changed, is_stopped) = Default::default();
-        let bypassing = Arc::new(Semaphore::new(MOST_BYPASSING));
+        let bypassing = Arc::new(Semaphore::new(MAX_BYPASSING));
         Self { table, runs, all_bytes, changed, bypassing, is_stopped, started: Instant::now() }
     }
 
@@ -182,7 +182,7 @@ impl Mirror {
             let runs = self.runs.read();
             tails.iter().any(|piece| {
                 let run = runs.get(piece.partition.0 as usize).filter(|run| !run.is_late);
-                run.and_then(Run::offsets).is_some_and(|had| had.end < piece.offsets.end)
+                run.and_then(MirroredTail::offsets).is_some_and(|had| had.end < piece.offsets.end)
             })
         };
         if !is_coming() {
@@ -209,10 +209,10 @@ impl Mirror {
     }
 
     /// Changes one partition's run, and keeps the count of bytes right.
-    fn change<T>(&self, partition: Partition, change: impl FnOnce(&mut Run) -> T) -> T {
+    fn change<T>(&self, partition: Partition, change: impl FnOnce(&mut MirroredTail) -> T) -> T {
         let (mut runs, position) = (self.runs.write(), partition.0 as usize);
         if runs.len() <= position {
-            runs.resize_with(position + 1, Run::default);
+            runs.resize_with(position + 1, MirroredTail::default);
         }
         let run = &mut runs[position];
         let (before, outcome) = (run.bytes(), change(run));
@@ -228,7 +228,7 @@ impl Mirror {
             let catalog = versions.borrow_and_update().clone();
             let Some(table) = catalog.tables.get(&self.table) else { return };
             for (partition, tail) in table.partitions() {
-                let had = self.runs.read().get(partition.0 as usize).and_then(Run::offsets);
+                let had = self.runs.read().get(partition.0 as usize).and_then(MirroredTail::offsets);
                 let start = |end: End, offsets: Offsets| {
                     let (catalog, tail) = (catalog.clone(), tail.clone());
                     copies.push(async move {
@@ -274,7 +274,7 @@ impl Mirror {
             let (former, leader) = (tail.leader, unsaved_source(broker, &tail));
             let has_moved = move |now: &Tail| now.saved > from || now.leader != former;
             let moved = self.until(broker, partition, has_moved).shared();
-            let most_bytes = (growth * entry_bytes(tail.entries.last())).clamp(LEAST_AHEAD_BYTES, NEWEST_COPY_BYTES);
+            let most_bytes = (growth * entry_bytes(tail.entries.last())).clamp(MIN_AHEAD_BYTES, NEWEST_COPY_BYTES);
             let ahead = async {
                 let memory = &broker.busy.memory.ahead;
                 let _until_added = memory.try_reserve(most_bytes).filter(|_| most_bytes <= memory.total())?;
@@ -300,7 +300,7 @@ impl Mirror {
                 tokio::select! {
                     biased;
                     added = &mut ahead => if added.is_some() { return },
-                    () = fetch::doubt(broker, leader, entry_bytes(tail.entries_in(&offsets))) => leader.overtaken(),
+                    () = fetch::until_hedge_is_due(broker, leader, entry_bytes(tail.entries_in(&offsets))) => leader.note_lost_to_hedge(),
                 }
             }
             // The first copy may be half here, so it races with the second.
@@ -400,8 +400,8 @@ impl Mirror {
 
     /// Returns whether there was a batch to drop.
     fn drop_oldest(&self) -> bool {
-        let firsts = |runs: &[Run]| {
-            let first = |(partition, run): (u32, &Run)| {
+        let firsts = |runs: &[MirroredTail]| {
+            let first = |(partition, run): (u32, &MirroredTail)| {
                 run.batches().first().map(|it| (it.saved_at, partition, it.offsets.end))
             };
             (0..).zip(runs).filter_map(first).min()
@@ -477,7 +477,7 @@ mod tests {
     async fn only_a_few_refreshes_bypass_a_late_copy_and_no_query_waits_for_one_that_hangs() {
         assert_eq!(asking_ingesters(500, true, 20).await, 0);
         assert_eq!(asking_ingesters(5, true, 200).await, 5);
-        assert_eq!(asking_ingesters(500, true, 200).await, 2 * MOST_BYPASSING);
+        assert_eq!(asking_ingesters(500, true, 200).await, 2 * MAX_BYPASSING);
         assert_eq!(asking_ingesters(500, false, 200).await, 0);
         assert_eq!(asking_ingesters(500, false, 2_000).await, 500);
     }

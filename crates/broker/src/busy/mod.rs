@@ -42,7 +42,7 @@ pub struct BusyConfig {
     pub fewest_servers: usize,
     pub least_file_scans_per_s: f64,
     /// A mirror, or striping, ends when it has not paid for this long.
-    pub time_limit: Duration,
+    pub idle_timeout: Duration,
 }
 
 impl Default for BusyConfig {
@@ -52,7 +52,7 @@ impl Default for BusyConfig {
             least_tail_requests_per_s: 200.0,
             fewest_servers: 16,
             least_file_scans_per_s: 5.0,
-            time_limit: Duration::from_secs(60),
+            idle_timeout: Duration::from_secs(60),
         }
     }
 }
@@ -105,8 +105,8 @@ impl BusyTables {
 struct History {
     /// The sum of its partitions' saved offsets, which grows by about one for each event.
     saved: Option<u64>,
-    mirror_paid: Option<Instant>,
-    striping_paid: Option<Instant>,
+    mirror_worthwhile_at: Option<Instant>,
+    striping_worthwhile_at: Option<Instant>,
 }
 
 impl History {
@@ -119,10 +119,10 @@ impl History {
         let events = self.saved.replace(saved).map_or(f64::INFINITY, |was| saved.wrapping_sub(was) as f64 / seconds);
         let least_requests = config.least_tail_requests_per_s.max(events / EVENTS_PER_REQUEST);
         if leaders >= config.fewest_ingesters && requests >= least_requests {
-            self.mirror_paid = Some(Instant::now());
+            self.mirror_worthwhile_at = Some(Instant::now());
         }
         if per_s(&traffic.file_scans) >= config.least_file_scans_per_s {
-            self.striping_paid = Some(Instant::now());
+            self.striping_worthwhile_at = Some(Instant::now());
         }
     }
 }
@@ -130,7 +130,7 @@ impl History {
 /// Starts and ends the tables' mirrors and stripings.
 pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
     let (busy, mut histories) = (&broker.busy, BTreeMap::<TableId, History>::new());
-    let is_recent = |paid: Option<Instant>| paid.is_some_and(|at| at.elapsed() < busy.config.time_limit);
+    let is_recent = |last: Option<Instant>| last.is_some_and(|at| at.elapsed() < busy.config.idle_timeout);
     loop {
         let started = Instant::now();
         sleep(REVIEW_INTERVAL).await;
@@ -143,7 +143,7 @@ pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
             let history = histories.entry(id).or_default();
             history.update(&busy.config, table, &traffic, seconds);
             let former = traffic.shortcuts.read().mirror.clone();
-            let mirror = match (former, is_recent(history.mirror_paid) && busy.memory.is_usable()) {
+            let mirror = match (former, is_recent(history.mirror_worthwhile_at) && busy.memory.is_usable()) {
                 (None, true) => Some(Mirror::start(&broker, id)),
                 (Some(mirror), false) => {
                     mirror.stop();
@@ -152,7 +152,7 @@ pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
                 (unchanged, _) => unchanged,
             };
             let mut stripes = None;
-            if is_recent(history.striping_paid) {
+            if is_recent(history.striping_worthwhile_at) {
                 let room = broker.leader.welcome().map_or(0, |welcome| welcome.extra_copy_bytes);
                 let (catalog, table, now) = (catalog.clone(), table.clone(), broker.env.now());
                 let fewest_servers = busy.config.fewest_servers;

@@ -5,7 +5,7 @@ use baton_types::{Offset, Offsets};
 use std::sync::Arc;
 
 #[derive(Default)]
-pub(super) struct Run {
+pub(super) struct MirroredTail {
     /// Invariant: each starts where the one before it ends.
     batches: Vec<Arc<TailBatch>>,
     /// Of the batches, and of their shares of bundles.
@@ -24,7 +24,7 @@ fn offsets_of(batches: &[Arc<TailBatch>]) -> Option<Offsets> {
     Some(batches.first()?.offsets.start..batches.last()?.offsets.end).filter(|_| is_unbroken)
 }
 
-impl Run {
+impl MirroredTail {
     pub fn batches(&self) -> &[Arc<TailBatch>] {
         &self.batches
     }
@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_run_never_has_a_gap_or_an_overlap() {
-        let mut run = Run::default();
+        let mut run = MirroredTail::default();
         for (edges, expected) in [
             (&[10, 20, 30][..], 10..30),
             (&[30, 40], 10..40),
@@ -113,7 +113,7 @@ mod tests {
 
     #[test]
     fn it_answers_only_for_the_offsets_that_it_has() {
-        let mut run = Run::default();
+        let mut run = MirroredTail::default();
         run.add(batches(&[10, 20, 30, 40]));
         let select =
             |from, to| run.select(&(Offset(from)..Offset(to))).map(|(it, all)| (it.start.0..it.end.0, all.len()));

@@ -7,11 +7,11 @@ use baton_wire::Striping;
 use std::cmp::Reverse;
 
 /// A query asks one server from each stripe, so this bounds its fan-out. More stripes would hold more files.
-const MOST_STRIPES: usize = 8;
+const MAX_STRIPES: usize = 8;
 /// A stripe's files may fill so many quarters of a server's room. The rest is for files that have just been replaced.
 const QUARTERS_FILLED: u64 = 3;
 /// A server keeps a bounded number of extra copies, so a stripe has at most so many files.
-const MOST_FILES_A_STRIPE: usize = 2_048;
+const MAX_FILES_A_STRIPE: usize = 2_048;
 
 pub(crate) struct Stripes {
     pub striping: Striping,
@@ -28,7 +28,7 @@ impl Stripes {
         if all.len() < fewest_servers.max(2) || room == 0 {
             return None;
         }
-        let (room, most_stripes) = (room / 4 * QUARTERS_FILLED, MOST_STRIPES.min(all.len() / 2));
+        let (room, most_stripes) = (room / 4 * QUARTERS_FILLED, MAX_STRIPES.min(all.len() / 2));
         let (segments, known_since) = newest_segments(table, room.saturating_mul(most_stripes as u64), now);
         let fitted = |doublings: u32| {
             fit(Striping { table: table.id, stripes: 1 << doublings, since: known_since }, &segments, room)
@@ -59,7 +59,7 @@ fn newest_segments(table: &Table, most_bytes: u64, now: Millis) -> (Vec<&Segment
             since = Interval::ALL.from;
             break;
         }
-        if bytes > most_bytes || segments.len() > MOST_STRIPES * MOST_FILES_A_STRIPE {
+        if bytes > most_bytes || segments.len() > MAX_STRIPES * MAX_FILES_A_STRIPE {
             break;
         }
     }
@@ -74,7 +74,7 @@ fn fit(striping: Striping, segments: &[&SegmentEntry], room: u64) -> Striping {
         let Some(stripe) = striping.stripe_of_file(&segment.file, &segment.holders) else { continue };
         let (bytes, files) = &mut filled[stripe];
         (*bytes, *files) = (*bytes + segment.file.file.bytes, *files + 1);
-        if *bytes > room || *files > MOST_FILES_A_STRIPE {
+        if *bytes > room || *files > MAX_FILES_A_STRIPE {
             return Striping { since: segment.file.spans.hull().to, ..striping };
         }
     }

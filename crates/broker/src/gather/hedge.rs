@@ -3,7 +3,7 @@
 use super::round::{Round, is_easily_repeated, rows};
 use crate::{
     overload::LIGHT_ROWS,
-    peers::{Peer, SILENCE},
+    peers::{Peer, SILENCE_TIMEOUT},
     route::{SubRequest, Target},
 };
 use baton_types::NodeId;
@@ -22,9 +22,9 @@ const SLOWEST_BYTES_PER_MS: u64 = 20_000;
 const USUAL_BYTES_PER_MS: u64 = 50_000;
 /// Requests of over [`LIGHT_ROWS`] are hedged only once no other node works on the scan, and like read-throughs are repeated
 /// only after a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
-const LONG_SILENCE: Duration = Duration::from_millis(400);
+const LONG_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// With no other source left, a node that has been silent for this long is given up.
-pub(super) const HOPELESS_SILENCE: Duration = Duration::from_secs(3);
+pub(super) const FINAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl<'a> Round<'_, 'a> {
     /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
@@ -44,9 +44,10 @@ impl<'a> Round<'_, 'a> {
         let cut_off = async {
             let work = Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS + rows / SLOWEST_ROWS_PER_MS);
             sleep(READ_THROUGH_TIMEOUT + work).await;
-            peer.read_poorly();
-            let is_better =
-                |(node, poor): (NodeId, bool)| !poor && sub_requests.iter().any(|it| it.may_read_through(node));
+            peer.note_bad_read_through();
+            let is_better = |(node, is_unreliable): (NodeId, bool)| {
+                !is_unreliable && sub_requests.iter().any(|it| it.may_read_through(node))
+            };
             while !self.servers().any(is_better) {
                 sleep(READ_THROUGH_TIMEOUT).await;
             }
@@ -54,7 +55,7 @@ impl<'a> Round<'_, 'a> {
         tokio::select! {
             biased;
             () = cut_off, if target.read_through => {}
-            () = peers.silence(peer, if is_easily_repeated(sub_requests) { SILENCE } else { LONG_SILENCE }) => {}
+            () = peers.until_silent(peer, if is_easily_repeated(sub_requests) { SILENCE_TIMEOUT } else { LONG_SILENCE_TIMEOUT }) => {}
             () = slow => {}
         }
     }

@@ -15,7 +15,7 @@ use crate::{
     busy::{Mirrored, Shortcuts},
     memory::{OwnedReservation, Reservation},
     peers::Peer,
-    route::{SubRequest, mix},
+    route::{SubRequest, stable_hash},
     rows_gone,
     shapes::ShapeKind,
     strategy::Strategy,
@@ -81,7 +81,19 @@ impl<'a> Reader<'a> {
     ) -> Self {
         let reserved = OwnedReservation::new(&broker.merging);
         let (priority, shape, trace, busy) = Default::default();
-        Self { broker, catalog, table, scan, options, affinity: mix(scan), priority, shape, trace, reserved, busy }
+        Self {
+            broker,
+            catalog,
+            table,
+            scan,
+            options,
+            affinity: stable_hash(scan),
+            priority,
+            shape,
+            trace,
+            reserved,
+            busy,
+        }
     }
 
     /// For one of the steps of this scan, once it is partitioned.
@@ -211,7 +223,7 @@ impl<'a> Reader<'a> {
         let round =
             Round { reader: self, strategy, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
         let both = async { futures::try_join!(round.gather(sub_requests), round.scan_mirrored(mirrored)) };
-        let (asked, mirrored) = self.broker.gate.admit(priority, rows, both).await?;
+        let (asked, mirrored) = self.broker.admission.admit(priority, rows, both).await?;
         let Gathered { replies, lost } = asked.with(mirrored);
         *self.priority.lock() = priority.continued();
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //!            hedge is due            second lacks pieces, or fails
-//! FirstOnly ─────────────► Both ───────────────────────────────────► FirstIsLastHope
+//! FirstOnly ─────────────► Both ───────────────────────────────────► SecondFellShort
 //!     │ first fails          │ first fails
 //!     └───────► SecondOnly ◄─┘
 //! ```
@@ -80,7 +80,7 @@ pub(super) enum Race<S> {
         refusal: Option<QueryError>,
     },
     /// The second attempt has ended without a complete answer. Its result counts only if the first attempt gives nothing.
-    FirstIsLastHope {
+    SecondFellShort {
         second: Result<S, QueryError>,
     },
 }
@@ -92,7 +92,7 @@ impl<S: Coverage> Race<S> {
             Self::FirstOnly { .. } => Awaited { first: true, hedge: true, ..nothing },
             Self::Both => Awaited { first: true, second: true, ..nothing },
             Self::SecondOnly { .. } => Awaited { second: true, ..nothing },
-            Self::FirstIsLastHope { .. } => Awaited { first: true, silence: true, ..nothing },
+            Self::SecondFellShort { .. } => Awaited { first: true, silence: true, ..nothing },
         }
     }
 
@@ -107,7 +107,7 @@ impl<S: Coverage> Race<S> {
         };
         match (self, event) {
             // A reply accounts for every piece, so it ends the race whenever it comes.
-            (FirstOnly { .. } | Both | FirstIsLastHope { .. }, FirstEnded(Ok(reply))) => {
+            (FirstOnly { .. } | Both | SecondFellShort { .. }, FirstEnded(Ok(reply))) => {
                 Step::Finish(Winner::First(reply))
             }
 
@@ -119,7 +119,7 @@ impl<S: Coverage> Race<S> {
                 Step::Wait(SecondOnly { refusal: Some(refusal) })
             }
             // Either the query is at fault and every node would say the same, or there is nobody else to ask.
-            (FirstOnly { .. } | Both | FirstIsLastHope { .. }, FirstEnded(Err(Query(error)))) => fail(error),
+            (FirstOnly { .. } | Both | SecondFellShort { .. }, FirstEnded(Err(Query(error)))) => fail(error),
             (FirstOnly { .. }, FirstEnded(Err(error))) => {
                 let was_unreachable = matches!(error, CallError::Unreachable(_));
                 start_second(SecondOnly { refusal: None }, error.to_string(), was_unreachable)
@@ -129,12 +129,12 @@ impl<S: Coverage> Race<S> {
             (Both, SecondEnded(Ok(second))) if second.is_complete() => use_second(Ok(second), true),
             // The scan must be made in another way, such as in partitions, which need not wait for the first node.
             (Both, SecondEnded(Err(error @ TooLarge(_)))) => fail(error),
-            (Both, SecondEnded(second)) => Step::Wait(FirstIsLastHope { second }),
+            (Both, SecondEnded(second)) => Step::Wait(SecondFellShort { second }),
 
             (SecondOnly { refusal: Some(refusal) }, SecondEnded(Ok(second))) if !second.is_complete() => fail(refusal),
             (SecondOnly { refusal }, SecondEnded(second)) => use_second(second, refusal.is_some()),
 
-            (FirstIsLastHope { second }, FirstEnded(Err(_)) | FirstIsSilent) => use_second(second, false),
+            (SecondFellShort { second }, FirstEnded(Err(_)) | FirstIsSilent) => use_second(second, false),
 
             _ => unreachable!("the event was not awaited"),
         }

@@ -1,6 +1,6 @@
 //! The nodes' replies to one read, until they are merged.
 
-use crate::{exchange::KeptRuns, memory::Reservation, rechecks::Probation};
+use crate::{exchange::KeptRuns, memory::Reservation, rechecks::PendingRechecks};
 use baton_scan::Partial;
 use baton_types::{QueryError, scan::Scan};
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use bytes::Bytes;
 pub(crate) struct Replies {
     partials: Vec<Bytes>,
     runs: Vec<KeptRuns>,
-    pub probation: Probation,
+    pub pending_rechecks: PendingRechecks,
 }
 
 impl Replies {
@@ -25,7 +25,7 @@ impl Replies {
     pub fn with(mut self, other: Self) -> Self {
         self.partials.extend(other.partials);
         self.runs.extend(other.runs);
-        self.probation = self.probation.with(&other.probation);
+        self.pending_rechecks = self.pending_rechecks.with(&other.pending_rechecks);
         self
     }
 

@@ -2,7 +2,7 @@
 
 use super::{
     Reader, Replies,
-    hedge::HOPELESS_SILENCE,
+    hedge::FINAL_SILENCE_TIMEOUT,
     race::{Coverage, Event, Race, Retry, Step, Winner},
 };
 use crate::{
@@ -74,23 +74,23 @@ impl<'a> Round<'_, 'a> {
     pub fn gather<'s>(&'s self, sub_requests: Vec<SubRequest<'a>>) -> BoxFuture<'s, Gathering<'a>> {
         async move {
             let (peers, now) = (&self.reader.broker.peers, Instant::now());
-            let disfavour = |node| Some(peers.disfavour(&peers.get(self.reader.catalog, node)?, now));
+            let health_penalty = |node| Some(peers.health_penalty(&peers.get(self.reader.catalog, node)?, now));
             let load = |node| {
                 let peer = peers.get(self.reader.catalog, node)?;
-                (peers.disfavour(&peer, now) == 0).then(|| peer.outstanding())
+                (peers.health_penalty(&peer, now) == 0).then(|| peer.outstanding())
             };
             let (striped, sub_requests) = match &self.stripes {
                 Some(stripes) => route_by_stripe(sub_requests, stripes, self.reader.affinity, load),
                 None => (BTreeMap::new(), sub_requests),
             };
-            let (mut routed, stranded) =
-                route(sub_requests, self.reader.affinity, disfavour, || self.servers().collect());
+            let (mut routed, unroutable) =
+                route(sub_requests, self.reader.affinity, health_penalty, || self.servers().collect());
             striped
                 .into_iter()
                 .for_each(|(target, sub_requests)| routed.entry(target).or_default().extend(sub_requests));
             self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
             let asked = try_join_all(routed.into_iter().map(|(target, sub_requests)| self.ask(target, sub_requests)));
-            let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
+            let (asked, rest) = futures::try_join!(asked, self.fall_back(unroutable))?;
             Ok(asked.into_iter().fold(rest, Gathered::with))
         }
         .boxed()
@@ -126,15 +126,16 @@ impl<'a> Round<'_, 'a> {
     pub(super) fn servers(&self) -> impl Iterator<Item = (NodeId, bool)> {
         let (catalog, peers) = (self.reader.catalog, &self.reader.broker.peers);
         let servers = catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server);
-        let is_poor = |peer: Arc<Peer>| peer.is_poor_reader() || peers.disfavour(&peer, Instant::now()) >= 2;
-        servers.filter_map(move |(id, _)| Some((*id, is_poor(peers.get(catalog, *id)?))))
+        let is_unreliable =
+            |peer: Arc<Peer>| peer.had_bad_read_through() || peers.health_penalty(&peer, Instant::now()) >= 2;
+        servers.filter_map(move |(id, _)| Some((*id, is_unreliable(peers.get(catalog, *id)?))))
     }
 
     /// A tail's rows are also in its files, a summary's in its children, and a copy's in its host.
     /// Those of a raw file or of a rolled-up leaf are nowhere else.
-    async fn fall_back(&self, stranded: Vec<SubRequest<'a>>) -> Gathering<'a> {
+    async fn fall_back(&self, unroutable: Vec<SubRequest<'a>>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
-        for sub_request in stranded {
+        for sub_request in unroutable {
             match (&sub_request.piece, sub_request.segment) {
                 (Piece::Tail(tail), _) => {
                     let files = self.reader.table.tail_files(tail);
@@ -160,8 +161,8 @@ impl<'a> Round<'_, 'a> {
             Winner::First(reply) => self.complete(&peer, target, &sub_requests, reply).await,
             Winner::Second { result, first_fell_behind } => {
                 match (first_fell_behind, target.read_through) {
-                    (true, true) => peer.read_poorly(),
-                    (true, false) => peer.overtaken(),
+                    (true, true) => peer.note_bad_read_through(),
+                    (true, false) => peer.note_lost_to_hedge(),
                     (false, _) => {}
                 }
                 Ok(result)
@@ -188,7 +189,7 @@ impl<'a> Round<'_, 'a> {
                 reply = &mut first, if awaited.first => Event::FirstEnded(reply),
                 Some(result) = &mut second, if awaited.second => Event::SecondEnded(result),
                 () = self.until_hedge_is_due(peer, target, sub_requests), if awaited.hedge => Event::HedgeIsDue,
-                () = self.reader.broker.peers.silence(peer, HOPELESS_SILENCE), if awaited.silence => Event::FirstIsSilent,
+                () = self.reader.broker.peers.until_silent(peer, FINAL_SILENCE_TIMEOUT), if awaited.silence => Event::FirstIsSilent,
             };
             race = match race.step(event) {
                 Step::Wait(race) => race,
@@ -216,7 +217,7 @@ impl<'a> Round<'_, 'a> {
         let reason: Arc<str> = reason.into();
         let again = |sub_request: &SubRequest<'a>| {
             let mut sub_request = sub_request.clone().tried(target, false, reason.clone());
-            sub_request.outlived_a_node |= has_gone;
+            sub_request.was_on_failed_node |= has_gone;
             sub_request
         };
         self.gather(sub_requests.iter().map(again).collect())
@@ -233,7 +234,7 @@ impl<'a> Round<'_, 'a> {
         let Scanned { produced, declined, read, recheck, .. } = reply;
         self.reader.trace.lock().answered(target.node, read);
         let mut replies = self.reader.accept(target.node, peer, produced, self.grouping())?;
-        replies.probation = self.reader.broker.rechecks.probation(&peer.address, recheck);
+        replies.pending_rechecks = self.reader.broker.rechecks.pending_rechecks(&peer.address, recheck);
         let mine = Gathered { replies, lost: Vec::new() };
         if declined.is_empty() {
             return Ok(mine);
@@ -245,7 +246,7 @@ impl<'a> Round<'_, 'a> {
         let rest = self.gather(declined.into_iter().map(again).collect()).await?;
         // If nobody can read a file, that says nothing of this server.
         if target.read_through && rest.lost.is_empty() {
-            peer.read_poorly();
+            peer.note_bad_read_through();
         }
         Ok(rest.with(mine))
     }
@@ -283,8 +284,8 @@ impl<'a> Round<'_, 'a> {
             verify: self.reader.options.verify,
         };
         peers.earn_hedge(rows(sub_requests));
-        let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));
-        let is_suspect = sub_requests.iter().any(|sub_request| sub_request.outlived_a_node);
+        let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| HeavyRequest::new(&self.reader.busy, target.node));
+        let is_suspect = sub_requests.iter().any(|sub_request| sub_request.was_on_failed_node);
         if is_suspect {
             peers.call(peer, Ping).await?;
         }
@@ -318,16 +319,16 @@ pub(super) fn is_easily_repeated(sub_requests: &[SubRequest]) -> bool {
 }
 
 /// Lists a node until it is dropped.
-struct Busy<'a>(&'a Mutex<Vec<NodeId>>, NodeId);
+struct HeavyRequest<'a>(&'a Mutex<Vec<NodeId>>, NodeId);
 
-impl<'a> Busy<'a> {
+impl<'a> HeavyRequest<'a> {
     fn new(list: &'a Mutex<Vec<NodeId>>, node: NodeId) -> Self {
         list.lock().push(node);
         Self(list, node)
     }
 }
 
-impl Drop for Busy<'_> {
+impl Drop for HeavyRequest<'_> {
     fn drop(&mut self) {
         self.0.lock().extract_if(.., |node| *node == self.1).next();
     }

@@ -4,7 +4,7 @@
 //! is for a minute or less. So before they leave it, those that fall into a costly body's interval are read into it: the
 //! last that were on their way, and late ones. Each time spends some of what the body cost, until it is asked for again.
 
-use super::{Key, Update, Window};
+use super::{Update, Window, WindowKey};
 use crate::{Broker, QueryOptions, gather::Reader};
 use baton_types::{QueryId, scan::Priority};
 use futures::{StreamExt, stream};
@@ -19,9 +19,9 @@ use tokio::{
 };
 
 const MAX_QUEUED_REFRESHES: usize = 32_768;
-const AT_ONCE: usize = 4;
+const CONCURRENT_REFRESHES: usize = 4;
 /// A body that nobody has asked for is refreshed in the background at most this many times.
-const MOST_TURNS: u64 = 60;
+const MAX_REFRESHES: u64 = 60;
 
 #[derive(Clone, Copy, Debug)]
 pub struct BackgroundRefresh {
@@ -39,24 +39,24 @@ impl Default for BackgroundRefresh {
 
 /// What a window has to spend.
 #[derive(Default)]
-pub(super) struct Credit {
+pub(super) struct RefreshBudget {
     /// What its body would cost to make again, in rows.
     pub worth: u64,
     reads: u64,
-    turns: u64,
+    refreshes: u64,
     is_queued: bool,
 }
 
-struct Due {
+struct QueuedRefresh {
     at: Instant,
-    key: Key,
+    key: WindowKey,
     window: Weak<Mutex<Window>>,
 }
 
 pub(super) struct RefreshQueue {
     background_refresh: BackgroundRefresh,
     /// In order of time.
-    queue: parking_lot::Mutex<VecDeque<Due>>,
+    queue: parking_lot::Mutex<VecDeque<QueuedRefresh>>,
 }
 
 impl RefreshQueue {
@@ -65,17 +65,21 @@ impl RefreshQueue {
     }
 
     /// After a query has used the window.
-    pub fn renew(&self, key: &Key, window: &Arc<Mutex<Window>>, credit: &mut Credit) {
-        (credit.reads, credit.turns) = (credit.worth / self.background_refresh.rows_for_a_read, MOST_TURNS);
+    pub fn renew(&self, key: &WindowKey, window: &Arc<Mutex<Window>>, credit: &mut RefreshBudget) {
+        (credit.reads, credit.refreshes) = (credit.worth / self.background_refresh.rows_for_a_read, MAX_REFRESHES);
         if credit.reads > 0 && !credit.is_queued {
             credit.is_queued = self.enqueue(key.clone(), window);
         }
     }
 
-    fn enqueue(&self, key: Key, window: &Arc<Mutex<Window>>) -> bool {
+    fn enqueue(&self, key: WindowKey, window: &Arc<Mutex<Window>>) -> bool {
         let (mut queue, window) = (self.queue.lock(), Arc::downgrade(window));
         let has_room = queue.len() < MAX_QUEUED_REFRESHES;
-        queue.extend(has_room.then(|| Due { at: Instant::now() + self.background_refresh.every, key, window }));
+        queue.extend(has_room.then(|| QueuedRefresh {
+            at: Instant::now() + self.background_refresh.every,
+            key,
+            window,
+        }));
         has_room
     }
 }
@@ -88,11 +92,11 @@ pub(crate) async fn refresh_in_background(broker: Arc<Broker>) {
             let (mut queue, now) = (refresh_queue.queue.lock(), Instant::now());
             std::iter::from_fn(|| queue.pop_front_if(|due| due.at <= now)).collect()
         };
-        stream::iter(due).for_each_concurrent(AT_ONCE, |due| take_turn(&broker, due)).await;
+        stream::iter(due).for_each_concurrent(CONCURRENT_REFRESHES, |due| refresh_window(&broker, due)).await;
     }
 }
 
-async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
+async fn refresh_window(broker: &Broker, QueuedRefresh { key, window, .. }: QueuedRefresh) {
     let (Some(shared), refresh_queue) = (window.upgrade(), &broker.windows.refresh_queue) else { return };
     // A query that has it is doing the same.
     let Ok(mut window) = shared.clone().try_lock_owned() else {
@@ -112,8 +116,8 @@ async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
     let Ok(Ok(update)) =
         timeout(refresh_queue.background_refresh.every / 100, update.read(&reader, &window.strategy)).await
     else {
-        window.credit.turns /= 2;
-        window.credit.is_queued = window.credit.turns > 0 && refresh_queue.enqueue(key.clone(), &shared);
+        window.credit.refreshes /= 2;
+        window.credit.is_queued = window.credit.refreshes > 0 && refresh_queue.enqueue(key.clone(), &shared);
         return;
     };
     let reads = u64::from(update.bytes() > 0);
@@ -125,6 +129,6 @@ async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
         window
     };
     let credit = &mut reader.work(effort, merge).await.credit;
-    (credit.reads, credit.turns) = (credit.reads.saturating_sub(reads), credit.turns.saturating_sub(1));
-    credit.is_queued = credit.reads > 0 && credit.turns > 0 && refresh_queue.enqueue(key.clone(), &shared);
+    (credit.reads, credit.refreshes) = (credit.reads.saturating_sub(reads), credit.refreshes.saturating_sub(1));
+    credit.is_queued = credit.reads > 0 && credit.refreshes > 0 && refresh_queue.enqueue(key.clone(), &shared);
 }

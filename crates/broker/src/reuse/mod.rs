@@ -14,7 +14,7 @@ mod background;
 mod prefetch;
 mod window;
 
-use crate::{gather::Reader, openings::Openings, shapes::ShapeKind, strategy::Strategy};
+use crate::{gather::Reader, miss_throttle::MissThrottle, shapes::ShapeKind, strategy::Strategy};
 use arrow_array::RecordBatch;
 use background::RefreshQueue;
 use baton_types::{
@@ -45,7 +45,7 @@ const LARGEST_SHARE: u64 = 8;
 const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Key {
+struct WindowKey {
     table: TableId,
     scan: Arc<Scan>,
     anchor: Millis,
@@ -53,7 +53,7 @@ struct Key {
     summaries: bool,
 }
 
-impl Key {
+impl WindowKey {
     /// Also the key that the window had before it slid to this anchor.
     fn of(reader: &Reader, window: Interval, now: Millis) -> (Self, Option<Self>) {
         let (closed_end, local_from) = (reader.table.closing.end(), reader.table.expiry.local_from);
@@ -80,16 +80,16 @@ struct Entry {
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Key, Entry> for ByBytes {
-    fn weight(&self, _: &Key, entry: &Entry) -> u64 {
+impl Weighter<WindowKey, Entry> for ByBytes {
+    fn weight(&self, _: &WindowKey, entry: &Entry) -> u64 {
         entry.bytes
     }
 }
 
-pub(crate) struct Windows {
-    cache: Cache<Key, Entry, ByBytes, FixedState>,
+pub(crate) struct WindowCache {
+    cache: Cache<WindowKey, Entry, ByBytes, FixedState>,
     largest: usize,
-    openings: Openings,
+    miss_throttle: MissThrottle,
     refresh_queue: RefreshQueue,
     prefetcher: Prefetcher,
 }
@@ -116,7 +116,7 @@ fn anchor(
     (anchor, Some(anchor - edge))
 }
 
-impl Windows {
+impl WindowCache {
     pub fn new(bytes: u64, background_refresh: BackgroundRefresh, least_prefetched_step: Millis, seed: u64) -> Self {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
@@ -128,14 +128,14 @@ impl Windows {
         Self {
             cache,
             largest: (bytes / LARGEST_SHARE) as usize,
-            openings: Openings::default(),
+            miss_throttle: MissThrottle::default(),
             refresh_queue: RefreshQueue::new(background_refresh),
             prefetcher: Prefetcher::new(least_prefetched_step),
         }
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        let (key, former_key) = Key::of(reader, wanted, now);
+        let (key, former_key) = WindowKey::of(reader, wanted, now);
         let entry = self.entry(&key);
         let mut window = entry.window.clone().lock_owned().await;
 
@@ -156,7 +156,7 @@ impl Windows {
     }
 
     /// The key's entry, which is new if it had none or one that was too old.
-    fn entry(&self, key: &Key) -> Entry {
+    fn entry(&self, key: &WindowKey) -> Entry {
         let new = || {
             Ok::<_, Infallible>(Entry {
                 window: Arc::new(Mutex::new(Window::new(&key.scan))),
@@ -200,18 +200,18 @@ impl Windows {
                 (_, false) => None,
             };
             reader.trace.lock().uncached = Some(edge.gained.iter().chain(body.gained.iter()).collect());
-            let (is_opening, before) = (!body.adds, reader.trace.lock().effort());
+            let (is_miss, before) = (!body.adds, reader.trace.lock().effort());
             reader.trace.lock().is_cache_corrected = edge.subtracts() || body.subtracts();
             if is_repeat {
                 // A report that is computed all over again is expected, but must not take the dashboards' place.
-                let is_costly_again = is_opening && reader.shape == ShapeKind::Costly;
+                let is_costly_again = is_miss && reader.shape == ShapeKind::Costly;
                 *reader.priority.lock() = if is_costly_again { Priority::Foreseen } else { Priority::Refresh };
             }
             let both = try_join(edge.read(reader, &window.strategy), body.read(reader, &window.strategy));
-            let (edge, body) = self.openings.pace(is_opening && !has_slid, both).await?;
+            let (edge, body) = self.miss_throttle.pace(is_miss && !has_slid, both).await?;
 
             // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.
-            let kept = if is_opening { 0 } else { window.credit.worth };
+            let kept = if is_miss { 0 } else { window.credit.worth };
             window.credit.worth = kept + reader.trace.lock().effort() - before;
             let effort = window.partial_bytes() + edge.bytes() + body.bytes();
             let reserved = reader.reservation();
@@ -225,7 +225,7 @@ impl Windows {
     }
 
     /// Releases a window that has changed, and has the cache weigh it again if its size has changed much.
-    fn store(&self, key: Key, entry: Entry, window: OwnedMutexGuard<Window>) {
+    fn store(&self, key: WindowKey, entry: Entry, window: OwnedMutexGuard<Window>) {
         let bytes = window.bytes() as u64;
         drop(window);
         if bytes > entry.bytes || bytes < entry.bytes / 2 {

@@ -5,7 +5,7 @@
 //! minutes, we expect the same step again, and do that read at some moment of the seconds before. A refresh then waits for
 //! no server. A wrong guess wastes one read, and cannot change an answer: the partial is cached under its own interval.
 
-use super::{Key, window::PrefetchedEdge};
+use super::{WindowKey, window::PrefetchedEdge};
 use crate::{Broker, QueryOptions, gather::Reader, shapes::ShapeKind};
 use baton_types::{Interval, Millis, QueryError, QueryId, cpu_usage};
 use futures::{StreamExt, stream};
@@ -14,9 +14,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Further windows are not prefetched. This bounds the queue to about 20 MB.
-const MOST_SCHEDULED: usize = 65_536;
+const MAX_SCHEDULED: usize = 65_536;
 /// Enough for 10,000 windows to be read within the time for them, even if each read takes 100 ms.
-const AT_ONCE: usize = 64;
+const CONCURRENT_PREFETCHES: usize = 64;
 /// The least step is divided into so many ticks. For a minute, a tick is 20 ms.
 const TICKS_PER_STEP: u32 = 3_000;
 /// A read starts between so many ticks before its slide. For a minute that is 2 to 20 s, which is less than the ingesters'
@@ -25,7 +25,7 @@ const LEAD_TICKS: std::ops::Range<u32> = 100..1_000;
 
 /// A window that is expected to slide.
 struct Prefetch {
-    key: Key,
+    key: WindowKey,
     /// What it will be asked for first after the slide.
     expected: Interval,
     /// Its `from` until then.
@@ -59,7 +59,7 @@ impl Prefetcher {
     }
 
     /// After a query was answered for `wanted`, whose start is `step` later than that of the query before.
-    pub fn schedule(&self, reader: &Reader, key: &Key, wanted: Interval, step: Millis, now: Millis) {
+    pub fn schedule(&self, reader: &Reader, key: &WindowKey, wanted: Interval, step: Millis, now: Millis) {
         let Some(wait) = time_to_next_slide(wanted.from, step, self.least_step, now) else { return };
         let slides_at = Instant::now() + Duration::from_millis(wait as u64);
         let lead = self.tick() * (LEAD_TICKS.start + (reader.affinity % LEAD_TICKS.len() as u64) as u32);
@@ -68,7 +68,7 @@ impl Prefetcher {
         let prefetch =
             Prefetch { key: key.clone(), expected, start: wanted.from, slides_at, options, shape: reader.shape };
         let mut queue = self.queue.lock();
-        if queue.len() < MOST_SCHEDULED {
+        if queue.len() < MAX_SCHEDULED {
             queue.insert((slides_at.checked_sub(lead).unwrap_or(slides_at), reader.affinity), prefetch);
         }
     }
@@ -95,7 +95,7 @@ pub(crate) async fn keep_prefetching(broker: Arc<Broker>) {
         let outcome = if is_done { "done" } else { "missed" };
         metrics::counter!("baton_broker_prefetches_total", "outcome" => outcome).increment(1);
     };
-    due.for_each_concurrent(AT_ONCE, run).await;
+    due.for_each_concurrent(CONCURRENT_PREFETCHES, run).await;
 }
 
 impl Prefetch {
@@ -109,7 +109,7 @@ impl Prefetch {
         let mut reader = Reader::new(broker, &catalog, table, &self.key.scan, options);
         reader.shape = self.shape;
         let time_left = time_left.as_millis() as Millis;
-        let (key, _) = Key::of(&reader, self.expected, broker.env.now() + time_left);
+        let (key, _) = WindowKey::of(&reader, self.expected, broker.env.now() + time_left);
         if key == self.key {
             // The lock is not held during the read, since the window's refreshes go on.
             let strategy = entry.window.lock().await.strategy.clone();

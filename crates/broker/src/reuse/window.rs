@@ -1,11 +1,11 @@
 //! What is cached for one scan and anchor, and how it is brought to another interval and version.
 
-use super::background::Credit;
+use super::background::RefreshBudget;
 use crate::{
     corrections::ErasedRows,
     gather::{Reader, Replies},
     memory::Reservation,
-    rechecks::Probation,
+    rechecks::PendingRechecks,
     strategy::Strategy,
 };
 use arrow_array::RecordBatch;
@@ -25,20 +25,20 @@ const SMALL_BYTES: usize = 64 << 10;
 const ROWS_PER_BYTE: u64 = 32;
 
 /// Something that stands for the rows in `interval`, which are the same at all of `versions`.
-pub(super) struct Covered<T> {
+pub(super) struct Cached<T> {
     pub interval: Interval,
     versions: RangeInclusive<Version>,
-    probation: Probation,
+    pending_rechecks: PendingRechecks,
     value: T,
 }
 
-impl<T> Covered<T> {
+impl<T> Cached<T> {
     /// How the pinned version differs from it in its interval. `None` if it cannot be brought to that version, or may have
     /// been computed from damaged bytes.
     fn behind(&self, reader: &Reader) -> Option<CatchUp> {
         let subtractable = Some(&**reader.scan).filter(|scan| scan.is_subtractable());
         match reader.catalog.version {
-            _ if self.probation.has_failed() => None,
+            _ if self.pending_rechecks.has_failed() => None,
             pinned if self.versions.contains(&pinned) => Some(CatchUp::default()),
             pinned if pinned < *self.versions.start() => None,
             _ => reader.table.plan_catch_up(*self.versions.end(), &self.interval.into(), subtractable),
@@ -46,11 +46,11 @@ impl<T> Covered<T> {
     }
 }
 
-impl Covered<Partial> {
+impl Cached<Partial> {
     /// A copy that has neither indexes nor room to grow.
     fn lean(&self) -> Self {
-        let (versions, probation) = (self.versions.clone(), self.probation.clone());
-        Self { interval: self.interval, versions, probation, value: self.value.lean() }
+        let (versions, pending_rechecks) = (self.versions.clone(), self.pending_rechecks.clone());
+        Self { interval: self.interval, versions, pending_rechecks, value: self.value.lean() }
     }
 }
 
@@ -68,7 +68,7 @@ pub(super) struct Update<T> {
 }
 
 impl<'a> Update<ScanPlan<'a>> {
-    pub fn of(cached: &Option<Covered<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
+    pub fn of(cached: &Option<Cached<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
         let anew = || Self {
             rows: reader.plan(&interval.into()),
             erased: None,
@@ -80,7 +80,7 @@ impl<'a> Update<ScanPlan<'a>> {
         cached.as_ref().and_then(|cached| Self::extending(cached, interval, reader)).unwrap_or_else(anew)
     }
 
-    pub fn extending(cached: &Covered<Partial>, interval: Interval, reader: &Reader<'a>) -> Option<Self> {
+    pub fn extending(cached: &Cached<Partial>, interval: Interval, reader: &Reader<'a>) -> Option<Self> {
         let CatchUp { appended, has_erasures } = interval.covers(cached.interval).then(|| cached.behind(reader))??;
         let gained = Intervals::from(interval).subtract(&cached.interval.into());
         let mut rows = if gained.is_empty() { ScanPlan::default() } else { reader.plan(&gained) };
@@ -115,10 +115,10 @@ impl Update<Replies> {
     /// Takes the cached partial, so that after an error none is left half merged. `None` if erased rows cannot be subtracted.
     fn apply(
         self,
-        cached: Option<Covered<Partial>>,
+        cached: Option<Cached<Partial>>,
         scan: &Scan,
         reserved: &Reservation,
-    ) -> Result<Option<Covered<Partial>>, QueryError> {
+    ) -> Result<Option<Cached<Partial>>, QueryError> {
         let (cached, Self { rows, erased, interval, version, .. }) = (cached.filter(|_| self.adds), self);
         let versions = match &cached {
             Some(same) if same.interval == interval && rows.is_empty() && erased.is_none() => {
@@ -126,13 +126,13 @@ impl Update<Replies> {
             }
             _ => version..=version,
         };
-        let (cached, probation) = cached.map(|it| (it.value, it.probation)).unzip();
-        let probation = probation.unwrap_or_default().with(&rows.probation);
+        let (cached, pending_rechecks) = cached.map(|it| (it.value, it.pending_rechecks)).unzip();
+        let pending_rechecks = pending_rechecks.unwrap_or_default().with(&rows.pending_rechecks);
         let value = match (rows.merge_into(cached, scan, reserved)?, erased) {
             (total, Some(erased)) => erased.subtract_from(total, scan),
             (total, None) => Some(total),
         };
-        Ok(value.map(|value| Covered { interval, versions, probation, value }))
+        Ok(value.map(|value| Cached { interval, versions, pending_rechecks, value }))
     }
 }
 
@@ -140,7 +140,7 @@ impl Update<Replies> {
 pub(super) struct PrefetchedEdge {
     /// It can be merged only with a body that was read in the same way.
     strategy: Strategy,
-    partial: Covered<Partial>,
+    partial: Cached<Partial>,
 }
 
 impl PrefetchedEdge {
@@ -165,13 +165,13 @@ impl PrefetchedEdge {
 pub(super) struct Window {
     /// How both partials were read.
     pub strategy: Strategy,
-    pub edge: Option<Covered<Partial>>,
-    pub body: Option<Covered<Partial>>,
+    pub edge: Option<Cached<Partial>>,
+    pub body: Option<Cached<Partial>>,
     pub next_edge: Option<PrefetchedEdge>,
     /// The latest `from` that a query has been answered for.
     pub latest_start: Option<Millis>,
-    results: Vec<Covered<RecordBatch>>,
-    pub credit: Credit,
+    results: Vec<Cached<RecordBatch>>,
+    pub credit: RefreshBudget,
 }
 
 impl Window {
@@ -214,7 +214,7 @@ impl Window {
         let result =
             alike.find(|result| result.behind(reader).is_some_and(|it| it.appended.is_empty() && !it.has_erasures))?;
         result.versions = *result.versions.start()..=reader.catalog.version.max(*result.versions.end());
-        result.probation.forget_confirmed();
+        result.pending_rechecks.forget_confirmed();
         Some(result.value.clone())
     }
 
@@ -236,11 +236,11 @@ impl Window {
                 return Ok(None);
             }
         };
-        let probation = edge.probation.clone().with(&body.probation);
+        let pending_rechecks = edge.pending_rechecks.clone().with(&body.pending_rechecks);
         let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
         let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), !self.was_answered());
-        let is_dear = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
-        let verdict = if bytes > largest || bytes > SMALL_BYTES && is_first && !is_dear {
+        let is_expensive = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
+        let verdict = if bytes > largest || bytes > SMALL_BYTES && is_first && !is_expensive {
             self.credit.worth = 0;
             body.value.absorb(&scan, edge.value);
             conclude(&body.value)?
@@ -266,7 +266,8 @@ impl Window {
         self.strategy.succeeded();
         if rows.get_array_memory_size() <= largest {
             self.results.retain(|result| result.interval != interval);
-            self.results.insert(0, Covered { interval, versions: version..=version, probation, value: rows.clone() });
+            self.results
+                .insert(0, Cached { interval, versions: version..=version, pending_rechecks, value: rows.clone() });
             self.results.truncate(RESULTS_KEPT);
         }
         Ok(Some(rows))

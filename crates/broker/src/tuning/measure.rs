@@ -7,7 +7,7 @@ use crate::{Broker, QueryOptions, memory::OwnedReservation};
 use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch, cast::AsArray, types::*};
 use baton_catalog::Table;
 use baton_segment::{Rows, Split};
-use baton_tuning::{GroupSizes, Magnitudes, Measurement, Probe, density::sample_window};
+use baton_tuning::{GroupSizes, Magnitudes, Measurement, MeasurementRequest, density::sample_window};
 use baton_types::{
     Column, ColumnType, EnvExt, Interval, Layout, QueryError, QueryId, Summary, TIME, TableScan, TableSpec, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
@@ -33,7 +33,7 @@ const FREQUENT_VALUES: u64 = 256;
 /// A longer value is not kept in memory, and so counts as a rare one.
 const MAX_VALUE_BYTES: usize = 128;
 
-pub(super) struct Sampler<'a> {
+pub(super) struct Measurer<'a> {
     broker: &'a Arc<Broker>,
     table: &'a Table,
     window: Interval,
@@ -61,22 +61,26 @@ fn value_at(column: &dyn Array, kind: ColumnType, row: usize) -> Value {
     }
 }
 
-impl<'a> Sampler<'a> {
+impl<'a> Measurer<'a> {
     /// `None` if the table has no rows.
     pub fn new(broker: &'a Arc<Broker>, table: &'a Table, cores: f64) -> Option<Self> {
         Some(Self { broker, table, window: sample_window(table, COUNTED_ROWS)?, sampled_rows: OnceCell::new(), cores })
     }
 
     /// An error means that the cluster could not answer at the moment.
-    pub async fn measure(&self, probe: &Probe) -> Result<Measurement, QueryError> {
-        let measured = match probe {
-            Probe::Groups { filter, keys } => self.group_sizes(filter, keys).await.map(Measurement::Groups),
-            Probe::FrequentValues(column) => self.frequent_values(column).await.map(Measurement::FrequentValues),
-            Probe::Magnitudes(column) => self.magnitudes(column).await.map(Measurement::Magnitudes),
-            Probe::Size { filter, columns, layout } => {
+    pub async fn measure(&self, request: &MeasurementRequest) -> Result<Measurement, QueryError> {
+        let measured = match request {
+            MeasurementRequest::Groups { filter, keys } => {
+                self.group_sizes(filter, keys).await.map(Measurement::Groups)
+            }
+            MeasurementRequest::FrequentValues(column) => {
+                self.frequent_values(column).await.map(Measurement::FrequentValues)
+            }
+            MeasurementRequest::Magnitudes(column) => self.magnitudes(column).await.map(Measurement::Magnitudes),
+            MeasurementRequest::Size { filter, columns, layout } => {
                 self.size(filter, columns, layout).await.map(Measurement::BytesPerRow)
             }
-            Probe::CellSize(summary) => self.cell_size(summary).await,
+            MeasurementRequest::CellSize(summary) => self.cell_size(summary).await,
         };
         match measured {
             Err(

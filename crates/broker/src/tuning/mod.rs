@@ -16,7 +16,7 @@ use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_tuning::{Inputs, Policy, Statistics, decide, log::LoggedScan};
 use baton_types::{Choices, DeclaredSummary, EnvExt, Millis, QueryError, TableId, TableSpec};
 use baton_wire::{NodeState, Status};
-use measure::Sampler;
+use measure::Measurer;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -77,7 +77,7 @@ impl TuningConfig {
 }
 
 /// What one decision goes by, besides the statistics. It is [`Inputs`] in a form that another thread can own.
-struct Question {
+struct OwnedInputs {
     table: Arc<Table>,
     log: Vec<LoggedScan>,
     policy: Policy,
@@ -245,8 +245,8 @@ async fn tune_table(
 
     let (policy, (all_cores, cores)) = (broker.tuning.policy(), cores(status, &broker.newest()));
     let built_at = state.built.map(|(_, at)| at);
-    let question = Question { table: table.clone(), log, policy, cores, built_at, is_advice: false };
-    let (choices, deciding) = answer(broker, question, &mut state.statistics, policy.cpu_share * all_cores).await?;
+    let owned_inputs = OwnedInputs { table: table.clone(), log, policy, cores, built_at, is_advice: false };
+    let (choices, deciding) = answer(broker, owned_inputs, &mut state.statistics, policy.cpu_share * all_cores).await?;
     state.next_round = Instant::now() + deciding * PAUSE_PER_DECIDING;
     if choices != *table.physical.choices {
         let (sort_by, indexes, summaries) =
@@ -282,17 +282,18 @@ async fn is_built(broker: &Broker, table: &Arc<Table>, status: &Status) -> bool 
 /// Decides, taking measurements on at most `cores` until none is missing. Also gives the time that the last pass took.
 async fn answer(
     broker: &Arc<Broker>,
-    question: Question,
+    owned_inputs: OwnedInputs,
     statistics: &mut Statistics,
     cores: f64,
 ) -> Result<(Choices, Duration), QueryError> {
-    let (question, now) = (Arc::new(question), broker.env.now());
-    let empty = || QueryError::Invalid(format!("{} has no rows to measure; load some first", question.table.spec.name));
-    let sampler = Sampler::new(broker, &question.table, cores).ok_or_else(empty)?;
+    let (owned_inputs, now) = (Arc::new(owned_inputs), broker.env.now());
+    let empty =
+        || QueryError::Invalid(format!("{} has no rows to measure; load some first", owned_inputs.table.spec.name));
+    let measurer = Measurer::new(broker, &owned_inputs.table, cores).ok_or_else(empty)?;
     for _ in 0..MAX_PASSES {
-        let (asked, known, started) = (question.clone(), std::mem::take(statistics), Instant::now());
+        let (asked, known, started) = (owned_inputs.clone(), std::mem::take(statistics), Instant::now());
         let pass = move || {
-            let Question { table, log, policy, cores, built_at, is_advice } = &*asked;
+            let OwnedInputs { table, log, policy, cores, built_at, is_advice } = &*asked;
             let inputs =
                 Inputs { table, log, now, policy: *policy, cores: *cores, built_at: *built_at, is_advice: *is_advice };
             (decide(&inputs, &known), known)
@@ -302,9 +303,9 @@ async fn answer(
         match decided {
             Ok(choices) => return Ok((choices, started.elapsed())),
             Err(missing) => {
-                for probe in missing {
-                    let measurement = sampler.measure(&probe).await?;
-                    statistics.insert(probe, measurement);
+                for request in missing {
+                    let measurement = measurer.measure(&request).await?;
+                    statistics.insert(request, measurement);
                 }
             }
         }
@@ -334,8 +335,8 @@ impl Broker {
         let mut policy = self.tuning.policy();
         policy.bytes_share = bytes_share.unwrap_or(policy.bytes_share);
         let (all_cores, cores) = cores(&self.status().await.map_err(unavailable)?, &catalog);
-        let question = Question { table: table.clone(), log, policy, cores, built_at: None, is_advice: true };
-        let (choices, _) = answer(self, question, &mut Statistics::default(), all_cores).await?;
+        let owned_inputs = OwnedInputs { table: table.clone(), log, policy, cores, built_at: None, is_advice: true };
+        let (choices, _) = answer(self, owned_inputs, &mut Statistics::default(), all_cores).await?;
 
         let mut spec = table.spec.with_layout(table.spec.layout().extended_by(&choices.layout));
         let is_declared = |id| table.physical.summary(id).is_some_and(|kept| kept.is_declared);

@@ -4,7 +4,7 @@
 //! what a bundle holds, so a restart empties the cache. What is read back is checked like any other extent, and whatever
 //! goes wrong here only means that deep storage is asked.
 
-use super::fetch::{Run, coalesce};
+use super::fetch::{CoalescedRange, coalesce};
 use baton_segment::{Extent, Fetched};
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, FileRef};
@@ -20,18 +20,18 @@ use tokio::time::{Instant, sleep, timeout};
 
 const FOLDER: &str = "cached";
 /// A bundle is deleted at this age, so that rows which have been erased do not live on here.
-const LONGEST_KEPT: Duration = Duration::from_secs(3_600);
+const MAX_AGE: Duration = Duration::from_secs(3_600);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk that is slower than this is no better than deep storage.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// An extent counts as at least this large, which keeps the index in memory to a few thousandths of the cache's size.
-const LEAST_EXTENT_BYTES: u64 = 16 << 10;
+const MIN_EXTENT_BYTES: u64 = 16 << 10;
 /// Likewise for a bundle, which bounds the number of files.
-const LEAST_BUNDLE_BYTES: u64 = 256 << 10;
+const MIN_CACHE_FILE_BYTES: u64 = 256 << 10;
 /// A lookup searches only so many of a file's bundles, the newest.
-const BUNDLES_SEARCHED: usize = 64;
+const CACHE_FILES_SEARCHED: usize = 64;
 
-struct Bundle {
+struct CacheFile {
     path: String,
     written: Instant,
     /// Each extent, and where in the bundle it starts. Both ascend.
@@ -43,23 +43,23 @@ struct Bundle {
 #[derive(Default)]
 struct Index {
     /// Oldest first, in both.
-    by_file: BTreeMap<FileRef, VecDeque<Arc<Bundle>>>,
-    by_age: VecDeque<(FileRef, Arc<Bundle>)>,
+    by_file: BTreeMap<FileRef, VecDeque<Arc<CacheFile>>>,
+    by_age: VecDeque<(FileRef, Arc<CacheFile>)>,
     /// Of all bundles that may be on the disk, with those that are being written or deleted.
     weight: u64,
 }
 
 impl Index {
     /// Takes out the oldest bundle, if it is too old or the weight is above `most_weight`.
-    fn evict(&mut self, most_weight: u64) -> Option<Arc<Bundle>> {
+    fn evict(&mut self, most_weight: u64) -> Option<Arc<CacheFile>> {
         let is_heavy = self.weight > most_weight;
-        let (file, bundle) = self.by_age.pop_front_if(|(_, it)| is_heavy || it.written.elapsed() >= LONGEST_KEPT)?;
+        let (file, cache_file) = self.by_age.pop_front_if(|(_, it)| is_heavy || it.written.elapsed() >= MAX_AGE)?;
         let of_file = self.by_file.get_mut(&file).expect("both list every bundle");
         of_file.pop_front();
         if of_file.is_empty() {
             self.by_file.remove(&file);
         }
-        Some(bundle)
+        Some(cache_file)
     }
 }
 
@@ -97,7 +97,7 @@ impl RangeCache {
         loop {
             let evicted = self.index.lock().as_mut().and_then(|index| index.evict(most_weight));
             match evicted {
-                Some(bundle) => self.discard(&bundle).await,
+                Some(cache_file) => self.discard(&cache_file).await,
                 None => sleep(EVICTION_INTERVAL).await,
             }
         }
@@ -109,9 +109,9 @@ impl RangeCache {
         }
     }
 
-    async fn discard(&self, bundle: &Bundle) {
-        self.delete(&bundle.path).await;
-        self.index.lock().iter_mut().for_each(|index| index.weight -= bundle.weight);
+    async fn discard(&self, cache_file: &CacheFile) {
+        self.delete(&cache_file.path).await;
+        self.index.lock().iter_mut().for_each(|index| index.weight -= cache_file.weight);
     }
 
     /// Writes the extents in the background, if there is room and the disk keeps up.
@@ -121,7 +121,7 @@ impl RangeCache {
             extents.push((*extent, bytes));
             bytes += extent.bytes;
         }
-        let weight = bytes.max(fetched.len() as u64 * LEAST_EXTENT_BYTES).max(LEAST_BUNDLE_BYTES);
+        let weight = bytes.max(fetched.len() as u64 * MIN_EXTENT_BYTES).max(MIN_CACHE_FILE_BYTES);
         // They are in memory twice while they are joined.
         if fetched.is_empty() || 2 * bytes > self.write_memory.total() {
             return;
@@ -132,17 +132,17 @@ impl RangeCache {
             _ => return,
         }
         let path = format!("{FOLDER}/{:016x}", self.env.random());
-        let (this, bundle) = (self.clone(), Arc::new(Bundle { path, written: Instant::now(), extents, weight }));
+        let (this, cache_file) = (self.clone(), Arc::new(CacheFile { path, written: Instant::now(), extents, weight }));
         self.env.start(async move {
             let joined = this.env.compute(move || fetched.into_values().collect::<Vec<_>>().concat()).await;
-            let written = this.disk.create(&bundle.path, joined.into()).await;
+            let written = this.disk.create(&cache_file.path, joined.into()).await;
             drop(memory);
             if written.is_err() {
-                return this.discard(&bundle).await;
+                return this.discard(&cache_file).await;
             }
             if let Some(index) = this.index.lock().as_mut() {
-                index.by_file.entry(file).or_default().push_back(bundle.clone());
-                index.by_age.push_back((file, bundle));
+                index.by_file.entry(file).or_default().push_back(cache_file.clone());
+                index.by_age.push_back((file, cache_file));
             }
         });
     }
@@ -150,30 +150,30 @@ impl RangeCache {
     /// Those of the `wanted` extents that it has good copies of.
     pub async fn get(&self, file: FileRef, wanted: &[Extent]) -> Fetched {
         let newest = |index: &Index| {
-            Some(index.by_file.get(&file)?.iter().rev().take(BUNDLES_SEARCHED).cloned().collect::<Vec<_>>())
+            Some(index.by_file.get(&file)?.iter().rev().take(CACHE_FILES_SEARCHED).cloned().collect::<Vec<_>>())
         };
-        let bundles = self.index.lock().as_ref().and_then(newest).unwrap_or_default();
+        let cache_files = self.index.lock().as_ref().and_then(newest).unwrap_or_default();
         let (mut left, mut reads) = (wanted.to_vec(), Vec::new());
-        for bundle in &bundles {
+        for cache_file in &cache_files {
             // By where they are in the bundle.
             let mut found = BTreeMap::new();
-            left.retain(|&extent| match bundle.extents.binary_search_by_key(&extent, |(extent, _)| *extent) {
+            left.retain(|&extent| match cache_file.extents.binary_search_by_key(&extent, |(extent, _)| *extent) {
                 Ok(position) => {
-                    found.insert(Extent { at: bundle.extents[position].1, ..extent }, extent);
+                    found.insert(Extent { at: cache_file.extents[position].1, ..extent }, extent);
                     false
                 }
                 Err(_) => true,
             });
             for run in coalesce(found.keys().copied().collect()) {
                 let originals = run.extents.iter().map(|moved| found[moved]).collect();
-                reads.push(self.read(&bundle.path, run, originals));
+                reads.push(self.read(&cache_file.path, run, originals));
             }
         }
         join_all(reads).await.into_iter().flatten().flatten().collect()
     }
 
     /// `originals` are the run's extents as their own file has them.
-    async fn read(&self, path: &str, run: Run, originals: Vec<Extent>) -> Option<Vec<(Extent, Bytes)>> {
+    async fn read(&self, path: &str, run: CoalescedRange, originals: Vec<Extent>) -> Option<Vec<(Extent, Bytes)>> {
         let reading = self.disk.get_range(path, run.range.start as usize..run.range.end as usize);
         let bytes = timeout(READ_TIMEOUT, reading).await.ok()?.ok()?;
         let pieces = self.env.compute(move || run.split(bytes)).await.ok()?;

@@ -120,7 +120,7 @@ impl Fetcher {
         Ok(fetched)
     }
 
-    async fn fetch_run(&self, file: FileRef, run: Run) -> Result<Vec<(Extent, Bytes)>, FetchError> {
+    async fn fetch_run(&self, file: FileRef, run: CoalescedRange) -> Result<Vec<(Extent, Bytes)>, FetchError> {
         let (starts, end) = (run.range.clone().step_by(REQUEST_BYTES as usize), run.range.end);
         let replies =
             try_join_all(starts.map(|start| self.request(file, start..end.min(start + REQUEST_BYTES)))).await?;
@@ -141,12 +141,12 @@ impl Fetcher {
 
 /// Extents that are fetched together. Only a run of one extent is longer than [`REQUEST_BYTES`].
 #[derive(Debug)]
-pub struct Run {
+pub struct CoalescedRange {
     pub range: Range<u64>,
     pub extents: Vec<Extent>,
 }
 
-impl Run {
+impl CoalescedRange {
     /// The checked bytes of each extent, given those of the range.
     pub fn split(&self, bytes: Bytes) -> baton_segment::Result<Vec<Bytes>> {
         if let [only] = self.extents[..] {
@@ -162,9 +162,9 @@ impl Run {
     }
 }
 
-pub fn coalesce(mut extents: Vec<Extent>) -> Vec<Run> {
+pub fn coalesce(mut extents: Vec<Extent>) -> Vec<CoalescedRange> {
     extents.sort_unstable();
-    let mut runs = Vec::<Run>::new();
+    let mut runs = Vec::<CoalescedRange>::new();
     for extent in extents {
         let end = extent.at + extent.bytes;
         match runs.last_mut() {
@@ -175,7 +175,7 @@ pub fn coalesce(mut extents: Vec<Extent>) -> Vec<Run> {
                 run.range.end = end.max(run.range.end);
                 run.extents.push(extent);
             }
-            _ => runs.push(Run { range: extent.at..end, extents: vec![extent] }),
+            _ => runs.push(CoalescedRange { range: extent.at..end, extents: vec![extent] }),
         }
     }
     runs

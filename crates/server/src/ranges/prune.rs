@@ -13,7 +13,7 @@ use std::{
 };
 
 /// A filter that compares with more values than this is not used, since pruning cannot be cancelled.
-const MOST_VALUES: usize = 2_048;
+const MAX_VALUES: usize = 2_048;
 
 /// Calls `visit` with each column that the filter can prune by, and the number of values that it is compared with.
 fn for_each_condition<'a>(filter: &'a Filter, visit: &mut impl FnMut(&'a Column, usize)) {
@@ -34,7 +34,7 @@ pub fn columns(filter: &Filter) -> BTreeSet<&str> {
         names.insert(column.name.as_str());
         values += count;
     });
-    if values <= MOST_VALUES { names } else { BTreeSet::new() }
+    if values <= MAX_VALUES { names } else { BTreeSet::new() }
 }
 
 /// For each block of the section, whether it may have a row in `intervals` that passes `filter`.

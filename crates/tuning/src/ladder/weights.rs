@@ -34,18 +34,18 @@ pub(super) fn summed_columns(scan: &Scan) -> Vec<&Column> {
 }
 
 /// How many times as likely as an ordinary row one with this value is to be kept. Magnitudes are powers of two.
-fn favour(magnitude: f64, scale: f64) -> f64 {
+fn sampling_boost(magnitude: f64, scale: f64) -> f64 {
     (magnitude / scale).max(1.0)
 }
 
 /// How many times as many rows a sparse sample has with this weight as without.
 pub(super) fn rows_kept(magnitudes: &Magnitudes, scale: f64) -> f64 {
-    magnitudes.mean(|magnitude| favour(magnitude, scale))
+    magnitudes.mean(|magnitude| sampling_boost(magnitude, scale))
 }
 
 /// The variance of the column's estimated sum, relative to that of an estimated count from a sample without weights.
 fn variance(magnitudes: &Magnitudes, scale: f64) -> f64 {
-    magnitudes.mean(|it| it * it / favour(it, scale)) / magnitudes.mean(|it| it).powi(2)
+    magnitudes.mean(|it| it * it / sampling_boost(it, scale)) / magnitudes.mean(|it| it).powi(2)
 }
 
 /// What a scale is chosen by: the variances of a count and of the sum, times the rows that a query reads for them,

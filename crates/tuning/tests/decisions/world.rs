@@ -2,7 +2,7 @@
 
 use baton_catalog::{Catalog, Draft, Op, Table, TableOp};
 use baton_tuning::{
-    GroupSizes, Inputs, Magnitudes, Measurement, Policy, Probe, Statistics, decide,
+    GroupSizes, Inputs, Magnitudes, Measurement, MeasurementRequest, Policy, Statistics, decide,
     log::{CacheUse, LoggedScan, MeasuredCost, thin, uniform},
 };
 use baton_types::{
@@ -71,9 +71,9 @@ fn selectivity(filter: &Filter) -> f64 {
     filter.conjuncts().into_iter().map(of_condition).product()
 }
 
-fn measure(probe: &Probe) -> Measurement {
-    match probe {
-        Probe::Groups { filter, keys } => {
+fn measure(request: &MeasurementRequest) -> Measurement {
+    match request {
+        MeasurementRequest::Groups { filter, keys } => {
             let possible: f64 = keys.iter().map(|key| values_of(&key.as_column().unwrap().name) as f64).product();
             let mean = SAMPLED_ROWS * selectivity(filter) / possible;
             // The sizes of groups follow Poisson's distribution, which is narrow if their mean is large.
@@ -85,17 +85,17 @@ fn measure(probe: &Probe) -> Measurement {
             };
             Measurement::Groups(GroupSizes { sampled_rows: SAMPLED_ROWS, sizes })
         }
-        Probe::FrequentValues(column) => {
+        MeasurementRequest::FrequentValues(column) => {
             let values = values_of(&column.name);
             Measurement::FrequentValues((0..values.min(256)).map(|it| (Value::Long(it), 1.0 / values as f64)).collect())
         }
         // Nine amounts in ten are zero, and the others are spread evenly over four orders of magnitude.
-        Probe::Magnitudes(_) => {
+        MeasurementRequest::Magnitudes(_) => {
             let amount = |row: u32| row.is_multiple_of(10).then(|| 10f64.powf(1.0 + f64::from(row) / 2_500.0));
             Measurement::Magnitudes(Magnitudes::of((0..10_000).map(amount)))
         }
-        Probe::CellSize(_) => Measurement::Impossible,
-        Probe::Size { columns, layout, .. } => {
+        MeasurementRequest::CellSize(_) => Measurement::Impossible,
+        MeasurementRequest::Size { columns, layout, .. } => {
             Measurement::BytesPerRow(3.0 + 2.0 * (columns.len() + layout.indexes.len()) as f64)
         }
     }
@@ -245,7 +245,7 @@ impl World {
             match decide(&inputs, &self.statistics) {
                 Ok(choices) => return choices,
                 Err(missing) => {
-                    missing.into_iter().for_each(|probe| self.statistics.insert(probe.clone(), measure(&probe)))
+                    missing.into_iter().for_each(|request| self.statistics.insert(request.clone(), measure(&request)))
                 }
             }
         }

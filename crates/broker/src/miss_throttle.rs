@@ -10,24 +10,24 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-const AT_ONCE: usize = 16;
+const CONCURRENT_MISSES: usize = 16;
 /// A read that takes longer gives up its turn, and goes on.
 const LONGEST_TURN: Duration = Duration::from_millis(10);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-pub(crate) struct Openings(Semaphore);
+pub(crate) struct MissThrottle(Semaphore);
 
-impl Default for Openings {
+impl Default for MissThrottle {
     fn default() -> Self {
-        Self(Semaphore::new(AT_ONCE))
+        Self(Semaphore::new(CONCURRENT_MISSES))
     }
 }
 
-impl Openings {
+impl MissThrottle {
     /// Runs `read`: at once, or in its turn if it is an opening.
-    pub async fn pace<T>(&self, is_opening: bool, read: impl Future<Output = T>) -> T {
+    pub async fn pace<T>(&self, is_miss: bool, read: impl Future<Output = T>) -> T {
         let mut read = std::pin::pin!(read);
-        if is_opening {
+        if is_miss {
             let _turn = timeout(LONGEST_WAIT, self.0.acquire()).await;
             tokio::select! {
                 biased;
@@ -47,14 +47,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn openings_take_turns_for_a_bounded_time_and_refreshes_pass() {
-        let (openings, start) = (Openings::default(), Instant::now());
+        let (miss_throttle, start) = (MissThrottle::default(), Instant::now());
         let slow = async || {
             let began = start.elapsed();
             sleep(Duration::from_secs(60)).await;
             began
         };
-        let began = join_all((0..=2_000).map(|nth| openings.pace(nth < 2_000, slow()))).await;
-        assert_eq!((began[AT_ONCE - 1], began[AT_ONCE]), (Duration::ZERO, LONGEST_TURN));
+        let began = join_all((0..=2_000).map(|nth| miss_throttle.pace(nth < 2_000, slow()))).await;
+        assert_eq!((began[CONCURRENT_MISSES - 1], began[CONCURRENT_MISSES]), (Duration::ZERO, LONGEST_TURN));
         assert_eq!((began[1_999], began[2_000]), (LONGEST_WAIT, Duration::ZERO));
     }
 }
