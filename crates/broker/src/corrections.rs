@@ -21,13 +21,15 @@ const EFFORT_PER_BYTE: usize = 4;
 /// The tombstones of so many versions are joined in one segment, for the cached partials that are behind all of them.
 const BLOCK_VERSIONS: u64 = 64;
 
-/// Names a segment in which erased rows are joined, so that a query opens few however many deletions there have been.
+/// The cache key of a segment in which the erased rows of several tombstones are joined. Joining them lets a query open
+/// few segments, however many deletions there have been.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum ErasedRowsKey {
-    /// Those that one summary of a file counts, of all its tombstones up to this one. A tombstone may know only some of a file's
-    /// summaries, so each has a list of its own.
+    /// The erased rows that one summary of a segment still counts, from all tombstones up to this version. A tombstone
+    /// may cover only some of a segment's summaries, so each summary has its own entry.
     InSummary(FileId, SummaryId, Version),
-    /// All those of the tombstones from `first` to `last`. Tombstones can go, so their number is part of the name.
+    /// The erased rows of all tombstones from `first` to `last`. Tombstones can be removed, so their number is part of
+    /// the key.
     OfTombstones { table: TableId, first: Version, last: Version, tombstones: usize },
 }
 
@@ -40,6 +42,7 @@ impl Weighter<ErasedRowsKey, Segment> for ByBytes {
     }
 }
 
+/// Caches joined erased rows, so that each query does not have to join them again.
 pub(crate) struct ErasedRowsCache(Cache<ErasedRowsKey, Segment, ByBytes, FixedState>);
 
 impl ErasedRowsCache {
@@ -53,13 +56,14 @@ impl ErasedRowsCache {
         Arc::new(Self(Cache::with_options(options, ByBytes, FixedState::default(), Default::default())))
     }
 
-    /// `None` if the piece needs no correction.
+    /// The erased rows that a planned summary still counts. `None` if the piece needs no correction.
     fn in_summary(&self, table: &Table, planned: &PlannedSegment) -> Option<ErasedBatch> {
         let (file, summary, mut tombstones) =
             (planned.segment.id(), planned.summary()?.summary, table.erased_in(planned));
         let (key, intervals) =
             (ErasedRowsKey::InSummary(file, summary, tombstones.last()?.0), planned.piece.intervals.clone());
         let (mut joined, mut files) = (None, Vec::new());
+        // Go back from the newest tombstone until one has a cached entry, which stands for all older ones too.
         while joined.is_none()
             && let Some((version, its_files)) = tombstones.pop()
         {
@@ -69,7 +73,8 @@ impl ErasedRowsCache {
         Some(ErasedBatch { key, intervals, joined, files })
     }
 
-    /// Those of all tombstones after `since`: a batch for each whole block of versions, and for each of the other tombstones.
+    /// The erased rows of all tombstones after `since`. Each whole block of versions is one batch, and so is each of
+    /// the other tombstones.
     fn since(&self, table: &Table, since: Version, now: Version, intervals: &Intervals) -> Vec<ErasedBatch> {
         let newer = table.tombstones.iter().filter(|tombstone| tombstone.version > since);
         let with_rows = newer.filter_map(|tombstone| Some((tombstone.version, &tombstone.corrections.as_ref()?.files)));
@@ -91,6 +96,7 @@ impl ErasedRowsCache {
         tombstones.chunk_by(|(a, _), (b, _)| block(*a) == block(*b) && is_whole(*a)).map(batch).collect()
     }
 
+    /// Makes one scan input of a batch, and caches the segment that it joins for that.
     fn join(
         &self,
         ErasedBatch { key, intervals, joined, files }: ErasedBatch,
@@ -130,13 +136,13 @@ pub(crate) struct ErasedRows {
 }
 
 impl ErasedRows {
-    /// In bytes of partials that take as long to merge.
+    /// The cost of the subtraction, as the bytes of partials that would take as long to merge.
     pub fn effort(&self) -> usize {
         let files = self.batches.iter().flat_map(|batch| batch.joined.iter().map(Segment::bytes).chain(&batch.files));
         EFFORT_PER_BYTE * files.map(Bytes::len).sum::<usize>()
     }
 
-    /// `None` if that cannot be done exactly.
+    /// Scans the erased rows and subtracts the result from `total`. `None` if that cannot be done exactly.
     pub fn subtract_from(self, total: Partial, scan: &Scan) -> Option<Partial> {
         let inputs: Result<Vec<_>, _> = self.batches.into_iter().map(|it| self.cache.join(it, &self.spec)).collect();
         let (erased, _) =
@@ -145,7 +151,7 @@ impl ErasedRows {
     }
 }
 
-/// One file with all the rows, of which there must be some.
+/// Writes all the rows as one segment. There must be at least one row.
 pub(crate) fn write_one(mut rows: Rows) -> baton_segment::Result<Segment> {
     rows.set_compression(Compression::Light);
     let mut files = rows.write(&Split::default())?;
@@ -165,7 +171,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a plan that needs correction, and subtracts its erased rows. `None` if that cannot be done exactly, so that
-    /// it must be planned again without.
+    /// the scan must be planned again from sources that need no correction.
     pub(crate) async fn read_corrected(&self, plan: ScanPlan<'a>) -> Result<Option<Replies>, QueryError> {
         let batches =
             plan.segments.iter().filter_map(|planned| self.broker.erased_rows.in_summary(self.table, planned));

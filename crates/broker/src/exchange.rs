@@ -24,10 +24,10 @@ use tokio::{
     time::Instant,
 };
 
-/// A group-by is started at most this often. Each time but the last, a node that it needed has failed.
+/// A group-by is started again when a node that it needs has failed, up to this many attempts in all.
 const MAX_ATTEMPTS: usize = 3;
-/// A node that is silent for this long while it has a segment in a group-by is given up. Starting again is dear, so this
-/// is longer than a hedge waits.
+/// A node that takes part in a group-by is given up once it has been silent for this long. Starting again is expensive,
+/// so this is longer than the wait before a hedge.
 const PARTICIPANT_TIMEOUT: Duration = Duration::from_millis(600);
 /// A node merges no partitions if another has this many times its runs, since fetching those would cost more than it helps.
 const MAX_SIZE_RATIO: u64 = 4;
@@ -59,6 +59,7 @@ pub(crate) struct KeptRuns {
 }
 
 impl KeptRuns {
+    /// Asks the node to keep the runs until the result is dropped, or at most for the query's timeout.
     pub fn claim(reader: &Reader, node: NodeId, peer: Arc<Peer>, id: RunsId, bytes: u64) -> Self {
         let (_release_on_drop, dropped) = oneshot::channel::<()>();
         let at_most = reader.timeout();
@@ -66,7 +67,7 @@ impl KeptRuns {
         reader.broker.env.start(async move {
             tokio::select! {
                 biased;
-                // Whoever asks for runs that are gone is told so.
+                // A failure of this call needs no handling: a later request for runs that are gone gets an error.
                 () = keep => {}
                 _ = dropped => {}
             }
@@ -75,6 +76,7 @@ impl KeptRuns {
     }
 }
 
+/// Why one attempt at a group-by ended without a result.
 enum Failure {
     /// A node failed, or lost what it kept. Starting again may help.
     Lost(String),
@@ -92,7 +94,9 @@ fn assign(bytes: &BTreeMap<NodeId, u64>, partitions: Range<usize>) -> Vec<(NodeI
     let largest = bytes.values().copied().max().unwrap_or(0);
     let chosen = || bytes.iter().filter(|(_, bytes)| **bytes >= largest / MAX_SIZE_RATIO);
     let total: u64 = chosen().map(|(_, bytes)| bytes).sum();
-    let (mut assigned, mut start, mut so_far) = (Vec::new(), partitions.start, 0);
+    let mut assigned = Vec::new();
+    let mut start = partitions.start;
+    let mut so_far = 0;
     for (&node, bytes) in chosen() {
         so_far += bytes;
         let end = partitions.start + (partitions.len() as u64 * so_far).div_ceil(total) as usize;
@@ -101,6 +105,8 @@ fn assign(bytes: &BTreeMap<NodeId, u64>, partitions: Range<usize>) -> Vec<(NodeI
         }
         start = end;
     }
+    // The groups of a partition that no node merges would be missing from the answer.
+    assert_eq!(start, partitions.end, "every partition must be assigned");
     assigned
 }
 
@@ -112,6 +118,7 @@ pub(crate) struct GroupBy<'a> {
 }
 
 impl GroupBy<'_> {
+    /// Returns the whole result. It starts again if a node fails.
     pub async fn answer(&self) -> Result<RecordBatch, QueryError> {
         let mut attempts = 0;
         loop {
@@ -134,13 +141,16 @@ impl GroupBy<'_> {
             };
             match outcome {
                 Ok(()) => return Ok(()),
-                // A later stage can group by a sum of doubles, whose last bits, and so whose partition, may then differ.
+                // A later stage can group by a sum of doubles. Its last bits may differ in a second attempt, which
+                // could move a group into or out of a partition that has been sent already.
                 Err(Failure::Lost(why)) if has_later_groups && unsent.start > 0 => return Err(lost(&why)),
                 Err(failure) => self.check_restart(failure, &mut attempts)?,
             }
         }
     }
 
+    /// Makes the groups, and sends the `unsent` partitions. It advances `unsent`, so that a further attempt sends no
+    /// partition twice.
     async fn send(&self, to: &Sender<RecordBatch>, unsent: &mut Range<usize>) -> Result<(), Failure> {
         let runs = self.make_groups().await?;
         let bytes: u64 = runs.iter().map(|kept| kept.bytes).sum();
@@ -155,6 +165,7 @@ impl GroupBy<'_> {
         Ok(())
     }
 
+    /// Counts a failed attempt. Returns `Ok` if the group-by may start again, and otherwise the query's error.
     fn check_restart(&self, failure: Failure, attempts: &mut usize) -> Result<(), QueryError> {
         *attempts += 1;
         match failure {
@@ -209,7 +220,7 @@ impl GroupBy<'_> {
         Ok(reader.work(bytes, merge).await?)
     }
 
-    /// Has the `reader`'s scan run over the finished groups of some partitions.
+    /// Has the data nodes finish the groups of some partitions, and run the `reader`'s scan over those groups.
     async fn reduce(
         &self,
         reader: &Reader<'_>,
@@ -218,11 +229,14 @@ impl GroupBy<'_> {
         partitions: Range<usize>,
         grouping: Grouping,
     ) -> Result<Replies, Failure> {
-        let (broker, mut bytes) = (reader.broker, BTreeMap::new());
+        let broker = reader.broker;
+        let mut bytes = BTreeMap::new();
         let mut involved: BTreeMap<_, _> = runs.iter().map(|kept| (kept.node, kept.peer.clone())).collect();
-        runs.iter().for_each(|kept| *bytes.entry(kept.node).or_default() += kept.bytes);
+        for kept in runs {
+            *bytes.entry(kept.node).or_default() += kept.bytes;
+        }
         if runs.is_empty() {
-            // Even no rows can make a group, if it has no keys.
+            // An aggregation without keys has one group even if there are no rows, so some node must still run it.
             let (node, peer) = self.any_data_node()?;
             bytes.insert(node, 1);
             involved.insert(node, peer);
@@ -268,6 +282,7 @@ impl GroupBy<'_> {
         }
     }
 
+    /// The healthiest server or ingester.
     fn any_data_node(&self) -> Result<(NodeId, Arc<Peer>), QueryError> {
         let (catalog, peers, now) = (self.reader.catalog, &self.reader.broker.peers, Instant::now());
         let nodes = catalog.nodes.iter().filter(|(_, node)| matches!(node.role, Role::Server | Role::Ingester));
@@ -281,7 +296,8 @@ fn lost(why: &str) -> QueryError {
 }
 
 impl Reader<'_> {
-    /// Takes what a node produced for this reader's scan, which it was asked to group in this way.
+    /// Accepts what a node produced for this reader's scan, and reserves its memory. `grouping` is what the node was
+    /// asked for.
     pub fn accept(
         &self,
         node: NodeId,

@@ -13,10 +13,12 @@ use std::{
 };
 use tokio::time::sleep;
 
-/// This is also how stale a query's progress can be, and how long it runs on after it was cancelled at another broker.
+/// How often a lease is renewed. This is also how stale a query's progress can be, and how long the query runs on after
+/// it was cancelled at another broker.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// To be made once a [`QueryOp::Begin`] that pins `catalog` has been committed.
+/// Keeps a long query's version readable, and tracks its progress. Make it once a [`QueryOp::Begin`] that pins
+/// `catalog` has been committed.
 pub struct Lease {
     pub id: QueryId,
     pub catalog: Arc<Catalog>,
@@ -54,7 +56,7 @@ impl Lease {
         self.highest_progress.fetch_max(read * 1_000 / self.planned_rows.load(Relaxed).max(1), Relaxed);
     }
 
-    /// In thousandths, and below a thousand: only a query that has ended is whole.
+    /// The progress in thousandths. It stays below a thousand, which only a query that has ended reports.
     pub fn progress(&self) -> u16 {
         if self.shows_progress { self.highest_progress.load(Relaxed).min(999) as u16 } else { 0 }
     }

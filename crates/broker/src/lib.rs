@@ -65,23 +65,25 @@ pub use reuse::BackgroundRefresh;
 pub use trace::Stats;
 pub use tuning::{TuningConfig, report::user_tag};
 
+/// A broker's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub node: Node,
     pub coordinators: Vec<String>,
-    /// For cached partials.
+    /// The memory for cached partials.
     pub cache_bytes: u64,
-    /// For the partials that all running queries are merging. One query may have half of it.
+    /// The memory for the partials that all running queries are merging. One query may have half of it.
     pub merge_bytes: u64,
-    /// For one query's partials on each node. A group-by that needs more is partitioned.
+    /// The memory for one query's partials on each node. A group-by that needs more is partitioned.
     pub node_bytes: u64,
-    /// For the bodies of all appends and uploads that are being read or passed on.
+    /// The memory for the bodies of all appends and uploads that are being read or passed on.
     pub upload_bytes: u64,
-    /// For the mirrors of busy tables' tails, and the scans of them. Zero turns mirrors off.
+    /// The memory for the mirrors of busy tables' tails, and the scans of them. Zero turns mirrors off.
     pub mirror_bytes: u64,
-    /// Further queries are refused as overload.
+    /// The most queries that may run at once. Further ones are refused as overload.
     pub max_queries: usize,
-    /// About the most rows that a long query reads at a time, for each server; an export of rows, in all.
+    /// About the most rows that a long query reads in one round. For an aggregation the limit is per server, and for an
+    /// export of rows it is for all servers together.
     pub round_rows: u64,
     pub busy: BusyConfig,
     pub sieves: SieveSizes,
@@ -113,19 +115,24 @@ impl Config {
         }
     }
 
-    /// For the partials of the pool that scans the mirrors. All that the pool holds counts in [`Self::mirror_bytes`].
+    /// The memory for the partials of the pool that scans the mirrors. All that the pool holds counts in
+    /// [`Self::mirror_bytes`].
     pub fn mirror_pool_bytes(&self) -> usize {
         self.mirror_bytes as usize / 16
     }
 }
 
+/// How one query is to be run.
 #[derive(Clone, Copy, Debug)]
 pub struct QueryOptions {
     pub id: QueryId,
     /// At most [`Self::LONGEST`], or with a lease [`Self::LONGEST_LEASED`].
     pub timeout: Duration,
+    /// Whether the answer may leave out intervals that cannot be read, instead of failing.
     pub allow_partial: bool,
+    /// Whether cached partials may be used.
     pub cache: bool,
+    /// Whether summaries and second copies may be read in place of raw rows.
     pub summaries: bool,
     /// See [`baton_wire::RunScan::verify`].
     pub verify: bool,
@@ -143,9 +150,11 @@ pub struct QueryOptions {
 }
 
 impl QueryOptions {
-    /// Files outlive the last version that has them by more than this (rule 7).
+    /// The longest timeout of a query without a lease. Files outlive the last version that has them by more than this
+    /// (rule 7).
     pub const LONGEST: Duration = Duration::from_secs(300);
-    /// A lease keeps deleted rows in deep storage, so it must end some time.
+    /// The longest timeout of a query with a lease. A lease keeps deleted rows in deep storage, so it must end some
+    /// time.
     pub const LONGEST_LEASED: Duration = Duration::from_secs(24 * 3_600);
 
     pub fn new(id: QueryId) -> Self {
@@ -176,6 +185,7 @@ impl QueryOptions {
     }
 }
 
+/// A query's result, with what it covers and what it cost.
 #[derive(Debug)]
 pub struct Answer<T> {
     pub value: T,
@@ -186,6 +196,7 @@ pub struct Answer<T> {
     pub stats: Option<Stats>,
 }
 
+/// The moment that an answer describes.
 #[derive(Debug)]
 pub struct AsOf {
     pub now: Millis,
@@ -196,18 +207,24 @@ pub struct AsOf {
 
 /// How long a query waits for the catalog, for example during an election.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
-/// A partial answer is planned again for as long as more goes missing, but not for ever.
+/// A partial answer is planned again each time that more intervals turn out to be missing, up to this many runs in all.
 const MAX_PARTIAL_ROUNDS: usize = 8;
 /// How long one broker waits for another to list or cancel queries.
 const OTHER_BROKER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a change to the catalog waits for the leader's reply.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
-/// The files of a load are copied to servers before its commit.
+/// The pause before the catalog's head is read again after a failure. It is short because queries are waiting.
+const HEAD_RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// The timeout for storing a file of a load, and for the load's commit. It is long because the files are copied to
+/// servers before that commit.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
-/// Checked in place. Such files come by the hundred, and a thread for each would keep megabytes of heap.
+/// An upload with at most this many bytes, and this many rows, is checked on the calling thread. Such files come by the
+/// hundred, and a thread for each would keep megabytes of heap.
 const SMALL_UPLOAD_SIZE: usize = 64 << 10;
 /// An upload takes up to this many times its size in memory while it is read and checked.
 pub const UPLOAD_COPIES: u64 = 2;
 
+/// The broker role of one node. The HTTP and SQL layers run queries and propose changes through it.
 pub struct Broker {
     name: String,
     env: Arc<dyn Env>,
@@ -241,6 +258,7 @@ pub struct Broker {
 }
 
 impl Broker {
+    /// Makes a broker, and starts its background tasks.
     pub fn start(
         env: Arc<dyn Env>,
         config: Config,
@@ -316,6 +334,7 @@ impl Broker {
         &*self.deep
     }
 
+    /// Whether this broker has read the catalog at least once.
     pub fn is_ready(&self) -> bool {
         self.replica.newest().version > Version::default()
     }
@@ -332,7 +351,7 @@ impl Broker {
             match self.replica.head().await {
                 Ok(catalog) => return Ok(catalog),
                 Err(error) if Instant::now() >= give_up => return Err(QueryError::Unavailable(error.to_string())),
-                Err(_) => sleep(Duration::from_millis(10)).await,
+                Err(_) => sleep(HEAD_RETRY_PAUSE).await,
             }
         }
     }
@@ -465,6 +484,7 @@ impl Broker {
         Ok(counted.column(0).as_primitive::<Int64Type>().value(0))
     }
 
+    /// Asks the leading coordinator for the cluster's status.
     pub async fn status(&self) -> Result<Status, CallError> {
         self.leader.call(GetStatus, HEAD_TIMEOUT).await
     }

@@ -6,10 +6,11 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-/// A scan that holds no more than this may use the last quarter of the memory, so large scans never crowd it out.
-/// So may a dashboard's scan of any size.
+/// The last quarter of the memory is kept for scans that hold at most this much, and for dashboards' scans of any size,
+/// so that large scans never crowd them out.
 const SMALL_BYTES: u64 = 4 << 20;
 
+/// The memory that all of a broker's scans share.
 pub(crate) struct MergeMemory {
     limit: u64,
     used: AtomicU64,
@@ -34,12 +35,12 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
-    /// Lets it use the memory that is kept back from other large scans.
+    /// Lets this scan use the quarter of the memory that is kept back from other large scans.
     pub fn protect(&self) {
         self.is_protected.store(true, Relaxed);
     }
 
-    /// Fails if the memory is not to be had, or if the scan has been cancelled.
+    /// Reserves `bytes` more. It fails if the memory is not available, or if the scan has been cancelled.
     pub fn grow(&self, bytes: usize) -> Result<(), QueryError> {
         if self.is_cancelled.load(Relaxed) {
             return Err(QueryError::Cancelled);
@@ -47,7 +48,8 @@ impl Reservation {
         if bytes == 0 {
             return Ok(());
         }
-        let (bytes, limit) = (bytes as u64, self.memory.limit);
+        let bytes = bytes as u64;
+        let limit = self.memory.limit;
         let mine = self.bytes.load(Relaxed).saturating_add(bytes);
         if mine > limit / 2 {
             let mib = (limit / 2) >> 20;

@@ -1,8 +1,9 @@
-//! Lets refreshes pass first openings.
+//! Throttles cache misses, so that the refreshes of cached windows do not queue behind them.
 //!
-//! A window that is not cached costs many times what a refresh does, and is allowed ten times the wait. When hundreds
-//! arrive at once, the nodes would serve all in turn. So they are let through a few at a time, which still keeps the
-//! cores busy. Both bounds below make sure that this only delays: it refuses nothing, and caps no rate.
+//! A window that is not cached, as when a dashboard is first opened, costs many times what a refresh does, and its user
+//! accepts ten times the wait. When hundreds of misses arrive at once, the nodes would serve them and the refreshes in
+//! turn. So misses are let through a few at a time, which still keeps the cores busy. The two timeouts below make sure
+//! that this only delays a read: it refuses nothing, and caps no rate.
 
 use std::time::Duration;
 use tokio::{
@@ -10,9 +11,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+/// How many misses have a turn at once.
 const CONCURRENT_MISSES: usize = 16;
 /// A read that takes longer gives up its turn, and goes on.
 const LONGEST_TURN: Duration = Duration::from_millis(10);
+/// A miss that has waited this long for a turn is read without one.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 pub(crate) struct MissThrottle(Semaphore);
@@ -24,7 +27,7 @@ impl Default for MissThrottle {
 }
 
 impl MissThrottle {
-    /// Runs `read`: at once, or in its turn if it is an opening.
+    /// Runs `read`. A cache miss waits for its turn first.
     pub async fn pace<T>(&self, is_miss: bool, read: impl Future<Output = T>) -> T {
         let mut read = std::pin::pin!(read);
         if is_miss {

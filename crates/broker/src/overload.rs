@@ -1,4 +1,5 @@
-//! Refuses reads before any node has worked on them, new ones first and refreshes last.
+//! Admission control: under overload it refuses reads before any node has worked on them, new ones first and refreshes
+//! last.
 //!
 //! Data nodes refuse the scans that they are behind with, but by then that node has estimated the scan and others have
 //! begun it. So repeated refusals turn away the new reads of like size for a moment. Nodes also see neither the network
@@ -13,35 +14,42 @@ use std::{
 };
 use tokio::time::{Instant, sleep};
 
-/// A read of more rows is heavy.
+/// A read of at most this many rows is *light*, and a larger one is *heavy*.
 pub(crate) const LIGHT_ROWS: u64 = 30_000_000;
-/// Longer than any failover, so that the loss of a node refuses nothing.
+/// A read that has run for this long is *overdue*. It is longer than any failover, so the loss of a node refuses
+/// nothing.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// Further light reads are refused while this many are overdue.
 const MAX_LIGHT_OVERDUE: usize = 128;
+/// Further heavy reads are refused while this many are overdue.
 const MAX_HEAVY_OVERDUE: usize = 64;
-/// Heavy reads are refused first: as soon as this many light ones suffer.
+/// Heavy reads are also refused while this many light ones are overdue, so they are the first to be refused.
 const LIGHT_OVERDUE_THAT_STOP_HEAVY: usize = 32;
-/// A node's refusal turns away at most so many more, if they come within so long.
+/// One refusal by a node makes the broker shed at most this many further reads of that size.
 const MAX_SHED_PER_REFUSAL: u32 = 32;
+/// Reads are shed only within this time after the latest refusal.
 const SHEDDING_PERIOD: Duration = Duration::from_millis(100);
-/// A refusal that is the first for so long turns away none. Each further one turns away about twice as many as the last.
+/// The first refusal after this long without any sheds no reads. Each further one sheds about twice as many as the
+/// last.
 const SHEDDING_RESET_AFTER: Duration = Duration::from_millis(500);
-/// Each has eight times the rows of the one before.
+/// Reads are shed by size class. Each class has eight times the rows of the one before.
 const SIZE_CLASSES: usize = u64::BITS.div_ceil(3) as usize;
 
+/// Decides which reads are sent to the nodes at all.
 #[derive(Default)]
 pub(crate) struct AdmissionControl {
-    /// For each [`rank`]: light ones, then heavy ones.
+    /// The number of overdue reads for each [`rank`]: light ones, then heavy ones.
     overdue: [[AtomicUsize; 2]; 4],
     shedding: [Mutex<Shedding>; SIZE_CLASSES],
 }
 
-/// For the new reads of one size.
+/// The state of load shedding for the new reads of one size class.
 #[derive(Default)]
 struct Shedding {
     refused_at: Option<Instant>,
-    /// How many that refusal added to those `left` to turn away.
+    /// How much the latest refusal added to `left`.
     added: u32,
+    /// How many more reads are to be shed.
     left: u32,
 }
 
@@ -50,6 +58,7 @@ impl Shedding {
         self.refused_at.is_some_and(|at| at.elapsed() < length)
     }
 
+    /// Records that a node has refused a read.
     fn extend(&mut self) {
         self.added =
             if self.is_within(SHEDDING_RESET_AFTER) { MAX_SHED_PER_REFUSAL.min(2 * self.added + 1) } else { 0 };
@@ -59,12 +68,14 @@ impl Shedding {
 
     fn should_shed(&mut self) -> bool {
         let should_shed = self.left > 0 && self.is_within(SHEDDING_PERIOD);
-        self.left -= u32::from(should_shed);
+        if should_shed {
+            self.left -= 1;
+        }
         should_shed
     }
 }
 
-/// A read is never refused because of those of a later rank.
+/// Orders priorities, most urgent first. A read is never refused because reads of a later rank are overdue.
 fn rank(priority: Priority) -> usize {
     match priority {
         Priority::Refresh => 0,
@@ -74,6 +85,7 @@ fn rank(priority: Priority) -> usize {
     }
 }
 
+/// Takes a read out of the count of overdue ones when it ends or is cancelled.
 struct OverdueGuard<'a>(&'a AtomicUsize);
 
 impl Drop for OverdueGuard<'_> {
@@ -90,10 +102,11 @@ impl AdmissionControl {
         rows: u64,
         read: impl Future<Output = Result<T, QueryError>>,
     ) -> Result<T, QueryError> {
-        let (rank, heavy) = (rank(priority), rows > LIGHT_ROWS);
+        let rank = rank(priority);
+        let heavy = rows > LIGHT_ROWS;
         let shedding = &self.shedding[rows.max(1).ilog2() as usize / 3];
         let is_shed = priority == Priority::New && shedding.lock().should_shed();
-        if is_shed || priority != Priority::Continued && self.is_behind(rank, heavy) {
+        if is_shed || (priority != Priority::Continued && self.is_behind(rank, heavy)) {
             return Err(QueryError::Overloaded("the cluster is behind with the queries that it has; try again".into()));
         }
         let mut read = std::pin::pin!(read);
@@ -113,12 +126,13 @@ impl AdmissionControl {
         outcome
     }
 
-    /// Heavy reads never get a light one refused.
+    /// Whether too many reads of this rank or an earlier one are overdue. Heavy reads never get a light one refused.
     fn is_behind(&self, rank: usize, heavy: bool) -> bool {
         let overdue = |weight: usize| self.overdue[..=rank].iter().map(|it| it[weight].load(Relaxed)).sum::<usize>();
-        match heavy {
-            true => overdue(0) >= LIGHT_OVERDUE_THAT_STOP_HEAVY || overdue(1) >= MAX_HEAVY_OVERDUE,
-            false => overdue(0) >= MAX_LIGHT_OVERDUE,
+        if heavy {
+            overdue(0) >= LIGHT_OVERDUE_THAT_STOP_HEAVY || overdue(1) >= MAX_HEAVY_OVERDUE
+        } else {
+            overdue(0) >= MAX_LIGHT_OVERDUE
         }
     }
 }

@@ -1,4 +1,5 @@
-//! What this broker has noticed about the nodes that it asks. It decides who is asked first, never what counts.
+//! The health of the nodes that this broker asks, and the budget for hedges. These decide which node is asked first,
+//! but never which rows count.
 
 use crate::QueryOptions;
 use baton_catalog::Catalog;
@@ -18,19 +19,26 @@ use tokio::time::{Instant, sleep};
 /// A node that leaves a ping unanswered for this long is asked last. It is far above a round trip, and far enough below
 /// the dashboards' limit during faults to ask another.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(60);
+/// How long a ping waits for its reply. A node is sent one ping at a time.
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
+/// The pause after a failed ping, so that a node which refuses connections is not pinged in a tight loop.
 const PING_PAUSE: Duration = Duration::from_millis(100);
 /// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.
 const FIRST_SLOW_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_SLOW_BACKOFF: Duration = Duration::from_secs(16);
-/// A server that has failed to read a file through, or been slow to, is the last to be asked to for this long.
+/// After a failed or slow read-through, a server is the last choice for read-throughs for this long.
 const READ_THROUGH_BACKOFF: Duration = Duration::from_secs(30);
 /// One hedge is earned by this many requests of about its size, so hedges add at most 4%, and large requests cannot
 /// use up those that dashboards need.
 const REQUESTS_PER_HEDGE: u32 = 25;
 /// For each size of request: its most rows, and how many hedges can be saved up.
 const HEDGE_SIZE_CLASSES: [(u64, u32); 4] = [(1 << 19, 400), (1 << 22, 100), (1 << 25, 25), (u64::MAX, 5)];
+/// What a node's [health penalty](Peers::health_penalty) rises by while it is slow.
+const SLOW_PENALTY: u8 = 1;
+/// What it rises by while the node seems to be down. This is the larger, so a slow node is asked before such a one.
+pub(crate) const DOWN_PENALTY: u8 = 2;
 
+/// All the nodes that this broker has asked.
 pub(crate) struct Peers {
     env: Arc<dyn Env>,
     transport: Arc<dyn Transport>,
@@ -39,6 +47,7 @@ pub(crate) struct Peers {
     hedge_credits: [AtomicU32; HEDGE_SIZE_CLASSES.len()],
 }
 
+/// One server or ingester, as this broker sees it.
 pub(crate) struct Peer {
     pub name: String,
     pub address: String,
@@ -49,10 +58,12 @@ pub(crate) struct Peer {
 
 #[derive(Default)]
 struct Health {
-    /// When the first ping went out that nothing has followed.
+    /// When the oldest ping was sent that the node has not answered, with no other reply from it since.
     unanswered_since: Option<Instant>,
+    /// Whether a call has failed to reach the node since its last reply.
     failed: bool,
     next_ping: Option<Instant>,
+    /// When the node's latest backoff for being slow began, and its length.
     slow_backoff: Option<(Instant, Duration)>,
     bad_read_through_at: Option<Instant>,
 }
@@ -80,6 +91,7 @@ impl Peers {
         self.call_admitting(peer, call, &|_| Ok(())).await
     }
 
+    /// As [`Self::call`], but `admit` may refuse a large reply before it is received.
     pub async fn call_admitting<C: Call>(
         &self,
         peer: &Peer,
@@ -107,7 +119,8 @@ impl Peers {
         async move { _ = transport.call(&address, call, at_most).await }
     }
 
-    /// 0 for a healthy node, more for a worse one. Pings those that are out of favour, so that they can come back.
+    /// Zero for a healthy node, and more for a worse one. A node that seems to be down is pinged, so that its return is
+    /// noticed.
     pub fn health_penalty(&self, peer: &Arc<Peer>, now: Instant) -> u8 {
         let health = peer.health.lock();
         let gone = health.failed || health.unanswered_since.is_some_and(|since| now >= since + SILENCE_TIMEOUT);
@@ -116,9 +129,10 @@ impl Peers {
         if gone {
             self.ping(peer, now);
         }
-        2 * u8::from(gone) + u8::from(slow)
+        DOWN_PENALTY * u8::from(gone) + SLOW_PENALTY * u8::from(slow)
     }
 
+    /// Pings the node in the background, unless a ping is under way or has just failed.
     fn ping(&self, peer: &Arc<Peer>, now: Instant) {
         let mut health = peer.health.lock();
         if health.next_ping.is_some_and(|next| now < next) {
@@ -139,7 +153,8 @@ impl Peers {
         });
     }
 
-    /// Returns once the node has been silent for `limit`. While it works on a request and answers pings, never.
+    /// Returns once the node has left pings unanswered for `limit`. It never returns for a node that is only slow with
+    /// a request.
     pub async fn until_silent(&self, peer: &Arc<Peer>, limit: Duration) {
         loop {
             sleep(limit / 2).await;
@@ -151,12 +166,13 @@ impl Peers {
         }
     }
 
-    /// With its limit.
+    /// The credit for hedging requests of this size, and the most that can be saved up.
     fn hedge_credit(&self, rows: u64) -> (&AtomicU32, u32) {
         let size = HEDGE_SIZE_CLASSES.partition_point(|(most, _)| *most < rows);
         (&self.hedge_credits[size], HEDGE_SIZE_CLASSES[size].1 * REQUESTS_PER_HEDGE)
     }
 
+    /// Adds the credit for one request.
     pub fn earn_hedge(&self, rows: u64) {
         let (credit, limit) = self.hedge_credit(rows);
         if credit.load(Ordering::Relaxed) < limit {
@@ -164,6 +180,7 @@ impl Peers {
         }
     }
 
+    /// Takes the credit for one hedge. Returns whether there was enough.
     pub fn spend_hedge(&self, rows: u64) -> bool {
         let spend = |credit: u32| credit.checked_sub(REQUESTS_PER_HEDGE);
         self.hedge_credit(rows).0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok()
@@ -193,7 +210,8 @@ impl Peer {
 
     fn note_reply(&self) {
         let mut health = self.health.lock();
-        (health.unanswered_since, health.failed) = (None, false);
+        health.unanswered_since = None;
+        health.failed = false;
     }
 
     /// Whether the last call did not reach it.
@@ -209,8 +227,11 @@ impl Peer {
         self.health.lock().bad_read_through_at.is_some_and(|at| at.elapsed() < READ_THROUGH_BACKOFF)
     }
 
+    /// Records that a hedge answered before this node did. The backoff doubles if that happens again soon after the
+    /// last one.
     pub fn note_lost_to_hedge(&self) {
-        let (now, mut health) = (Instant::now(), self.health.lock());
+        let now = Instant::now();
+        let mut health = self.health.lock();
         health.slow_backoff = Some(match health.slow_backoff {
             Some(current @ (since, length)) if now < since + length => current,
             Some((since, length)) if now < since + 4 * length => (now, MAX_SLOW_BACKOFF.min(2 * length)),

@@ -37,9 +37,11 @@ fn default_row_budget(servers: usize) -> u64 {
     (MIN_ROW_BUDGET + ROWS_PER_SERVER * servers.saturating_sub(1) as u64).min(FULL_ROW_BUDGET)
 }
 
-/// The pilots that a query has run, with their counts. They outlast a round, so that a partial answer reads the same sample.
+/// The *pilots* that a query has run, with their results. A pilot is a count that helps to choose an estimate's sample.
+/// They are kept when the query is run again for a partial answer, so that it reads the same sample.
 pub(crate) type Pilots = Arc<Mutex<Vec<(TableScan, Vec<i64>)>>>;
 
+/// The [`Snapshot`] that one run of a query reads.
 pub(crate) struct Pinned {
     broker: Arc<Broker>,
     catalog: Arc<Catalog>,
@@ -49,9 +51,10 @@ pub(crate) struct Pinned {
     without: Intervals,
     lease: Option<Arc<Lease>>,
     pilots: Pilots,
+    /// The tables that the query has looked up.
     named: Mutex<Vec<TableId>>,
     finished: Mutex<Vec<(TableScan, Trace)>>,
-    /// Of the system tables that were read, until the query ends.
+    /// The memory of the system tables that were read, which is held until the query ends.
     system_memory: Mutex<Vec<in_flight::Reservation>>,
 }
 
@@ -84,6 +87,7 @@ impl Pinned {
         (self.named.lock().clone(), Stats::of(self.finished.lock().iter().map(|(_, trace)| trace)))
     }
 
+    /// Looks up a table, and records that the query named it.
     fn find(&self, name: &str) -> Option<&Arc<Table>> {
         let table = self.catalog.table(name)?;
         let mut named = self.named.lock();
@@ -93,12 +97,13 @@ impl Pinned {
         Some(table)
     }
 
+    /// A reader for the scan, and the intervals to read. Those that a partial answer leaves out are not among them.
     fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         let (reader, intervals) = self.reader_of_all(scan)?;
         Ok((reader, intervals.subtract(&self.without)))
     }
 
-    /// With the time of the complete answer, even if this one is to be partial.
+    /// As [`Self::reader`], but with the intervals of the complete answer, even if this answer is to be partial.
     fn reader_of_all<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         // SQL pushes nothing new down during an upgrade, unless there is no other way to compute it.
         self.catalog.format.check(scan).map_err(|error| QueryError::Unsupported(error.to_string()))?;
@@ -149,7 +154,7 @@ impl Pinned {
         Ok(sampler.choose(need))
     }
 
-    /// For a long query, which uses no cache and tells nothing of what dashboards ask.
+    /// Runs a scan of a long query. It uses no cache, and is left out of the query log and of the history of shapes.
     async fn scan_in_rounds(&self, scan: &TableScan, lease: &Lease) -> Result<RecordBatch, QueryError> {
         let (reader, intervals) = self.reader(scan)?;
         let mut rounds = Rounds::new(&reader, &intervals, self.options, lease);
@@ -182,7 +187,9 @@ async fn run_stages(
         let run = move |most_nanos| run_stage(&before, &rows, &stage, most_nanos, &|bytes| reserved.grow(bytes));
         rows = match run(QUICK_STAGE_NANOS)? {
             Some(rows) => rows,
-            None => reader.broker.env.background(move || run(usize::MAX)).await?.expect("it has all the time"),
+            None => {
+                reader.broker.env.background(move || run(usize::MAX)).await?.expect("a stage without a time limit runs")
+            }
         };
     }
     Ok(rows)

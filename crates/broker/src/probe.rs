@@ -104,6 +104,7 @@ impl<'a> Search<'a> {
         Some(catalog.version)
     }
 
+    /// `Some` only if the pieces could be read and none of their rows matches `filter`.
     async fn require_no_match(&self, filter: &Filter, tails: Vec<TailPiece>) -> Option<()> {
         let counted =
             self.read(&Arc::new(Scan::count(filter.clone())), ScanPlan { tails, ..ScanPlan::default() }).await.ok()?;
@@ -120,7 +121,7 @@ impl<'a> Search<'a> {
         files.into_iter().zip(answers.into_iter().chain(std::iter::repeat(None))).collect()
     }
 
-    /// It looks at the file's hidden rows too, since some of those can come back.
+    /// Counts the matches in one segment. Its hidden rows count too, since some of those can be restored.
     async fn count_in(&self, count: &Arc<Scan>, segment: &'a SegmentEntry) -> Option<u64> {
         let intervals = self.interval.into();
         let piece = SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden: Vec::new() };
@@ -138,7 +139,8 @@ impl<'a> Search<'a> {
         let matches = counted.iter().map(|(_, matches)| *matches).sum::<Option<u64>>()?;
         let columns = self.table.columns_to_correct().filter(|_| matches <= MAX_CORRECTED_ROWS)?;
         let output = Output::Rows(columns.iter().cloned().map(Expr::Column).collect());
-        // The tails' matches have not been counted.
+        // The tails' matches have not been counted, so the scan needs a limit. One row more shows that there are too
+        // many.
         let top = Some(Top { order: Vec::new(), limit: Some(MAX_CORRECTED_ROWS + 1) });
         let scan = Arc::new(Scan { filter: filter.clone(), output, top, sieve: None });
 
@@ -153,7 +155,9 @@ impl<'a> Search<'a> {
         let asks: Vec<_> =
             plans.map(|(segment, plan)| async move { Some((segment, self.read(scan, plan).await.ok()?)) }).collect();
         let mut answers = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE);
-        let (mut found, mut moments, mut bytes) = (Vec::new(), Vec::<Millis>::new(), 0);
+        let mut found = Vec::new();
+        let mut moments = Vec::<Millis>::new();
+        let mut bytes = 0;
         while let Some(answer) = answers.next().await {
             let (segment, rows) = answer.filter(|(_, rows)| rows.num_rows() as u64 <= MAX_CORRECTED_ROWS)?;
             if rows.num_rows() > 0 {
@@ -161,13 +165,17 @@ impl<'a> Search<'a> {
                 let columns = columns.clone();
                 let file = self.broker.work(rows.get_array_memory_size(), move || as_file(&columns, &rows)).await?;
                 bytes += file.len();
-                found.push((segment, Some(file).filter(|_| bytes <= Corrections::MAX_BYTES)?));
+                if bytes > Corrections::MAX_BYTES {
+                    return None;
+                }
+                found.push((segment, file));
             }
         }
         let moments = moments.into_iter().map(|time| Interval::new(time, time + 1)).collect();
         self.table.corrections(times, columns, found, moments)
     }
 
+    /// Reads a plan with checksums verified, and retries on overload until the search's deadline.
     async fn read(&self, scan: &Arc<Scan>, plan: ScanPlan<'a>) -> Result<RecordBatch, QueryError> {
         while Instant::now() < self.deadline {
             let id = QueryId(self.broker.env.random());

@@ -9,12 +9,13 @@ use parking_lot::RwLock;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
-/// The first time it may well be chance. Each further time doubles how long the scan is refused.
+/// How long a scan is refused the first time. It is short because the failures may be chance. Each further time doubles
+/// it.
 const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
-/// The longest term, and also how long a scan is remembered after its term has ended.
+/// The longest quarantine, and also how long a scan is remembered after its quarantine has ended.
 const MAX_QUARANTINE: Duration = Duration::from_secs(3_600);
 
-/// By the hash of the scan: until when it is refused, and for how long that was.
+/// For the hash of each quarantined scan: when its latest quarantine ends, and that quarantine's length.
 #[derive(Default)]
 pub(crate) struct Quarantine(RwLock<BTreeMap<u64, (Instant, Duration)>>);
 
@@ -26,6 +27,7 @@ fn refusal(left: Duration) -> QueryError {
 }
 
 impl Quarantine {
+    /// Fails if the scan with this hash is in quarantine.
     pub fn check(&self, scan: u64) -> Result<(), QueryError> {
         let until = self.0.read().get(&scan).map(|(until, _)| *until);
         match until.and_then(|until| until.checked_duration_since(Instant::now())) {
@@ -34,7 +36,7 @@ impl Quarantine {
         }
     }
 
-    /// Returns the error for the query that found out.
+    /// Quarantines the scan with this hash. Returns the error for the query that saw the nodes fail.
     pub fn add(&self, scan: u64) -> QueryError {
         let (mut scans, now) = (self.0.write(), Instant::now());
         scans.retain(|_, (until, _)| now < *until + MAX_QUARANTINE);

@@ -1,8 +1,8 @@
 //! Whether the bytes behind a partial have been confirmed by the servers that read them.
 //!
 //! A server compares the columns that a scan has used with their checksums only after it has replied. Until it says
-//! that they were intact, a cached partial is on probation. If it finds damage, restarts or falls silent first, the
-//! partial is computed again. See journal/rot.md.
+//! that they were intact, a cached partial counts as unconfirmed. If it finds damage, restarts or falls silent first,
+//! the partial is computed again. See journal/rot.md.
 
 use baton_types::{Env, EnvExt};
 use baton_wire::{AwaitRecheck, RecheckId, Rechecked, Transport, TransportExt};
@@ -24,7 +24,7 @@ type RecheckResult = Arc<OnceLock<bool>>;
 pub(crate) struct PendingRechecks(Vec<RecheckResult>);
 
 impl PendingRechecks {
-    /// For the sum of two partials.
+    /// The rechecks that the merge of two partials depends on.
     pub fn with(mut self, other: &Self) -> Self {
         self.forget_confirmed();
         for outcome in other.0.iter().filter(|it| it.get() != Some(&true)) {
@@ -39,6 +39,7 @@ impl PendingRechecks {
         self.0.retain(|outcome| outcome.get() != Some(&true));
     }
 
+    /// Whether any recheck has ended without confirming the bytes, so that the partial must not be used again.
     pub fn has_failed(&self) -> bool {
         self.0.iter().any(|outcome| outcome.get() == Some(&false))
     }
@@ -48,7 +49,8 @@ impl PendingRechecks {
 pub(crate) struct Rechecks {
     env: Arc<dyn Env>,
     transport: Arc<dyn Transport>,
-    /// Series are random, so the ids of different servers differ.
+    /// The rechecks that are being waited for. A recheck's id has a random series, so the ids of different servers
+    /// differ.
     awaited: Arc<Mutex<BTreeMap<RecheckId, RecheckResult>>>,
 }
 
@@ -57,7 +59,8 @@ impl Rechecks {
         Self { env, transport, awaited: Arc::default() }
     }
 
-    /// The probation of a reply that came from the node at `address`, and named this recheck.
+    /// What a reply from `address` that named this recheck depends on. The server is asked for the result in the
+    /// background.
     pub fn pending_rechecks(&self, address: &str, recheck: Option<RecheckId>) -> PendingRechecks {
         let Some(id) = recheck else { return PendingRechecks::default() };
         let outcome = match self.awaited.lock().entry(id) {
@@ -68,7 +71,9 @@ impl Rechecks {
         self.env.start(async move {
             let is_intact = is_confirmed(&*transport, &address, id).await;
             metrics::counter!("baton_broker_unconfirmed_rechecks_total").increment((!is_intact).into());
-            awaited.lock().remove(&id).map(|outcome| outcome.set(is_intact));
+            if let Some(outcome) = awaited.lock().remove(&id) {
+                _ = outcome.set(is_intact);
+            }
         });
         PendingRechecks(vec![outcome])
     }

@@ -16,7 +16,7 @@ const COPIES: usize = 4;
 
 pub(crate) type Rejects = BTreeMap<TableId, Vec<Reject>>;
 
-/// Adds to `memory` what they take.
+/// Reads the newest rejected events of every table, and reserves their size in `memory`.
 pub(crate) async fn read(broker: &Broker, catalog: &Catalog, memory: &mut Reservation) -> Result<Rejects, QueryError> {
     let tables = || catalog.tables.values().filter(|table| !table.rejects.is_empty());
     let share = MAX_FILES.div_ceil(tables().count().max(1));
@@ -46,7 +46,7 @@ pub(crate) async fn fetch<T: DeserializeOwned>(deep: &DeepStore, file: FileRef) 
     }
 }
 
-/// A file that is damaged gives one entry that says so.
+/// The events of one file. A file that is lost or damaged gives one entry that says so.
 async fn read_file(deep: &DeepStore, kept: &KeptRejects) -> Result<Vec<Reject>, QueryError> {
     let KeptRejects { rejects: RejectFile { file, events }, partition, offsets, .. } = kept;
     Ok(fetch(deep, *file).await?.unwrap_or_else(|| {

@@ -23,7 +23,7 @@ pub struct StagedReplay {
     pub rows: u64,
     /// The records in files that deep storage has lost. They go on counting as rejected.
     pub lost: u64,
-    /// Why the first of the records that were rejected again was.
+    /// The reason for the first record that was rejected again.
     pub reason: Option<String>,
 }
 
@@ -43,7 +43,7 @@ impl Broker {
         staged.map(Some)
     }
 
-    /// If this fails, the load times out.
+    /// Aborts a load. A failure is ignored, since the load then times out.
     pub async fn abandon_load(&self, table: &Table, load: LoadId) {
         _ = self.propose(Op::Table(table.id, TableOp::AbortLoad(load))).await;
     }
@@ -61,7 +61,10 @@ impl Broker {
         let deep = DeepStore::new(self.env.clone(), self.deep.clone());
         let reads: Vec<_> = inputs.iter().map(|input| fetch(&deep, input.records.file)).collect();
         let files: Vec<Option<Vec<RejectedRecord>>> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
-        let (mut waiting, mut read, mut unreadable, mut lost) = (VecDeque::new(), Vec::new(), Vec::new(), 0);
+        let mut waiting = VecDeque::new();
+        let mut read = Vec::new();
+        let mut unreadable = Vec::new();
+        let mut lost = 0;
         for (input, records) in inputs.iter().zip(files) {
             let RejectFile { file, events } = input.records;
             if let Some(records) = records {
@@ -114,6 +117,7 @@ struct ReplayBatch {
     tally: Tally,
 }
 
+/// What has become of the records of a batch so far.
 #[derive(Default)]
 struct Tally {
     accepted: u64,
@@ -152,7 +156,8 @@ impl Tally {
             Outcome::Filtered => self.filtered += 1,
             Outcome::Rejected(reason) => {
                 self.reason.get_or_insert_with(|| reason.to_string());
-                return self.rejected.push(record);
+                self.rejected.push(record);
+                return;
             }
         }
         self.accepted += 1;

@@ -22,10 +22,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// Cold files are fetched from deep storage, so a round of many small ones is slow too. This is for each server.
+/// The most pieces in a round, for each server. Cold files are fetched from deep storage, so a round of many small ones
+/// is slow too.
 const MAX_ROUND_PIECES: usize = 64;
-/// Rounds of rows are sized to give about this many bytes. The first reads this share of the most rows.
+/// The rounds of an export of rows are sized to give about this many bytes each.
 const TARGET_ROUND_BYTES: u64 = 32 << 20;
+/// The first round of an export reads the most rows divided by this, since the size of a row is not yet known.
 const FIRST_ROUND_SHARE: u64 = 256;
 /// How long data may be out of reach before the query fails. That is enough for servers to restart.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -56,7 +58,7 @@ enum SlicePiece<'a> {
     Tail(TailPiece),
 }
 
-/// A piece of the plan, or a stretch of its time.
+/// A piece of the plan, possibly limited to some of its time.
 #[derive(Clone)]
 struct Slice<'a> {
     source: SlicePiece<'a>,
@@ -134,7 +136,7 @@ pub(crate) struct Rounds<'a> {
     lease: &'a Lease,
     /// The plan without its pieces.
     empty_plan: ScanPlan<'a>,
-    /// The next is the last.
+    /// The slices that are still to be read, as a stack: the next one is at the end.
     pending: Vec<Slice<'a>>,
     pub trace: Mutex<Trace>,
 }

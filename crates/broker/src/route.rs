@@ -1,6 +1,6 @@
-//! Who is asked for a piece, and who next: its holders, then a read-through from deep storage.
+//! Chooses the node to ask for each piece: first its holders, then servers that read it through from deep storage.
 
-use crate::busy::Stripes;
+use crate::{busy::Stripes, peers::DOWN_PENALTY};
 use baton_catalog::{PlannedSegment, SegmentEntry, SegmentPiece, Table, TailPiece};
 use baton_types::{Content, Intervals, NodeId, scan::Scan};
 use baton_wire::Piece;
@@ -20,6 +20,8 @@ const ROWS_BEFORE_SPREADING: u64 = 400_000_000;
 const ROWS_BEFORE_SPREADING_IN_A_STRIPE: u64 = 100_000_000;
 /// Of so many servers of a stripe, the least busy is asked. If it were of all, brokers would flock to the same one.
 const STRIPE_CHOICES: usize = 3;
+/// A scan that picks values of a segment's first key column skips most blocks. Its rows are estimated as this many times fewer.
+const SEEK_SAVING: u64 = 8;
 
 /// A piece on its way to being answered.
 #[derive(Clone)]
@@ -31,8 +33,9 @@ pub(crate) struct SubRequest<'a> {
     pub spans: Option<&'a Intervals>,
     /// An upper bound on the rows that it reads.
     pub rows: u64,
-    /// The holders that have not been asked, and whether the first is better than the others.
+    /// The holders that have not been asked yet.
     holders: SmallVec<[NodeId; 4]>,
+    /// Whether the first holder is preferred, because the others may not have the newest offsets yet.
     first_is_fresher: bool,
     /// The nodes that gave no reply or could not read it through.
     excluded: SmallVec<[NodeId; 2]>,
@@ -42,12 +45,14 @@ pub(crate) struct SubRequest<'a> {
     pub was_on_failed_node: bool,
 }
 
+/// The node that a request goes to, and whether it may read from deep storage what it does not hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Target {
     pub node: NodeId,
     pub read_through: bool,
 }
 
+/// Estimates how many of a segment's `rows` are in `wanted`, if they are evenly spread over `spans`.
 fn share(rows: u64, spans: &Intervals, wanted: &Intervals) -> u64 {
     let wanted: i64 = spans.iter().map(|span| span.intersect(wanted.hull()).length()).sum();
     (rows as f64 * wanted as f64 / spans.length() as f64) as u64
@@ -81,7 +86,7 @@ impl<'a> SubRequest<'a> {
                 (section.rows, kept.is_some_and(|it| it.definition.values_picked_by(&scan.filter).is_some()))
             }),
         };
-        let rows = share(rows, &segment.file.spans, &planned.piece.intervals) / if seeks { 8 } else { 1 };
+        let rows = share(rows, &segment.file.spans, &planned.piece.intervals) / if seeks { SEEK_SAVING } else { 1 };
         let sub_request =
             Self::new(Piece::File(planned.piece), Some(&segment.file.spans), rows, segment.holders.clone());
         Self { segment: Some(segment), ..sub_request }
@@ -96,6 +101,8 @@ impl<'a> SubRequest<'a> {
         Self { first_is_fresher, ..Self::new(Piece::Tail(piece), None, rows, holders) }
     }
 
+    /// A sub-request for one of the files behind `tail`, after no ingester could answer for that. It has no holders, so
+    /// it is read through.
     pub fn of_tail_file(piece: SegmentPiece, spans: &'a Intervals, tail: &Self) -> Self {
         Self {
             last_failure: tail.last_failure.clone(),
@@ -132,9 +139,11 @@ impl<'a> SubRequest<'a> {
     }
 }
 
-/// Divides sub-requests among nodes. `health_penalty` is `None` for a node that does not exist, and 2 or more for one that seems
-/// gone. The same `affinity` prefers the same nodes, which keeps a dashboard's requests few and their data warm.
-/// `servers` says of each whether it is likely to fail at a read-through. Also returns the sub-requests for which nobody is left.
+/// Divides sub-requests among nodes, and also returns those for which no node is left.
+///
+/// `health_penalty` is `None` for a node that does not exist. Equal values of `affinity` prefer the same nodes, which
+/// keeps a dashboard's requests few and their data warm. `servers` lists the servers, each with whether it is likely to
+/// fail at a read-through.
 pub(crate) fn route<'a>(
     sub_requests: Vec<SubRequest<'a>>,
     affinity: u64,
@@ -156,7 +165,7 @@ pub(crate) fn route<'a>(
             // Every broker sends a file to the same server, which then fetches it once.
             let left = servers.iter().filter(|it| sub_request.may_read_through(it.0));
             let ranked = left.filter_map(|&(node, failed)| {
-                Some((state(node).0? + 2 * u8::from(failed), stable_hash((piece.file.id, node)), node))
+                Some((state(node).0? + DOWN_PENALTY * u8::from(failed), stable_hash((piece.file.id, node)), node))
             });
             ranked.min().map(|(.., node)| Target { node, read_through: true })
         });
@@ -172,7 +181,8 @@ pub(crate) fn route<'a>(
 }
 
 /// Gives each stripe's sub-requests to one of its servers, or to a few if they are large. `load` is `None` for a server that
-/// is out of favour. Also returns the sub-requests that are in no stripe, or have been tried before: those go to their holders.
+/// is unhealthy. Also returns the sub-requests that are in no stripe, or have been tried before: those go to their
+/// holders.
 pub(crate) fn route_by_stripe<'a>(
     sub_requests: Vec<SubRequest<'a>>,
     stripes: &Stripes,
@@ -195,7 +205,9 @@ pub(crate) fn route_by_stripe<'a>(
             let targets = after.iter().chain(before).map(|&node| Target { node, read_through: false });
             let unused = targets.filter(|it| !routed.contains_key(it)).filter_map(|it| Some((it, load(it.node)?)));
             let least_busy = unused.take(STRIPE_CHOICES).min_by_key(|(_, load)| *load);
-            current.extend(least_busy.map(|(target, _)| (stripe, (target, 0))));
+            if let Some((target, _)) = least_busy {
+                current.insert(stripe, (target, 0));
+            }
         }
         match current.get_mut(&stripe) {
             Some((target, rows)) => {
@@ -208,6 +220,7 @@ pub(crate) fn route_by_stripe<'a>(
     (routed, rest)
 }
 
+/// A hash with a fixed seed, so that brokers make the same choices and the simulation repeats.
 pub(crate) fn stable_hash(value: impl Hash) -> u64 {
     foldhash::quality::FixedState::default().hash_one(value)
 }

@@ -15,6 +15,7 @@ pub(crate) fn error(table: &Table, scan: &Scan, gone: &Intervals) -> QueryError 
     QueryError::RowsGone(named.iter().map(missing).collect())
 }
 
+/// Says how the client could change the query so that it no longer needs the rows in `gone`.
 fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
     let sampled = table.sampled_times().filter(|(_, time)| time.overlaps(gone)).max_by_key(|(it, _)| it.one_in);
     if let Some((sampled, _)) = sampled.filter(|(it, _)| !scan.filter.implies(&it.whole_sample().filter())) {

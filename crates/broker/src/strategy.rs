@@ -7,18 +7,21 @@ use std::sync::Arc;
 /// After so many sieves in a row have proved nothing, all groups are made.
 const MAX_SIEVES: u8 = 2;
 
+/// How nodes are asked to group the rows of one scan.
 #[derive(Clone)]
 pub(crate) struct Strategy {
-    /// With its sieve, if any.
+    /// The scan, with its sieve if it has one.
     pub scan: Arc<Scan>,
+    /// Whether nodes are sent a [`Trial`], which lets one that finds very many groups reply with a sample of them.
     on_trial: bool,
     /// Set if the groups are partitioned.
     pub partitioned: Option<Grouping>,
-    /// How many ways have failed since the last result.
+    /// How many strategies have failed since the last result.
     failures: u8,
 }
 
 impl Strategy {
+    /// The strategy that a scan starts with.
     pub fn first(scan: &Arc<Scan>) -> Self {
         Self { scan: scan.clone(), on_trial: true, partitioned: None, failures: 0 }
     }
@@ -47,7 +50,7 @@ impl Strategy {
         Self { partitioned: Some(grouping), ..Self::whole(scan) }
     }
 
-    /// After this one has failed, and its ceilings suggest `sieve`.
+    /// The strategy to try after this one has failed to prove the result. `sieve` is what its replies suggest.
     pub fn next(&self, sieve: Option<Sieve>) -> Self {
         let sieve = sieve.filter(|_| self.failures < MAX_SIEVES);
         let outcome = match (&self.scan.sieve, &sieve) {
@@ -68,8 +71,8 @@ impl Strategy {
         self.failures = 0;
     }
 
-    /// For one of `nodes`, which reads this `share` of the rows.
+    /// The trial for one of `nodes` that reads this `share` of the rows, if the strategy is on trial.
     pub fn trial(&self, sizes: &Sizes, nodes: usize, share: f64) -> Option<Trial> {
-        self.on_trial.then(|| sizes.trial(&self.scan, nodes, share.min(1.0)))?
+        if self.on_trial { sizes.trial(&self.scan, nodes, share.min(1.0)) } else { None }
     }
 }

@@ -1,4 +1,4 @@
-//! The tables in the schema `sys`: the catalog and the leader's status, in plain sight.
+//! The tables in the schema `sys`, which show the catalog, the leader's status and the query log through SQL.
 
 use crate::{
     Broker,
@@ -71,8 +71,8 @@ pub(crate) fn schemas() -> Vec<(&'static str, SchemaRef)> {
     SCHEMAS.clone()
 }
 
-/// The rows come with the memory that they take.
-/// With `only_user`, the scans of other users are left out.
+/// Builds a system table, and returns it with the reservation of its memory. With `only_user`, the scans of other users
+/// are left out of the query log.
 pub(crate) async fn read(
     name: &str,
     broker: &Broker,

@@ -7,17 +7,18 @@ use baton_wire::RowsRead;
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// What a query read and what it cost, summed over its scans.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Stats {
     /// Raw and summary rows, after pruning.
     pub rows_read: u64,
     pub pieces: u64,
     pub nodes: u64,
-    /// Of the partials that those nodes sent.
+    /// The size of the partials that those nodes sent.
     pub received_bytes: u64,
     /// What the nodes spent on reading rows.
     pub cpu_us: u64,
-    /// Of the groups that nodes partitioned, because there were too many for one table.
+    /// The size of the groups that nodes partitioned, because there were too many for one table.
     pub partitioned_bytes: u64,
 }
 
@@ -36,6 +37,7 @@ impl Stats {
     }
 }
 
+/// A record of how one scan was answered.
 #[derive(Debug, Default)]
 pub(crate) struct Trace {
     /// What the cache supplied.
@@ -47,13 +49,13 @@ pub(crate) struct Trace {
     pub second_tries: u64,
     /// Whether erased rows were subtracted from its summaries.
     pub is_corrected: bool,
-    /// Likewise, from what the cache supplied.
+    /// Whether erased rows were subtracted from what the cache supplied.
     pub is_cache_corrected: bool,
     /// If it was partitioned: its steps, the bytes of their runs, and how many of those were on disk.
     steps: u64,
     run_bytes: u64,
     spilled_bytes: u64,
-    /// The open buckets of the last sieve, and all.
+    /// How many buckets of the last sieve were open, and how many it had in all.
     sieve: Option<(usize, usize)>,
     raw_files: u64,
     tails: u64,
@@ -88,8 +90,9 @@ impl Trace {
         ids
     }
 
-    /// What has been read so far, in rows that were scanned in order.
+    /// The cost of what has been read so far, as a number of rows that are scanned in order.
     pub fn effort(&self) -> u64 {
+        /// A row that is found through an index costs about as much as this many rows that are scanned in order.
         const INDEXED_ROW: u64 = 20;
         self.read.raw + self.read.summarised + self.read.indexed * INDEXED_ROW
     }
@@ -127,6 +130,7 @@ impl Trace {
         self.spilled_bytes += on_disk;
     }
 
+    /// Adds the trace of one step of a partitioned group-by.
     pub fn add_step(&mut self, step: &Self) {
         self.steps += 1;
         self.kept(step.run_bytes, step.spilled_bytes);
@@ -135,10 +139,13 @@ impl Trace {
         if !step.nodes.is_empty() {
             (self.raw_files, self.tails, self.summaries) = (step.raw_files, step.tails, step.summaries.clone());
         }
-        let reads = std::iter::once(step.read).chain(std::iter::repeat(RowsRead::default()));
-        step.nodes.iter().zip(reads).for_each(|(&node, read)| self.answered(node, read));
+        for (position, &node) in step.nodes.iter().enumerate() {
+            // `step.read` is the sum over all nodes, so it is added only once.
+            self.answered(node, if position == 0 { step.read } else { RowsRead::default() });
+        }
     }
 
+    /// The lines that `EXPLAIN` shows. `ran` says whether the scan was run, or only planned.
     pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
         if self.is_prefetched {
@@ -148,9 +155,9 @@ impl Trace {
             let Self { steps, run_bytes, spilled_bytes, .. } = self;
             lines.push(format!("partitioned: {steps} steps made {run_bytes} bytes of groups, {spilled_bytes} on disk"));
         }
-        lines.extend(
-            self.sieve.map(|(open, all)| format!("sieve: groups made in {open} of {all} buckets, the rest bounded")),
-        );
+        if let Some((open, all)) = self.sieve {
+            lines.push(format!("sieve: groups made in {open} of {all} buckets, the rest bounded"));
+        }
         for ((id, level), pieces) in &self.summaries {
             let summary = table.definition_of(*id).map(ToString::to_string).unwrap_or_default();
             let level = level.map(|level| format!(" per {}", level.name())).unwrap_or_default();

@@ -23,15 +23,15 @@ const LONG_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// An ingester that answers pings but sends no copy is given up after this long.
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The checkpoint that the leader is about to save.
+/// Copies the checkpoint that the leader is about to save.
 pub(super) async fn unsaved(broker: &Broker, leader: &Peer, request: CopyUnsaved) -> Option<Segment> {
     let file = broker.peers.call(leader, request).await.ok()??;
     count_copied(file.len());
     broker.work(file.len(), move || verified(file).ok()).await
 }
 
-/// Saved offsets, from the tail's leader unless it is out of favour. If that fails or is slow, the other holder is asked as
-/// well, and the first copy wins. `now` is by the mirror's clock.
+/// Copies saved offsets from the tail's leader unless that is unhealthy. If that fails or is slow, the other holder is
+/// asked as well, and the first copy wins. `now` is by the mirror's clock.
 pub(super) async fn saved(
     broker: &Broker,
     catalog: &Catalog,

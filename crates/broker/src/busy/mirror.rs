@@ -38,7 +38,7 @@ const BYPASS_AFTER: Duration = Duration::from_millis(30);
 const MAX_BYPASSING: usize = 8;
 /// No query waits longer for a copy, and none at all for one that has taken so long already.
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
-/// Before a partition whose copy has failed is tried again.
+/// The pause before a partition whose copy has failed is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A copy of the newest offsets has at most so many bytes. That is several of the largest checkpoints.
 const NEWEST_COPY_BYTES: u64 = 16 << 20;
@@ -59,10 +59,11 @@ const MERGE_AFTER: Duration = Duration::from_secs(2);
 
 /// What all the mirrors of a broker share.
 pub(super) struct MirrorMemory {
-    /// For batches and bundles. Beyond it, the oldest are dropped.
+    /// The memory for batches and bundles. Beyond it, the oldest are dropped.
     most_bytes: u64,
     bytes: Arc<AtomicU64>,
-    /// For the copies that are on their way, for those that are made ahead of their commits, and for writing bundles.
+    /// The memory for the copies that are on their way, for those that are made ahead of their commits, and for writing
+    /// bundles.
     copying: Budget,
     ahead: Budget,
     bundling: Budget,
@@ -82,7 +83,7 @@ impl MirrorMemory {
         self.bytes.load(Relaxed) > self.most_bytes
     }
 
-    /// Far from full, so that old rows are not copied only to be dropped again.
+    /// Whether the memory is far from full, so that old rows are not copied only to be dropped again.
     fn has_room_for_older_rows(&self) -> bool {
         self.bytes.load(Relaxed) < self.most_bytes / 4 * 3
     }
@@ -133,7 +134,7 @@ impl Mirror {
         Self { table, runs, all_bytes, changed, bypassing, is_stopped, started: Instant::now() }
     }
 
-    /// It follows the table until it is stopped or the table is dropped.
+    /// Starts a mirror, which follows the table until it is stopped or the table is dropped.
     pub fn start(broker: &Arc<Broker>, table: TableId) -> Arc<Self> {
         let mirror = Arc::new(Self::new(table, broker.busy.memory.bytes.clone()));
         let (this, owner) = (mirror.clone(), broker.clone());
@@ -267,7 +268,8 @@ impl Mirror {
         }
     }
 
-    /// For a run that reaches `tail.saved`. Waits until more has been saved, and copies that, ahead of its commit if it can.
+    /// Call this once the partition's run reaches `tail.saved`. Waits until more has been saved, and copies that, ahead
+    /// of its commit if it can.
     async fn copy_next(&self, broker: &Broker, partition: Partition, mut tail: Arc<Tail>) {
         let (from, mut growth) = (tail.saved, USUAL_GROWTH);
         loop {

@@ -1,8 +1,9 @@
 //! Lets the queries of a busy table ask few nodes, however many the cluster has. See docs/concepts/fan-out.md.
 //!
 //! A table's tail is spread over all ingesters and its files over all servers, so a query would ask most of them, and
-//! more machines would only make it dearer. So while a table is busy, this broker keeps a [`mirror`] of its tail, and reads
-//! its newest files from [`stripes`] of servers. Both only offer another place to read a piece of a plan from.
+//! more machines would only make it more expensive. So while a table is busy, this broker keeps a [`mirror`] of its
+//! tail, and reads its newest files from [`stripes`] of servers. Both only offer another place to read a piece of a
+//! plan from.
 
 mod fetch;
 mod mirror;
@@ -41,7 +42,7 @@ pub struct BusyConfig {
     /// Files are striped only if there are at least so many servers, and so many scans a second that read files.
     pub fewest_servers: usize,
     pub least_file_scans_per_s: f64,
-    /// A mirror, or striping, ends when it has not paid for this long.
+    /// A mirror, or striping, ends when it has not been worthwhile for this long.
     pub idle_timeout: Duration,
 }
 
@@ -64,7 +65,7 @@ pub(crate) struct Shortcuts {
     pub stripes: Option<Arc<Stripes>>,
 }
 
-/// The counts are since the last review.
+/// How often a table has been scanned since the last review, and its current shortcuts.
 #[derive(Default)]
 struct Traffic {
     tail_scans: AtomicU64,
@@ -73,6 +74,7 @@ struct Traffic {
     shortcuts: RwLock<Shortcuts>,
 }
 
+/// Tracks which tables are busy, and holds their mirrors and stripes.
 pub(crate) struct BusyTables {
     config: BusyConfig,
     memory: MirrorMemory,
@@ -85,7 +87,7 @@ impl BusyTables {
         Self { config, memory: MirrorMemory::new(mirror_bytes), traffic: RwLock::default() }
     }
 
-    /// Counts a plan that is about to be read.
+    /// Counts a plan that is about to be read, and returns the table's shortcuts.
     pub fn observe(&self, table: TableId, plan: &ScanPlan) -> Shortcuts {
         let known = self.traffic.read().get(&table).cloned();
         let traffic = known.unwrap_or_else(|| self.traffic.write().entry(table).or_default().clone());

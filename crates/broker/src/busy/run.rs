@@ -4,11 +4,12 @@ use baton_holder::tail::{BundlePlace, TailBatch};
 use baton_types::{Offset, Offsets};
 use std::sync::Arc;
 
+/// A *run* of consecutive offsets of one partition, held as batches.
 #[derive(Default)]
 pub(super) struct MirroredTail {
-    /// Invariant: each starts where the one before it ends.
+    /// Each batch starts where the one before it ends.
     batches: Vec<Arc<TailBatch>>,
-    /// Of the batches, and of their shares of bundles.
+    /// The memory of the batches, with their shares of bundles.
     bytes: u64,
     /// The newest offsets could not be copied, or not in time, so queries do not wait for them.
     pub is_late: bool,
@@ -58,7 +59,7 @@ impl MirroredTail {
         self.bytes -= self.batches.drain(..count).map(|batch| bytes_of(&batch)).sum::<u64>();
     }
 
-    /// Those of `wanted` that it has, and the batches that hold them. The first and the last may hold more.
+    /// The offsets of `wanted` that the run has, and the batches that hold them. The first and the last may hold more.
     pub fn select(&self, wanted: &Offsets) -> Option<(Offsets, &[Arc<TailBatch>])> {
         let had = self.offsets()?;
         let common = Some(had.start.max(wanted.start)..had.end.min(wanted.end)).filter(|it| !it.is_empty())?;

@@ -12,11 +12,13 @@ use tokio::time::sleep;
 
 /// A request that is slower than this, plus the time for its rows, is hedged if the budget allows.
 const HEDGE_AFTER: Duration = Duration::from_millis(60);
+/// The slowest rate at which a healthy node is expected to scan.
 const SLOWEST_ROWS_PER_MS: u64 = 100_000;
 /// Where the second try would read files through from deep storage, the first gets this many times as long.
 const LAST_HOLDER_FACTOR: u32 = 3;
 /// A read-through that is slower than this, plus the time for its rows and bytes, may be from a server that is cut off.
 const READ_THROUGH_TIMEOUT: Duration = Duration::from_millis(400);
+/// The slowest rate at which a healthy server is expected to fetch from deep storage.
 const SLOWEST_BYTES_PER_MS: u64 = 20_000;
 /// A read-through is not hedged before its files could have been fetched at this pace. The hedge would fetch them again.
 const USUAL_BYTES_PER_MS: u64 = 50_000;
@@ -29,7 +31,8 @@ pub(super) const FINAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 impl<'a> Round<'_, 'a> {
     /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
     pub async fn until_hedge_is_due(&self, peer: &Arc<Peer>, target: Target, sub_requests: &[SubRequest<'a>]) {
-        let (peers, rows) = (&self.reader.broker.peers, rows(sub_requests));
+        let peers = &self.reader.broker.peers;
+        let rows = rows(sub_requests);
         let factor = if sub_requests.iter().all(SubRequest::has_other_holder) { 1 } else { LAST_HOLDER_FACTOR };
         let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
         let bytes: u64 = if target.read_through { sub_requests.iter().map(SubRequest::file_bytes).sum() } else { 0 };
@@ -40,7 +43,8 @@ impl<'a> Round<'_, 'a> {
                 sleep(HEDGE_AFTER).await;
             }
         };
-        // It needs no budget. If deep storage is slow for all, there is soon no better reader left, and that ends it.
+        // Hedging a stalled read-through is not charged to the hedge budget. It limits itself: if deep storage is slow
+        // for all servers, there is soon no better server left to ask.
         let cut_off = async {
             let work = Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS + rows / SLOWEST_ROWS_PER_MS);
             sleep(READ_THROUGH_TIMEOUT + work).await;

@@ -40,15 +40,18 @@ use std::{
     time::Duration,
 };
 
-/// Work on fewer bytes of partials than this is done on the spot.
+/// Work on fewer bytes of partials than this runs on the calling thread, since handing it over would take longer.
 const LIGHT_BYTES: usize = 128 << 10;
 
+/// Work on at least this many bytes of partials runs on the background threads, so that it cannot hold up small queries.
+const HEAVY_BYTES: usize = 8 << 20;
+
 impl Broker {
-    /// Runs work on so many `bytes` of partials where it disturbs others least and does not wait longer than it takes.
+    /// Runs CPU-bound work on about `bytes` of partials. Their size decides which thread does it.
     pub(crate) async fn work<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-        match bytes / LIGHT_BYTES {
-            0 => work(),
-            1..64 => self.env.compute(work).await,
+        match bytes {
+            ..LIGHT_BYTES => work(),
+            LIGHT_BYTES..HEAVY_BYTES => self.env.compute(work).await,
             _ => self.env.background(work).await,
         }
     }
@@ -61,13 +64,15 @@ pub(crate) struct Reader<'a> {
     pub table: &'a Arc<Table>,
     pub scan: &'a Arc<Scan>,
     pub options: QueryOptions,
+    /// A hash of the scan. Equal scans prefer the same nodes, and the quarantine knows a scan by it.
     pub affinity: u64,
-    /// That of its next read.
+    /// The priority of the next read.
     pub priority: Mutex<Priority>,
     pub shape: ShapeKind,
     pub trace: Mutex<Trace>,
     reserved: OwnedReservation,
-    /// The nodes that have a request of over [`crate::overload::LIGHT_ROWS`], once for each.
+    /// The nodes that are working on a request of over [`crate::overload::LIGHT_ROWS`] for this scan, once for each
+    /// such request.
     busy: Mutex<Vec<NodeId>>,
 }
 
@@ -96,7 +101,8 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// For one of the steps of this scan, once it is partitioned.
+    /// A reader for one step of a partitioned group-by. The query has been admitted already, so the step's reads count
+    /// as continued.
     pub fn for_step(&self, scan: &'a Arc<Scan>) -> Self {
         let priority = Priority::Continued.into();
         Self { priority, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
@@ -110,6 +116,7 @@ impl<'a> Reader<'a> {
         self.options.timeout
     }
 
+    /// Adds `bytes` to this scan's share of the broker's memory for merging.
     pub fn reserve(&self, bytes: usize) -> Result<(), QueryError> {
         self.reserved.0.grow(bytes)
     }
@@ -138,11 +145,13 @@ impl<'a> Reader<'a> {
         self.options.summaries && summary::answers(summary, self.scan)
     }
 
-    /// A second copy answers any question about its columns, so it does not make a question an expected one.
+    /// Whether a summary answers the scan, which shows that such scans are expected. A second copy does not count,
+    /// since it answers any scan of its columns.
     fn is_foreseen(&self) -> bool {
         self.table.physical.summaries.iter().any(|it| !it.definition.is_copy() && self.answers(&it.definition))
     }
 
+    /// Chooses the pieces that together hold each row in `intervals` exactly once.
     pub fn plan(&self, intervals: &Intervals) -> ScanPlan<'a> {
         let can_subtract = self.scan.is_subtractable();
         let answers = |summary: &_| self.answers(summary);
@@ -175,6 +184,8 @@ impl<'a> Reader<'a> {
         self.broker.work(bytes, work).await
     }
 
+    /// Reads a plan, and subtracts any erased rows that its summaries still count. If that is impossible, it plans
+    /// again without those summaries.
     pub async fn read(&self, mut plan: ScanPlan<'a>, strategy: &Strategy) -> Result<Replies, QueryError> {
         if plan.needs_correction {
             if strategy.can_be_whole()
@@ -229,7 +240,8 @@ impl<'a> Reader<'a> {
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
     }
 
-    /// Long queries and probes are neither frequent nor in a hurry, so they take none.
+    /// The mirror and the stripes that this read may use. Long queries and probes are neither frequent nor urgent, so
+    /// they use none.
     fn shortcuts(&self, plan: &ScanPlan, strategy: &Strategy) -> Shortcuts {
         if self.options.is_long || self.options.verify {
             return Shortcuts::default();
@@ -250,7 +262,7 @@ impl<'a> Reader<'a> {
         segments.chain(plan.tails.into_iter().map(|tail| SubRequest::of_tail(tail, self.table))).collect()
     }
 
-    /// The whole chunks in which the lost pieces have rows.
+    /// The error that names the whole chunks in which the lost pieces have rows, each with one reason.
     fn missing(&self, lost: &[SubRequest]) -> QueryError {
         let chunks = Grain::every(self.table.spec.chunk.0);
         let mut by_reason = BTreeMap::<&str, Vec<_>>::new();

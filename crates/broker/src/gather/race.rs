@@ -41,6 +41,7 @@ pub(super) struct Awaited {
     pub silence: bool,
 }
 
+/// What the driver must do after an event.
 pub(super) enum Step<F, S> {
     Wait(Race<S>),
     /// Start the second attempt, and go on with this race.
@@ -51,16 +52,19 @@ pub(super) enum Step<F, S> {
 /// Why a second attempt is made.
 #[derive(Debug, PartialEq)]
 pub(super) struct Retry {
-    /// It names the missing time if the second attempt finds no source either.
+    /// What was wrong with the first node. If the second attempt finds no source either, the client is given this
+    /// reason.
     pub reason: String,
     /// The connection to the first node broke, or could not be made.
     pub was_unreachable: bool,
 }
 
+/// The one outcome that counts.
 #[derive(Debug, PartialEq)]
 pub(super) enum Winner<F, S> {
     First(F),
-    /// It may lack pieces. If `first_fell_behind`, the first node is alive but could not keep up, so later queries avoid it.
+    /// The second attempt's result, which may lack pieces. If `first_fell_behind`, the first node is alive but could
+    /// not keep up, so later queries avoid it.
     Second {
         result: S,
         first_fell_behind: bool,
@@ -68,6 +72,7 @@ pub(super) enum Winner<F, S> {
     Failure(QueryError),
 }
 
+/// Which attempts are running. See the diagram at the top of this module.
 pub(super) enum Race<S> {
     FirstOnly {
         /// Whether the pieces are few and have other holders, so that others may be asked if the first node is overloaded.
@@ -96,7 +101,7 @@ impl<S: Coverage> Race<S> {
         }
     }
 
-    /// `event` must be one of those that are [awaited](Self::awaited).
+    /// Advances the race by one event, which must be one of those that are [awaited](Self::awaited).
     pub fn step<F>(self, event: Event<F, S>) -> Step<F, S> {
         use {CallError::Query, Event::*, QueryError::*, Race::*};
         let start_second =

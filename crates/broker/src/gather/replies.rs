@@ -5,7 +5,8 @@ use baton_scan::Partial;
 use baton_types::{QueryError, scan::Scan};
 use bytes::Bytes;
 
-/// What together holds each row of a plan once: encoded partials or, if it was partitioned, runs that nodes keep.
+/// Replies that together hold each row of a plan once. They are encoded partials or, if the scan was partitioned, runs
+/// that nodes keep.
 #[derive(Default)]
 pub(crate) struct Replies {
     partials: Vec<Bytes>,
@@ -22,6 +23,7 @@ impl Replies {
         Self { runs: vec![runs], ..Self::default() }
     }
 
+    /// Combines the replies for two disjoint sets of pieces.
     pub fn with(mut self, other: Self) -> Self {
         self.partials.extend(other.partials);
         self.runs.extend(other.runs);
@@ -33,7 +35,7 @@ impl Replies {
         self.partials.is_empty() && self.runs.is_empty()
     }
 
-    /// Of the partials.
+    /// The encoded size of the partials.
     pub fn bytes(&self) -> usize {
         self.partials.iter().map(Bytes::len).sum()
     }
@@ -43,6 +45,7 @@ impl Replies {
         self.runs
     }
 
+    /// Decodes the partials and merges them into `total`, or into an empty partial if there is none.
     pub fn merge_into(
         self,
         mut total: Option<Partial>,

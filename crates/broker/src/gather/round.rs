@@ -8,7 +8,7 @@ use super::{
 use crate::{
     busy::{Mirrored, Stripes},
     overload::LIGHT_ROWS,
-    peers::Peer,
+    peers::{DOWN_PENALTY, Peer},
     route::{SubRequest, Target, route, route_by_stripe},
     strategy::Strategy,
 };
@@ -62,15 +62,19 @@ pub(super) struct Round<'r, 'a> {
     pub reader: &'r Reader<'a>,
     pub strategy: &'r Strategy,
     pub priority: Priority,
-    /// Of all its sub-requests.
+    /// The estimated rows of all its sub-requests.
     pub rows: u64,
-    /// Not if erased rows will be subtracted from the result: what is below a summary lacks them already.
+    /// Whether an unreachable summary may be replaced by the segments below it. It may not if erased rows will be
+    /// subtracted from the result: reading those segments leaves the rows out already, so they would be subtracted
+    /// twice.
     pub may_read_below: bool,
     pub stripes: Option<Arc<Stripes>>,
+    /// The largest number of nodes that the round has asked at once.
     pub nodes: AtomicUsize,
 }
 
 impl<'a> Round<'_, 'a> {
+    /// Routes the sub-requests to nodes and asks all those at once. Retries call it again, so its future is boxed.
     pub fn gather<'s>(&'s self, sub_requests: Vec<SubRequest<'a>>) -> BoxFuture<'s, Gathering<'a>> {
         async move {
             let (peers, now) = (&self.reader.broker.peers, Instant::now());
@@ -85,9 +89,9 @@ impl<'a> Round<'_, 'a> {
             };
             let (mut routed, unroutable) =
                 route(sub_requests, self.reader.affinity, health_penalty, || self.servers().collect());
-            striped
-                .into_iter()
-                .for_each(|(target, sub_requests)| routed.entry(target).or_default().extend(sub_requests));
+            for (target, sub_requests) in striped {
+                routed.entry(target).or_default().extend(sub_requests);
+            }
             self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
             let asked = try_join_all(routed.into_iter().map(|(target, sub_requests)| self.ask(target, sub_requests)));
             let (asked, rest) = futures::try_join!(asked, self.fall_back(unroutable))?;
@@ -96,7 +100,8 @@ impl<'a> Round<'_, 'a> {
         .boxed()
     }
 
-    /// If the scan fails here, for whatever reason, the ingesters are asked for the same pieces.
+    /// Scans the pieces that this broker's mirror has. If that fails for any reason, the ingesters are asked for the
+    /// same pieces.
     pub async fn scan_mirrored(&self, Mirrored { pieces, inputs, rows, .. }: Mirrored) -> Gathering<'a> {
         let Reader { broker, table, trace, .. } = self.reader;
         trace.lock().mirrored(pieces.len());
@@ -116,23 +121,26 @@ impl<'a> Round<'_, 'a> {
         Ok(Gathered { replies: Replies::of_partial(encoded), lost: Vec::new() })
     }
 
-    /// For the node that reads so many of the round's rows.
+    /// The trial, if any, for a node that reads `rows` of the round's rows.
     fn trial(&self, rows: u64) -> Option<Trial> {
         let share = rows as f64 / self.rows.max(1) as f64;
         self.strategy.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share)
     }
 
-    /// Each with whether it is a poor reader of deep storage, or seems gone.
+    /// All servers, each with whether it is unreliable: it has lately been bad at a read-through, or it seems to be
+    /// down.
     pub(super) fn servers(&self) -> impl Iterator<Item = (NodeId, bool)> {
         let (catalog, peers) = (self.reader.catalog, &self.reader.broker.peers);
         let servers = catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server);
-        let is_unreliable =
-            |peer: Arc<Peer>| peer.had_bad_read_through() || peers.health_penalty(&peer, Instant::now()) >= 2;
+        let is_unreliable = |peer: Arc<Peer>| {
+            peer.had_bad_read_through() || peers.health_penalty(&peer, Instant::now()) >= DOWN_PENALTY
+        };
         servers.filter_map(move |(id, _)| Some((*id, is_unreliable(peers.get(catalog, *id)?))))
     }
 
-    /// A tail's rows are also in its files, a summary's in its children, and a copy's in its host.
-    /// Those of a raw file or of a rolled-up leaf are nowhere else.
+    /// Finds other sources for the pieces that no node is left to answer. A tail's rows are also in its files, a
+    /// summary's in its children, and a copy's in its host. The rows of a raw segment or of a rolled-up leaf are
+    /// nowhere else, so such a piece is lost.
     async fn fall_back(&self, unroutable: Vec<SubRequest<'a>>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
         for sub_request in unroutable {
@@ -257,7 +265,7 @@ impl<'a> Round<'_, 'a> {
             .unwrap_or(Grouping::Whole { most_groups: self.reader.broker.partitioning.most_groups })
     }
 
-    /// A reply that accounts for every piece, or an error.
+    /// Sends one request to one node. Returns a reply that accounts for every piece, or an error.
     async fn request(
         &self,
         peer: &Peer,
@@ -286,6 +294,8 @@ impl<'a> Round<'_, 'a> {
         peers.earn_hedge(rows(sub_requests));
         let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| HeavyRequest::new(&self.reader.busy, target.node));
         let is_suspect = sub_requests.iter().any(|sub_request| sub_request.was_on_failed_node);
+        // Another node failed while it had these pieces. The ping shows that this node is alive now, so if it fails
+        // too, the scan is the likely cause. See `quarantine`.
         if is_suspect {
             peers.call(peer, Ping).await?;
         }
@@ -314,11 +324,12 @@ pub(super) fn rows(sub_requests: &[SubRequest]) -> u64 {
     sub_requests.iter().map(|sub_request| sub_request.rows).sum()
 }
 
+/// Whether asking again is cheap: the pieces have few rows, and each has another holder.
 pub(super) fn is_easily_repeated(sub_requests: &[SubRequest]) -> bool {
     rows(sub_requests) <= LIGHT_ROWS && sub_requests.iter().all(SubRequest::has_other_holder)
 }
 
-/// Lists a node until it is dropped.
+/// Keeps a node in [`Reader::busy`] until this is dropped.
 struct HeavyRequest<'a>(&'a Mutex<Vec<NodeId>>, NodeId);
 
 impl<'a> HeavyRequest<'a> {
@@ -330,6 +341,9 @@ impl<'a> HeavyRequest<'a> {
 
 impl Drop for HeavyRequest<'_> {
     fn drop(&mut self) {
-        self.0.lock().extract_if(.., |node| *node == self.1).next();
+        let mut nodes = self.0.lock();
+        if let Some(position) = nodes.iter().position(|node| *node == self.1) {
+            nodes.remove(position);
+        }
     }
 }

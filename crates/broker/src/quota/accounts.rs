@@ -23,10 +23,12 @@ pub(crate) enum Debt {
     WithinBurst,
     /// New queries are refused, and long ones pause.
     Overdrawn,
-    /// By twice the burst. Running queries are stopped too, so that one of them cannot take the cluster for minutes.
+    /// The user is ahead by more than twice the burst. Running queries are stopped too, so that one of them cannot take
+    /// the cluster for minutes.
     FarOverdrawn,
 }
 
+/// The usage of every user who has limits, as this broker knows it.
 #[derive(Default)]
 pub(super) struct Accounts {
     accounts: BTreeMap<AccountId, Account>,
@@ -76,6 +78,7 @@ impl Accounts {
         }
     }
 
+    /// Creates the account if it is new, and sets its limits.
     fn open(&mut self, id: AccountId, limits: UserLimits, now: Instant) {
         let new = Account { limits, owed: Duration::ZERO, drained_at: now, running_here: 0 };
         let account = self.accounts.entry(id).or_insert(new);

@@ -1,8 +1,9 @@
 //! Keeps costly partials usable between their queries.
 //!
-//! The events that were saved since a partial was made can be told from older ones only while they are in the tail, which
-//! is for a minute or less. So before they leave it, those that fall into a costly body's interval are read into it: the
-//! last that were on their way, and late ones. Each time spends some of what the body cost, until it is asked for again.
+//! The events that were saved since a partial was made can be told from older ones only while they are in the tail,
+//! which is for a minute or less. So before they leave it, those that fall into a costly body's interval are added to
+//! that body. Refreshing a cached partial has a cost. We stop once its refreshes since the last query have cost about
+//! as much as computing it again.
 
 use super::{Update, Window, WindowKey};
 use crate::{Broker, QueryOptions, gather::Reader};
@@ -18,14 +19,16 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+/// Further windows are not refreshed in the background. This bounds the queue's memory.
 const MAX_QUEUED_REFRESHES: usize = 32_768;
 const CONCURRENT_REFRESHES: usize = 4;
 /// A body that nobody has asked for is refreshed in the background at most this many times.
 const MAX_REFRESHES: u64 = 60;
 
+/// How often cached partials are refreshed between queries, and for how long.
 #[derive(Clone, Copy, Debug)]
 pub struct BackgroundRefresh {
-    /// Less than the ingesters' seal lag.
+    /// The time between two refreshes of a window. It must be less than the ingesters' seal lag.
     pub every: Duration,
     /// A body earns a read for each this many rows that it took, which is several times what such a read costs.
     pub rows_for_a_read: u64,
@@ -37,12 +40,14 @@ impl Default for BackgroundRefresh {
     }
 }
 
-/// What a window has to spend.
+/// How much background work may still be spent on a window. Each query for the window renews it.
 #[derive(Default)]
 pub(super) struct RefreshBudget {
     /// What its body would cost to make again, in rows.
     pub worth: u64,
+    /// How many more refreshes may read rows.
     reads: u64,
+    /// How many more refreshes there may be, whether or not they read rows.
     refreshes: u64,
     is_queued: bool,
 }
@@ -53,6 +58,7 @@ struct QueuedRefresh {
     window: Weak<Mutex<Window>>,
 }
 
+/// The windows that wait for a background refresh.
 pub(super) struct RefreshQueue {
     background_refresh: BackgroundRefresh,
     /// In order of time.
@@ -64,26 +70,28 @@ impl RefreshQueue {
         Self { background_refresh, queue: Default::default() }
     }
 
-    /// After a query has used the window.
+    /// Renews a window's budget after a query has used it, and queues the window if it is costly enough.
     pub fn renew(&self, key: &WindowKey, window: &Arc<Mutex<Window>>, credit: &mut RefreshBudget) {
-        (credit.reads, credit.refreshes) = (credit.worth / self.background_refresh.rows_for_a_read, MAX_REFRESHES);
+        credit.reads = credit.worth / self.background_refresh.rows_for_a_read;
+        credit.refreshes = MAX_REFRESHES;
         if credit.reads > 0 && !credit.is_queued {
             credit.is_queued = self.enqueue(key.clone(), window);
         }
     }
 
+    /// Returns whether the queue had room.
     fn enqueue(&self, key: WindowKey, window: &Arc<Mutex<Window>>) -> bool {
-        let (mut queue, window) = (self.queue.lock(), Arc::downgrade(window));
+        let mut queue = self.queue.lock();
         let has_room = queue.len() < MAX_QUEUED_REFRESHES;
-        queue.extend(has_room.then(|| QueuedRefresh {
-            at: Instant::now() + self.background_refresh.every,
-            key,
-            window,
-        }));
+        if has_room {
+            let at = Instant::now() + self.background_refresh.every;
+            queue.push_back(QueuedRefresh { at, key, window: Arc::downgrade(window) });
+        }
         has_room
     }
 }
 
+/// Refreshes the queued windows as they become due, for as long as the broker runs.
 pub(crate) async fn refresh_in_background(broker: Arc<Broker>) {
     let refresh_queue = &broker.windows.refresh_queue;
     loop {
@@ -96,9 +104,11 @@ pub(crate) async fn refresh_in_background(broker: Arc<Broker>) {
     }
 }
 
+/// Brings one window's body to the newest version, and queues the window again if it has budget left.
 async fn refresh_window(broker: &Broker, QueuedRefresh { key, window, .. }: QueuedRefresh) {
-    let (Some(shared), refresh_queue) = (window.upgrade(), &broker.windows.refresh_queue) else { return };
-    // A query that has it is doing the same.
+    let Some(shared) = window.upgrade() else { return };
+    let refresh_queue = &broker.windows.refresh_queue;
+    // A query that holds the lock is refreshing the window itself, so this refresh is put off.
     let Ok(mut window) = shared.clone().try_lock_owned() else {
         if !refresh_queue.enqueue(key, &shared) {
             shared.lock().await.credit.is_queued = false;
@@ -129,6 +139,7 @@ async fn refresh_window(broker: &Broker, QueuedRefresh { key, window, .. }: Queu
         window
     };
     let credit = &mut reader.work(effort, merge).await.credit;
-    (credit.reads, credit.refreshes) = (credit.reads.saturating_sub(reads), credit.refreshes.saturating_sub(1));
+    credit.reads = credit.reads.saturating_sub(reads);
+    credit.refreshes = credit.refreshes.saturating_sub(1);
     credit.is_queued = credit.reads > 0 && credit.refreshes > 0 && refresh_queue.enqueue(key.clone(), &shared);
 }

@@ -37,11 +37,13 @@ pub use background::BackgroundRefresh;
 pub(crate) use background::refresh_in_background;
 pub(crate) use prefetch::keep_prefetching;
 
-/// The longest edge, and the step by which scans are staggered so that their anchors do not all move at once.
+/// The lengths that an edge may grow to, longest first. Each comes with the step by which the anchors of different
+/// scans are staggered, so that they do not all move at once.
 const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE, MINUTE), (MINUTE, 1_000)];
-/// No entry may have more than this share of the cache.
+/// An entry's partials may take at most the cache's size divided by this.
 const LARGEST_SHARE: u64 = 8;
-/// No entry is used for longer. This ends a wrong partial that no recheck can find: one from bits that flipped back.
+/// No entry is used for longer than this. That ends a wrong partial which no recheck can find: one computed from bits
+/// that flipped and then flipped back.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -54,7 +56,7 @@ struct WindowKey {
 }
 
 impl WindowKey {
-    /// Also the key that the window had before it slid to this anchor.
+    /// The window's key, and the key that it had before it slid to this anchor.
     fn of(reader: &Reader, window: Interval, now: Millis) -> (Self, Option<Self>) {
         let (closed_end, local_from) = (reader.table.closing.end(), reader.table.expiry.local_from);
         let (anchor, former) = anchor(window, now, reader.affinity, closed_end, local_from);
@@ -68,7 +70,7 @@ impl WindowKey {
     }
 }
 
-/// The lock makes equal requests in flight share their work: those that waited find the result.
+/// A cached window. Its lock makes equal requests in flight share their work: those that waited find the result.
 #[derive(Clone)]
 struct Entry {
     window: Arc<Mutex<Window>>,
@@ -86,6 +88,7 @@ impl Weighter<WindowKey, Entry> for ByBytes {
     }
 }
 
+/// The broker's cache of partials and results, by scan and anchor.
 pub(crate) struct WindowCache {
     cache: Cache<WindowKey, Entry, ByBytes, FixedState>,
     largest: usize,
@@ -94,9 +97,10 @@ pub(crate) struct WindowCache {
     prefetcher: Prefetcher,
 }
 
-/// Also the anchor that the window had before it slid to this one. Before `closed_end` only summaries may be left, so
-/// there a window is cut at midnight or not at all. Before `local_from` raw rows are in deep storage, so a window that
-/// starts at midnight there is not cut within a day, which daily summaries could not answer.
+/// The time at which a window is cut into its edge and its body, and the anchor that it had before it slid to this one.
+/// Before `closed_end` only summaries may be left, so there a window is cut at midnight or not at all. Before
+/// `local_from` raw rows are in deep storage, so a window that starts at midnight there is not cut within a day, which
+/// daily summaries could not answer.
 fn anchor(
     window: Interval,
     now: Millis,
@@ -134,6 +138,7 @@ impl WindowCache {
         }
     }
 
+    /// Answers the reader's scan for `wanted`, reading only what the cache lacks.
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
         let (key, former_key) = WindowKey::of(reader, wanted, now);
         let entry = self.entry(&key);
@@ -182,7 +187,8 @@ impl WindowCache {
         wanted: Interval,
         is_repeat: bool,
     ) -> Result<(OwnedMutexGuard<Window>, RecordBatch), QueryError> {
-        let (largest, has_slid) = (self.largest, is_repeat && !window.was_answered());
+        let largest = self.largest;
+        let has_slid = is_repeat && !window.was_answered();
         let (edge, body) = (Interval::new(wanted.from, anchor), Interval::new(anchor, wanted.to));
         if window.use_prefetched_edge(edge) {
             reader.trace.lock().is_prefetched = true;
@@ -191,7 +197,7 @@ impl WindowCache {
             let (edge, body) = (Update::of(&window.edge, edge, reader), Update::of(&window.body, body, reader));
             // Erased rows can be subtracted only from all groups, and both partials must be read in the same way.
             if (edge.needs_correction() || body.needs_correction()) && !window.strategy.is_whole() {
-                (window.strategy, window.edge, window.body) = (Strategy::whole(reader.scan), None, None);
+                window.restart_with(Strategy::whole(reader.scan));
                 continue;
             }
             reader.trace.lock().reused = match (edge.adds, body.adds) {
@@ -200,7 +206,8 @@ impl WindowCache {
                 (_, false) => None,
             };
             reader.trace.lock().uncached = Some(edge.gained.iter().chain(body.gained.iter()).collect());
-            let (is_miss, before) = (!body.adds, reader.trace.lock().effort());
+            let is_miss = !body.adds;
+            let before = reader.trace.lock().effort();
             reader.trace.lock().is_cache_corrected = edge.subtracts() || body.subtracts();
             if is_repeat {
                 // A report that is computed all over again is expected, but must not take the dashboards' place.

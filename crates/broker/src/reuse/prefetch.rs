@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
-/// Further windows are not prefetched. This bounds the queue to about 20 MB.
+/// Further windows are not prefetched. The limit bounds the queue to about 20 MB.
 const MAX_SCHEDULED: usize = 65_536;
 /// Enough for 10,000 windows to be read within the time for them, even if each read takes 100 ms.
 const CONCURRENT_PREFETCHES: usize = 64;
@@ -31,11 +31,12 @@ struct Prefetch {
     /// Its `from` until then.
     start: Millis,
     slides_at: Instant,
-    /// Those of the query that saw the last slide, so that the same user is charged.
+    /// The options of the query that saw the last slide, so that the same user is charged.
     options: QueryOptions,
     shape: ShapeKind,
 }
 
+/// The schedule of prefetches.
 pub(super) struct Prefetcher {
     least_step: Millis,
     /// By the time at which they are due, and the hash of their scans.
@@ -58,7 +59,8 @@ impl Prefetcher {
         Duration::from_millis(self.least_step as u64) / TICKS_PER_STEP
     }
 
-    /// After a query was answered for `wanted`, whose start is `step` later than that of the query before.
+    /// Schedules a prefetch if the window's next slide can be foreseen. Call it after a query was answered for
+    /// `wanted`, whose start is `step` later than that of the query before.
     pub fn schedule(&self, reader: &Reader, key: &WindowKey, wanted: Interval, step: Millis, now: Millis) {
         let Some(wait) = time_to_next_slide(wanted.from, step, self.least_step, now) else { return };
         let slides_at = Instant::now() + Duration::from_millis(wait as u64);
@@ -73,7 +75,7 @@ impl Prefetcher {
         }
     }
 
-    /// Waits until one is due.
+    /// Waits until a prefetch is due, and takes it from the queue.
     async fn next(&self) -> Prefetch {
         loop {
             if let Some(first) = self.queue.lock().first_entry().filter(|first| first.key().0 <= Instant::now()) {
@@ -84,6 +86,7 @@ impl Prefetcher {
     }
 }
 
+/// Runs the prefetches as they become due, for as long as the broker runs.
 pub(crate) async fn keep_prefetching(broker: Arc<Broker>) {
     let broker = &*broker;
     let due = stream::repeat(()).then(|()| broker.windows.prefetcher.next());

@@ -24,7 +24,7 @@ const SMALL_BYTES: usize = 64 << 10;
 /// A large body is kept from its first query only if each of its bytes saves reading so many rows.
 const ROWS_PER_BYTE: u64 = 32;
 
-/// Something that stands for the rows in `interval`, which are the same at all of `versions`.
+/// A partial or a result for the rows in `interval`. Those rows are the same at all of `versions`.
 pub(super) struct Cached<T> {
     pub interval: Interval,
     versions: RangeInclusive<Version>,
@@ -33,8 +33,8 @@ pub(super) struct Cached<T> {
 }
 
 impl<T> Cached<T> {
-    /// How the pinned version differs from it in its interval. `None` if it cannot be brought to that version, or may have
-    /// been computed from damaged bytes.
+    /// What has changed in the interval between the cached value and the pinned version. `None` if the value cannot be
+    /// brought to that version, or may have been computed from damaged bytes.
     fn behind(&self, reader: &Reader) -> Option<CatchUp> {
         let subtractable = Some(&**reader.scan).filter(|scan| scan.is_subtractable());
         match reader.catalog.version {
@@ -68,6 +68,7 @@ pub(super) struct Update<T> {
 }
 
 impl<'a> Update<ScanPlan<'a>> {
+    /// Plans an update that extends the cached partial if that is possible, and otherwise one that replaces it.
     pub fn of(cached: &Option<Cached<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
         let anew = || Self {
             rows: reader.plan(&interval.into()),
@@ -80,8 +81,13 @@ impl<'a> Update<ScanPlan<'a>> {
         cached.as_ref().and_then(|cached| Self::extending(cached, interval, reader)).unwrap_or_else(anew)
     }
 
+    /// Plans an update that adds to the cached partial. `None` if the partial cannot be extended to `interval` and the
+    /// pinned version.
     pub fn extending(cached: &Cached<Partial>, interval: Interval, reader: &Reader<'a>) -> Option<Self> {
-        let CatchUp { appended, has_erasures } = interval.covers(cached.interval).then(|| cached.behind(reader))??;
+        if !interval.covers(cached.interval) {
+            return None;
+        }
+        let CatchUp { appended, has_erasures } = cached.behind(reader)?;
         let gained = Intervals::from(interval).subtract(&cached.interval.into());
         let mut rows = if gained.is_empty() { ScanPlan::default() } else { reader.plan(&gained) };
         // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
@@ -119,7 +125,10 @@ impl Update<Replies> {
         scan: &Scan,
         reserved: &Reservation,
     ) -> Result<Option<Cached<Partial>>, QueryError> {
-        let (cached, Self { rows, erased, interval, version, .. }) = (cached.filter(|_| self.adds), self);
+        let Self { rows, erased, adds, interval, version, .. } = self;
+        // An update that adds has read only the new rows, so without the cached partial the others would be missing.
+        assert!(cached.is_some() || !adds, "the partial that an update extends must still be there");
+        let cached = cached.filter(|_| adds);
         let versions = match &cached {
             Some(same) if same.interval == interval && rows.is_empty() && erased.is_none() => {
                 *same.versions.start()..=version.max(*same.versions.end())
@@ -162,6 +171,7 @@ impl PrefetchedEdge {
     }
 }
 
+/// All that is cached for one scan and anchor.
 pub(super) struct Window {
     /// How both partials were read.
     pub strategy: Strategy,
@@ -175,6 +185,7 @@ pub(super) struct Window {
 }
 
 impl Window {
+    /// What a window counts for in the cache beside its partials and results, in bytes.
     pub const OVERHEAD: usize = 1_024;
 
     pub fn new(scan: &Arc<Scan>) -> Self {
@@ -194,6 +205,13 @@ impl Window {
         true
     }
 
+    /// Changes the strategy and drops both partials, since partials that were read in different ways cannot be merged.
+    pub fn restart_with(&mut self, strategy: Strategy) {
+        self.strategy = strategy;
+        self.edge = None;
+        self.body = None;
+    }
+
     pub fn was_answered(&self) -> bool {
         !self.results.is_empty()
     }
@@ -208,7 +226,7 @@ impl Window {
         Self::OVERHEAD + self.partial_bytes() + next_edge + results + self.strategy.scan.estimated_bytes()
     }
 
-    /// A result that still holds.
+    /// A cached result for `wanted` that is still right at the pinned version.
     pub fn result(&mut self, wanted: Interval, reader: &Reader) -> Option<RecordBatch> {
         let mut alike = self.results.iter_mut().filter(|result| result.interval == wanted);
         let result =
@@ -218,7 +236,8 @@ impl Window {
         Some(result.value.clone())
     }
 
-    /// The result, or `None` if what it lacks then must be read again, in the way that it has then. Keeps nothing above `largest`.
+    /// Applies both updates and returns the result. `None` means that the caller must plan and read again: a partial
+    /// had to be dropped, or the strategy has changed. Nothing larger than `largest` bytes stays cached.
     pub fn advance(
         &mut self,
         edge: Update<Replies>,
@@ -245,8 +264,9 @@ impl Window {
             body.value.absorb(&scan, edge.value);
             conclude(&body.value)?
         } else if bytes > SMALL_BYTES {
-            // The copies are the ones that stay.
-            (self.edge, self.body) = ((!is_first).then(|| edge.lean()), Some(body.lean()));
+            // The cache keeps lean copies, so the originals can be merged in place.
+            self.edge = (!is_first).then(|| edge.lean());
+            self.body = Some(body.lean());
             body.value.absorb(&scan, edge.value);
             conclude(&body.value)?
         } else {
@@ -259,7 +279,7 @@ impl Window {
         let rows = match verdict {
             Verdict::Exact(rows) => rows,
             Verdict::Again(sieve) => {
-                (self.strategy, self.edge, self.body) = (self.strategy.next(sieve), None, None);
+                self.restart_with(self.strategy.next(sieve));
                 return Ok(None);
             }
         };
@@ -273,12 +293,10 @@ impl Window {
         Ok(Some(rows))
     }
 
-    /// Adds to the body alone, or loses it.
+    /// Applies an update to the body alone. If that fails, the body is dropped.
     pub fn extend_body(&mut self, update: Update<Replies>, reserved: &Reservation) {
-        let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.strategy.scan, reserved));
-        self.body = body.ok().flatten().map(|body| match grew && body.value.heap_bytes() > SMALL_BYTES {
-            true => body.lean(),
-            false => body,
-        });
+        let grew = update.bytes() > 0;
+        let body = update.apply(self.body.take(), &self.strategy.scan, reserved).ok().flatten();
+        self.body = body.map(|body| if grew && body.value.heap_bytes() > SMALL_BYTES { body.lean() } else { body });
     }
 }

@@ -15,24 +15,27 @@ use baton_types::{
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::OnceCell, time::sleep};
 
-/// About how many rows groups are counted on, and how many are encoded to learn their size.
+/// Groups are counted on a sample of about this many rows.
 const COUNTED_ROWS: u64 = 2_000_000;
+/// About this many rows are encoded to learn their size.
 const ENCODED_ROWS: u64 = 100_000;
-/// Rows that take too much memory are tried again, this many times fewer, down to the second number.
+/// If the rows take too much memory, this many times fewer are tried, down to about [`MIN_ENCODED_ROWS`].
 const FEWER_ROWS: u64 = 8;
 const MIN_ENCODED_ROWS: u64 = 1_000;
-/// A summary's size is measured on the groups of so many rows. With fewer groups than the second number, a file's
-/// footer would outweigh them.
+/// A summary's size is measured on the groups of this many rows.
 const GROUPED_ROWS: u64 = 200_000;
+/// With fewer groups than this the size cannot be measured, since the file's footer would outweigh them.
 const MIN_ENCODED_CELLS: usize = 300;
 /// Encoding takes up to this many times the memory of the rows themselves.
 const ENCODING_COPIES: usize = 4;
 /// The magnitudes of a column are those of about so many rows.
 const WEIGHED_ROWS: u64 = 200_000;
+/// How many of a column's most frequent values are kept.
 const FREQUENT_VALUES: u64 = 256;
 /// A longer value is not kept in memory, and so counts as a rare one.
 const MAX_VALUE_BYTES: usize = 128;
 
+/// Measures one table, on a window of its time that is typical of it.
 pub(super) struct Measurer<'a> {
     broker: &'a Arc<Broker>,
     table: &'a Table,
@@ -67,7 +70,7 @@ impl<'a> Measurer<'a> {
         Some(Self { broker, table, window: sample_window(table, COUNTED_ROWS)?, sampled_rows: OnceCell::new(), cores })
     }
 
-    /// An error means that the cluster could not answer at the moment.
+    /// Takes one measurement. An error means that the cluster could not answer at the moment.
     pub async fn measure(&self, request: &MeasurementRequest) -> Result<Measurement, QueryError> {
         let measured = match request {
             MeasurementRequest::Groups { filter, keys } => {
@@ -165,7 +168,7 @@ impl<'a> Measurer<'a> {
         self.encode(spec, rows).await
     }
 
-    /// Likewise, for the groups of a stretch of rows.
+    /// Measures the bytes of one row of a summary, by grouping some rows and writing the groups as a server would.
     async fn cell_size(&self, summary: &Summary) -> Result<Measurement, QueryError> {
         let mut scan = count_by(summary.filter.clone(), summary.keys().to_vec());
         if let Output::Groups { aggregates, .. } = &mut scan.output {
@@ -200,7 +203,7 @@ impl<'a> Measurer<'a> {
     }
 }
 
-/// `fetched` has the columns of `spec`, in order, under other names.
+/// The encoded size of a row. `fetched` has the columns of `spec`, in order, under other names.
 fn bytes_per_row(spec: &TableSpec, fetched: &RecordBatch) -> baton_segment::Result<f64> {
     let named = spec.columns.iter().map(|column| &column.name).zip(fetched.columns().iter().cloned());
     let mut rows = Rows::new(spec);

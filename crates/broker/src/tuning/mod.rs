@@ -20,8 +20,9 @@ use measure::Measurer;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
-/// A table's statistics are measured anew after this time, once its rows have doubled, or once they are so many.
+/// A table's statistics are measured anew after this time, or earlier if its rows have doubled.
 const STATISTICS_MAX_AGE: Duration = Duration::from_secs(6 * 3_600);
+/// A table's statistics are dropped once they have more measurements than this, which bounds their memory.
 const MAX_MEASUREMENTS: usize = 2_000;
 /// Only so many tables' statistics are kept between rounds. The others are measured each time that they are needed.
 const MAX_TABLES_MEASURED: usize = 64;
@@ -31,13 +32,15 @@ const MAX_PASSES: usize = 12;
 const PAUSE_PER_DECIDING: u32 = 100;
 /// After failed rounds the wait grows to 2 to the power of this many intervals, which is about an hour and a half.
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
+/// How often the query logs of brokers that are gone are looked for and deleted.
 const ABANDONED_FILES_INTERVAL: Duration = Duration::from_secs(3_600);
 /// A summary counts as built once it covers this share of the rows. The newest never are covered.
 const BUILT_COVERAGE: f64 = 0.8;
 
+/// The settings of automatic tuning and of the query log.
 #[derive(Clone, Copy, Debug)]
 pub struct TuningConfig {
-    /// Between two saves of the query log, and two rounds of tuning.
+    /// The time between two saves of the query log, and between two rounds of tuning.
     pub interval: Duration,
     /// See [`Policy`] for these five.
     pub settling_time: Duration,
@@ -152,6 +155,7 @@ pub(crate) async fn keep_saving_log(broker: Arc<Broker>) {
     }
 }
 
+/// Runs a round of tuning at each interval. Only the first live broker in the leader's status does any work.
 pub(crate) async fn keep_tuning(broker: Arc<Broker>, own_name: String) {
     let mut states = BTreeMap::new();
     loop {
@@ -268,6 +272,7 @@ async fn tune_table(
     Ok(())
 }
 
+/// Whether the table's current choices have been built, so that their effect can be measured.
 async fn is_built(broker: &Broker, table: &Arc<Table>, status: &Status) -> bool {
     let is_idle = status.tables.iter().any(|it| it.id == table.id && it.jobs_due == 0);
     let table = table.clone();

@@ -21,8 +21,9 @@ use tokio::time::timeout;
 
 const FOLDER: &str = "query-log";
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(20);
-/// The scans since the last save may take this part of the log's bytes, and a single scan the second segment.
+/// The scans since the last save may take the log's bytes divided by this.
 const FRESH_SHARE: usize = 4;
+/// A scan is not logged if it takes more than the log's bytes divided by this.
 const LARGEST_SCAN_SHARE: usize = 64;
 
 /// The scans that were sampled since the last save.
@@ -48,13 +49,15 @@ struct Others {
     entries: Arc<Vec<LoggedScan>>,
 }
 
+/// This broker's sample of scans, with a cache of the other brokers' samples.
 pub(crate) struct QueryLog {
     broker_name: String,
     max_bytes: usize,
     retention: Millis,
     seed: u64,
     draws: AtomicU64,
-    /// The bits of an `f64`. A scan of lesser importance is sampled with a probability of that divided by this.
+    /// The bits of an `f64`. A scan whose importance is below this threshold is sampled with a probability of its
+    /// importance divided by the threshold.
     threshold: AtomicU64,
     fresh: Mutex<Fresh>,
     saved: Mutex<Saved>,
@@ -85,8 +88,8 @@ impl QueryLog {
         self.draws.fetch_add(1, Relaxed)
     }
 
-    /// Adds a scan to the sample, or not. Under load most scans cost only the first three lines.
-    /// `entry` is given the number of scans that it stands for.
+    /// Offers a scan to the sample. Under load most are passed over, without taking a lock or calling `entry`. The
+    /// argument of `entry` is the number of scans that the entry stands for.
     pub fn record(&self, cache: CacheUse, cpu_us: u64, entry: impl FnOnce(f64) -> LoggedScan) {
         let probability = (importance(cache, cpu_us) / f64::from_bits(self.threshold.load(Relaxed))).min(1.0);
         if uniform(self.seed, self.draw()) >= probability {

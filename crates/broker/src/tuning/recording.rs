@@ -5,7 +5,8 @@ use baton_tuning::log::{CacheUse, LoggedScan, MeasuredCost};
 use baton_types::{Intervals, Millis, QueryError, TableId, scan::Scan};
 use std::sync::Arc;
 
-/// If it is dropped unfinished, the scan is logged without a cost: its query was cancelled or ran out of time.
+/// A running scan that is to be logged. If this is dropped unfinished, the query was cancelled or ran out of time, and
+/// the scan is logged without a cost.
 pub(crate) struct Recording<'a> {
     broker: &'a Broker,
     at: Millis,
@@ -28,8 +29,9 @@ impl<'a> Recording<'a> {
         Self { broker, at, user: options.user, table, scan, window, is_pending: options.is_logged }
     }
 
-    /// A scan that was refused as overload needs tuning most. One that failed in any other way is not logged: it may be
-    /// what made nodes fail, and tuning would run its expressions again.
+    /// Logs the scan. One that was refused as overload or timed out is logged too, since it needs tuning most. One that
+    /// failed in any other way is not logged: it may be what made nodes fail, and tuning would run its expressions
+    /// again.
     pub fn finish(mut self, outcome: Result<&Trace, &QueryError>) {
         match outcome {
             Ok(trace) => self.record(Some(trace)),
