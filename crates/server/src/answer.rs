@@ -1,4 +1,4 @@
-//! Folds the pieces that this server can vouch for into one partial, and declines the others.
+//! Answers a scan: merges the pieces that this server can read intact into one partial, and declines the others.
 
 use crate::{Server, recheck::Scanning, source::OpenSegment};
 use baton_catalog::SegmentPiece;
@@ -11,11 +11,12 @@ use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
 
+/// How many files one scan opens concurrently.
 const OPENS_AT_ONCE: usize = 32;
-/// Of the memory for the metadata of files that scans keep open, any scan may take one segment in so many without asking.
-/// That is enough for nearly all.
+/// Open files take memory for their metadata. A scan's first round may use the budget for that divided by this, without
+/// a reservation. That is enough for nearly all scans.
 const FREE_ROUND_SHARE: u64 = 32;
-/// Each of its further rounds reserves one segment in so many.
+/// Each further round of a scan reserves that budget divided by this.
 const ROUND_SHARE: u64 = 8;
 
 /// A piece, and its position in the request.
@@ -23,6 +24,7 @@ pub type RequestedPiece<'a> = (usize, &'a SegmentPiece);
 /// Pieces that could not be read, each with the reason.
 pub type Declined<'a> = Vec<(RequestedPiece<'a>, String)>;
 
+/// Whether the result of a scan may be used.
 #[derive(Debug, PartialEq)]
 enum Verdict<T> {
     Valid(T),
@@ -30,7 +32,8 @@ enum Verdict<T> {
     Damaged(Vec<usize>),
 }
 
-/// An input that `changed` under the scan can have caused any result, any error and any panic.
+/// Decides whether a scan's result counts. An input that `changed` under the scan can have caused any result, any error
+/// and any panic, so that is looked at first.
 fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdict<T>, CallError> {
     match scanned {
         _ if !changed.is_empty() => Ok(Verdict::Damaged(changed)),
@@ -51,7 +54,8 @@ fn columns_read(scan: &Scan, piece: &SegmentPiece) -> Vec<String> {
 
 impl Server {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
-        let (mut answer, mut asked) = (ScanAnswer::new(&request), Vec::with_capacity(request.pieces.len()));
+        let mut answer = ScanAnswer::new(&request);
+        let mut asked = Vec::with_capacity(request.pieces.len());
         for (position, piece) in request.pieces.iter().enumerate() {
             match piece {
                 Piece::File(piece) => asked.push((position, piece)),
@@ -62,13 +66,18 @@ impl Server {
         let mut left = self.scan_pieces(&mut answer, asked, false).await?;
         if let Some(striping) = request.striping {
             self.segment_cache.extra.lock().note_striping(striping);
-            left.iter().for_each(|((_, piece), _)| drop(self.segment_cache.start_extra_copy(piece.file)));
+            for ((_, piece), _) in &left {
+                // The copy is for later scans, so this one does not wait for it.
+                drop(self.segment_cache.start_extra_copy(piece.file));
+            }
         }
         if request.read_through {
             let not_held = left.into_iter().map(|(asked, _)| asked).collect();
             left = self.read_through(&mut answer, &request.scan, not_held).await?;
         }
-        left.into_iter().for_each(|((position, _), why)| answer.decline(position, why));
+        for ((position, _), why) in left {
+            answer.decline(position, why);
+        }
         answer.finish(&self.exchange, Some(RecheckId { series, round: self.recheck.next_round() })).await
     }
 
@@ -82,7 +91,8 @@ impl Server {
         asked: Vec<RequestedPiece<'a>>,
         read_through: bool,
     ) -> Result<Declined<'a>, CallError> {
-        let (mut rest, mut left) = (VecDeque::from(asked), Vec::new());
+        let mut rest = VecDeque::from(asked);
+        let mut left = Vec::new();
         let free_bytes = self.scanned_metadata.total() / FREE_ROUND_SHARE;
         let open = self.open_round(&mut rest, free_bytes, read_through, &mut left).await;
         left.extend(self.scan_open(answer, open).await?);
@@ -95,6 +105,8 @@ impl Server {
         Ok(left)
     }
 
+    /// Scans open pieces and adds the result to the answer. If a file turns out to be damaged, the result is thrown
+    /// away and the others are scanned again. Returns the damaged pieces.
     pub(crate) async fn scan_open<'a>(
         &self,
         answer: &mut ScanAnswer,
@@ -135,8 +147,8 @@ impl Server {
         Ok(left)
     }
 
-    /// Whether bits of these columns have flipped on this server's disk without a trace. For a deletion's probe that is
-    /// a column of the whole table, so it yields to queries.
+    /// Whether these columns fail their checksums on this server's disk, although nothing has written to the file. A
+    /// deletion's probe has this done for a column of the whole table, so it runs on the threads that yield to queries.
     async fn has_corrupt_columns(&self, source: &OpenSegment, columns: Vec<String>) -> bool {
         let Some(mapped) = source.on_disk() else { return false };
         let segment = mapped.segment.clone();

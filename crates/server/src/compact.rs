@@ -21,7 +21,7 @@ use std::{
     sync::Arc,
 };
 
-/// Scattered rows are split over this many buckets at most. Those from further back stay together.
+/// Scattered rows are split at no more than this many starts of months. Rows from further back stay together.
 const MAX_EDGES: usize = 36;
 /// Rows are expected to grow by at most this factor when they are sorted together.
 const EXPECTED_GROWTH: f64 = 1.25;
@@ -34,7 +34,7 @@ const SHARD_PREFIX_BYTES: usize = 256;
 struct Selected {
     segment: Segment,
     section: usize,
-    /// `None` if all are.
+    /// The numbers of the visible rows, or `None` if all rows are visible.
     rows: Option<Vec<u32>>,
     count: u64,
 }
@@ -47,6 +47,7 @@ pub(crate) struct Selection {
 }
 
 impl Server {
+    /// Writes the visible rows of the pieces as new segments, cut as `cut` says, and stores them in deep storage.
     pub(crate) async fn compact(
         &self,
         run: &JobContext,
@@ -98,7 +99,7 @@ impl Server {
         }
         let edges = if cut == Cut::Months { month_edges(selection.hull, self.env.now()) } else { Vec::new() };
         let split = Split { edges, time_buckets: cut != Cut::Nowhere, ..Split::default() };
-        // A stack, so the last is written first.
+        // `slices` is a stack, so the slices are pushed in reverse to be written in order.
         let count = selection.expected(&all).writing_memory().div_ceil(run.memory);
         let mut slices: Vec<_> = cut_evenly(all, count).rev().collect();
         let (mut files, mut outgrew_guess) = (Vec::new(), false);
@@ -124,7 +125,7 @@ impl Server {
     }
 }
 
-/// Into `count` ranges, or fewer if there are not so many rows.
+/// Cuts the rows into `count` even ranges, or into fewer if there are not so many rows.
 fn cut_evenly(rows: Range<u64>, count: u64) -> impl DoubleEndedIterator<Item = Range<u64>> {
     let length = rows.end - rows.start;
     let count = count.clamp(1, length);
@@ -164,12 +165,13 @@ impl Selection {
         self.input_ranges(slice).map(share).sum::<f64>() as u64
     }
 
+    /// A guess at the rows and bytes that the slice will have once it is written.
     fn expected(&self, slice: &Range<u64>) -> FileLimits {
         FileLimits { rows: slice.end - slice.start, bytes: (self.bytes(slice) as f64 * EXPECTED_GROWTH) as u64 }
     }
 
-    /// Fails with [`Error::TooLarge`] if that takes more than `memory`, or a file comes out well over its limit.
-    /// A single row is always written.
+    /// Writes one slice as segments. Fails with [`Error::TooLarge`] if that takes more than `memory`, or a file comes
+    /// out well over its limit. A single row is always written.
     fn write(
         &self,
         spec: &TableSpec,
@@ -218,11 +220,13 @@ fn shortened(value: Value) -> Value {
     }
 }
 
-/// Filters that each row meets exactly one of, and that leave about nine tenths of a file each. Nulls go first.
+/// Divides the values of `key` into ranges, as filters of which each row passes exactly one. Each range fills about
+/// nine tenths of a file. Nulls go into the first.
 fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, Error> {
-    /// With so many, a shard is seldom over 5% larger than it was meant to be.
+    /// With this many sampled keys for each file, a shard is seldom over 5% larger than it was meant to be.
     const SAMPLES_A_FILE: usize = 2_048;
-    let (step, mut sample) = ((file_rows as usize / SAMPLES_A_FILE).max(1), Vec::new());
+    let step = (file_rows as usize / SAMPLES_A_FILE).max(1);
+    let mut sample = Vec::new();
     for input in inputs.iter().map(with_private_copy) {
         let section = &input.segment.sections()[input.section];
         let column = section.column(&key.name)?;

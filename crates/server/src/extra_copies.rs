@@ -27,13 +27,15 @@ enum Copy {
     Failed { at: Instant },
 }
 
+/// The extra copies that this server has or is fetching, within its limits on disk and memory.
 pub struct ExtraCopies {
     copies: BTreeMap<FileRef, Copy>,
-    /// For the files on the disk. The coordinator lowers it as the server's own files fill the disk.
+    /// The most bytes that the copies may take on the disk. The coordinator lowers it as the server's own files fill
+    /// the disk.
     most_bytes: u64,
-    /// For their metadata, which is in memory.
+    /// The most memory that their metadata may take.
     most_metadata_bytes: u64,
-    /// The last that a broker named for each table, and when.
+    /// The last striping that a broker named for each table, and when.
     stripings: BTreeMap<TableId, (Striping, Instant)>,
 }
 
@@ -62,7 +64,7 @@ impl ExtraCopies {
         self.stripings.values().map(|(striping, _)| *striping).collect()
     }
 
-    /// Of the copies that are here or on their way.
+    /// The size of the copies that are here or on their way.
     pub fn bytes(&self) -> u64 {
         self.copies.iter().filter(|(_, copy)| !matches!(copy, Copy::Failed { .. })).map(|(file, _)| file.bytes).sum()
     }
@@ -74,13 +76,14 @@ impl ExtraCopies {
         })
     }
 
-    /// Returns whether there was a copy that had been idle for at least so long.
+    /// Drops the least recently used copy, if it has been idle for `least_idle`. Returns whether it did.
     fn evict_idlest(&mut self, least_idle: Duration) -> bool {
         let idlest = self.ready().min_by_key(|(.., used)| *used).filter(|(.., used)| used.elapsed() >= least_idle);
         idlest.map(|(file, ..)| *file).is_some_and(|file| self.copies.remove(&file).is_some())
     }
 
-    /// Whether the caller is to fetch the file. It must then call [`Self::finish`].
+    /// Makes room for a copy, and returns whether the caller is to fetch the file. If so, the caller must then call
+    /// [`Self::finish`].
     pub fn begin(&mut self, file: FileRef) -> bool {
         if self.copies.contains_key(&file) || file.bytes > self.most_bytes {
             return false;
@@ -103,6 +106,7 @@ impl ExtraCopies {
         }
     }
 
+    /// Records the end of a fetch. `None` means that it failed.
     pub fn finish(&mut self, file: FileRef, mapped: Option<MappedSegment>) {
         let now = Instant::now();
         let copy = mapped.map_or(Copy::Failed { at: now }, |mapped| Copy::Ready { mapped: mapped.into(), used: now });

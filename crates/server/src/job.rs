@@ -44,9 +44,11 @@ fn total_rows(inputs: &[Input]) -> u64 {
     inputs.iter().map(|input| input.segment.sections()[input.section].rows() as u64).sum()
 }
 
+/// The open input files of one job.
 pub struct JobInputs {
     files: BTreeMap<FileRef, OpenSegment>,
-    /// How reading them panicked, if it did.
+    /// The message of the first panic in one of the job's steps. It is raised again only if no input turns out to be
+    /// damaged.
     panic: OnceLock<String>,
 }
 
@@ -62,13 +64,14 @@ pub struct JobContext {
     pub spec: Arc<TableSpec>,
     pub opened: JobInputs,
     pub limits: FileLimits,
-    /// The most that one step may reserve.
+    /// The most memory that one step may reserve, in bytes.
     pub memory: u64,
-    /// What its steps have taken so far.
+    /// The CPU time that the job's steps have taken so far.
     cpu: Mutex<Duration>,
 }
 
 impl Server {
+    /// Runs one job. It reports its files only if none of its inputs changed meanwhile.
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
         let _kept = self.segment_cache.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
         let opened = self.open_for_job(request.inputs()).await?;
@@ -123,6 +126,7 @@ impl Server {
         Ok((done.map_err(|message| failed(run.opened.panic.get_or_init(|| message)))?, reservation))
     }
 
+    /// Gives the segments new ids, writes them to deep storage, and describes them for the catalog.
     pub(crate) async fn store(&self, read_at: Version, segments: Vec<Segment>) -> Result<Vec<SegmentMeta>, CallError> {
         let mut files = Vec::new();
         for segment in segments {
@@ -138,7 +142,8 @@ impl Server {
         self.env.background(move || segment.verify_afresh().is_err()).await
     }
 
-    /// Files that the server does not hold are kept in memory only up to a bound. Beyond it they are mapped from disk.
+    /// Opens a job's inputs. Files that the server does not hold are kept in memory only up to a bound. Beyond it they
+    /// are mapped from disk.
     async fn open_for_job(&self, pieces: Vec<&SegmentPiece>) -> Result<JobInputs, CallError> {
         let in_memory = &AtomicU64::new(0);
         let open = |file: FileRef| async move {
@@ -163,6 +168,7 @@ impl Server {
         Ok(JobInputs { files, panic: OnceLock::new() })
     }
 
+    /// Copies sections of summaries, unchanged, into one segment.
     async fn repack(
         &self,
         run: &JobContext,
@@ -181,7 +187,8 @@ impl Server {
         self.step(run, COPIES * bytes, repack).await?.0.map_err(failed)
     }
 
-    /// A step for each summary, so that a cancelled job ends soon. Those that no longer fit the file are left out.
+    /// Builds summaries into one segment. Each has a step of its own, so that a cancelled job ends soon. Summaries that
+    /// no longer fit the file are left out.
     async fn summarise(
         &self,
         run: &JobContext,
@@ -219,7 +226,7 @@ impl Server {
         self.build_summary(run, MemoryGrant::first(run.memory), largest_input, build).await
     }
 
-    /// Nothing is stored unless every one of the summaries can be built.
+    /// Builds the leaf that replaces some raw rows. Nothing is stored unless every one of its summaries can be built.
     async fn roll_up(
         &self,
         run: &JobContext,
@@ -271,7 +278,8 @@ impl Server {
         self.step(run, 2 * bytes, join).await?.0.map_err(failed)
     }
 
-    /// Most summaries are small, so each first gets little memory, which lets many be built at once.
+    /// Runs `build`, with more memory each time that it asks for more. Most summaries are small, so each first gets
+    /// little memory, which lets many be built at once.
     async fn build_summary<T: Send + 'static>(
         &self,
         run: &JobContext,
@@ -282,7 +290,10 @@ impl Server {
         loop {
             let (memory, build) = (grant.memory(largest_input_bytes), build.clone());
             let turn = self.summarisers.clone().acquire_owned().await;
-            let build = move || (build(grant), turn).0;
+            let build = move || {
+                let _until_built = turn;
+                build(grant)
+            };
             match self.step(run, memory, build).await?.0 {
                 Ok(sections) => return Ok(sections),
                 Err(Failure::NeedsMore(more)) => grant = more,

@@ -47,23 +47,25 @@ const FILES_AT_ONCE: usize = 8;
 /// How often extra copies that are idle, or no longer fit, are dropped.
 const EXTRA_COPIES_TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A server's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub node: Node,
     pub coordinators: Vec<String>,
     /// The cores that it plans to use. They decide how much of its jobs runs at once.
     pub threads: usize,
-    /// Files that stay mapped. Linux allows a process 65,530 mappings by default.
+    /// The most files that stay mapped. Linux allows a process 65,530 mappings by default.
     pub open_files: usize,
-    /// For their metadata. Fewer stay mapped if they have very many columns.
+    /// The memory for the metadata of mapped files. Fewer stay mapped if they have very many columns.
     pub open_file_bytes: u64,
-    /// For the files that are being fetched from deep storage, or checked there.
+    /// The memory for the files that are being fetched from deep storage, or checked there.
     pub fetch_bytes: u64,
-    /// For all jobs together.
+    /// The memory for all jobs together.
     pub job_bytes: u64,
-    /// It is given no more files once it holds this much. Zero is no limit.
+    /// The server is given no more files once it holds this much. Zero is no limit.
     pub capacity_bytes: u64,
-    /// For extra copies of busy files, as far as its own files leave room. They help only while they fit the page cache.
+    /// The disk space for extra copies of busy files, as far as its own files leave room. They help only while they fit
+    /// the page cache.
     pub extra_copy_bytes: u64,
     /// The cache of files and ranges that were read through from deep storage. Scans may have as much again in use.
     pub read_through_bytes: u64,
@@ -101,6 +103,7 @@ impl Config {
     }
 }
 
+/// The server role of one node.
 pub struct Server {
     env: Arc<dyn Env>,
     leader: Arc<Leader>,
@@ -111,16 +114,17 @@ pub struct Server {
     recheck: Arc<Recheck>,
     read_through_cache: ReadThroughCache,
     ranges: RangeReader,
-    /// For the metadata of the files that scans keep open.
+    /// The memory for the metadata of the files that scans keep open.
     scanned_metadata: Budget,
     job_memory: Budget,
-    /// A turn for each summary that is being built.
+    /// Limits how many summaries are built at once.
     summarisers: Arc<Semaphore>,
-    /// The highest that a coordinator has shown.
+    /// The highest epoch that a coordinator's request has carried.
     epoch: AtomicU64,
 }
 
 impl Server {
+    /// Makes a server, and starts its background tasks.
     pub fn start(
         env: Arc<dyn Env>,
         config: Config,
@@ -182,7 +186,7 @@ impl Server {
         }
     }
 
-    /// It holds all that the catalog says it does.
+    /// Whether the server holds all the files that the catalog says it does.
     pub fn is_ready(&self) -> bool {
         self.leader.welcome().is_some_and(|welcome| welcome.caught_up)
     }
@@ -197,7 +201,7 @@ impl Server {
     }
 }
 
-/// Does all that can be done, and then gives the first failure.
+/// Runs `work` for every file, even if it fails for some, and then returns the first failure.
 async fn for_all<T, F>(files: Vec<T>, work: impl Fn(T) -> F) -> Result<(), CallError>
 where
     F: Future<Output = Result<(), String>>,

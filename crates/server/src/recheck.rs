@@ -28,7 +28,7 @@ const CPU_SHARE: f64 = 0.005;
 #[derive(Default)]
 pub struct Usage {
     running_scans: AtomicU32,
-    /// It is on the list of [`Recheck`].
+    /// Whether the file is in the list of [`Recheck`].
     awaits_recheck: AtomicBool,
 }
 
@@ -48,10 +48,12 @@ impl Drop for Scanning<'_> {
     }
 }
 
+/// The files that await a recheck, and the progress of the rounds. The rounds form a *series*, and a new series begins
+/// whenever damage is found, which tells brokers to drop what the old one had not confirmed.
 pub struct Recheck {
     /// The files that have been scanned since their last recheck. They stay here even if they are released meanwhile.
     scanned: Mutex<Vec<(Arc<MappedSegment>, Reservation)>>,
-    /// For their metadata. When it runs out, the recheck comes early, and scans wait for it.
+    /// The memory for the metadata of those files. When it runs out, the recheck comes early, and scans wait for it.
     room: Budget,
     is_full: Notify,
     rounds_begun: AtomicU64,
@@ -66,7 +68,7 @@ impl Recheck {
         Self { scanned, room: Budget::new(metadata_bytes), is_full, rounds_begun, ended }
     }
 
-    /// Call it after a scan has read the file, and before its result is used.
+    /// Lists a file for the next round. Call this after a scan has read the file, and before its result is used.
     pub async fn note(&self, mapped: &Arc<MappedSegment>) {
         if mapped.usage.awaits_recheck.load(SeqCst) {
             return;
@@ -79,7 +81,8 @@ impl Recheck {
                 (self.room.reserve(bytes).await, true)
             }
         };
-        // Under the lock, so that a round which begins after another scan has seen the flag finds the file in the list.
+        // The flag is set under the lock, so that a round which begins after another scan has seen the flag finds the
+        // file in the list.
         let mut scanned = self.scanned.lock();
         if !mapped.usage.awaits_recheck.swap(true, SeqCst) {
             scanned.push((mapped.clone(), memory));
@@ -90,7 +93,8 @@ impl Recheck {
         }
     }
 
-    /// Take it before a scan opens its files, so that damage which is found during the scan counts against it.
+    /// The current series. Read it before a scan opens its files, so that damage which is found during the scan counts
+    /// against it.
     pub fn series(&self) -> u64 {
         self.ended.borrow().series
     }
@@ -100,6 +104,7 @@ impl Recheck {
         self.rounds_begun.load(SeqCst) + 1
     }
 
+    /// Waits a bounded time for a round to end, and says what it found.
     pub async fn outcome(&self, id: RecheckId) -> Rechecked {
         let mut ended = self.ended.subscribe();
         let is_decided = |ended: &RecheckId| ended.series != id.series || ended.round >= id.round;
@@ -127,7 +132,7 @@ impl Recheck {
                 pause = interval;
                 continue;
             }
-            // Not in the background, where a server that is busy with queries would put it off.
+            // This does not run on the background threads, where a server that is busy with queries would put it off.
             let clock = env.clone();
             let measured = move || {
                 let started = clock.thread_cpu();

@@ -13,7 +13,8 @@ use baton_wire::{CallError, Cut, SampleSource};
 use std::sync::Arc;
 
 impl Server {
-    /// Only the first sample reads the source's inputs. Each of the others reads the one before it.
+    /// Writes and stores the source's samples. Only the first sample reads the source's inputs. Each of the others
+    /// reads the one before it.
     pub(crate) async fn write_samples(
         &self,
         run: &JobContext,
@@ -44,6 +45,7 @@ impl Server {
     }
 }
 
+/// Hides every row that does not pass `filter`.
 fn all_but(filter: &Filter) -> HiddenRows {
     HiddenRows {
         interval: Interval::ALL,

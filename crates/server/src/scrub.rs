@@ -1,4 +1,4 @@
-//! Goes round the files slowly, so that damage to one copy is found while the other is still good.
+//! Checks all files slowly and in turn, so that damage to one copy is found while the other is still good.
 //!
 //! There are two rounds. One reads this server's copies. The other also reads their originals in deep storage, and is much
 //! slower, since those bytes may be charged for, and a store keeps redundant copies of its own.
@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 /// The round of originals may be this far ahead of its rate, so a server with little data checks all of it soon after a start.
 const ORIGINALS_BURST: Duration = Duration::from_secs(3_600);
 
+/// Which of the two rounds a task runs.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Round {
     Copies,
@@ -19,7 +20,7 @@ pub enum Round {
 }
 
 pub async fn run(env: Arc<dyn Env>, segment_cache: Arc<SegmentCache>, config: Config, round: Round) {
-    // From a random place, or a server that restarts often would check the same few files for ever.
+    // It starts at a random file. Otherwise a server that restarts often would check the same few files for ever.
     let files = segment_cache.inventory().await;
     let mut last = files.get(env.random() as usize % files.len().max(1)).copied().unwrap_or_default();
     drop(files);

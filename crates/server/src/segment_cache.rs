@@ -1,4 +1,4 @@
-//! The copies on this server's own disk.
+//! The copies of segments on this server's own disk. An *original* is the same file in deep storage.
 //!
 //! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and column by
 //! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
@@ -28,17 +28,22 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+/// A disk that takes longer than this to list or open a file is reported as failing.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 const LIST_PAUSE: Duration = Duration::from_millis(500);
 /// A failure of the disk is reported for this long.
 const PROBLEM_SHOWN_FOR: Duration = Duration::from_secs(30);
-/// Each of them has its whole file in memory, so there are fewer if the files are large.
+/// The most files that are fetched at once to be held. Each is in memory whole, so there are fewer if the files are
+/// large.
 const FETCHES_AT_ONCE: u64 = 8;
-/// Of originals, before their spare copies go. A server that is back after long has many, and handoffs must not wait for them.
+/// The most originals that are checked at once before their spare copies are released. A server that is back after a
+/// long absence has many of those, and handoffs must not wait for them.
 const CHECKS_AT_ONCE: usize = 4;
-/// Extra copies are fetched at most so many at a time, and their metadata has one segment in so many of the open files' memory.
+/// The most extra copies that are fetched at once.
 const EXTRA_FETCHES_AT_ONCE: u64 = 4;
+/// The metadata of extra copies may take the open files' memory divided by this.
 const EXTRA_METADATA_SHARE: u64 = 4;
+/// Files share this many locks, by their ids. That is enough for two files that are being changed seldom to share one.
 const LOCKS: usize = 256;
 const SPILL_FOLDER: &str = "spilled";
 
@@ -48,7 +53,7 @@ pub struct MappedSegment {
     pub segment: Segment,
     pub usage: Usage,
     path: String,
-    /// From before it was mapped.
+    /// The file's fingerprint from before it was mapped. If it differs later, something has written to the file.
     fingerprint: Option<u64>,
 }
 
@@ -64,13 +69,14 @@ impl Weighter<FileId, Arc<MappedSegment>> for ByMetadata {
     }
 }
 
+/// Fetches, opens, repairs and deletes this server's copies.
 pub struct SegmentCache {
     env: Arc<dyn Env>,
     disk: Arc<dyn Store>,
     deep: DeepStore,
     /// The files on the disk that are not known to be damaged. Set once the disk has been listed.
     files: SetOnce<Mutex<BTreeSet<FileId>>>,
-    /// Not among the `files`, but a failed write or deletion may have left something of them on the disk.
+    /// Files that are not among `files`, but of which a failed write or deletion may have left something on the disk.
     in_doubt: Mutex<BTreeMap<FileId, WantedFile>>,
     open: Cache<FileId, Arc<MappedSegment>, ByMetadata, FixedState>,
     /// Whoever writes or deletes a file holds the lock that its id picks.
@@ -117,7 +123,7 @@ impl SegmentCache {
         segment_cache
     }
 
-    /// Reads names only, so that a start is quick however many files there are.
+    /// Lists the disk. It reads names only, so that a start is quick however many files there are.
     async fn list(self: Arc<Self>) {
         let paths = loop {
             match self.on_disk(self.disk.list(FileId::FOLDER)).await {
@@ -133,7 +139,9 @@ impl SegmentCache {
 
     /// The same file, mapped from the disk instead of held in memory. It has no name, so it goes with its last user.
     pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<MappedSegment, String> {
-        let (this, bytes, (done, outcome)) = (self.clone(), segment.bytes().clone(), oneshot::channel());
+        let this = self.clone();
+        let bytes = segment.bytes().clone();
+        let (done, outcome) = oneshot::channel();
         self.env.start(async move {
             let path = format!("{SPILL_FOLDER}/{:016x}", this.env.random());
             let mapped = this.disk.create(&path, bytes).and_then(|()| this.disk.get(&path)).await;
@@ -151,7 +159,8 @@ impl SegmentCache {
         if self.has(file.id) || !self.extra.lock().begin(file) {
             return None;
         }
-        let (this, (done, ended)) = (self.clone(), oneshot::channel());
+        let this = self.clone();
+        let (done, ended) = oneshot::channel();
         self.env.start(async move {
             let _memory = this.originals.reserve(file.bytes.max(this.originals.total() / EXTRA_FETCHES_AT_ONCE)).await;
             let mapped = match this.deep.fetch(WantedFile::Exactly(file)).await {
@@ -211,13 +220,14 @@ impl SegmentCache {
     /// The copy of `file`, if it is open already and has not been written to.
     pub fn opened(&self, file: &FileRef) -> Option<Arc<MappedSegment>> {
         let own = self.open.get(&file.id).filter(|it| it.segment.file_ref(file.id) == *file && self.is_unchanged(it));
-        own.or_else(|| (!self.has(file.id)).then(|| self.extra_copy(file))?)
+        own.or_else(|| if self.has(file.id) { None } else { self.extra_copy(file) })
     }
 
     pub fn is_unchanged(&self, mapped: &MappedSegment) -> bool {
         self.disk.fingerprint(&mapped.path) == mapped.fingerprint
     }
 
+    /// Maps this server's copy of a file. A copy that cannot be opened is checked and fetched again in the background.
     pub async fn open(self: &Arc<Self>, file: FileRef) -> Result<Arc<MappedSegment>, String> {
         if !self.has(file.id) {
             return Err(format!("it does not hold {}", file.id));
@@ -247,6 +257,7 @@ impl SegmentCache {
         }
     }
 
+    /// Stops listing and using a copy, but leaves it on the disk. Returns whether it was listed.
     fn forget(&self, id: FileId) -> bool {
         let had = self.files.get().is_some_and(|files| files.lock().remove(&id));
         self.open.remove(&id);
@@ -260,7 +271,8 @@ impl SegmentCache {
         if fetched { Ok(()) } else { self.repair(wanted).await.map(drop) }
     }
 
-    /// Goes on if the caller leaves, so that a file's lock is not let go before the disk has done its part.
+    /// Runs `work` to its end even if the caller is cancelled, so that a file's lock is not let go before the disk has
+    /// done its part.
     async fn run_uncancellable<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, String>> + Send + 'static,
@@ -270,9 +282,10 @@ impl SegmentCache {
         outcome.await.unwrap_or_else(|_| Err("the server is stopping".into()))
     }
 
-    /// Returns whether it had to fetch the file.
+    /// Makes sure that the disk has a verified and synced copy. Returns whether the file had to be fetched.
     async fn install(&self, wanted: WantedFile, hold: Option<CommandOrder>) -> Result<bool, String> {
-        let (id, files) = (wanted.id(), self.files.wait().await);
+        let id = wanted.id();
+        let files = self.files.wait().await;
         let _file_lock = self.lock(id).lock().await;
         let lack = wanted.read(&*self.env, &*self.disk).await.err();
         if let Some(error) = &lack {
@@ -318,14 +331,15 @@ impl SegmentCache {
         files
     }
 
-    /// If the file is still `in_use`, this may be its last good copy.
+    /// Deletes a copy, unless a later hold or a running job needs it. If the file is still `in_use`, this may be its
+    /// last good copy, so the original is checked first, and restored if it is damaged.
     pub async fn release(
         self: &Arc<Self>,
         id: FileId,
         in_use: Option<WantedFile>,
         turn: CommandOrder,
     ) -> Result<(), String> {
-        // While it only waits, it ends with its caller. The coordinator asks again.
+        // A release that is still waiting here is cancelled with its caller. The coordinator then asks again.
         let check = if in_use.is_some() { Some(self.checks.clone().acquire_owned().await) } else { None };
         let this = self.clone();
         self.run_uncancellable(async move {
@@ -348,7 +362,8 @@ impl SegmentCache {
                 if job_inputs.iter().filter_map(Weak::upgrade).any(|inputs| inputs.contains(&id)) {
                     return Ok(());
                 }
-                // First, so that a scan which sees the file go does not fetch it again.
+                // The file is forgotten before it is deleted, so that a scan which sees the file go does not fetch it
+                // again.
                 this.forget(id);
             }
             this.in_doubt.lock().insert(id, WantedFile::Named(id));
@@ -358,7 +373,7 @@ impl SegmentCache {
     }
 
     async fn delete(&self, id: FileId) -> Result<(), String> {
-        // Without a deadline: a deletion that was given up on could take a copy that has been acknowledged since.
+        // This has no timeout: a deletion that was given up on could take a copy that has been acknowledged since.
         self.disk
             .delete(&id.path())
             .await
@@ -391,7 +406,7 @@ impl SegmentCache {
         &self.locks[id.nonce as usize % LOCKS]
     }
 
-    /// Checks a file here and in deep storage, and mends either copy from the other. Returns its size.
+    /// Checks a file here and in deep storage, and repairs either copy from the other. Returns its size.
     pub async fn repair(&self, wanted: WantedFile) -> Result<u64, String> {
         let id = wanted.id();
         let ours = wanted.read(&*self.env, &*self.disk).await;
@@ -420,9 +435,11 @@ impl SegmentCache {
         self.deep.fetch(WantedFile::Exactly(file)).await.map(drop)
     }
 
-    /// `Ok` only if deep storage has a good copy afterwards.
+    /// Checks the original, and restores it from our copy if it is damaged. `Ok` only if deep storage has a good copy
+    /// afterwards.
     async fn back_up(&self, wanted: WantedFile, ours: Segment) -> Result<(), String> {
-        let (id, _memory) = (wanted.id(), self.originals.reserve(ours.decoded_bytes()).await);
+        let id = wanted.id();
+        let _memory = self.originals.reserve(ours.decoded_bytes()).await;
         let theirs = self.deep.fetch(wanted).await;
         if !matches!(theirs, Err(FetchError::Damaged(_))) {
             return theirs.map(drop).map_err(|error| error.to_string());

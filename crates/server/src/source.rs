@@ -59,7 +59,7 @@ impl Weighter<FileRef, Segment> for BySize {
 const KIB: u64 = 1 << 10;
 /// So many of the largest rounds of reading through fit in memory together.
 const ROUNDS_AT_ONCE: u64 = 4;
-/// Whole files get one segment in so many of the cache, and ranges the rest.
+/// Whole files get the cache's memory divided by this, and ranges get the rest.
 const WHOLE_FILES_SHARE: u64 = 4;
 /// A scan fetches a file of up to this size whole, which saves two round trips.
 const SMALL_FILE_BYTES: u64 = 1 << 20;
@@ -69,7 +69,7 @@ const SMALL_FILES_AT_ONCE: u64 = 64;
 /// Files that were read through, in memory.
 pub struct ReadThroughCache {
     cache: Cache<FileRef, Segment, BySize, FixedState>,
-    /// For the files that scans and jobs are fetching or reading.
+    /// The memory for the files that scans and jobs are fetching or reading.
     room: Budget,
 }
 
@@ -112,7 +112,7 @@ impl Server {
         if own.is_ok() || !read_through {
             return own.map(OpenSegment::Disk);
         }
-        // Those who want the same file share one fetch.
+        // Concurrent scans of the same file share one fetch.
         let fetched =
             self.read_through_cache.cache.get_or_insert_async(&file, self.deep.fetch(WantedFile::Exactly(file))).await;
         fetched.map(OpenSegment::DeepStore).map_err(|error| format!("deep storage: {error}"))

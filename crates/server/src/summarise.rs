@@ -1,7 +1,8 @@
-//! Builds the levels of one summary that pay, or all those that a rolled-up leaf must have. Pure.
+//! Builds the levels of one summary that are worthwhile, or all those that a rolled-up leaf must have. It does no I/O.
 //!
-//! Only the finest level that pays is built from the job's inputs, and each coarser one from the level before. A level
-//! is first tried on one of its buckets, which tells whether it will pay and about how much memory it will need.
+//! A level is *worthwhile* if it has far fewer rows than a query would read without it. Only the finest such level is
+//! built from the job's inputs, and each coarser one from the level before. A level is first tried on one of its
+//! buckets, which tells whether it will be worthwhile and about how much memory it will need.
 
 use crate::source::with_private_copy;
 use arrow_array::{cast::AsArray, types::Int64Type};
@@ -22,14 +23,14 @@ const GROWTH_PER_ATTEMPT: u64 = 2;
 const GROUP_COPIES: u64 = 3;
 /// The copies of at most so many bytes of inputs are in memory at a time, unless a single input is larger.
 const MAX_ROUND_BYTES: u64 = 256 << 20;
-/// A generous bound on a group without sketches, to stop early on a section that will not pay.
+/// A generous bound on a group without sketches, to stop early on a section that will not be worthwhile.
 const GROUP_BYTES: usize = 160;
 const AGGREGATE_BYTES: usize = 16;
 /// Groups mostly take less than this share of that bound.
 const USUAL_SHARE_OF_BOUND: f64 = 0.42;
 /// A bucket is tried first only if it has at most this share of the rows.
 const LARGEST_SAMPLE: f64 = 0.34;
-/// A level is tried in full unless its sample promises this many times the groups that would pay.
+/// A level is tried in full unless its sample promises this many times the most groups that would be worthwhile.
 const SAMPLE_ERROR: f64 = 1.2;
 
 /// What one level can be built from.
@@ -84,7 +85,7 @@ impl MemoryGrant {
 }
 
 pub(crate) enum Failure {
-    /// A level that may yet pay has outgrown its allowance. Try again with this one.
+    /// A level that may yet be worthwhile has outgrown its memory. Try again with this one.
     NeedsMore(MemoryGrant),
     Scan(ScanError),
     /// A summary that a leaf must have cannot be built, so the rows stay as they are.
@@ -101,11 +102,11 @@ impl<E: Into<ScanError>> From<E> for Failure {
 #[derive(Clone, Copy)]
 struct GroupMemory {
     grant: MemoryGrant,
-    /// With more than this the level would not pay.
+    /// A level whose groups need more memory than this is not worthwhile.
     worthwhile_bytes: u64,
 }
 
-/// `candidates` run from coarse to fine, and `spans` holds all their rows.
+/// Builds a section for each worthwhile level. `candidates` run from coarse to fine, and `spans` holds all their rows.
 pub(crate) fn sections(
     definition: &Summary,
     candidates: Vec<Candidate>,
@@ -114,7 +115,8 @@ pub(crate) fn sections(
 ) -> Result<SummaryWriter, Failure> {
     let (mut file, mut finer) = (SummaryWriter::default(), None::<(Level, Input)>);
     for Candidate { level, mut inputs, rows } in candidates.into_iter().rev() {
-        let (scan, mut most) = (summary::scan(definition, level), (rows / Summary::SHRINK) as usize);
+        let scan = summary::scan(definition, level);
+        let mut most = (rows / Summary::SHRINK) as usize;
         if let Some((finer_level, finer)) = &finer {
             // A coarser level is worth its bytes only if it at least halves the rows.
             if buckets(spans, *finer_level) <= 2 * buckets(spans, level) {
@@ -188,7 +190,7 @@ fn rows_of(input: &Input) -> usize {
     input.segment.sections()[input.section].rows()
 }
 
-/// Roughly, since months differ.
+/// How many of the level's buckets `spans` touches. It is approximate, since months differ in length.
 fn buckets(spans: &Intervals, level: Level) -> i64 {
     let grain = level.grain();
     (spans.widen(&grain).length() as f64 / grain.bucket(spans.hull().from).length() as f64).round() as i64
@@ -226,7 +228,8 @@ fn scan_copies(scan: &Scan, inputs: &[Input], room: GroupMemory) -> Result<Parti
     Ok(total)
 }
 
-/// `None` if it outgrows its memory, and more would not help or is not to be had.
+/// Groups the inputs. `None` if the level cannot be built: an expression fails, or the groups outgrow their memory and
+/// more would not help or is not available.
 fn group_within_memory(scan: &Scan, inputs: &[Input], room: GroupMemory) -> Result<Option<Partial>, Failure> {
     match scan_copies(scan, inputs, room) {
         Err(ScanError::TooLarge(_)) => match room.grant.raised() {

@@ -1,8 +1,8 @@
 //! Keeps fetched extents on the server's disk, behind the cache in memory.
 //!
-//! The extents of one fetch are written as one *bundle*, and the oldest bundles make room for new ones. Only memory says
-//! what a bundle holds, so a restart empties the cache. What is read back is checked like any other extent, and whatever
-//! goes wrong here only means that deep storage is asked.
+//! The extents of one fetch are written as one *bundle*, and the oldest cache files make room for new ones. Only memory
+//! says what a bundle holds, so a restart empties the cache. What is read back is checked like any other extent, and
+//! whatever goes wrong here only means that deep storage is asked.
 
 use super::fetch::{CoalescedRange, coalesce};
 use baton_segment::{Extent, Fetched};
@@ -19,22 +19,22 @@ use std::{
 use tokio::time::{Instant, sleep, timeout};
 
 const FOLDER: &str = "cached";
-/// A bundle is deleted at this age, so that rows which have been erased do not live on here.
+/// A cache file is deleted at this age, so that rows which have been erased do not live on here.
 const MAX_AGE: Duration = Duration::from_secs(3_600);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk that is slower than this is no better than deep storage.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// An extent counts as at least this large, which keeps the index in memory to a few thousandths of the cache's size.
 const MIN_EXTENT_BYTES: u64 = 16 << 10;
-/// Likewise for a bundle, which bounds the number of files.
+/// A cache file counts as at least this large, which bounds the number of files.
 const MIN_CACHE_FILE_BYTES: u64 = 256 << 10;
-/// A lookup searches only so many of a file's bundles, the newest.
+/// A lookup searches only so many of a segment's cache files, the newest.
 const CACHE_FILES_SEARCHED: usize = 64;
 
 struct CacheFile {
     path: String,
     written: Instant,
-    /// Each extent, and where in the bundle it starts. Both ascend.
+    /// Each extent, and where in the cache file it starts. Both ascend.
     extents: Vec<(Extent, u64)>,
     /// What it counts for against the capacity.
     weight: u64,
@@ -42,10 +42,10 @@ struct CacheFile {
 
 #[derive(Default)]
 struct Index {
-    /// Oldest first, in both.
+    /// Both this and `by_age` list every cache file, oldest first.
     by_file: BTreeMap<FileRef, VecDeque<Arc<CacheFile>>>,
     by_age: VecDeque<(FileRef, Arc<CacheFile>)>,
-    /// Of all bundles that may be on the disk, with those that are being written or deleted.
+    /// The weight of all cache files that may be on the disk, with those that are being written or deleted.
     weight: u64,
 }
 
@@ -54,7 +54,7 @@ impl Index {
     fn evict(&mut self, most_weight: u64) -> Option<Arc<CacheFile>> {
         let is_heavy = self.weight > most_weight;
         let (file, cache_file) = self.by_age.pop_front_if(|(_, it)| is_heavy || it.written.elapsed() >= MAX_AGE)?;
-        let of_file = self.by_file.get_mut(&file).expect("both list every bundle");
+        let of_file = self.by_file.get_mut(&file).expect("both list every cache file");
         of_file.pop_front();
         if of_file.is_empty() {
             self.by_file.remove(&file);
@@ -63,13 +63,14 @@ impl Index {
     }
 }
 
+/// The cache of extents on the server's disk.
 pub struct RangeCache {
     env: Arc<dyn Env>,
     disk: Arc<dyn Store>,
     capacity_bytes: u64,
-    /// For the bundles that are being written. When it is used up, fetched extents are not cached here.
+    /// The memory for the cache files that are being written. When it is used up, fetched extents are not cached here.
     write_memory: Budget,
-    /// `None` until the bundles of an earlier process have been deleted.
+    /// `None` until the cache files of an earlier process have been deleted.
     index: Mutex<Option<Index>>,
 }
 
@@ -92,7 +93,7 @@ impl RangeCache {
             self.delete(&path).await;
         }
         *self.index.lock() = Some(Index::default());
-        // A tenth is kept free for the bundles that arrive before the next look.
+        // A tenth is kept free for the cache files that arrive before the next check.
         let most_weight = self.capacity_bytes - self.capacity_bytes / 10;
         loop {
             let evicted = self.index.lock().as_mut().and_then(|index| index.evict(most_weight));
@@ -111,7 +112,9 @@ impl RangeCache {
 
     async fn discard(&self, cache_file: &CacheFile) {
         self.delete(&cache_file.path).await;
-        self.index.lock().iter_mut().for_each(|index| index.weight -= cache_file.weight);
+        if let Some(index) = self.index.lock().as_mut() {
+            index.weight -= cache_file.weight;
+        }
     }
 
     /// Writes the extents in the background, if there is room and the disk keeps up.
@@ -122,7 +125,7 @@ impl RangeCache {
             bytes += extent.bytes;
         }
         let weight = bytes.max(fetched.len() as u64 * MIN_EXTENT_BYTES).max(MIN_CACHE_FILE_BYTES);
-        // They are in memory twice while they are joined.
+        // The extents are in memory twice while they are joined.
         if fetched.is_empty() || 2 * bytes > self.write_memory.total() {
             return;
         }
@@ -147,7 +150,7 @@ impl RangeCache {
         });
     }
 
-    /// Those of the `wanted` extents that it has good copies of.
+    /// Reads those of the `wanted` extents that the cache has intact copies of.
     pub async fn get(&self, file: FileRef, wanted: &[Extent]) -> Fetched {
         let newest = |index: &Index| {
             Some(index.by_file.get(&file)?.iter().rev().take(CACHE_FILES_SEARCHED).cloned().collect::<Vec<_>>())
@@ -155,7 +158,7 @@ impl RangeCache {
         let cache_files = self.index.lock().as_ref().and_then(newest).unwrap_or_default();
         let (mut left, mut reads) = (wanted.to_vec(), Vec::new());
         for cache_file in &cache_files {
-            // By where they are in the bundle.
+            // This maps each extent's place in the cache file to its place in the segment.
             let mut found = BTreeMap::new();
             left.retain(|&extent| match cache_file.extents.binary_search_by_key(&extent, |(extent, _)| *extent) {
                 Ok(position) => {
@@ -172,7 +175,7 @@ impl RangeCache {
         join_all(reads).await.into_iter().flatten().flatten().collect()
     }
 
-    /// `originals` are the run's extents as their own file has them.
+    /// Reads and checks one range of a cache file. `originals` are the same extents at their places in the segment.
     async fn read(&self, path: &str, run: CoalescedRange, originals: Vec<Extent>) -> Option<Vec<(Extent, Bytes)>> {
         let reading = self.disk.get_range(path, run.range.start as usize..run.range.end as usize);
         let bytes = timeout(READ_TIMEOUT, reading).await.ok()?.ok()?;

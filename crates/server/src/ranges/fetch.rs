@@ -16,7 +16,8 @@ use quick_cache::{
 use std::{hash::Hash, ops::Range, sync::Arc};
 use tokio::sync::Semaphore;
 
-/// For the whole server. At 50 ms each, so many requests of [`REQUEST_BYTES`] fill a link of 20 Gbit/s.
+/// The most concurrent requests of the whole server. At 50 ms each, so many requests of [`REQUEST_BYTES`] fill a link
+/// of 20 Gbit/s.
 const REQUESTS_AT_ONCE: usize = 64;
 const REQUEST_BYTES: u64 = 2 << 20;
 /// Extents that are this close share a request: the bytes between them cost less than another request.
@@ -25,9 +26,9 @@ const BRIDGED_GAP_BYTES: u64 = 32 << 10;
 const FOOTER_GUESS_BYTES: u64 = 16 << 10;
 /// What a cache's entry takes beside its bytes.
 const ENTRY_BYTES: u64 = 256;
-/// Footers get one segment in so many of the cache's memory.
+/// Footers get the cache's memory divided by this.
 const FOOTERS_SHARE: u64 = 8;
-/// Likewise for the extents that are on their way to the disk.
+/// The extents that are on their way to the disk get the cache's memory divided by this.
 const DISK_WRITES_SHARE: u64 = 3;
 
 #[derive(Clone)]
@@ -45,7 +46,7 @@ impl Weighter<FileRef, Arc<Contents>> for BySize {
     }
 }
 
-/// It has one shard, since no entry that is larger than its shard is kept.
+/// A cache that holds `bytes`. It has one shard, since an entry that is larger than its shard would not be kept.
 pub fn cache_of<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(bytes: u64, by: W) -> Cache<K, V, W, FixedState> {
     let options = OptionsBuilder::new().shards(1).estimated_items_capacity(1_024).weight_capacity(bytes.max(1)).build();
     Cache::with_options(
@@ -62,6 +63,7 @@ pub struct CacheSizes {
     pub disk_bytes: u64,
 }
 
+/// Reads footers and extents through the caches in memory and on disk.
 pub struct Fetcher {
     env: Arc<dyn Env>,
     deep: DeepStore,
@@ -84,6 +86,7 @@ impl Fetcher {
         }
     }
 
+    /// The file's table of contents, from its footer.
     pub async fn contents(&self, file: FileRef) -> Result<Arc<Contents>, FetchError> {
         let last = |bytes: u64| self.request(file, file.bytes.saturating_sub(bytes)..file.bytes);
         let fetch = async {
@@ -98,11 +101,14 @@ impl Fetcher {
         self.footers.get_or_insert_async(&file, fetch).await
     }
 
+    /// Gets each extent from memory, else from the disk, else from deep storage.
     pub async fn extents(&self, file: FileRef, wanted: &[Extent]) -> Result<Fetched, FetchError> {
         let (mut fetched, mut missing) = (Fetched::new(), Vec::new());
         for &extent in wanted {
             match self.extents.get(&(file, extent)) {
-                Some(bytes) => _ = fetched.insert(extent, bytes),
+                Some(bytes) => {
+                    fetched.insert(extent, bytes);
+                }
                 None => missing.push(extent),
             }
         }
@@ -139,7 +145,7 @@ impl Fetcher {
     }
 }
 
-/// Extents that are fetched together. Only a run of one extent is longer than [`REQUEST_BYTES`].
+/// Extents that are fetched together. Only a range with a single extent is longer than [`REQUEST_BYTES`].
 #[derive(Debug)]
 pub struct CoalescedRange {
     pub range: Range<u64>,
@@ -152,7 +158,7 @@ impl CoalescedRange {
         if let [only] = self.extents[..] {
             return only.verify(&bytes).map(|()| vec![bytes]);
         }
-        // Copies, so that a cached extent does not keep its whole run in memory.
+        // Each extent is copied, so that caching it does not keep the whole range in memory.
         let copy = |extent: &Extent| {
             let start = (extent.at - self.range.start) as usize;
             let piece = bytes.get(start..start + extent.bytes as usize).unwrap_or_default();
@@ -162,6 +168,7 @@ impl CoalescedRange {
     }
 }
 
+/// Groups extents that lie close together into ranges, each of which is read at once.
 pub fn coalesce(mut extents: Vec<Extent>) -> Vec<CoalescedRange> {
     extents.sort_unstable();
     let mut runs = Vec::<CoalescedRange>::new();

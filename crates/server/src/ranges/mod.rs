@@ -41,6 +41,7 @@ fn damaged(file: FileRef, error: baton_segment::Error) -> FetchError {
     FetchError::Damaged(format!("{}: {error}", file.id.path()))
 }
 
+/// Plans and reads the excerpts of segments that scans need.
 pub struct RangeReader {
     env: Arc<dyn Env>,
     fetcher: Fetcher,
@@ -53,7 +54,7 @@ impl RangeReader {
         Self { fetcher: Fetcher::new(env.clone(), deep, disk, cache), env, memory }
     }
 
-    /// `None` if no row of the piece can pass the scan's filter.
+    /// Finds the extents that a scan of the piece needs. `None` if no row of the piece can pass the scan's filter.
     pub async fn plan(&self, scan: &Arc<Scan>, piece: &SegmentPiece) -> Result<Option<ReadPlan>, FetchError> {
         let file = piece.file;
         let contents = self.fetcher.contents(file).await?;
@@ -93,7 +94,7 @@ impl RangeReader {
     }
 }
 
-/// Those that the scan reads, and those that say which rows belong to the piece.
+/// The columns that the scan reads, and those that say which rows belong to the piece.
 fn needed_columns<'a>(scan: &'a Scan, piece: &'a SegmentPiece) -> BTreeSet<&'a str> {
     let mut names = BTreeSet::from([TIME]);
     if piece.offsets.is_some() || piece.hidden.iter().any(|hidden| hidden.below.is_some()) {
