@@ -17,28 +17,31 @@ use baton_types::{
 
 /// What any scan costs the nodes, however little it reads.
 pub(crate) const PER_SCAN: f64 = 60_000.0;
-/// To test a row that pruning has left, and more for each condition.
+/// The cost of testing a row that pruning has left, and what each condition adds to that.
 const PER_TESTED_ROW: f64 = 0.25;
 const PER_CONDITION: f64 = 0.15;
-/// To read one column of a row: together with its neighbours, or alone, which misses the processor's caches.
+/// The cost of reading one column of a row: together with its neighbours, or alone, which misses the processor's
+/// caches.
 const PER_DENSE_VALUE: f64 = 0.5;
 const PER_SPARSE_VALUE: f64 = 12.0;
-/// To get a row from an index.
+/// The cost of getting a row from an index.
 const PER_INDEXED_ROW: f64 = 15.0;
-/// To add a selected row to one aggregate or key, or to a sketch or a set. They stand in until a family is measured.
+/// The cost of adding a selected row to one aggregate or key, or to a sketch or a set. These two are used until a
+/// family is measured.
 const PER_VALUE: f64 = 1.5;
 const PER_SKETCHED_VALUE: f64 = 10.0;
 /// No measurement is believed beyond this for each selected row.
 const MAX_PER_SELECTED_ROW: f64 = 300.0;
 /// Only scans that selected this many rows say anything of the cost of a row.
 const MIN_MEASURED_ROWS: u64 = 5_000;
-/// To merge a stored sketch: for each value that it holds, and at most.
+/// The cost of merging a stored sketch: for each value that it holds, and at most.
 const PER_SKETCH_ENTRY: f64 = 3.0;
 const MAX_PER_SKETCH: f64 = 2_000.0;
 /// Up to here a scan's cost counts in full. See [`penalty`].
 const SLOW_SCAN: f64 = 10e6;
 
-/// In bytes, where they cannot be measured: of a summary's row with its time and count, of each key, and of each aggregate.
+/// Where sizes cannot be measured, these are the bytes assumed of a summary's row with its time and count, of each key,
+/// and of each aggregate.
 const CELL_BYTES: f64 = 2.0;
 const KEY_BYTES: f64 = 1.5;
 const AGGREGATE_BYTES: f64 = 4.0;
@@ -90,7 +93,7 @@ pub(crate) fn nanos_per_selected_row(family: &[&LoggedScan]) -> f64 {
     if rows == 0.0 { listed } else { (nanos / rows).min(MAX_PER_SELECTED_ROW).max(listed) }
 }
 
-/// To read one column of `selected` rows, which lie among `tested` ones.
+/// The cost of reading one column of `selected` rows, which lie among `tested` ones.
 fn fetch(selected: f64, tested: f64) -> f64 {
     (selected * PER_SPARSE_VALUE).min(tested * PER_DENSE_VALUE)
 }
@@ -105,7 +108,10 @@ fn rows_after_pruning(demand: &Demand, key: &SortKey, rows: f64, bucket_rows: f6
     let (mut share, mut runs, mut least) = (1.0, 1.0, buckets * bucket_rows);
     for (column, variety) in key {
         match column.and_then(|column| demand.pick(column)) {
-            Some(pick) => (share, runs) = (share * pick.selectivity, runs * pick.values),
+            Some(pick) => {
+                share *= pick.selectivity;
+                runs *= pick.values;
+            }
             None => runs *= variety,
         }
         least = least.min(buckets * (share * bucket_rows + runs * BLOCK as f64));
@@ -113,6 +119,7 @@ fn rows_after_pruning(demand: &Demand, key: &SortKey, rows: f64, bucket_rows: f6
     least.min(share * rows + buckets * runs * BLOCK as f64)
 }
 
+/// The cost of a demand's rows in one era, from a source that is sorted by `key` and has `kept_share` of the rows.
 fn scan_era(demand: &Demand, era: &Era, key: &SortKey, kept_share: f64) -> f64 {
     let rows = demand.rows_in(era);
     if rows == 0.0 {
@@ -125,7 +132,7 @@ fn scan_era(demand: &Demand, era: &Era, key: &SortKey, kept_share: f64) -> f64 {
         + selected * demand.nanos_per_selected_row
 }
 
-/// Reading raw rows that are sorted by `key`.
+/// The cost of reading raw rows that are sorted by `key`.
 pub(crate) fn sorted(workload: &Workload, demand: &Demand, key: &SortKey) -> f64 {
     workload.eras.iter().map(|era| scan_era(demand, era, key, 1.0)).sum()
 }
@@ -137,7 +144,7 @@ pub(crate) struct Effect {
     pub share_left: f64,
 }
 
-/// `None` if the demand picks no values of the column.
+/// The effect of an index on `column`. `None` if the demand picks no values of the column.
 pub(crate) fn indexed(workload: &Workload, demand: &Demand, column: usize) -> Option<Effect> {
     let rows: f64 = workload.eras.iter().map(|era| demand.rows_in(era)).sum();
     let listed = rows * demand.pick(column)?.selectivity;
@@ -146,7 +153,7 @@ pub(crate) fn indexed(workload: &Workload, demand: &Demand, column: usize) -> Op
     Some(Effect { nanos: nanos + rows * demand.selectivity * per_selected, share_left: 0.0 })
 }
 
-/// Reading a second copy that has `kept_share` of the rows.
+/// The effect of a second copy that has `kept_share` of the rows.
 pub(crate) fn copied(workload: &Workload, demand: &Demand, key: &SortKey, kept_share: f64) -> Effect {
     let (mut nanos, mut all_rows, mut rows_left) = (0.0, 0.0, 0.0);
     for era in workload.eras {
@@ -164,6 +171,7 @@ pub(crate) fn copied(workload: &Workload, demand: &Demand, key: &SortKey, kept_s
 #[derive(Clone, Copy)]
 struct KeptLevel {
     length: Millis,
+    /// A *cell* is one row of a summary. This is how many of those the level has for each raw row.
     cells_per_row: f64,
 }
 
@@ -171,7 +179,7 @@ struct KeptLevel {
 pub(crate) struct Levels {
     /// For each era, coarsest first.
     by_era: Vec<Vec<KeptLevel>>,
-    /// Of the summary's filter.
+    /// The share of the rows that pass the summary's filter.
     selectivity: f64,
 }
 
@@ -205,6 +213,7 @@ impl Levels {
         self.selectivity / level.cells_per_row.max(1e-12)
     }
 
+    /// The estimated size of all levels in all eras.
     pub fn bytes(&self, summary: &Summary, eras: &[Era], statistics: &Statistics) -> f64 {
         if self.by_era.iter().all(Vec::is_empty) {
             return 0.0;
@@ -223,7 +232,8 @@ impl Levels {
         eras.iter().zip(&self.by_era).map(|(era, levels)| era.rows() * levels.iter().map(per_row).sum::<f64>()).sum()
     }
 
-    /// Reading whole buckets from the summary, which must answer the demand. The window's ragged edges are left.
+    /// The effect of reading whole buckets from the summary, which must answer the demand. The window's ragged edges
+    /// are left.
     pub fn effect(&self, workload: &Workload, demand: &Demand, leading_key: Option<usize>) -> Effect {
         // A busy value has less than its share of a summary's rows, and a rare one more.
         let pick = leading_key.and_then(|column| Some((demand.pick(column)?, workload.columns[column].values)));
@@ -232,7 +242,8 @@ impl Levels {
             (share * pick.values / values.groups().sqrt()).sqrt().min(1.0)
         });
         let (values, sketches) = outputs(&demand.entry.scan);
-        let (coarsest, mut nanos, mut all_rows, mut rows_left) = (coarsest_usable(&demand.entry.scan), 0.0, 0.0, 0.0);
+        let coarsest = coarsest_usable(&demand.entry.scan);
+        let (mut nanos, mut all_rows, mut rows_left) = (0.0, 0.0, 0.0);
         for (era, levels) in workload.eras.iter().zip(&self.by_era) {
             for window in demand.intervals.iter().filter(|window| window.overlaps(era.interval)) {
                 let (rows, mut covered) = (era.rows_in(*window), 0.0);

@@ -41,7 +41,9 @@ const REPLACEMENT_SETTLING_TIMES: Millis = 5;
 const MAX_REPLACEMENT_DOUBLINGS: u8 = 8;
 /// A family counts only once the log has so many of its scans.
 const MIN_ENTRIES: usize = 5;
+/// A choice that turned out not to be worthwhile is not tried again for this long.
 const REJECTION_EXPIRY: Millis = DAY;
+/// The catalog remembers at most this many such choices for a table.
 const MAX_REJECTIONS: usize = 64;
 /// What it costs to add an event to one summary, and to rewrite a row in another layout, in nanoseconds.
 const MAINTENANCE_NANOS_PER_EVENT: f64 = 100.0;
@@ -49,11 +51,12 @@ const REWRITE_NANOS_PER_ROW: f64 = 1_500.0;
 /// Old files get a new layout where that saves its cost within this time.
 const REWRITE_PAYBACK: Millis = 7 * DAY;
 
+/// The budgets and thresholds that the operator has set for tuning.
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
     /// What summaries, copies and indexes may take together, declared ones included, as a share of the raw bytes.
     pub bytes_share: f64,
-    /// Likewise for samples.
+    /// What samples may take together, as a share of the raw bytes.
     pub sample_bytes_share: f64,
     /// The share of the servers' cores that keeping summaries up with the stream may take.
     pub cpu_share: f64,
@@ -73,7 +76,7 @@ impl Policy {
         if self.is_eager() { 0.0 } else { gain }
     }
 
-    /// Whether these scans are more than a passing fashion.
+    /// Whether these scans are numerous enough, and span enough time, to build something for them.
     pub(crate) fn is_lasting<'a>(&self, entries: impl Iterator<Item = &'a LoggedScan>) -> bool {
         let times: Vec<_> = entries.map(|entry| entry.at).collect();
         let span = Option::zip(times.iter().max(), times.iter().min()).map_or(0, |(last, first)| last - first);
@@ -81,13 +84,14 @@ impl Policy {
     }
 }
 
+/// All that a decision depends on, apart from the [`Statistics`].
 pub struct Inputs<'a> {
     pub table: &'a Table,
-    /// The table's entries.
+    /// The table's entries in the query log.
     pub log: &'a [LoggedScan],
     pub now: Millis,
     pub policy: Policy,
-    /// Of all servers, divided among the tables that have streams.
+    /// This table's share of the servers' cores, which are divided among the tables that have streams.
     pub cores: f64,
     /// Since when all of the current choices are known to have been built.
     pub built_at: Option<Millis>,
@@ -98,7 +102,8 @@ pub struct Inputs<'a> {
 /// What the table's choices should be. They equal the current ones if nothing is to change.
 /// It fails with the measurements that it needs; add them to `statistics` and call it again.
 pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<MeasurementRequest>> {
-    let (table, eras) = (inputs.table, density::eras(inputs.table, inputs.now));
+    let table = inputs.table;
+    let eras = density::eras(table, inputs.now);
     if eras.is_empty() || table.stored_rows() < inputs.policy.min_rows && !inputs.is_advice {
         return Ok(Choices::clone(&table.physical.choices));
     }
@@ -109,13 +114,14 @@ pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<M
     Ok(choices)
 }
 
-/// Everything but the samples.
+/// Chooses everything but the samples.
 fn decide_for_exact_scans(
     inputs: &Inputs,
     eras: &[Era],
     statistics: &Statistics,
 ) -> Result<Choices, Vec<MeasurementRequest>> {
-    let (table, workload) = (inputs.table, Workload::new(inputs.log, eras, statistics, inputs.now));
+    let table = inputs.table;
+    let workload = Workload::new(inputs.log, eras, statistics, inputs.now);
     statistics.require_complete()?;
     let pricing = Pricing { inputs, workload: &workload, statistics };
     let existing = pricing.existing();
@@ -149,6 +155,7 @@ struct Proposal<'a> {
     design: Design<'a>,
 }
 
+/// The working state of one decision.
 struct Round<'a> {
     inputs: &'a Inputs<'a>,
     workload: &'a Workload<'a>,
@@ -206,7 +213,8 @@ impl<'a> Round<'a> {
             .is_none_or(|(at, doublings)| !self.is_within(at, REPLACEMENT_SETTLING_TIMES << doublings))
     }
 
-    /// One at a time, since two choices that serve the same scans each look useless beside the other.
+    /// Drops the choices that are unused or not worthwhile. They are judged one at a time, since two that serve the
+    /// same scans each look useless beside the other.
     fn drop_useless_choices(&mut self) {
         for option in self.kept.clone().into_iter().filter(|option| option.origin != OptionOrigin::Declared) {
             let id = option.structure.id();
@@ -241,6 +249,7 @@ impl<'a> Round<'a> {
         self.inputs.is_advice || policy.is_lasting(entries.iter().copied()) && (is_current || policy.is_eager())
     }
 
+    /// Whether a candidate is new, has not been rejected lately, and serves traffic that has lasted.
     fn may_add(&self, option: &DesignOption, current: &Design) -> bool {
         let id = option.structure.id();
         let is_known = self.notes.note(&id).is_some() || self.kept.iter().any(|it| it.structure == option.structure);
@@ -253,6 +262,7 @@ impl<'a> Round<'a> {
         !is_known && is_lasting && self.notes.rejected.iter().all(|it| it.id != id)
     }
 
+    /// The best design with this sort key that fits the budget. Earlier choices may be displaced only if `may_replace`.
     fn fill<'o>(&self, key: &[String], candidates: &'o [DesignOption], may_replace: bool) -> Design<'o>
     where
         'a: 'o,
@@ -276,7 +286,8 @@ impl<'a> Round<'a> {
     where
         'a: 'o,
     {
-        let (Self { workload, .. }, spec) = (self, &self.inputs.table.spec);
+        let Self { workload, .. } = self;
+        let spec = &self.inputs.table.spec;
         let proposal = |key: Vec<String>| Proposal { design: self.fill(&key, candidates, self.may_replace()), key };
         let unchanged = proposal(self.current_key().to_vec());
         let has_key = !self.current_key().is_empty();
@@ -310,6 +321,7 @@ impl<'a> Round<'a> {
         finalists.min_by(|a, b| a.0.total_cmp(&b.0)).expect("the best is among them").1
     }
 
+    /// Turns a proposal into the table's new choices, with a note that explains each change.
     fn adopt(&mut self, Proposal { key, design }: &Proposal, current: &Design) -> Choices {
         let (now, old_key) = (self.inputs.now, self.current_key());
         let is_dropped = |old: &&DesignOption| design.options.iter().all(|it| it.structure != old.structure);
@@ -356,6 +368,7 @@ impl<'a> Round<'a> {
         self.choices(key, &all, rewrite)
     }
 
+    /// The sentence that `sys.tuning` and `EXPLAIN` show for a choice with these gains.
     fn reason(&self, gains: impl Iterator<Item = Gain>) -> String {
         let weight = |demand: usize| self.workload.demands[demand].weight;
         let (mut share, mut before, mut after) = (0.0, 0.0, 0.0);
@@ -373,7 +386,8 @@ impl<'a> Round<'a> {
         )
     }
 
-    /// The time from the newest rows back to the oldest whose rewriting would pay, if the traffic goes on as it was logged.
+    /// The time from the newest rows back to the oldest whose rewriting would be worthwhile, if the traffic goes on as
+    /// it was logged.
     fn worth_rewriting(&self, gains: &[Gain]) -> Intervals {
         let Workload { demands, eras, .. } = self.workload;
         let logged = self.inputs.log.iter().map(|entry| entry.age(self.inputs.now)).max().unwrap_or(0).max(MINUTE);
@@ -398,7 +412,8 @@ impl<'a> Round<'a> {
             .map_or_else(Intervals::default, |(from, _)| Interval::new(*from, Interval::ALL.to).into())
     }
 
-    /// Keeps the order of the current choices, so that the result equals them if nothing has changed.
+    /// The choices for a design. It keeps the order of the current choices, so that the result equals them if nothing
+    /// has changed.
     fn choices(&self, key: &[String], options: &[&DesignOption], rewrite: Intervals) -> Choices {
         let Table { spec, physical, .. } = self.inputs.table;
         let mut choices = Choices { rewrite, ..Choices::clone(&physical.choices) };

@@ -15,7 +15,7 @@ const ERA_AGES: [Millis; 6] = [LIVE, 15 * MINUTE, HOUR, 6 * HOUR, DAY, 7 * DAY];
 /// Neighbouring eras count as one if their densities are within this factor.
 const ALIKE_DENSITY_FACTOR: f64 = 1.5;
 
-/// A stretch of time in which rows are taken to be evenly spread.
+/// An interval in which rows are taken to be evenly spread.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Era {
     pub interval: Interval,
@@ -45,7 +45,7 @@ pub fn raw_files(table: &Table) -> impl Iterator<Item = &SegmentMeta> {
     table.timeline.iter().map(|segment| &segment.file).chain(tails).filter(|file| file.rows() > 0)
 }
 
-/// Newest first.
+/// Divides the table's time into eras, newest first.
 pub fn eras(table: &Table, now: Millis) -> Vec<Era> {
     let edges = ERA_AGES.map(|age| now - age);
     let (ends, starts) = ([Interval::ALL.to].into_iter().chain(edges), edges.into_iter().chain([Interval::ALL.from]));
@@ -95,7 +95,7 @@ fn occupied<'a>(files: impl Iterator<Item = &'a SegmentMeta>, bounds: Interval) 
     Some((Interval::new(from, first_of_bulk(&pieces)?.to.max(from + 1)), rows))
 }
 
-/// A stretch of time with about `rows` rows that is typical of the table: it lies in the table's largest file.
+/// An interval with about `rows` rows that is typical of the table: it lies in the table's largest file.
 pub fn sample_window(table: &Table, rows: u64) -> Option<Interval> {
     let largest = raw_files(table).max_by_key(|file| (file.rows(), file.spans.hull()))?;
     let span = largest.spans.iter().max_by_key(|span| span.length())?;

@@ -32,10 +32,11 @@ pub struct MeasuredCost {
     /// The rows that were looked at, after pruning.
     pub raw_rows: u64,
     pub summary_rows: u64,
-    /// Of both, those that passed the filter.
+    /// The raw and summary rows that passed the filter.
     pub selected_rows: u64,
 }
 
+/// One entry of the query log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LoggedScan {
     pub at: Millis,
@@ -44,7 +45,7 @@ pub struct LoggedScan {
     pub user: u64,
     pub scan: Arc<Scan>,
     pub window: Intervals,
-    /// The stretches of the window that the cache did not supply. Each was planned on its own.
+    /// The intervals of the window that the cache did not supply. Each was planned on its own.
     pub read: Vec<Interval>,
     pub cache: CacheUse,
     /// The summaries and second copies that it read.

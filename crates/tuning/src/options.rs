@@ -24,9 +24,10 @@ const MEASURED_COVERAGE: f64 = 0.3;
 /// third of that, but such estimates are two to four times too high. A larger hour stays in many leaves, which repeat each
 /// other's cells and can be nearly as large as the raw rows.
 const MAX_ROLLED_UP_CELLS_AN_HOUR: f64 = 32e6;
-/// For each row, if it cannot be measured.
+/// The bytes that an index is assumed to take for each row, if it cannot be measured.
 const INDEX_BYTES: f64 = 1.5;
 
+/// Something that can be built for a table. A second copy is a kind of [`Summary`].
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Structure {
     Index(String),
@@ -54,6 +55,7 @@ impl Structure {
     }
 }
 
+/// Whether the table has an option already, and why.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum OptionOrigin {
     Declared,
@@ -63,14 +65,16 @@ pub(crate) enum OptionOrigin {
     New,
 }
 
+/// A structure, with its size and its benefits.
 pub(crate) struct DesignOption {
     pub structure: Structure,
     pub origin: OptionOrigin,
     pub bytes: f64,
-    /// For the demands that it can serve, by their positions.
+    /// Its effect on each demand that it can serve, with that demand's position in the workload.
     pub effects: Vec<(usize, Effect)>,
 }
 
+/// Turns structures into options, by applying the cost model to the workload.
 pub(crate) struct Pricing<'a> {
     pub inputs: &'a Inputs<'a>,
     pub workload: &'a Workload<'a>,
@@ -156,7 +160,7 @@ impl Pricing<'_> {
         Some(Levels::new(self.statistics.groups(&summary.filter, summary.keys())?, self.workload.eras))
     }
 
-    /// `None` if it has not been measured, or cannot be.
+    /// Prices a summary or a second copy. `None` if it has not been measured, or cannot be.
     fn summary(&self, summary: &Arc<Summary>) -> Option<DesignOption> {
         let workload = self.workload;
         // Nothing can be said of the size of one whose filter passes no row of the sample.

@@ -19,13 +19,13 @@ pub(crate) const MAX_IDLE: Millis = 4 * DAY;
 const MIN_EVIDENCE: usize = 40;
 /// Only scans that a choice should make at least this much cheaper can show that it does not.
 const EXPECTED_COST_SHARE: f64 = 0.5;
-/// A choice does not pay if those scans still take this share of the time that they would take without it.
+/// A choice is not worthwhile if those scans still take this share of the time that they would take without it.
 const USELESS_COST_SHARE: f64 = 0.9;
 
 pub(crate) enum Verdict {
     Keep,
     Unused,
-    /// With the reason, for people.
+    /// The choice is used, but saves too little. The text is the reason that `sys.tuning` shows.
     NotWorthwhile(String),
 }
 
@@ -61,17 +61,19 @@ fn was_built_in_vain(table: &Table, id: SummaryId) -> bool {
     tried as f64 > NEARLY_ALL * table.timeline.rows() as f64 && !is_kept()
 }
 
+/// Whether the expected gain is large enough for a measurement to confirm or refute it.
 fn is_informative(gain: &Gain) -> bool {
     gain.after + PER_SCAN <= EXPECTED_COST_SHARE * (gain.before + PER_SCAN)
 }
 
-/// For [`ChoiceNote::measured_percent`]. `current` is the design that the logged scans ran on.
+/// The measured CPU time of the scans that `option` would serve, as a percentage of what the model says. It goes into
+/// [`ChoiceNote::measured_percent`]. `current` is the design that the logged scans ran on.
 pub(crate) fn measured_percent(option: &DesignOption, current: &Design, workload: &Workload) -> u32 {
     let evidence = Evidence::of(current.gains(option).filter(is_informative), workload);
     if evidence.entries == 0 { 100 } else { (100.0 * evidence.measured / evidence.modelled) as u32 }
 }
 
-/// `others` is the table's design without `option`.
+/// Decides whether to keep an earlier choice. `others` is the table's design without `option`.
 pub(crate) fn review(
     option: &DesignOption,
     note: &ChoiceNote,

@@ -69,7 +69,7 @@ impl<'a> Design<'a> {
         self.options.push(option);
     }
 
-    /// For each demand, in nanoseconds.
+    /// The cost of each demand, in nanoseconds.
     pub fn costs(&self) -> Vec<f64> {
         self.sources.iter().map(Sources::cost).collect()
     }
@@ -156,6 +156,7 @@ pub(crate) struct Gain {
     pub after: f64,
 }
 
+/// What a design may spend: bytes of storage, and a number of summaries to maintain.
 pub(crate) struct DesignBudget {
     pub bytes: f64,
     pub summaries: usize,

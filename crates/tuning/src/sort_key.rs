@@ -41,6 +41,7 @@ pub(crate) fn handicap(key: &[String], workload: &Workload) -> f64 {
     1.0 + LATER_COLUMN_HANDICAP * only_later / all
 }
 
+/// Translates a key's column names into the cost model's [`SortKey`](crate::cost::SortKey).
 pub(crate) fn modelled(key: &[String], workload: &Workload) -> Vec<(Option<usize>, f64)> {
     let column = |name: &String| {
         let position = workload.position(name);

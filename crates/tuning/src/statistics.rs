@@ -22,6 +22,7 @@ pub enum MeasurementRequest {
     CellSize(Summary),
 }
 
+/// The result of a [`MeasurementRequest`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Measurement {
     Groups(GroupSizes),
@@ -111,7 +112,7 @@ impl Magnitudes {
         Self { shares: counts.into_iter().map(|(log2, count)| (f64::from(log2).exp2(), count / rows)).collect() }
     }
 
-    /// Of a function of the magnitude, over all rows.
+    /// The mean of a function of the magnitude, over all rows.
     pub(crate) fn mean(&self, of: impl Fn(f64) -> f64) -> f64 {
         let zeros = 1.0 - self.shares.iter().map(|(_, share)| share).sum::<f64>();
         zeros * of(0.0) + self.shares.iter().map(|(magnitude, share)| share * of(*magnitude)).sum::<f64>()
@@ -123,7 +124,7 @@ impl Magnitudes {
     }
 }
 
-/// Looking up a measurement that has not been taken notes it as missing.
+/// The measurements of one table. Looking up a measurement that has not been taken notes it as missing.
 #[derive(Debug, Default)]
 pub struct Statistics {
     taken: HashMap<MeasurementRequest, Measurement, FixedState>,

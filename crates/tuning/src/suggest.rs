@@ -5,7 +5,8 @@ use baton_catalog::Table;
 use baton_scan::summary::answers;
 use baton_types::{DeclaredSummary, sample::Sampling, scan::Scan};
 
-/// Lines for people. Call it for a scan that reads many raw rows. There are none for the scan of a sample.
+/// The advice that `EXPLAIN` shows, a line at a time. Call it for a scan that reads many raw rows. There is none for
+/// the scan of a sample.
 pub fn suggestions(scan: &Scan, table: &Table) -> Vec<String> {
     if Sampling::of(&scan.filter).is_some() {
         return Vec::new();

@@ -43,6 +43,8 @@ pub(crate) struct Pick {
     pub selectivity: f64,
 }
 
+/// One logged scan in the terms of the cost model. A scan that used the cache gives two demands: one for what it read,
+/// and a lighter one for its whole window.
 pub(crate) struct Demand<'a> {
     pub entry: &'a LoggedScan,
     /// Its position in [`Workload::families`].
@@ -52,7 +54,7 @@ pub(crate) struct Demand<'a> {
     pub was_read: bool,
     pub intervals: &'a [Interval],
     pub picks: Vec<Pick>,
-    /// Of the whole filter.
+    /// The share of the rows that pass the whole filter.
     pub selectivity: f64,
     pub conditions: f64,
     /// The columns that only its output reads.
@@ -70,6 +72,7 @@ impl Demand<'_> {
     }
 }
 
+/// All the demands on one table, with the statistics that the cost model needs for them.
 pub(crate) struct Workload<'a> {
     pub demands: Vec<Demand<'a>>,
     /// Scans that differ only in their literals and time buckets, such as one panel of a dashboard for all tenants.
@@ -219,7 +222,7 @@ fn selectivities(filter: &Filter, columns: &[FilterColumn], measured: &[(&Filter
 }
 
 impl FilterColumn<'_> {
-    /// `values` are sorted.
+    /// The share of the rows that have one of `values`, which must be sorted.
     fn selectivity(&self, values: &[Value]) -> f64 {
         let listed = self.frequent.iter().filter(|(value, _)| values.binary_search(value).is_ok());
         let (count, share) = listed.fold((0, 0.0), |(count, sum), (_, share)| (count + 1, sum + share));

@@ -35,7 +35,7 @@ const MAX_PAUSE_DOUBLINGS: u8 = 9;
 /// The entries of a log that read a sample, each without the condition that keeps to the sample, and the other entries.
 pub(crate) struct SplitLog {
     pub sampled: Vec<LoggedScan>,
-    /// For each of `sampled`.
+    /// The sampling method of each entry in `sampled`.
     pub methods: Vec<Method>,
     pub exact: Vec<LoggedScan>,
 }
@@ -66,7 +66,7 @@ impl SplitLog {
 /// What some of the estimates ask of one column.
 struct Use<'a> {
     column: &'a Column,
-    /// Of all estimates.
+    /// Their share of all estimates.
     share: f64,
     last: Millis,
     /// Whether they are enough, and have gone on for long enough, to build something for them.
@@ -85,7 +85,7 @@ struct Round<'a> {
     statistics: &'a Statistics,
     /// What tuning has chosen before, and then what it chooses now.
     chosen: Ladder,
-    /// For what is new in `chosen`.
+    /// The reason for each choice that is new in `chosen`.
     reasons: Vec<(ChoiceId, String)>,
 }
 
@@ -122,7 +122,7 @@ impl<'a> Round<'a> {
         &self.inputs.table.spec.samples
     }
 
-    /// The most used first.
+    /// How the estimates use each of the columns that `columns_of` gives, the most used column first.
     fn uses<'s, 'c>(&'s self, columns_of: impl Fn(&'s Demand<'a>) -> Vec<&'c Column>) -> Vec<Use<'c>> {
         let demands = &self.workload.demands;
         let all: f64 = demands.iter().map(|demand| demand.weight).sum();
@@ -169,6 +169,7 @@ impl<'a> Round<'a> {
         self.bytes(&[]) * self.bytes_share_of_an_order() <= self.inputs.policy.sample_bytes_share
     }
 
+    /// Chooses the columns whose large values make a row likelier to be sampled, for estimates of their sums.
     fn choose_weights(&mut self) {
         // The samples of rolled-up rows, and loaded ones, cannot be drawn again, and would be of no use with other weights.
         let table = self.inputs.table;
@@ -199,12 +200,15 @@ impl<'a> Round<'a> {
         }
     }
 
+    /// Chooses the columns that are sampled by value, for estimates of their distinct counts.
     fn choose_distinct(&mut self, log: &SplitLog) {
         let uses = self.uses(|demand| Vec::from_iter(log.sampled_values(demand.entry)));
         let mut staying = self.chosen.distinct.clone();
         staying.retain(|name| !self.is_idle(&ChoiceId::SampleValues(name.clone()), name, &uses));
         self.chosen.distinct = staying;
-        while !self.fits() && self.chosen.distinct.pop().is_some() {}
+        while !self.fits() && !self.chosen.distinct.is_empty() {
+            self.chosen.distinct.pop();
+        }
         for asked in uses.iter().filter(|it| it.is_due) {
             let (name, all) = (&asked.column.name, self.declared().extended_by(&self.chosen).distinct);
             if all.contains(name) || all.len() == Ladder::MAX_ENTRIES {

@@ -53,7 +53,7 @@ impl Round<'_> {
         (logarithms / demands.iter().map(|it| it.weight).sum::<f64>().max(f64::MIN_POSITIVE)).exp()
     }
 
-    /// In units of a first order without indexes.
+    /// The size of the samples in the declared and the `chosen` orders, in units of a first order without indexes.
     pub(super) fn bytes(&self, chosen: &[Layout]) -> f64 {
         bytes_in_orders(&[&self.declared().orders, chosen].concat()).max(1.0)
     }
@@ -91,7 +91,9 @@ impl Round<'_> {
         let mut orders = self.chosen.orders.clone();
         orders.iter_mut().for_each(|order| order.indexes.retain(is_needed));
         orders.retain(|order| order.seekable_columns().any(is_needed));
-        while !self.has_room(&orders, room) && orders.pop().is_some() {}
+        while !self.has_room(&orders, room) && !orders.is_empty() {
+            orders.pop();
+        }
         orders
     }
 

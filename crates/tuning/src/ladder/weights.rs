@@ -23,7 +23,8 @@ pub(super) fn summed_columns(scan: &Scan) -> Vec<&Column> {
             _ => {}
         }
     }
-    let (Output::Groups { aggregates, .. }, mut columns) = (&scan.output, Vec::new()) else { return Vec::new() };
+    let Output::Groups { aggregates, .. } = &scan.output else { return Vec::new() };
+    let mut columns = Vec::new();
     for aggregate in aggregates {
         if let Function::Sum(value) | Function::Avg(value) = &aggregate.function {
             collect(value, &mut columns);
@@ -68,7 +69,7 @@ pub(super) fn better_scale(magnitudes: &Magnitudes, current: Option<f64>) -> Opt
     current.is_none_or(|current| price(current) > INCUMBENT_ADVANTAGE * price(best)).then_some(best)
 }
 
-/// For people.
+/// The sentence that `sys.tuning` shows for a weight.
 pub(super) fn describe(magnitudes: &Magnitudes, scale: f64) -> String {
     format!(
         "With this weight its sums should have {:.0}% of the error that they have without, and the samples {:.0}% more rows",
