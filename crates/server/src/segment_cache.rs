@@ -86,8 +86,8 @@ pub struct SegmentCache {
     /// The memory of the originals that are being checked, restored or fetched as extra copies. It is apart so that handoffs do not wait for it.
     originals: Budget,
     checks: Arc<Semaphore>,
-    /// The latest that each file has had since this start, so that a release which it has overtaken does not undo it.
-    /// Written under the file's lock, and forgotten with the file.
+    /// The latest hold of each file since this start, so that an older release which arrives late does not undo it. An
+    /// entry is written under the file's lock, and forgotten with the file.
     holds: Mutex<BTreeMap<FileId, CommandOrder>>,
     /// The inputs of the running jobs. An entry is dead once its job has dropped the other end.
     job_inputs: Mutex<Vec<Weak<BTreeSet<FileId>>>>,

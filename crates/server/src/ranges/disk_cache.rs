@@ -1,8 +1,8 @@
 //! Keeps fetched extents on the server's disk, behind the cache in memory.
 //!
-//! The extents of one fetch are written as one *bundle*, and the oldest cache files make room for new ones. Only memory
-//! says what a bundle holds, so a restart empties the cache. What is read back is checked like any other extent, and
-//! whatever goes wrong here only means that deep storage is asked.
+//! The extents of one fetch are written as one *cache file*, and the oldest cache files make room for new ones. Only an
+//! index in memory says what each holds, so a restart empties the cache. What is read back is checked like any other
+//! extent, and whatever goes wrong here only means that deep storage is asked.
 
 use super::fetch::{CoalescedRange, coalesce};
 use baton_segment::{Extent, Fetched};
