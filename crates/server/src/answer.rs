@@ -181,7 +181,7 @@ impl Server {
                         bytes += source.segment().metadata_bytes();
                         open.push((asked, source));
                     }
-                    Err(why) => failed.push((asked, why)),
+                    Err(error) => failed.push((asked, error.to_string())),
                 }
             }
         }

@@ -31,7 +31,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ranges::{CacheSizes, RangeReader};
 use recheck::Recheck;
-use segment_cache::SegmentCache;
+use segment_cache::{CopyError, SegmentCache};
 use source::ReadThroughCache;
 use std::{
     sync::{
@@ -204,10 +204,10 @@ impl Server {
 /// Runs `work` for every file, even if it fails for some, and then returns the first failure.
 async fn for_all<T, F>(files: Vec<T>, work: impl Fn(T) -> F) -> Result<(), CallError>
 where
-    F: Future<Output = Result<(), String>>,
+    F: Future<Output = Result<(), CopyError>>,
 {
     let outcomes: Vec<_> = stream::iter(files).map(work).buffer_unordered(FILES_AT_ONCE).collect().await;
-    outcomes.into_iter().collect::<Result<_, _>>().map_err(CallError::Failed)
+    outcomes.into_iter().collect::<Result<_, _>>().map_err(job::failed)
 }
 
 #[async_trait]

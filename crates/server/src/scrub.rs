@@ -38,7 +38,7 @@ pub async fn run(env: Arc<dyn Env>, segment_cache: Arc<SegmentCache>, config: Co
             Round::Copies => segment_cache.repair_copy(id).await,
             Round::Originals => segment_cache.repair(WantedFile::Named(id)).await,
         };
-        let Ok(bytes) = checked.inspect_err(|why| tracing::debug!(file = %id, why, "a file was not scrubbed")) else {
+        let Ok(bytes) = checked.inspect_err(|why| tracing::debug!(file = %id, %why, "a file was not scrubbed")) else {
             continue;
         };
         let now = Instant::now();

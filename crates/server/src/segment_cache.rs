@@ -47,6 +47,31 @@ const EXTRA_METADATA_SHARE: u64 = 4;
 const LOCKS: usize = 256;
 const SPILL_FOLDER: &str = "spilled";
 
+/// Why a file could not be opened, held, repaired or released. Brokers and coordinators show the text after the
+/// server's name.
+#[derive(Debug, thiserror::Error)]
+pub enum CopyError {
+    #[error("it does not hold {0}")]
+    NotHeld(FileId),
+    /// The copy was intact when it was read, but was no longer on the disk a moment later.
+    #[error("its copy has just gone")]
+    Vanished,
+    #[error("the server is stopping")]
+    Stopping,
+    /// The disk failed, or deep storage did while an original was being restored.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The copy's bytes are not the segment that was asked for.
+    #[error(transparent)]
+    Damaged(#[from] baton_segment::Error),
+    /// The original could not be fetched.
+    #[error("deep storage: {0}")]
+    Fetch(FetchError),
+    /// The copy or its original could not be read, so it is not known to be intact.
+    #[error(transparent)]
+    Unverified(FetchError),
+}
+
 /// A copy that is open.
 pub struct MappedSegment {
     pub id: FileId,
@@ -138,7 +163,7 @@ impl SegmentCache {
     }
 
     /// The same file, mapped from the disk instead of held in memory. It has no name, so it goes with its last user.
-    pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<MappedSegment, String> {
+    pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<MappedSegment, CopyError> {
         let this = self.clone();
         let bytes = segment.bytes().clone();
         let (done, outcome) = oneshot::channel();
@@ -148,9 +173,9 @@ impl SegmentCache {
             _ = this.on_disk(this.disk.delete(&path)).await;
             _ = done.send(mapped.map(|mapped| (mapped, path)));
         });
-        let (bytes, path) = outcome.await.map_err(|_| "the server is stopping")?.map_err(|error| error.to_string())?;
+        let (bytes, path) = outcome.await.map_err(|_| CopyError::Stopping)??;
         let fingerprint = self.disk.fingerprint(&path);
-        let segment = Segment::open(bytes, &file).map_err(|error| error.to_string())?;
+        let segment = Segment::open(bytes, &file)?;
         Ok(MappedSegment { id: file.id, segment, usage: Usage::default(), path, fingerprint })
     }
 
@@ -165,9 +190,9 @@ impl SegmentCache {
             let _memory = this.originals.reserve(file.bytes.max(this.originals.total() / EXTRA_FETCHES_AT_ONCE)).await;
             let mapped = match this.deep.fetch(WantedFile::Exactly(file)).await {
                 Ok(segment) => this.spill(file, &segment).await,
-                Err(error) => Err(error.to_string()),
+                Err(error) => Err(CopyError::Fetch(error)),
             };
-            let mapped = mapped.inspect_err(|why| tracing::debug!(file = %file.id, why, "cannot make an extra copy"));
+            let mapped = mapped.inspect_err(|why| tracing::debug!(file = %file.id, %why, "cannot make an extra copy"));
             counter!("baton_server_extra_copies_total").increment(mapped.is_ok().into());
             this.extra.lock().finish(file, mapped.ok());
             _ = done.send(());
@@ -228,15 +253,15 @@ impl SegmentCache {
     }
 
     /// Maps this server's copy of a file. A copy that cannot be opened is checked and fetched again in the background.
-    pub async fn open(self: &Arc<Self>, file: FileRef) -> Result<Arc<MappedSegment>, String> {
+    pub async fn open(self: &Arc<Self>, file: FileRef) -> Result<Arc<MappedSegment>, CopyError> {
         if !self.has(file.id) {
-            return Err(format!("it does not hold {}", file.id));
+            return Err(CopyError::NotHeld(file.id));
         }
         let path = file.id.path();
         let fingerprint = self.disk.fingerprint(&path);
         let segment = match self.on_disk(self.disk.get(&path)).await {
-            Ok(bytes) => Segment::open(bytes, &file).map_err(|error| error.to_string()),
-            Err(error) => Err(error.to_string()),
+            Ok(bytes) => Segment::open(bytes, &file).map_err(CopyError::Damaged),
+            Err(error) => Err(CopyError::Store(error)),
         };
         let segment = segment.inspect_err(|_| self.suspect(file))?;
         let mapped = Arc::new(MappedSegment { id: file.id, segment, usage: Usage::default(), path, fingerprint });
@@ -265,7 +290,7 @@ impl SegmentCache {
     }
 
     /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next.
-    pub async fn hold(self: &Arc<Self>, wanted: WantedFile, turn: CommandOrder) -> Result<(), String> {
+    pub async fn hold(self: &Arc<Self>, wanted: WantedFile, turn: CommandOrder) -> Result<(), CopyError> {
         let this = self.clone();
         let fetched = self.run_uncancellable(async move { this.install(wanted, Some(turn)).await }).await?;
         if fetched { Ok(()) } else { self.repair(wanted).await.map(drop) }
@@ -275,15 +300,15 @@ impl SegmentCache {
     /// done its part.
     async fn run_uncancellable<T: Send + 'static>(
         &self,
-        work: impl Future<Output = Result<T, String>> + Send + 'static,
-    ) -> Result<T, String> {
+        work: impl Future<Output = Result<T, CopyError>> + Send + 'static,
+    ) -> Result<T, CopyError> {
         let (done, outcome) = oneshot::channel();
         self.env.start(async move { _ = done.send(work.await) });
-        outcome.await.unwrap_or_else(|_| Err("the server is stopping".into()))
+        outcome.await.unwrap_or(Err(CopyError::Stopping))
     }
 
     /// Makes sure that the disk has a verified and synced copy. Returns whether the file had to be fetched.
-    async fn install(&self, wanted: WantedFile, hold: Option<CommandOrder>) -> Result<bool, String> {
+    async fn install(&self, wanted: WantedFile, hold: Option<CommandOrder>) -> Result<bool, CopyError> {
         let id = wanted.id();
         let files = self.files.wait().await;
         let _file_lock = self.lock(id).lock().await;
@@ -293,7 +318,7 @@ impl SegmentCache {
             self.in_doubt.lock().insert(id, wanted);
             let bytes = wanted.size().unwrap_or(u64::MAX);
             let _memory = self.fetches.reserve(bytes.max(self.fetches.total() / FETCHES_AT_ONCE)).await;
-            let segment = self.deep.fetch(wanted).await.map_err(|error| format!("deep storage: {error}"))?;
+            let segment = self.deep.fetch(wanted).await.map_err(CopyError::Fetch)?;
             // Writing a large file takes as long as it takes: the caller has the deadline.
             let written = match self.disk.create(&id.path(), segment.bytes().clone()).await {
                 Err(StoreError::Exists(_)) => {
@@ -303,7 +328,7 @@ impl SegmentCache {
                 }
                 written => written,
             };
-            written.map_err(|error| error.to_string()).inspect_err(|why| self.report_disk_failure(why))?;
+            written.inspect_err(|error| self.report_disk_failure(&error.to_string()))?;
         } else {
             // Its write may have failed, or its writer died, before the folder was synced. Creating it again syncs that.
             match self.disk.create(&id.path(), Bytes::new()).await {
@@ -311,7 +336,7 @@ impl SegmentCache {
                 other => {
                     self.forget(id);
                     self.in_doubt.lock().insert(id, wanted);
-                    return Err(other.err().map_or_else(|| "its copy has just gone".into(), |error| error.to_string()));
+                    return Err(other.err().map_or(CopyError::Vanished, CopyError::Store));
                 }
             }
         }
@@ -338,7 +363,7 @@ impl SegmentCache {
         id: FileId,
         in_use: Option<WantedFile>,
         turn: CommandOrder,
-    ) -> Result<(), String> {
+    ) -> Result<(), CopyError> {
         // A release that is still waiting here is cancelled with its caller. The coordinator then asks again.
         let check = if in_use.is_some() { Some(self.checks.clone().acquire_owned().await) } else { None };
         let this = self.clone();
@@ -353,7 +378,7 @@ impl SegmentCache {
                 match wanted.read(&*this.env, &*this.disk).await {
                     Ok(ours) => this.back_up(wanted, ours).await?,
                     Err(FetchError::Damaged(_)) => {}
-                    Err(FetchError::Unavailable(why)) => return Err(why),
+                    Err(error @ FetchError::Unavailable(_)) => return Err(CopyError::Unverified(error)),
                 }
             }
             {
@@ -372,13 +397,9 @@ impl SegmentCache {
         .await
     }
 
-    async fn delete(&self, id: FileId) -> Result<(), String> {
+    async fn delete(&self, id: FileId) -> Result<(), CopyError> {
         // This has no timeout: a deletion that was given up on could take a copy that has been acknowledged since.
-        self.disk
-            .delete(&id.path())
-            .await
-            .map_err(|error| error.to_string())
-            .inspect_err(|why| self.report_disk_failure(why))?;
+        self.disk.delete(&id.path()).await.inspect_err(|error| self.report_disk_failure(&error.to_string()))?;
         self.in_doubt.lock().remove(&id);
         self.holds.lock().remove(&id);
         Ok(())
@@ -407,11 +428,11 @@ impl SegmentCache {
     }
 
     /// Checks a file here and in deep storage, and repairs either copy from the other. Returns its size.
-    pub async fn repair(&self, wanted: WantedFile) -> Result<u64, String> {
+    pub async fn repair(&self, wanted: WantedFile) -> Result<u64, CopyError> {
         let id = wanted.id();
         let ours = wanted.read(&*self.env, &*self.disk).await;
         if !self.has(id) {
-            return Err(format!("it does not hold {id}"));
+            return Err(CopyError::NotHeld(id));
         }
         let size = ours.as_ref().map_or(0, |segment| segment.bytes().len() as u64);
         match ours {
@@ -422,7 +443,7 @@ impl SegmentCache {
     }
 
     /// Checks only this server's copy, and fetches it again if it is damaged. Returns its size.
-    pub async fn repair_copy(&self, id: FileId) -> Result<u64, String> {
+    pub async fn repair_copy(&self, id: FileId) -> Result<u64, CopyError> {
         match WantedFile::Named(id).read(&*self.env, &*self.disk).await {
             Ok(ours) => Ok(ours.bytes().len() as u64),
             Err(_) => self.repair(WantedFile::Named(id)).await,
@@ -437,17 +458,17 @@ impl SegmentCache {
 
     /// Checks the original, and restores it from our copy if it is damaged. `Ok` only if deep storage has a good copy
     /// afterwards.
-    async fn back_up(&self, wanted: WantedFile, ours: Segment) -> Result<(), String> {
+    async fn back_up(&self, wanted: WantedFile, ours: Segment) -> Result<(), CopyError> {
         let id = wanted.id();
         let _memory = self.originals.reserve(ours.decoded_bytes()).await;
         let theirs = self.deep.fetch(wanted).await;
         if !matches!(theirs, Err(FetchError::Damaged(_))) {
-            return theirs.map(drop).map_err(|error| error.to_string());
+            return theirs.map(drop).map_err(CopyError::Unverified);
         }
         // A file that was released meanwhile may be garbage, which is gone for good reason.
         if !self.has(id) && matches!(wanted, WantedFile::Named(_)) {
-            return Err(format!("it does not hold {id}"));
+            return Err(CopyError::NotHeld(id));
         }
-        self.deep.restore(id, &ours).await.map_err(|error| error.to_string())
+        self.deep.restore(id, &ours).await.map_err(CopyError::Store)
     }
 }

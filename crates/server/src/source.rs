@@ -1,6 +1,10 @@
 //! Where a file is read from: this server's disk or, read through, deep storage.
 
-use crate::{Server, ranges::cache_of, segment_cache::MappedSegment};
+use crate::{
+    Server,
+    ranges::cache_of,
+    segment_cache::{CopyError, MappedSegment},
+};
 use baton_catalog::SegmentPiece;
 use baton_holder::WantedFile;
 use baton_scan::Input;
@@ -104,7 +108,7 @@ impl ReadThroughCache {
 
 impl Server {
     /// Opens this server's copy or, failing that, the one in deep storage if it may `read_through`.
-    pub(crate) async fn open(&self, file: FileRef, read_through: bool) -> Result<OpenSegment, String> {
+    pub(crate) async fn open(&self, file: FileRef, read_through: bool) -> Result<OpenSegment, CopyError> {
         let own = match self.segment_cache.opened(&file) {
             Some(mapped) => Ok(mapped),
             None => self.segment_cache.open(file).await,
@@ -115,7 +119,7 @@ impl Server {
         // Concurrent scans of the same file share one fetch.
         let fetched =
             self.read_through_cache.cache.get_or_insert_async(&file, self.deep.fetch(WantedFile::Exactly(file))).await;
-        fetched.map(OpenSegment::DeepStore).map_err(|error| format!("deep storage: {error}"))
+        fetched.map(OpenSegment::DeepStore).map_err(CopyError::Fetch)
     }
 
     /// Whether nothing has written to the file since it was opened.
