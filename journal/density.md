@@ -66,7 +66,7 @@ visibility was back under 2 s within 20 s; that run had no analysts.
 ## Turnover: the burst on the minute
 
 2,000 queries arrive at one instant, half of them first openings. We guessed that refreshes waited behind first openings on the data nodes, and that
-moving every window's edge made it worse. The first remedy, letting openings through 16 at a time (`broker/src/openings.rs`), **changed nothing**.
+moving every window's edge made it worse. The first remedy, letting openings through 16 at a time (`broker/src/miss_throttle.rs`), **changed nothing**.
 A profile in steps of 25 ms showed why: the cores were half idle for the first 75 ms, and not one opening was answered for 100 to 160 ms.
 
 Linux doubles a process's table of open files as connections arrive, and in a process with threads each doubling waits for a grace period. That hit the broker
