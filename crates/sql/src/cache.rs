@@ -2,7 +2,7 @@
 
 use crate::{
     Parameter, Statement,
-    catalog::Origin,
+    catalog::SourceKind,
     parse::Mode,
     plan::{Planner, QueryPlan},
     shape::{self, Argument, Lift, Shape},
@@ -15,18 +15,18 @@ use std::sync::Arc;
 const EXPECTED_PLANS: usize = 4_096;
 
 /// A plan with its holes filled: for each of its sources the scan, if it is one.
-pub struct Bound {
+pub struct BoundPlan {
     pub plan: Arc<QueryPlan>,
     pub scans: Vec<Option<TableScan>>,
     /// What making it spent of the thread's budget, which is about the bytes that it holds beside those of the cache.
     pub steps: u64,
 }
 
-impl Bound {
+impl BoundPlan {
     fn new(plan: Arc<QueryPlan>, slots: &[Value]) -> Result<Self> {
         let before = work_budget::left();
         let scans = plan.sources.iter().map(|source| match &source.origin {
-            Origin::Scan(template) => template.bind(slots).map(Some),
+            SourceKind::Scan(template) => template.bind(slots).map(Some),
             _ => Ok(None),
         });
         let scans = scans.collect::<Result<_>>()?;
@@ -83,33 +83,38 @@ impl PlanCache {
     }
 
     /// Never plans.
-    pub fn cached(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Option<Bound> {
+    pub fn cached(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Option<BoundPlan> {
         self.bind_shape(statement, Lookup::CachedOnly, snapshot)
     }
 
-    pub fn cached_or_planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<Bound> {
+    pub fn cached_or_planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let bound = self.bind_shape(statement, Lookup::PlanIfMissing, snapshot);
-        bound.map_or_else(|| self.afresh(statement, true, snapshot), Ok)
+        bound.map_or_else(|| self.plan_uncached(statement, true, snapshot), Ok)
     }
 
     /// Does all that [`Self::cached_or_planned`] would do with an empty cache.
-    pub fn planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<Bound> {
+    pub fn planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let bound = self.bind_shape(statement, Lookup::AlwaysPlan, snapshot);
-        bound.map_or_else(|| self.afresh(statement, true, snapshot), Ok)
+        bound.map_or_else(|| self.plan_uncached(statement, true, snapshot), Ok)
     }
 
     /// Plans the client's own text, with every value in view.
-    pub fn afresh(&self, statement: &Statement, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Bound> {
+    pub fn plan_uncached(
+        &self,
+        statement: &Statement,
+        may_regroup: bool,
+        snapshot: &dyn Snapshot,
+    ) -> Result<BoundPlan> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
         let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, .. } = statement.options;
         let query = Shape { text: statement.sql.to_string(), parameters, zone, allows_estimate, row_limit };
         let before = work_budget::left();
-        let bound = Bound::new(Arc::new(self.planner.plan(&query, may_regroup, snapshot)?), &[])?;
-        Ok(Bound { steps: before - work_budget::left(), ..bound })
+        let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, may_regroup, snapshot)?), &[])?;
+        Ok(BoundPlan { steps: before - work_budget::left(), ..bound })
     }
 
     /// Whatever goes wrong here, planning the client's own text says it better.
-    fn bind_shape(&self, statement: &Statement, lookup: Lookup, snapshot: &dyn Snapshot) -> Option<Bound> {
+    fn bind_shape(&self, statement: &Statement, lookup: Lookup, snapshot: &dyn Snapshot) -> Option<BoundPlan> {
         let Statement { sql, parameters, options } = statement;
         if !options.plan_cache {
             return None;
@@ -133,7 +138,7 @@ impl PlanCache {
                 None => self.plan_and_keep(shape, snapshot)?,
             };
             if let Some(plan) = entry.plan {
-                return Bound::new(plan, &slots).ok();
+                return BoundPlan::new(plan, &slots).ok();
             }
         }
         None

@@ -26,12 +26,12 @@ pub const SYSTEM: &str = "sys";
 pub const INFORMATION: &str = "INFORMATION_SCHEMA";
 
 /// A leaf of a plan. It holds no rows, so that plans can be kept.
-pub struct Source {
-    pub origin: Origin,
+pub struct PlanSource {
+    pub origin: SourceKind,
     pub schema: SchemaRef,
 }
 
-pub enum Origin {
+pub enum SourceKind {
     /// Pushdown turns every one of these into a scan.
     Table(Arc<TableSpec>),
     Scan(Box<Template>),
@@ -39,19 +39,19 @@ pub enum Origin {
     Information(View),
 }
 
-impl Source {
+impl PlanSource {
     pub fn of(scan: &TableScan) -> Option<Arc<Self>> {
         (scan.source.clone() as Arc<dyn Any + Send + Sync>).downcast().ok()
     }
 }
 
-impl TableSource for Source {
+impl TableSource for PlanSource {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }
 }
 
-pub struct Names<'a> {
+pub struct NameResolver<'a> {
     pub library: &'a Library,
     pub options: &'a ConfigOptions,
     pub zone: Option<Tz>,
@@ -62,8 +62,8 @@ pub struct Names<'a> {
     pub used: RefCell<Vec<Arc<TableSpec>>>,
 }
 
-impl Names<'_> {
-    fn find(&self, name: &TableReference) -> Option<Source> {
+impl NameResolver<'_> {
+    fn find(&self, name: &TableReference) -> Option<PlanSource> {
         let snapshot = self.snapshot.filter(|_| name.catalog().is_none_or(|catalog| catalog == TABLES))?;
         match name.schema().unwrap_or(TABLES) {
             TABLES => {
@@ -72,24 +72,24 @@ impl Names<'_> {
                 if self.shows_draws {
                     Arc::make_mut(&mut table).columns.push(draw_column());
                 }
-                Some(Source { schema: planned_schema(&table.arrow_schema()), origin: Origin::Table(table) })
+                Some(PlanSource { schema: planned_schema(&table.arrow_schema()), origin: SourceKind::Table(table) })
             }
             SYSTEM => {
                 let (name, schema) = snapshot.system_tables().into_iter().find(|(it, _)| *it == name.table())?;
-                Some(Source { schema: planned_schema(&schema), origin: Origin::System(name) })
+                Some(PlanSource { schema: planned_schema(&schema), origin: SourceKind::System(name) })
             }
             schema if schema.eq_ignore_ascii_case(INFORMATION) => {
                 let view = View::ALL.into_iter().find(|view| view.name().eq_ignore_ascii_case(name.table()))?;
                 // PostgreSQL's clients write it all in lower case.
                 let spell = if schema == INFORMATION { str::to_uppercase } else { str::to_lowercase };
-                Some(Source { schema: view.schema(spell), origin: Origin::Information(view) })
+                Some(PlanSource { schema: view.schema(spell), origin: SourceKind::Information(view) })
             }
             _ => None,
         }
     }
 }
 
-impl ContextProvider for Names<'_> {
+impl ContextProvider for NameResolver<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         let missing = || invalid(format!("there is no table {name}; INFORMATION_SCHEMA.TABLES lists them"));
         Ok(Arc::new(self.find(&name).ok_or_else(missing)?))

@@ -10,8 +10,8 @@
 
 use crate::{
     Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
-    cache::{Bound, PlanCache},
-    catalog::{Origin, Source},
+    cache::{BoundPlan, PlanCache},
+    catalog::{PlanSource, SourceKind},
     error,
     estimate::{self, Decision, Reading},
     execute::{self, Input},
@@ -73,9 +73,9 @@ impl Fetched {
 }
 
 enum Prepared {
-    Here(Bound),
+    InBroker(BoundPlan),
     /// Only a worker process may plan it. These are the scans that it will ask for.
-    InProcess(Vec<TableScan>),
+    InWorker(Vec<TableScan>),
 }
 
 impl Engine {
@@ -115,12 +115,12 @@ impl Engine {
         let cached = work_budget::within(CALLER_STEPS, || self.plans.cached(&statement, &*snapshot));
         // Boxed, here and below, so that the future of a cached plan stays small.
         let prepared = match cached {
-            Ok(Some(bound)) => Prepared::Here(bound),
+            Ok(Some(bound)) => Prepared::InBroker(bound),
             Ok(None) | Err(work_budget::Exhausted) => Box::pin(self.prepare(&statement, &snapshot)).await?,
         };
         let bound = match prepared {
-            Prepared::Here(bound) => bound,
-            Prepared::InProcess(scans) => return Box::pin(self.run_in_process(&statement, scans, &snapshot)).await,
+            Prepared::InBroker(bound) => bound,
+            Prepared::InWorker(scans) => return Box::pin(self.run_in_worker(&statement, scans, &snapshot)).await,
         };
         let _held = Reservation::new(bound.steps as usize)?;
         if bound.plan.mode != Mode::Run {
@@ -136,7 +136,7 @@ impl Engine {
     async fn run_exactly(
         &self,
         statement: &Statement<'_>,
-        bound: &Bound,
+        bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         match self.execute(statement, bound, snapshot).await {
@@ -153,7 +153,7 @@ impl Engine {
     async fn run_as_decided(
         &self,
         statement: &Statement<'_>,
-        bound: &Bound,
+        bound: &BoundPlan,
         decision: &Decision,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
@@ -169,7 +169,7 @@ impl Engine {
         &self,
         statement: &Statement<'_>,
         reading: &Arc<Reading>,
-        bound: &Bound,
+        bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         let scans = || reading.scans.iter().map(|(scan, _)| scan);
@@ -250,7 +250,7 @@ impl Engine {
         }
     }
 
-    /// See [`Bound::row_wise_scan`].
+    /// See [`BoundPlan::row_wise_scan`].
     pub(crate) async fn row_wise_scan(
         &self,
         statement: &Statement<'_>,
@@ -271,7 +271,7 @@ impl Engine {
             self.workers.plan(move || work_budget::within(steps, plan).ok().transpose())
         };
         let Some(processes) = &self.processes else {
-            return Ok(Prepared::Here(plan_here(u64::MAX).await?.ok_or(work_budget::Exhausted)?));
+            return Ok(Prepared::InBroker(plan_here(u64::MAX).await?.ok_or(work_budget::Exhausted)?));
         };
         let Statement { sql, parameters, options } = statement;
         let purpose = if options.plan_cache { Purpose::PlanShape } else { Purpose::PlanText };
@@ -280,19 +280,19 @@ impl Engine {
         if !self.rehearsed.contains(key) {
             let (found, took) = processes.rehearse(statement, snapshot).await?;
             if !self.rehearsed.record(key, took) {
-                return Ok(Prepared::InProcess(found));
+                return Ok(Prepared::InWorker(found));
             }
             scans = Some(found);
         }
         Ok(match (plan_here(PLANNING_STEPS).await?, scans) {
-            (Some(bound), _) => Prepared::Here(bound),
-            (None, Some(scans)) => Prepared::InProcess(scans),
-            (None, None) => Prepared::InProcess(processes.rehearse(statement, snapshot).await?.0),
+            (Some(bound), _) => Prepared::InBroker(bound),
+            (None, Some(scans)) => Prepared::InWorker(scans),
+            (None, None) => Prepared::InWorker(processes.rehearse(statement, snapshot).await?.0),
         })
     }
 
     /// Reads `scans` first, so that no worker process is kept waiting for them.
-    async fn run_in_process(
+    async fn run_in_worker(
         &self,
         statement: &Statement<'_>,
         scans: Vec<TableScan>,
@@ -311,21 +311,21 @@ impl Engine {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         if self.processes.is_some() {
-            return self.run_in_process(statement, Vec::new(), snapshot).await;
+            return self.run_in_worker(statement, Vec::new(), snapshot).await;
         }
         let (plans, text, tables) = (self.plans.clone(), statement.to_static(), snapshot.clone());
-        let bound = self.workers.plan(move || plans.afresh(&text, false, &*tables)).await?;
+        let bound = self.workers.plan(move || plans.plan_uncached(&text, false, &*tables)).await?;
         self.execute(statement, &bound, snapshot).await
     }
 
     async fn explain(
         &self,
         statement: &Statement<'_>,
-        bound: Bound,
+        bound: BoundPlan,
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         if self.processes.is_some() {
-            return self.run_in_process(statement, bound.scans_to_run(), &snapshot).await;
+            return self.run_in_worker(statement, bound.scans_to_run(), &snapshot).await;
         }
         let decision = estimate::decide(&bound, statement.options.estimate_rows, &*snapshot).await?;
         let result = match bound.plan.mode {
@@ -366,10 +366,10 @@ impl Engine {
     async fn execute(
         &self,
         statement: &Statement<'_>,
-        bound: &Bound,
+        bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        let Bound { plan, scans, .. } = bound;
+        let BoundPlan { plan, scans, .. } = bound;
         let (fetched, _held) = if let Some(direct) = &plan.direct {
             let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
             if !direct.computes() || plan.cost.steps([&rows].into_iter(), CALLER_STEPS).is_some() {
@@ -398,14 +398,14 @@ impl Engine {
 
     async fn read(
         &self,
-        source: &Source,
+        source: &PlanSource,
         scan: Option<&TableScan>,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<RecordBatch, QueryError> {
         match (&source.origin, scan) {
             (_, Some(scan)) => snapshot.scan(scan).await,
-            (Origin::System(name), _) => snapshot.system_table(name).await,
-            (Origin::Information(view), _) => {
+            (SourceKind::System(name), _) => snapshot.system_table(name).await,
+            (SourceKind::Information(view), _) => {
                 // It has a row for every column of every table, and a query can name it a hundred times.
                 let (view, snapshot) = (*view, snapshot.clone());
                 Box::pin(self.workers.plan(move || view.rows(&*snapshot))).await
@@ -417,7 +417,7 @@ impl Engine {
     /// Runs DataFusion on the engine's threads.
     async fn operators(
         &self,
-        Bound { plan, scans, .. }: &Bound,
+        BoundPlan { plan, scans, .. }: &BoundPlan,
         fetched: Vec<Fetched>,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {

@@ -1,7 +1,7 @@
 //! Computes a query's rows from the results of its scans.
 
 use crate::{
-    catalog::Source,
+    catalog::PlanSource,
     plan::{Planner, QueryPlan},
     shares, windows,
 };
@@ -39,13 +39,13 @@ pub enum Input {
 }
 
 /// The whole of a plan that only picks or computes columns from one source's rows.
-pub struct Direct {
+pub struct DirectProjection {
     skip: usize,
     columns: Vec<Arc<dyn PhysicalExpr>>,
     computes: bool,
 }
 
-impl Direct {
+impl DirectProjection {
     pub fn of(plan: &LogicalPlan) -> Option<Self> {
         let LogicalPlan::Projection(projection) = plan else { return None };
         let (skip, input) = match &*projection.input {
@@ -117,7 +117,7 @@ pub async fn operators(
     let pool: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(memory));
     let held = MemoryConsumer::new("rows").register(&pool);
     let (mut tables, mut widest) = (Vec::<Arc<dyn TableProvider>>::new(), plan.row_bytes);
-    for (Source { schema, .. }, input) in plan.sources.iter().map(Arc::as_ref).zip(inputs) {
+    for (PlanSource { schema, .. }, input) in plan.sources.iter().map(Arc::as_ref).zip(inputs) {
         tables.push(match input {
             Input::Whole(rows) => {
                 held.try_grow(bytes(&rows))?;
@@ -134,7 +134,8 @@ pub async fn operators(
 
     let fill = |node: LogicalPlan| {
         let LogicalPlan::TableScan(mut scan) = node else { return Ok(Transformed::no(node)) };
-        let place = Source::of(&scan).and_then(|source| plan.sources.iter().position(|it| Arc::ptr_eq(it, &source)));
+        let place =
+            PlanSource::of(&scan).and_then(|source| plan.sources.iter().position(|it| Arc::ptr_eq(it, &source)));
         if let Some(place) = place {
             scan.source = provider_as_source(tables[place].clone());
         }

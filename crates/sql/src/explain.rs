@@ -1,6 +1,6 @@
 //! `EXPLAIN`: the operators, each scan, and what the snapshot says about it.
 
-use crate::{Rows, cache::Bound, catalog::Source, estimate::Decision};
+use crate::{Rows, cache::BoundPlan, catalog::PlanSource, estimate::Decision};
 use baton_types::{
     Intervals, Snapshot, TableScan,
     scan::{Aggregate, Expr, Filter, Output, Scan},
@@ -22,7 +22,7 @@ pub fn schema() -> SchemaRef {
 
 /// A row for each line. `result` is there if the query was run.
 pub fn rows(
-    Bound { plan, scans, .. }: &Bound,
+    BoundPlan { plan, scans, .. }: &BoundPlan,
     decision: &Decision,
     snapshot: &dyn Snapshot,
     result: Option<&Rows>,
@@ -40,7 +40,7 @@ pub fn rows(
             lines.extend(details(scan).iter().map(|line| format!("    {line}")));
         }
     } else {
-        let describe = |source: &Arc<Source>| {
+        let describe = |source: &Arc<PlanSource>| {
             scans[plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?].as_ref().map(details)
         };
         operator(&plan.logical, 0, &describe, &mut lines)?;
@@ -49,12 +49,12 @@ pub fn rows(
     Ok(Rows::exact(schema(), vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?]))
 }
 
-type Describe<'a> = &'a dyn Fn(&Arc<Source>) -> Option<Vec<String>>;
+type Describe<'a> = &'a dyn Fn(&Arc<PlanSource>) -> Option<Vec<String>>;
 
 fn operator(node: &LogicalPlan, depth: usize, describe: Describe, lines: &mut Vec<String>) -> Result<()> {
     let indent = "  ".repeat(depth);
     if let LogicalPlan::TableScan(table) = node
-        && let Some(details) = Source::of(table).and_then(|source| describe(&source))
+        && let Some(details) = PlanSource::of(table).and_then(|source| describe(&source))
     {
         lines.push(format!("{indent}Scan: {}", table.table_name));
         lines.extend(details.iter().map(|line| format!("{indent}  {line}")));

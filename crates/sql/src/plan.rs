@@ -2,18 +2,18 @@
 
 use crate::{
     Description, bounds,
-    catalog::{Names, Source},
+    catalog::{NameResolver, PlanSource},
     conversions,
     cost::Cost,
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
     exact,
-    execute::Direct,
+    execute::DirectProjection,
     functions::Library,
     nested,
     parse::{self, Mode},
     pitfalls,
-    pushdown::{self, OnlyFormat, Translator},
+    pushdown::{self, FormatGuard, Translator},
     rewrite::{self, Now},
     shape::{Argument, Shape},
     subqueries, values,
@@ -42,7 +42,7 @@ use datafusion::{
 use std::sync::Arc;
 
 /// The others either gain nothing here or, like splitting `COUNT(DISTINCT)` in two, hide what could be pushed down.
-const RULES: [&str; 16] = [
+const OPTIMIZER_RULES: [&str; 16] = [
     "rewrite_set_comparison",
     "optimize_unions",
     "simplify_expressions",
@@ -66,9 +66,9 @@ pub struct QueryPlan {
     /// Of the query's rows, whatever the mode.
     pub schema: SchemaRef,
     pub logical: LogicalPlan,
-    pub sources: Vec<Arc<Source>>,
+    pub sources: Vec<Arc<PlanSource>>,
     /// Set if the result needs no operator of DataFusion's.
-    pub direct: Option<Direct>,
+    pub direct: Option<DirectProjection>,
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
     pub cost: Cost,
@@ -113,8 +113,8 @@ impl Planner {
         // Its table is sized by the `LIMIT` and not by the rows, so a large limit on a few rows would be refused.
         options.optimizer.enable_topk_aggregation = false;
         let mut optimizer = Optimizer::new();
-        optimizer.rules.retain(|rule| RULES.contains(&rule.name()));
-        assert_eq!(optimizer.rules.len(), RULES.len(), "DataFusion has renamed a rule");
+        optimizer.rules.retain(|rule| OPTIMIZER_RULES.contains(&rule.name()));
+        assert_eq!(optimizer.rules.len(), OPTIMIZER_RULES.len(), "DataFusion has renamed a rule");
         for rule in optimizer.rules.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
             *rule = Arc::new(pitfalls::PushDownFilterToTotals);
         }
@@ -130,7 +130,7 @@ impl Planner {
 
     /// Plans a client's text, with every value in view.
     pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
-        let _format = OnlyFormat::new(snapshot.format());
+        let _format = FormatGuard::new(snapshot.format());
         let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_regroup)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
@@ -138,7 +138,7 @@ impl Planner {
     /// Plans a shape, to be bound to its parameters, its lifted literals and the time, in that order. Gives `None` if
     /// anything but a scan's filter needs one of those, since knowing it might then make for a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
-        let _format = OnlyFormat::new(snapshot.format());
+        let _format = FormatGuard::new(snapshot.format());
         let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
@@ -207,9 +207,9 @@ impl Planner {
         })
     }
 
-    fn names<'a>(&'a self, zone: Option<Tz>, snapshot: Option<&'a dyn Snapshot>) -> Names<'a> {
+    fn names<'a>(&'a self, zone: Option<Tz>, snapshot: Option<&'a dyn Snapshot>) -> NameResolver<'a> {
         let (library, options) = (&self.library, self.state.config_options());
-        Names { library, options, zone, snapshot, shows_draws: false, used: Default::default() }
+        NameResolver { library, options, zone, snapshot, shows_draws: false, used: Default::default() }
     }
 
     /// Without `now`, the text is a shape's.
@@ -242,7 +242,7 @@ impl Planner {
         let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
         rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known))?;
         let is_plain = parse::is_plain(&parsed.query);
-        let names = Names { shows_draws: query.text.contains(DRAW), ..self.names(query.zone, Some(snapshot)) };
+        let names = NameResolver { shows_draws: query.text.contains(DRAW), ..self.names(query.zone, Some(snapshot)) };
         let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
         let logical =
             SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(parsed.query), &mut context)?;
@@ -275,11 +275,11 @@ impl Planner {
 
     /// The plan of a plain query, if it is one scan and a projection. Then the other rules have nothing to add, and
     /// running them would be a third of all planning.
-    fn push_whole(&self, plan: LogicalPlan) -> Option<(LogicalPlan, Direct)> {
+    fn push_whole(&self, plan: LogicalPlan) -> Option<(LogicalPlan, DirectProjection)> {
         let (plan, _) = pushdown::push_down(self.simplify(plan).ok()?, false).ok()?;
         let mut has_subquery = false;
         bounds::for_each_term(&plan, |term| has_subquery |= matches!(term, Expr::ScalarSubquery(_))).ok()?;
-        Direct::of(&plan).filter(|_| !has_subquery).map(|direct| (plan, direct))
+        DirectProjection::of(&plan).filter(|_| !has_subquery).map(|direct| (plan, direct))
     }
 
     fn finish(
@@ -302,14 +302,14 @@ impl Planner {
                 let logical = self.optimizer.optimize(logical, &self.context(), |_, _| {})?;
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_regroup)?;
                 let logical = exact::operators(logical)?;
-                let direct = Direct::of(&logical);
+                let direct = DirectProjection::of(&logical);
                 (logical, direct, regroups)
             }
         };
         let mut sources = Vec::new();
         logical.apply_with_subqueries(|node| {
             if let LogicalPlan::TableScan(scan) = node {
-                sources.extend(Source::of(scan));
+                sources.extend(PlanSource::of(scan));
             }
             Ok(TreeNodeRecursion::Continue)
         })?;

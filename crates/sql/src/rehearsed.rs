@@ -16,7 +16,7 @@ use std::{
 };
 
 /// The most CPU time of a quick rehearsal. A dashboard's query takes under a millisecond.
-const QUICK: Duration = Duration::from_millis(25);
+const MAX_REHEARSAL_CPU_TIME: Duration = Duration::from_millis(25);
 const KEPT_VERDICTS: usize = 65_536;
 /// DataFusion evaluates these on constants without a budget, and in more than linear time. The verdict on a statement
 /// that has one of them holds for its own values only.
@@ -61,7 +61,7 @@ impl Rehearsed {
 
     /// Notes how much CPU time a rehearsal took, and returns whether the broker may now plan the statement.
     pub fn record(&self, key: Key, took: Duration) -> bool {
-        let Some(key) = key.filter(|_| took <= QUICK) else { return false };
+        let Some(key) = key.filter(|_| took <= MAX_REHEARSAL_CPU_TIME) else { return false };
         self.quick.insert(key, ());
         true
     }

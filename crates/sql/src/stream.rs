@@ -3,7 +3,7 @@
 //! If a query computes each row of its result from one row of one scan, its result is that of the query over each share of
 //! the scan in turn. So it is simply run once for each share, wherever and within whatever limits it would run anyway.
 
-use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::Bound, execute, parse::Mode};
+use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::BoundPlan, execute, parse::Mode};
 use async_trait::async_trait;
 use baton_types::{Format, Millis, QueryError, Snapshot, TableScan, TableSpec, in_flight::Reservation};
 use datafusion::{
@@ -17,7 +17,7 @@ use tokio::sync::mpsc::{self, Sender};
 /// Rows are computed and passed on in batches of about this size.
 const BATCH_BYTES: usize = 2 << 20;
 
-impl Bound {
+impl BoundPlan {
     /// The plan's only scan, if what each of its rows gives does not depend on the others.
     pub fn row_wise_scan(&self) -> Option<TableScan> {
         let mut node = &self.plan.logical;

@@ -7,7 +7,7 @@ use super::{
     estimator::{Estimator, Estimators, SampleScan, totals_of},
     query::{Estimable, Obstacle},
 };
-use crate::{cache::Bound, template};
+use crate::{cache::BoundPlan, template};
 use baton_types::{
     DRAW, EstimateBasis, QueryError, Snapshot, TableScan,
     sample::{Need, Sampling},
@@ -43,7 +43,11 @@ impl Reading {
 }
 
 /// `row_limit` is the budget if the request set one.
-pub async fn decide(exact: &Bound, row_limit: Option<u64>, snapshot: &dyn Snapshot) -> Result<Decision, QueryError> {
+pub async fn decide(
+    exact: &BoundPlan,
+    row_limit: Option<u64>,
+    snapshot: &dyn Snapshot,
+) -> Result<Decision, QueryError> {
     let Some(query) = &exact.plan.estimable else { return Ok(Decision::Exact) };
     for scan in exact.scans.iter().flatten() {
         if matches!(scan.scan.output, Output::Rows(_)) {

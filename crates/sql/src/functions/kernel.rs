@@ -34,7 +34,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null";
 
 /// A place in a string up to this cannot overflow.
-const MAX_PLACE: i64 = 1 << 30;
+const MAX_STRING_POSITION: i64 = 1 << 30;
 
 /// What a function of a few numbers takes at most, and one that reads a calendar or formats a number, in nanoseconds.
 const CALL_NANOS: usize = 50;
@@ -44,7 +44,7 @@ const BYTE_NANOS: usize = 4;
 /// The text of any number or time fits in this many bytes.
 const NUMBER_BYTES: usize = 400;
 /// No scan may make a string of this length, so any longer bound is as good. It keeps nested bounds from overflowing.
-const ENDLESS_BYTES: usize = 1 << 40;
+const UNBOUNDED_BYTES: usize = 1 << 40;
 const CHARACTER_BYTES: usize = 4;
 /// Changing the case of a text makes it at most this many times longer, however often that is done.
 pub const CASE_GROWTH: usize = 3;
@@ -74,7 +74,7 @@ pub fn scan_function_names() -> BTreeSet<String> {
 
 /// Whether the function gives a result for any values of those arguments that are not literals.
 fn is_total(name: &str, arguments: &[Expr], kind: ColumnType) -> bool {
-    let is_small = |argument: &Expr| matches!(argument, Expr::Literal(Value::Long(1..=MAX_PLACE), _));
+    let is_small = |argument: &Expr| matches!(argument, Expr::Literal(Value::Long(1..=MAX_STRING_POSITION), _));
     match (name, arguments) {
         (Call::CAST, _) => kind == ColumnType::String,
         ("round" | "trunc", _) => kind == ColumnType::Double,
@@ -244,7 +244,7 @@ impl Kernel for BoundCall {
             None => columns.next().unwrap_or(0),
         };
         let bytes: Vec<usize> = self.literals.iter().map(bytes_of).collect();
-        let (name, longest) = (self.name.as_str(), self.longest_result(&bytes).min(ENDLESS_BYTES));
+        let (name, longest) = (self.name.as_str(), self.longest_result(&bytes).min(UNBOUNDED_BYTES));
         let is_regexp = self.may_overrun();
         let extra_nanos = match name {
             // These may compare each character of one argument with each of another.

@@ -140,9 +140,9 @@ pub fn call(name: &str, zone: Option<Tz>, arguments: Vec<Expr>) -> Expr {
 
 /// Rounds to a whole number. A long stays one, where DataFusion's function would make a double of it and lose digits.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Whole(Arc<ScalarUDF>, Signature);
+struct RoundToInteger(Arc<ScalarUDF>, Signature);
 
-impl ScalarUDFImpl for Whole {
+impl ScalarUDFImpl for RoundToInteger {
     fn name(&self) -> &str {
         self.0.name()
     }
@@ -167,7 +167,7 @@ fn keeping_longs(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         return function;
     }
     let forms = [vec![Int64], vec![Float64]].map(TypeSignature::Exact);
-    Arc::new(Whole(function, Signature::one_of(forms.into(), Volatility::Immutable)).into())
+    Arc::new(RoundToInteger(function, Signature::one_of(forms.into(), Volatility::Immutable)).into())
 }
 
 /// Gives its first argument. It only tells the planner something, which then takes it out.

@@ -2,7 +2,7 @@
 //! files and results have its midnight in UTC.
 
 use crate::{
-    catalog::{Origin, Source},
+    catalog::{PlanSource, SourceKind},
     functions,
 };
 use baton_types::ColumnType;
@@ -31,8 +31,8 @@ pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
         place.is_some_and(|place| is_date(input, place))
     };
     match plan {
-        LogicalPlan::TableScan(scan) => Source::of(scan).is_some_and(|source| {
-            let Origin::Table(table) = &source.origin else { return false };
+        LogicalPlan::TableScan(scan) => PlanSource::of(scan).is_some_and(|source| {
+            let SourceKind::Table(table) = &source.origin else { return false };
             table.columns.find(scan.projected_schema.field(place).name()).is_some_and(|it| it.kind == ColumnType::Date)
         }),
         LogicalPlan::Projection(it) => passes_on(&it.expr[place], &it.input),

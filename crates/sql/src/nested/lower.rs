@@ -6,7 +6,7 @@ use super::{
     typed::{self, Typed, read_scalar},
 };
 use crate::{
-    catalog::{Origin, Source},
+    catalog::{PlanSource, SourceKind},
     error::{invalid, unsupported},
     functions::{APPROX_DISTINCT, NAMED},
     pushdown::project_as,
@@ -147,14 +147,15 @@ fn lower_schema(mut node: LogicalPlan, zone: Option<Tz>) -> Result<Transformed<L
         LogicalPlan::Values(values) => values.schema = lowered_schema(&values.schema)?,
         LogicalPlan::EmptyRelation(empty) => empty.schema = lowered_schema(&empty.schema)?,
         LogicalPlan::Union(union) => *union = Union::try_new_with_loose_types(mem::take(&mut union.inputs))?,
-        LogicalPlan::TableScan(scan) if let Some(source) = Source::of(scan) => {
+        LogicalPlan::TableScan(scan) if let Some(source) = PlanSource::of(scan) => {
             let origin = match &source.origin {
-                Origin::Table(table) => Origin::Table(table.clone()),
-                Origin::System(name) => Origin::System(name),
+                SourceKind::Table(table) => SourceKind::Table(table.clone()),
+                SourceKind::System(name) => SourceKind::System(name),
                 _ => return Ok(Transformed::no(node)),
             };
             let schema = Arc::new(Schema::new(source.schema.fields().iter().map(lowered_field).collect::<Vec<_>>()));
-            let rows = LogicalPlanBuilder::scan(scan.table_name.clone(), Arc::new(Source { origin, schema }), None)?;
+            let rows =
+                LogicalPlanBuilder::scan(scan.table_name.clone(), Arc::new(PlanSource { origin, schema }), None)?;
             return move_dates(rows.build()?, |place| dates::is_date(&node, place), None, zone).map(Transformed::yes);
         }
         _ => {}

@@ -1,6 +1,6 @@
 //! Pushes a whole `GROUP BY` into the scan.
 
-use super::{Access, Outputs, Translator, translate::literal};
+use super::{OperatorChain, Outputs, Translator, translate::literal};
 use crate::{functions::APPROX_DISTINCT, template};
 use baton_types::{
     ColumnType, TIME, Value,
@@ -11,14 +11,14 @@ use datafusion::{
     logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when},
 };
 
-pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
+pub fn push(chain: &mut OperatorChain, aggregate: &Aggregate) -> Option<()> {
     // A key that is named twice has only one column, and the optimiser has to take the other out first.
     if aggregate.group_expr.len() + aggregate.aggr_expr.len() != aggregate.schema.fields().len() {
         return None;
     }
     let schema = aggregate.input.schema();
-    let (table, mut outputs, mut columns) = (Translator(&access.table), Outputs::default(), Vec::new());
-    let keys = aggregate.group_expr.iter().map(|key| access.inline(key, schema)).collect::<Option<Vec<_>>>()?;
+    let (table, mut outputs, mut columns) = (Translator(&chain.table), Outputs::default(), Vec::new());
+    let keys = aggregate.group_expr.iter().map(|key| chain.inline(key, schema)).collect::<Option<Vec<_>>>()?;
     for key in &keys {
         let value = table.value(key)?;
         // Such a key makes no further groups, so it is computed for each group and not for each row.
@@ -31,25 +31,25 @@ pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
         }
     }
     for call in &aggregate.aggr_expr {
-        let Expr::AggregateFunction(call) = access.inline(call, schema)? else { return None };
+        let Expr::AggregateFunction(call) = chain.inline(call, schema)? else { return None };
         let (function, filter) = translate(&call, table).filter(super::upgrade::is_known_to_all_nodes)?;
         columns.push(outputs.simplest(function, filter)?);
     }
     if columns.is_empty() {
         outputs.aggregate(Function::Rows, Filter::TRUE);
     }
-    (access.outputs, access.columns, access.grouped) = (outputs, columns, true);
+    (chain.outputs, chain.columns, chain.grouped) = (outputs, columns, true);
     Some(())
 }
 
 /// The keys and aggregates of a `GROUP BY`, one for each of its columns, if a single scan can compute them as they are.
 pub fn grouping(aggregate: &Aggregate) -> Option<(Vec<scan::Expr>, Vec<scan::Aggregate>)> {
-    let access = Access::of(&aggregate.input)
+    let chain = OperatorChain::of(&aggregate.input)
         .filter(|it| it.is_rows() && it.earlier.is_empty() && it.residual.is_empty() && it.unnested.is_empty())?;
-    let (table, schema) = (Translator(&access.table), aggregate.input.schema());
-    let key = |key| table.value(&access.inline(key, schema)?);
+    let (table, schema) = (Translator(&chain.table), aggregate.input.schema());
+    let key = |key| table.value(&chain.inline(key, schema)?);
     let call = |call| {
-        let Expr::AggregateFunction(call) = access.inline(call, schema)? else { return None };
+        let Expr::AggregateFunction(call) = chain.inline(call, schema)? else { return None };
         translate(&call, table).map(|(function, filter)| scan::Aggregate { function, filter })
     };
     let keys: Vec<_> = aggregate.group_expr.iter().map(key).collect::<Option<_>>()?;

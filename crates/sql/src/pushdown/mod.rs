@@ -11,10 +11,10 @@ mod upgrade;
 
 pub use aggregate::grouping;
 pub use translate::Translator;
-pub use upgrade::OnlyFormat;
+pub use upgrade::FormatGuard;
 
 use crate::{
-    catalog::{Origin, Source},
+    catalog::{PlanSource, SourceKind},
     error::invalid,
     template::{Condition, Template},
 };
@@ -39,8 +39,8 @@ use std::sync::Arc;
 pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, bool)> {
     let mut regrouped = false;
     let plan = plan.transform_down_with_subqueries(|node| {
-        let pushed = match (Access::of(&node), &node) {
-            (Some(access), _) => Some(access.finish(node.schema())?),
+        let pushed = match (OperatorChain::of(&node), &node) {
+            (Some(chain), _) => Some(chain.finish(node.schema())?),
             (None, LogicalPlan::Aggregate(aggregate)) if may_regroup => {
                 regroup::in_two_steps(aggregate)?.inspect(|_| regrouped = true)
             }
@@ -52,7 +52,7 @@ pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, b
 }
 
 /// A chain of operators over one table, flattened.
-struct Access {
+struct OperatorChain {
     /// The table or, in a later stage, the columns of the stage before under the table's name.
     table: Arc<TableSpec>,
     /// The stages before this one, each with its conditions. Only the first's may have holes.
@@ -162,54 +162,54 @@ pub fn project_as(input: LogicalPlan, columns: Vec<Expr>, schema: &DFSchema) -> 
     Projection::try_new(named.collect(), Arc::new(input)).map(LogicalPlan::Projection)
 }
 
-impl Access {
+impl OperatorChain {
     fn of(plan: &LogicalPlan) -> Option<Self> {
         let [input] = plan.inputs()[..] else {
             return if let LogicalPlan::TableScan(scan) = plan { Self::table(scan) } else { None };
         };
-        let mut access = Self::of(input)?;
-        let inline = |access: &Self, expr: &Expr| access.inline(expr, input.schema());
+        let mut chain = Self::of(input)?;
+        let inline = |chain: &Self, expr: &Expr| chain.inline(expr, input.schema());
         match plan {
             LogicalPlan::SubqueryAlias(_) => {}
             LogicalPlan::Projection(it) => {
-                access.columns = it.expr.iter().map(|expr| inline(&access, expr)).collect::<Option<_>>()?;
+                chain.columns = it.expr.iter().map(|expr| inline(&chain, expr)).collect::<Option<_>>()?;
             }
-            LogicalPlan::Filter(it) if access.top.is_none() => {
-                let was_grouped = access.grouped;
-                access = access.with_rows();
-                for part in split_conjunction_owned(inline(&access, &it.predicate)?) {
-                    match access.condition(&part) {
-                        Some(condition) => access.conditions.push(condition),
+            LogicalPlan::Filter(it) if chain.top.is_none() => {
+                let was_grouped = chain.grouped;
+                chain = chain.next_stage_if_grouped();
+                for part in split_conjunction_owned(inline(&chain, &it.predicate)?) {
+                    match chain.condition(&part) {
+                        Some(condition) => chain.conditions.push(condition),
                         None => {
-                            access.conditions.extend(access.condition_on_array(&part));
-                            access.residual.push(part);
+                            chain.conditions.extend(chain.condition_on_array(&part));
+                            chain.residual.push(part);
                         }
                     }
                 }
-                if was_grouped && access.conditions.is_empty() {
+                if was_grouped && chain.conditions.is_empty() {
                     return None;
                 }
             }
-            _ if !access.residual.is_empty() => return None,
-            LogicalPlan::Unnest(it) if access.is_rows() => access.unnest(it)?,
-            LogicalPlan::Aggregate(it) if access.top.is_none() && access.unnested.is_empty() => {
-                access = access.with_rows();
-                aggregate::push(&mut access, it)?;
+            _ if !chain.residual.is_empty() => return None,
+            LogicalPlan::Unnest(it) if chain.is_rows() => chain.unnest(it)?,
+            LogicalPlan::Aggregate(it) if chain.top.is_none() && chain.unnested.is_empty() => {
+                chain = chain.next_stage_if_grouped();
+                aggregate::push(&mut chain, it)?;
             }
-            LogicalPlan::Sort(it) if access.top.is_none() => {
-                let orders = |access: &mut Self| -> Option<Vec<_>> {
-                    it.expr.iter().map(|sort| access.order(sort, input.schema())).collect()
+            LogicalPlan::Sort(it) if chain.top.is_none() => {
+                let orders = |chain: &mut Self| -> Option<Vec<_>> {
+                    it.expr.iter().map(|sort| chain.order(sort, input.schema())).collect()
                 };
-                let order = match orders(&mut access) {
+                let order = match orders(&mut chain) {
                     Some(order) => order,
                     // Groups that are ordered by something computed from them need a stage to compute it.
-                    None if access.grouped && it.fetch.is_some() => {
-                        access = access.with_rows();
-                        orders(&mut access)?
+                    None if chain.grouped && it.fetch.is_some() => {
+                        chain = chain.next_stage_if_grouped();
+                        orders(&mut chain)?
                     }
                     None => return None,
                 };
-                access.top = Some(Top { order, limit: it.fetch.map(|rows| rows as u64) });
+                chain.top = Some(Top { order, limit: it.fetch.map(|rows| rows as u64) });
             }
             LogicalPlan::Limit(it) => {
                 let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
@@ -217,19 +217,18 @@ impl Access {
                 else {
                     return None;
                 };
-                access.skip = access.skip.checked_add(skip)?;
-                let top = access.top.get_or_insert(Top { order: Vec::new(), limit: None });
-                top.limit =
-                    top.limit.into_iter().chain(fetch.map(|rows| rows.saturating_add(access.skip) as u64)).min();
+                chain.skip = chain.skip.checked_add(skip)?;
+                let top = chain.top.get_or_insert(Top { order: Vec::new(), limit: None });
+                top.limit = top.limit.into_iter().chain(fetch.map(|rows| rows.saturating_add(chain.skip) as u64)).min();
             }
             _ => return None,
         }
-        Some(access)
+        Some(chain)
     }
 
     fn table(scan: &TableScan) -> Option<Self> {
-        let source = Source::of(scan)?;
-        let Origin::Table(table) = &source.origin else { return None };
+        let source = PlanSource::of(scan)?;
+        let SourceKind::Table(table) = &source.origin else { return None };
         Some(Self {
             table: table.clone(),
             earlier: Vec::new(),
@@ -249,7 +248,7 @@ impl Access {
     }
 
     /// If it is grouped, ends this stage and begins one that has the groups for its rows. It must have no top.
-    fn with_rows(mut self) -> Self {
+    fn next_stage_if_grouped(mut self) -> Self {
         if self.grouped {
             let stage = self.end_stage();
             self.table =
@@ -342,9 +341,9 @@ impl Access {
         let (condition, first) = stages.next().expect("there is at least the last");
         let later = |(condition, scan): (Condition, Scan)| Ok(Arc::new(Scan { filter: condition.bind(&[])?, ..scan }));
         let later = stages.map(later).collect::<Result<_>>()?;
-        let origin = Origin::Scan(Box::new(Template::new(self.table.name.clone(), condition, first, later)));
+        let origin = SourceKind::Scan(Box::new(Template::new(self.table.name.clone(), condition, first, later)));
         let name = datafusion::common::TableReference::bare(self.table.name.as_str());
-        let mut plan = LogicalPlanBuilder::scan(name, Arc::new(Source { origin, schema }), None)?;
+        let mut plan = LogicalPlanBuilder::scan(name, Arc::new(PlanSource { origin, schema }), None)?;
         plan = unnest::above(plan, self.unnested)?;
         if let Some(residual) = conjunction(self.residual) {
             plan = plan.filter(residual)?;

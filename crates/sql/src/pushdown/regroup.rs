@@ -1,7 +1,7 @@
 //! For a `GROUP BY` that cannot be pushed whole, because of its grouping sets, an aggregate such as `LATEST`, or a
 //! condition with a subquery. The scan groups by all that those need, and the finer groups are grouped again.
 
-use super::{Access, Translator, aggregate, column, place_in, project_as, translate};
+use super::{OperatorChain, Translator, aggregate, column, place_in, project_as, translate};
 use crate::functions::{self, APPROX_DISTINCT};
 use baton_types::{
     ColumnType,
@@ -21,42 +21,42 @@ enum Step {
     /// From the same aggregate of each. It has a condition of its own if the scan cannot check its `FILTER`.
     Merge(Function, Filter, Option<Expr>),
     /// Repeated rows do not change it, so its arguments become keys and it stays as it is.
-    Again(AggregateFunction),
+    Reapply(AggregateFunction),
     /// A count, sum or average of something that a scan cannot compute: each value counts as often as it has rows.
-    Weigh(AggregateFunction),
+    Weighted(AggregateFunction),
     /// The value in the first or last row, which is the one whose own first or last time is.
     ByTime(AggregateFunction),
 }
 
 pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
-    let Some(mut access) = Access::of(&aggregate.input).filter(Access::is_rows) else { return Ok(None) };
+    let Some(mut chain) = OperatorChain::of(&aggregate.input).filter(OperatorChain::is_rows) else { return Ok(None) };
     let inline =
-        |list: &[Expr]| list.iter().map(|it| access.inline(it, aggregate.input.schema())).collect::<Option<Vec<_>>>();
+        |list: &[Expr]| list.iter().map(|it| chain.inline(it, aggregate.input.schema())).collect::<Option<Vec<_>>>();
     let originals: Vec<Expr> = match &aggregate.group_expr[..] {
         [Expr::GroupingSet(sets)] => sets.distinct_expr().into_iter().cloned().collect(),
         plain => plain.to_vec(),
     };
     let (Some(keys), Some(calls)) = (inline(&originals), inline(&aggregate.aggr_expr)) else { return Ok(None) };
-    let Some(steps) = calls.into_iter().map(|call| step(call, &access)).collect::<Option<Vec<_>>>() else {
+    let Some(steps) = calls.into_iter().map(|call| step(call, &chain)).collect::<Option<Vec<_>>>() else {
         return Ok(None);
     };
 
-    let keys = keys.into_iter().map(|key| finer_key(key, &mut access)).collect::<Result<Vec<_>>>()?;
-    let steps = steps.into_iter().map(|step| step.read_inputs(&mut access)).collect::<Result<Vec<_>>>()?;
-    access.read_residual()?;
-    access.grouped = true;
-    if access.outputs.values.is_empty() {
+    let keys = keys.into_iter().map(|key| finer_key(key, &mut chain)).collect::<Result<Vec<_>>>()?;
+    let steps = steps.into_iter().map(|step| step.read_inputs(&mut chain)).collect::<Result<Vec<_>>>()?;
+    chain.read_residual()?;
+    chain.grouped = true;
+    if chain.outputs.values.is_empty() {
         // Without keys a scan gives a row even where there are none.
-        access.residual.push(access.outputs.aggregate(Function::Rows, Filter::TRUE).gt(lit(0_i64)));
+        chain.residual.push(chain.outputs.aggregate(Function::Rows, Filter::TRUE).gt(lit(0_i64)));
     }
-    let mut second = Second { access, calls: Vec::new() };
+    let mut second = SecondStep { chain, calls: Vec::new() };
     let kinds = aggregate.aggr_expr.iter().map(|call| call.get_type(aggregate.input.schema()));
     let results =
         steps.into_iter().zip(kinds).map(|(step, kind)| second.result(step, kind?)).collect::<Result<Vec<_>>>()?;
 
     // The keys get names of their own, since two that differed may now be the same expression.
     let key = |place: usize| format!("k{place}");
-    let scan = second.access.scan()?;
+    let scan = second.chain.scan()?;
     let named = keys.into_iter().enumerate().map(|(place, it)| it.alias(key(place)));
     let finer = Projection::try_new(
         scan.schema().columns().into_iter().map(Expr::Column).chain(named).collect(),
@@ -80,19 +80,19 @@ pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
 }
 
 /// A key that can fail must not be computed for rows that a condition above the scan will drop.
-fn finer_key(key: Expr, access: &mut Access) -> Result<Expr> {
-    match Translator(&access.table).value(&key).filter(|value| access.residual.is_empty() || !value.can_fail()) {
-        Some(value) => Ok(access.outputs.value(value)),
-        None => access.inputs_of(key),
+fn finer_key(key: Expr, chain: &mut OperatorChain) -> Result<Expr> {
+    match Translator(&chain.table).value(&key).filter(|value| chain.residual.is_empty() || !value.can_fail()) {
+        Some(value) => Ok(chain.outputs.value(value)),
+        None => chain.inputs_of(key),
     }
 }
 
-fn step(expr: Expr, access: &Access) -> Option<Step> {
+fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
     let Expr::AggregateFunction(call) = expr else { return None };
-    let table = Translator(&access.table);
+    let table = Translator(&chain.table);
     let mut pushed = call.clone();
     let above = pushed.params.filter.take_if(|filter| table.filter(filter).is_none()).map(|filter| *filter);
-    let sees_only_its_rows = access.residual.is_empty() && above.is_none();
+    let sees_only_its_rows = chain.residual.is_empty() && above.is_none();
     if let Some((function, filter)) = aggregate::translate(&pushed, table)
         && (sees_only_its_rows || !(filter.can_fail() || function.argument().is_some_and(scan::Expr::can_fail)))
         && !matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
@@ -103,39 +103,39 @@ fn step(expr: Expr, access: &Access) -> Option<Step> {
     Some(match (call.func.name(), call.params.distinct) {
         ("first_value", false) if by_time => Step::ByTime(call),
         ("min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "first_value" | APPROX_DISTINCT, _) => {
-            Step::Again(call)
+            Step::Reapply(call)
         }
-        ("count" | "sum" | "avg" | "string_agg" | "array_agg", true) => Step::Again(call),
-        ("count" | "sum" | "avg", false) if call.params.args.len() == 1 => Step::Weigh(call),
+        ("count" | "sum" | "avg" | "string_agg" | "array_agg", true) => Step::Reapply(call),
+        ("count" | "sum" | "avg", false) if call.params.args.len() == 1 => Step::Weighted(call),
         _ => return None,
     })
 }
 
 impl Step {
     /// Makes keys of what it needs, and refers to those.
-    fn read_inputs(mut self, access: &mut Access) -> Result<Self> {
+    fn read_inputs(mut self, chain: &mut OperatorChain) -> Result<Self> {
         let inputs: Vec<&mut Expr> = match &mut self {
             Self::Merge(_, _, above) => above.iter_mut().collect(),
             Self::ByTime(call) => call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).collect(),
-            Self::Again(call) | Self::Weigh(call) => {
+            Self::Reapply(call) | Self::Weighted(call) => {
                 let order = call.params.order_by.iter_mut().map(|order| &mut order.expr);
                 call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).chain(order).collect()
             }
         };
         for input in inputs {
-            *input = access.inputs_of(input.clone())?;
+            *input = chain.inputs_of(input.clone())?;
         }
         Ok(self)
     }
 }
 
 /// The second step's aggregates.
-struct Second {
-    access: Access,
+struct SecondStep {
+    chain: OperatorChain,
     calls: Vec<Expr>,
 }
 
-impl Second {
+impl SecondStep {
     fn add(&mut self, mut call: Expr, filter: Option<Expr>) -> Expr {
         if let (Expr::AggregateFunction(call), Some(filter)) = (&mut call, filter) {
             call.params.filter = Some(Box::new(filter));
@@ -147,7 +147,7 @@ impl Second {
         let or_zero = |count: Expr| when(count.clone().is_null(), lit(0_i64)).otherwise(count);
         let double = |number| cast(number, DataType::Float64);
         match step {
-            Step::Again(call) => Ok(self.add(Expr::AggregateFunction(call), None)),
+            Step::Reapply(call) => Ok(self.add(Expr::AggregateFunction(call), None)),
             Step::ByTime(mut call) => {
                 let order = &mut call.params.order_by[0];
                 let time = scan::Expr::Column(baton_types::Column {
@@ -155,12 +155,12 @@ impl Second {
                     kind: ColumnType::Timestamp,
                 });
                 let edge = if order.asc { Function::Min(time) } else { Function::Max(time) };
-                order.expr = self.access.outputs.aggregate(edge, Filter::TRUE);
+                order.expr = self.chain.outputs.aggregate(edge, Filter::TRUE);
                 Ok(self.add(Expr::AggregateFunction(call), None))
             }
             Step::Merge(function, filter, above) => {
                 let mut merge = |how: fn(Expr) -> Expr, function: Function| {
-                    let partial = self.access.outputs.simplest(function, filter.clone()).unwrap_or_default();
+                    let partial = self.chain.outputs.simplest(function, filter.clone()).unwrap_or_default();
                     self.add(how(partial), above.clone())
                 };
                 match function {
@@ -176,8 +176,8 @@ impl Second {
                     _ => Ok(merge(sum, function)),
                 }
             }
-            Step::Weigh(mut call) => {
-                let rows = self.access.outputs.aggregate(Function::Rows, Filter::TRUE);
+            Step::Weighted(mut call) => {
+                let rows = self.chain.outputs.aggregate(Function::Rows, Filter::TRUE);
                 let (value, filter) = (call.params.args.remove(0), call.params.filter.map(|filter| *filter));
                 // DataFusion would compute the argument for the rows that FILTER drops, too.
                 let value = filter.map_or(Ok(value.clone()), |filter| when(filter, value).end())?;

@@ -36,8 +36,9 @@ impl Translator<'_> {
 
     /// Holds where the SQL condition is `wanted`. Where it is null, neither holds.
     pub fn condition(self, expr: &Expr, wanted: bool) -> Option<Condition> {
-        // For tests that are never null.
-        let either = |test: Condition, holds: bool| if holds { test } else { Condition::Not(Box::new(test)) };
+        // For predicates that are never null.
+        let either =
+            |predicate: Condition, holds: bool| if holds { predicate } else { Condition::Not(Box::new(predicate)) };
         Some(match expr {
             Expr::Alias(alias) => self.condition(&alias.expr, wanted)?,
             Expr::Not(inner) => self.condition(inner, !wanted)?,
@@ -145,14 +146,14 @@ impl Translator<'_> {
 
     /// A value to return or aggregate, which may be a condition's.
     pub fn value(self, expr: &Expr) -> Option<scan::Expr> {
-        let is_test = match expr {
+        let is_predicate = match expr {
             Expr::BinaryExpr(it) => it.op.supports_propagation() || it.op.is_logic_operator(),
             Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
             other => {
                 matches!(other, Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_) | Expr::Like(_))
             }
         };
-        if is_test { self.truth(expr) } else { self.plain(expr) }
+        if is_predicate { self.truth(expr) } else { self.plain(expr) }
     }
 
     /// A condition's value: true, false or null.

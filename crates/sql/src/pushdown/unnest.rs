@@ -3,7 +3,7 @@
 //! An aggregate is then [regrouped](super::regroup): the scan groups by the array, so that a node sends each distinct
 //! array once, and the groups are unnested and grouped again.
 
-use super::{Access, Translator, column, translate::literal};
+use super::{OperatorChain, Translator, column, translate::literal};
 use crate::{functions::kernel, nested::lists, template::Condition};
 use baton_types::{
     ColumnType, Value, json,
@@ -20,12 +20,12 @@ fn element_name(place: usize) -> String {
     format!("(element {place})")
 }
 
-/// Which of [`Access::unnested`] this column has the elements of.
+/// Which of [`OperatorChain::unnested`] this column has the elements of.
 pub fn element_place(column: &Column) -> Option<usize> {
     column.name.strip_prefix("(element ")?.strip_suffix(')')?.parse().ok()
 }
 
-impl Access {
+impl OperatorChain {
     pub(super) fn unnest(&mut self, unnest: &Unnest) -> Option<()> {
         let [(place, ref list)] = unnest.list_type_columns[..] else { return None };
         if list.depth != 1 || unnest.options.null_handling != without_nulls().null_handling {
@@ -42,10 +42,10 @@ impl Access {
         Some(())
     }
 
-    /// If `test` wants an element to be one of a few values: that its array has one of them.
-    pub(super) fn condition_on_array(&self, test: &Expr) -> Option<Condition> {
+    /// If `predicate` wants an element to be one of a few values: that its array has one of them.
+    pub(super) fn condition_on_array(&self, predicate: &Expr) -> Option<Condition> {
         let (mut element, mut wanted) = (None, Vec::new());
-        for choice in split_binary(test, Operator::Or) {
+        for choice in split_binary(predicate, Operator::Or) {
             let (tested, list) = match choice {
                 Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
                     (left, std::slice::from_ref(&**right))

@@ -10,15 +10,15 @@ thread_local! {
 }
 
 /// While it lives, this thread pushes down only what a format has.
-pub struct OnlyFormat(Format);
+pub struct FormatGuard(Format);
 
-impl OnlyFormat {
+impl FormatGuard {
     pub fn new(format: Format) -> Self {
         Self(FORMAT.replace(format))
     }
 }
 
-impl Drop for OnlyFormat {
+impl Drop for FormatGuard {
     fn drop(&mut self) {
         FORMAT.set(self.0);
     }
