@@ -1,4 +1,5 @@
-//! The plan cache: from a statement to a plan whose holes are filled, by way of its shape if that will do.
+//! The plan cache. Plans are kept by a statement's [`Shape`], which is its text with literals replaced by placeholders,
+//! so statements that differ only in such values share a plan. Binding fills the placeholders in.
 
 use crate::{
     Parameter, Statement,
@@ -12,13 +13,16 @@ use datafusion::error::Result;
 use quick_cache::{Weighter, sync::Cache};
 use std::sync::Arc;
 
+/// The number of entries that the cache sizes its tables for. Its capacity is set in bytes.
 const EXPECTED_PLANS: usize = 4_096;
 
-/// A plan with its holes filled: for each of its sources the scan, if it is one.
+/// A plan whose placeholders have been given values, so that it is ready to run.
 pub struct BoundPlan {
     pub plan: Arc<QueryPlan>,
+    /// For each of the plan's sources, its scan, or `None` if the source is not a user's table.
     pub scans: Vec<Option<TableScan>>,
-    /// What making it spent of the thread's budget, which is about the bytes that it holds beside those of the cache.
+    /// The steps of the work budget that making this value took. That is about the bytes that it holds outside the
+    /// cache.
     pub steps: u64,
 }
 
@@ -33,7 +37,8 @@ impl BoundPlan {
         Ok(Self { plan, scans, steps: before - work_budget::left() })
     }
 
-    /// The scans that running it is sure to read.
+    /// The scans that running the plan is certain to read: none for a plain `EXPLAIN`, or if the answer may be
+    /// estimated.
     pub fn scans_to_run(&self) -> Vec<TableScan> {
         let is_sure = self.plan.mode != Mode::Explain && self.plan.estimable.is_none();
         self.scans.iter().flatten().filter(|_| is_sure).cloned().collect()
@@ -42,14 +47,16 @@ impl BoundPlan {
 
 #[derive(Clone)]
 struct Entry {
-    /// `None` is for a shape whose plan needs the lifted values.
+    /// `None` records that the shape cannot be planned without the values of its placeholders.
     plan: Option<Arc<QueryPlan>>,
     /// What planning spent of its budget. A plan can be far larger than its text, but not than this.
     steps: u64,
-    /// It has pushed down all that this format allows, and no more.
+    /// The cluster's format when the plan was made. It decides what can be pushed down, so another format needs a new
+    /// plan.
     format: Format,
 }
 
+/// Weighs a cache entry by a rough estimate of its size in memory.
 #[derive(Clone)]
 struct EstimatedBytes;
 
@@ -72,6 +79,7 @@ enum Lookup {
     AlwaysPlan,
 }
 
+/// A planner, and the plans that it has made for shapes.
 pub struct PlanCache {
     pub planner: Planner,
     entries: Cache<Shape, Entry, EstimatedBytes>,
@@ -82,7 +90,7 @@ impl PlanCache {
         Self { planner: Planner::new(), entries: Cache::with_weighter(EXPECTED_PLANS, bytes as u64, EstimatedBytes) }
     }
 
-    /// Never plans.
+    /// Binds the statement's cached plan, if there is a valid one. This function never plans.
     pub fn cached(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Option<BoundPlan> {
         self.bind_shape(statement, Lookup::CachedOnly, snapshot)
     }
@@ -98,7 +106,7 @@ impl PlanCache {
         bound.map_or_else(|| self.plan_uncached(statement, true, snapshot), Ok)
     }
 
-    /// Plans the client's own text, with every value in view.
+    /// Plans the client's own text with all its values known, and neither reads nor fills the cache.
     pub fn plan_uncached(
         &self,
         statement: &Statement,
@@ -113,7 +121,8 @@ impl PlanCache {
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })
     }
 
-    /// Whatever goes wrong here, planning the client's own text says it better.
+    /// Binds the plan of the statement's shape. Errors become `None`: the caller then plans the client's own text,
+    /// which gives a better error message.
     fn bind_shape(&self, statement: &Statement, lookup: Lookup, snapshot: &dyn Snapshot) -> Option<BoundPlan> {
         let Statement { sql, parameters, options } = statement;
         if !options.plan_cache {

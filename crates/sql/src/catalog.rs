@@ -1,4 +1,4 @@
-//! What the names in a query refer to.
+//! Name resolution: tells DataFusion which table or function each name in a query refers to.
 
 use crate::{
     error::invalid,
@@ -25,21 +25,26 @@ pub const TABLES: &str = "druid";
 pub const SYSTEM: &str = "sys";
 pub const INFORMATION: &str = "INFORMATION_SCHEMA";
 
-/// A leaf of a plan. It holds no rows, so that plans can be kept.
+/// A leaf of a plan: where its rows come from, and their columns. It holds no rows, so that plans can be cached.
 pub struct PlanSource {
     pub origin: SourceKind,
     pub schema: SchemaRef,
 }
 
+/// Where the rows of a [`PlanSource`] come from.
 pub enum SourceKind {
-    /// Pushdown turns every one of these into a scan.
+    /// A user's table, before pushdown. Pushdown replaces every one of these with a `Scan`.
     Table(Arc<TableSpec>),
+    /// A scan of a user's table, whose filter may still have placeholders.
     Scan(Box<Template>),
+    /// A table of the `sys` schema.
     System(&'static str),
+    /// A view of `INFORMATION_SCHEMA`.
     Information(View),
 }
 
 impl PlanSource {
+    /// The source behind one of DataFusion's scan nodes, if it is ours.
     pub fn of(scan: &TableScan) -> Option<Arc<Self>> {
         (scan.source.clone() as Arc<dyn Any + Send + Sync>).downcast().ok()
     }
@@ -51,6 +56,7 @@ impl TableSource for PlanSource {
     }
 }
 
+/// Looks up the tables and functions of one query, and records which tables the query uses.
 pub struct NameResolver<'a> {
     pub library: &'a Library,
     pub options: &'a ConfigOptions,

@@ -43,23 +43,26 @@ const PLAN_CACHE_BYTES: usize = 64 << 20;
 const CONCURRENT_SCANS: usize = 8;
 /// The most work for the caller's thread, which serves other connections too: a few milliseconds at the very worst.
 const CALLER_STEPS: u64 = 2 << 20;
-/// The most for planning on the engine's threads. It is too little to compile a regular expression.
+/// The work budget for planning on the engine's threads. It is too small to compile a regular expression.
 const PLANNING_STEPS: u64 = 3 << 20;
-/// The most for operators on the engine's threads: some tens of milliseconds at the very worst.
+/// The work budget for operators on the engine's threads: some tens of milliseconds at the very worst.
 const OPERATOR_STEPS: u64 = 16 << 20;
 
+/// Plans and runs SQL. One engine serves many queries at once, and they share its plan cache, threads and worker
+/// processes.
 pub struct Engine {
     pub(crate) plans: Arc<PlanCache>,
     workers: Workers,
     processes: Option<process::Pool>,
     rehearsed: Rehearsed,
+    /// The bytes that one query may hold: [`Limits::query_memory`].
     memory: usize,
 }
 
-/// What reading one of a plan's sources gave.
+/// The result of reading one of a plan's sources.
 enum Fetched {
     Whole(RecordBatch),
-    /// It can be read only in shares.
+    /// The scan's result is too large to fetch at once, so it must be read in [shares](crate::shares).
     TooLarge(QueryError),
 }
 
@@ -72,14 +75,17 @@ impl Fetched {
     }
 }
 
+/// Where a statement can be planned safely.
 enum Prepared {
+    /// The statement has been planned in this process.
     InBroker(BoundPlan),
-    /// Only a worker process may plan it. These are the scans that it will ask for.
+    /// Only a worker process may plan the statement. These are the scans that the worker will ask for.
     InWorker(Vec<TableScan>),
 }
 
 impl Engine {
-    /// All of a query runs in this process, where an operator cannot be stopped halfway. That suits trusted SQL only.
+    /// An engine that runs the whole of each query in this process, where an operator cannot be stopped halfway. Use it
+    /// for trusted SQL only.
     pub fn new(limits: Limits) -> Self {
         Self::with_plan_cache(limits, PLAN_CACHE_BYTES)
     }
@@ -103,7 +109,8 @@ impl Engine {
         }
     }
 
-    /// Dropping the future stops the query. An error from the snapshot comes back unchanged.
+    /// Runs a query on `snapshot`. Dropping the future cancels the query. An error from the snapshot is returned
+    /// unchanged.
     pub async fn run(
         &self,
         sql: &str,
@@ -133,6 +140,9 @@ impl Engine {
         Box::pin(self.run_as_decided(&statement, &bound, &decision, &snapshot)).await
     }
 
+    /// Computes the exact answer. In a regrouped plan the sum of a finer group can overflow although the total would
+    /// not, so such a plan that fails as `Invalid` is tried again without regrouping. If the second try needs too many
+    /// rows, the first error is returned.
     async fn run_exactly(
         &self,
         statement: &Statement<'_>,
@@ -150,6 +160,7 @@ impl Engine {
         }
     }
 
+    /// Estimates the answer or computes it exactly, as `decision` says.
     async fn run_as_decided(
         &self,
         statement: &Statement<'_>,
@@ -165,6 +176,8 @@ impl Engine {
         Ok(Rows { accuracy, ..self.run_exactly(statement, bound, snapshot).await? })
     }
 
+    /// Reads the samples that `reading` names and computes the estimate from them, in a worker process if that is
+    /// costly.
     async fn estimate(
         &self,
         statement: &Statement<'_>,
@@ -187,7 +200,8 @@ impl Engine {
         }
     }
 
-    /// The types of the result and of the parameters, without running anything. Some of the latter may be `known`.
+    /// Finds the types of the result and of the parameters without running the query. `known` has the parameter types
+    /// that the client has declared.
     pub async fn describe(
         &self,
         sql: &str,
@@ -206,7 +220,7 @@ impl Engine {
         self.workers.plan(move || plans.planner.describe(sql, &known, &*snapshot)).await
     }
 
-    /// Asks PostgreSQL's catalog. Gives `None` if the query is not one of that catalog.
+    /// Answers a query on the emulated PostgreSQL catalog. Returns `None` if the query is not about that catalog.
     pub async fn ask_catalog(
         &self,
         question: &pg_catalog::Question,
@@ -225,7 +239,8 @@ impl Engine {
         self.processes.as_ref().ok_or_else(lacking)?.handle(request).await
     }
 
-    /// A `WHERE` clause as a filter that can run where the data is. Its conditions on time stay in it.
+    /// Translates a trusted `WHERE` clause into a filter that a scan can evaluate. Conditions on time stay in the
+    /// filter.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
         crate::workers::with_deep_stack(|| self.plans.planner.filter(text, table))
     }
@@ -243,6 +258,7 @@ impl Engine {
         crate::workers::with_deep_stack(|| self.plans.planner.value(text, table))
     }
 
+    /// [`Self::value`] for a client's text, within the limits of a query.
     pub(crate) async fn untrusted_value(&self, text: &str, table: &Arc<TableSpec>) -> Result<Expr, QueryError> {
         match &self.processes {
             Some(processes) => processes.value(text, table).await,
@@ -263,7 +279,8 @@ impl Engine {
         self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.row_wise_scan())).await
     }
 
-    /// Plans a statement that the cache could not serve.
+    /// Plans a statement that the plan cache could not serve. If the engine has worker processes, the statement is
+    /// planned here only after one of them has planned it quickly: see [`crate::rehearsed`].
     async fn prepare(&self, statement: &Statement<'_>, snapshot: &Arc<dyn Snapshot>) -> Result<Prepared, QueryError> {
         let plan_here = |steps| {
             let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
@@ -291,7 +308,7 @@ impl Engine {
         })
     }
 
-    /// Reads `scans` first, so that no worker process is kept waiting for them.
+    /// Runs the statement in a worker process. `scans` are read first, so that the worker is not kept waiting for them.
     async fn run_in_worker(
         &self,
         statement: &Statement<'_>,
@@ -305,6 +322,7 @@ impl Engine {
         processes.run(statement, &prefetched(scans.iter().map(Some), fetched), snapshot).await
     }
 
+    /// Plans the statement again, without two-step aggregation, and runs that plan.
     async fn run_without_regrouping(
         &self,
         statement: &Statement<'_>,
@@ -318,6 +336,7 @@ impl Engine {
         self.execute(statement, &bound, snapshot).await
     }
 
+    /// Answers `EXPLAIN`. For `EXPLAIN ANALYZE` it also runs the query.
     async fn explain(
         &self,
         statement: &Statement<'_>,
@@ -335,7 +354,8 @@ impl Engine {
         self.workers.plan(move || explain::rows(&bound, &decision, &*snapshot, result.as_ref())).await
     }
 
-    /// Runs the reads, each of which is of the scan beside it if it is of one. Their rows count until the reservation is dropped.
+    /// Runs the reads, at most [`CONCURRENT_SCANS`] at a time. Each comes with the scan that it reads, if that scan may
+    /// be read in shares instead. The rows count as memory in use until the returned reservation is dropped.
     async fn fetch(
         &self,
         reads: Vec<(impl Future<Output = Result<RecordBatch, QueryError>>, Option<&TableScan>)>,
@@ -344,7 +364,7 @@ impl Engine {
         let mut reads = stream::iter(reads).buffered(CONCURRENT_SCANS);
         let (mut fetched, mut held) = (Vec::<Fetched>::new(), Reservation::default());
         while let Some(rows) = reads.next().await {
-            // Only one can come in shares, since a worker process asks for one scan's shares at a time.
+            // Only one scan can be read in shares, since a worker process asks for one scan's shares at a time.
             let may_come_in_shares = scans[fetched.len()].is_some_and(TableScan::is_divisible)
                 && fetched.iter().all(|earlier| earlier.whole().is_some());
             fetched.push(match rows {
@@ -363,6 +383,8 @@ impl Engine {
         Ok((fetched, held))
     }
 
+    /// Reads the plan's sources and computes its rows: on the caller's thread if the plan is a cheap projection, on the
+    /// engine's threads if its cost is within [`OPERATOR_STEPS`], and otherwise in a worker process, if there is one.
     async fn execute(
         &self,
         statement: &Statement<'_>,
@@ -386,7 +408,7 @@ impl Engine {
         let Some(processes) = &self.processes else { return self.operators(bound, fetched, snapshot).await };
         let is_whole = fetched.iter().all(|input| input.whole().is_some());
         let steps = plan.cost.steps(fetched.iter().filter_map(Fetched::whole), OPERATOR_STEPS).filter(|_| is_whole);
-        // A step makes at most a byte.
+        // A step of work allocates at most one byte, so the number of steps also bounds the working memory.
         match steps.and_then(|steps| Reservation::new(steps as usize).ok()) {
             Some(_working_memory) => self.operators(bound, fetched, snapshot).await,
             None => {
@@ -396,6 +418,7 @@ impl Engine {
         }
     }
 
+    /// Reads one source of a plan: a scan, a system table or a view of `INFORMATION_SCHEMA`.
     async fn read(
         &self,
         source: &PlanSource,
@@ -406,7 +429,8 @@ impl Engine {
             (_, Some(scan)) => snapshot.scan(scan).await,
             (SourceKind::System(name), _) => snapshot.system_table(name).await,
             (SourceKind::Information(view), _) => {
-                // It has a row for every column of every table, and a query can name it a hundred times.
+                // Building a view is too slow for the caller's thread: it can have a row for every column of every
+                // table, and a query can name it a hundred times.
                 let (view, snapshot) = (*view, snapshot.clone());
                 Box::pin(self.workers.plan(move || view.rows(&*snapshot))).await
             }
@@ -443,7 +467,7 @@ impl Engine {
     }
 }
 
-/// The results of those of the reads that were scans.
+/// Pairs each scan with its result, for a worker process. Sources that are not scans are left out.
 fn prefetched<'a>(scans: impl Iterator<Item = Option<&'a TableScan>>, fetched: Vec<Fetched>) -> Vec<Prefetched<'a>> {
     let pair = |(scan, fetched): (Option<&'a TableScan>, Fetched)| match fetched {
         Fetched::Whole(rows) => Some((scan?, Ok(rows))),

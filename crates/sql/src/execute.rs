@@ -38,7 +38,8 @@ pub enum Input {
     Shares(Receiver<RecordBatch>),
 }
 
-/// The whole of a plan that only picks or computes columns from one source's rows.
+/// A plan that only picks or computes columns from one source's rows, after an optional `OFFSET`. It is evaluated
+/// directly, without building DataFusion's operators.
 pub struct DirectProjection {
     skip: usize,
     columns: Vec<Arc<dyn PhysicalExpr>>,
@@ -46,6 +47,7 @@ pub struct DirectProjection {
 }
 
 impl DirectProjection {
+    /// Compiles `plan`, if it has that simple form.
     pub fn of(plan: &LogicalPlan) -> Option<Self> {
         let LogicalPlan::Projection(projection) = plan else { return None };
         let (skip, input) = match &*projection.input {
@@ -64,7 +66,7 @@ impl DirectProjection {
         Some(Self { skip, columns: projection.expr.iter().map(compile).collect::<Option<_>>()?, computes })
     }
 
-    /// If it does not, it only picks columns, which costs nothing for each row.
+    /// Whether any column is computed. If none is, the projection only picks columns, which costs nothing for each row.
     pub fn computes(&self) -> bool {
         self.computes
     }
@@ -101,7 +103,7 @@ pub fn bytes(rows: &RecordBatch) -> usize {
     rows.columns().iter().map(size).sum()
 }
 
-/// The bytes of each column's longest string, together.
+/// An upper bound on the bytes of one row's strings: the sum of each column's longest string.
 pub fn widest_row(rows: &RecordBatch) -> usize {
     let strings = rows.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
     strings.filter_map(|column| column.offsets().lengths().max()).sum()

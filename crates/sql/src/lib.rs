@@ -61,11 +61,13 @@ use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
+/// The resources that an [`Engine`] may use.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Bytes that one query may hold above its scans, its result included.
+    /// The bytes that one query may hold outside its scans, its result included.
     pub query_memory: usize,
-    /// Threads for planning and for joins, windows and the like. With 0 the caller's thread does it all.
+    /// The threads for planning and for operators such as joins and windows. With 0, the caller's thread does that
+    /// work.
     pub threads: usize,
 }
 
@@ -75,10 +77,12 @@ impl Default for Limits {
     }
 }
 
+/// The settings of one query.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Options {
-    /// For times written without a zone, and for the calendar. `None` is UTC.
+    /// The zone of times that are written without one, and of calendar functions. `None` is UTC.
     pub time_zone: Option<Tz>,
+    /// Whether the query may use the plan cache.
     pub plan_cache: bool,
     /// Whether any aggregate may be estimated. Those inside `ESTIMATE(...)` always may.
     pub estimate: bool,
@@ -94,7 +98,7 @@ impl Default for Options {
     }
 }
 
-/// What a `?` or `$1` stands for.
+/// The value of a placeholder, `?` or `$1`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Parameter {
     Value(Value),
@@ -141,7 +145,8 @@ impl Rows {
         self.batches.iter().map(RecordBatch::num_rows).sum()
     }
 
-    /// What the values take. Columns that share their memory count once each.
+    /// The bytes that the values take, with the confidence intervals of an estimate. Columns that share a buffer are
+    /// each counted.
     pub fn bytes(&self) -> usize {
         let ends = self.accuracy.estimate().map_or(0, |estimate| estimate.ends.len());
         self.batches.iter().map(execute::bytes).sum::<usize>() + ends * self.count() * size_of::<f64>()
@@ -153,9 +158,10 @@ impl Rows {
     }
 }
 
+/// The types of a query's result and parameters, as [`Engine::describe`] finds them without running the query.
 #[derive(Clone, Debug)]
 pub struct Description {
     pub schema: SchemaRef,
-    /// `None` where the query does not tell.
+    /// The type of each parameter, or `None` where it cannot be inferred.
     pub parameters: Vec<Option<ColumnType>>,
 }

@@ -1,4 +1,7 @@
-//! From text to a plan, one step after another.
+//! The planner, which turns SQL text into a [`QueryPlan`].
+//!
+//! It parses and rewrites the text, resolves names (`resolve`) and then types (`analyze`), runs DataFusion's optimizer,
+//! and pushes as much as it can down into scans (`finish`).
 
 use crate::{
     Description, bounds,
@@ -41,7 +44,8 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-/// The others either gain nothing here or, like splitting `COUNT(DISTINCT)` in two, hide what could be pushed down.
+/// The rules of DataFusion's optimizer that we run. Its other rules either gain nothing here or, like the one that
+/// splits `COUNT(DISTINCT)` in two, hide what could be pushed down.
 const OPTIMIZER_RULES: [&str; 16] = [
     "rewrite_set_comparison",
     "optimize_unions",
@@ -61,26 +65,29 @@ const OPTIMIZER_RULES: [&str; 16] = [
     "optimize_projections",
 ];
 
+/// A planned query. It holds no rows and its scans are templates, so it can be cached and bound to other values.
 pub struct QueryPlan {
     pub mode: Mode,
-    /// Of the query's rows, whatever the mode.
+    /// The columns of the query's result. Under `EXPLAIN` too, these are the columns of the query that is explained.
     pub schema: SchemaRef,
     pub logical: LogicalPlan,
+    /// The leaves of `logical`, those of its subqueries included.
     pub sources: Vec<Arc<PlanSource>>,
-    /// Set if the result needs no operator of DataFusion's.
+    /// Set if the result can be computed without DataFusion's operators.
     pub direct: Option<DirectProjection>,
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
     pub cost: Cost,
-    /// Whether it adds up the aggregates of finer groups. One of those may overflow although the total would not.
+    /// Whether the plan adds up the aggregates of finer groups. One of those may overflow although the total would not.
     pub regroups: bool,
-    /// Set if the query allows an estimate. All else here is the plan of the exact answer.
+    /// Set if the query allows an estimate: how to estimate it, or why that is impossible. The other fields always
+    /// describe the plan of the exact answer.
     pub estimable: Option<Result<Arc<Estimable>, Obstacle>>,
-    /// It is valid for as long as these definitions are.
+    /// The table definitions that the plan relies on. A cached plan is valid only while they are unchanged.
     pub tables: Vec<Arc<TableSpec>>,
 }
 
-/// All that is set up once.
+/// DataFusion's session, analyzer and optimizer, and our functions. They are set up once and used for every query.
 pub struct Planner {
     pub state: SessionState,
     library: Library,
@@ -110,7 +117,8 @@ impl Planner {
         // All of a scan's columns are nullable, even those that the operators above were planned not to be.
         options.execution.skip_physical_aggregate_schema_check = true;
         options.execution.sort_spill_reservation_bytes = 0;
-        // Its table is sized by the `LIMIT` and not by the rows, so a large limit on a few rows would be refused.
+        // Top-K aggregation sizes its hash table by the `LIMIT` and not by the rows, so a large limit on a few rows
+        // would be refused for lack of memory.
         options.optimizer.enable_topk_aggregation = false;
         let mut optimizer = Optimizer::new();
         optimizer.rules.retain(|rule| OPTIMIZER_RULES.contains(&rule.name()));
@@ -128,21 +136,24 @@ impl Planner {
         }
     }
 
-    /// Plans a client's text, with every value in view.
+    /// Plans a client's own text, in which all literals, all parameters and the current time are known.
     pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
         let _format = FormatGuard::new(snapshot.format());
         let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_regroup)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
 
-    /// Plans a shape, to be bound to its parameters, its lifted literals and the time, in that order. Gives `None` if
-    /// anything but a scan's filter needs one of those, since knowing it might then make for a better plan.
+    /// Plans a [`Shape`] for the plan cache. The plan is later bound to the parameters, the lifted literals and the
+    /// current time, in that order. Returns `None` if anything but a scan's filter needs one of those values, since
+    /// knowing the value might then give a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
         let _format = FormatGuard::new(snapshot.format());
         let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
 
+    /// Finds the types of a query's parameters and result. The query is resolved twice: first to infer the parameter
+    /// types that are not `known`, and then with those types to get the result's.
     pub fn describe(&self, text: String, known: &[Option<ColumnType>], snapshot: &dyn Snapshot) -> Result<Description> {
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
@@ -161,7 +172,8 @@ impl Planner {
         Ok(Description { schema, parameters })
     }
 
-    /// An expression over one of the table's rows, and a plan of those rows. It must not depend on when it is run.
+    /// Parses an expression over one row of `table`, and returns it with an empty relation that has the table's
+    /// columns. An expression that depends on the current time is refused.
     fn over_rows(&self, text: &str, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
         let mut expression = parse::expression(text)?;
         rewrite::apply(&mut expression, &[], Now::Refused)?;
@@ -172,6 +184,7 @@ impl Planner {
         Ok((expression, LogicalPlanBuilder::from(rows)))
     }
 
+    /// Translates the text of an expression over one row of `table` into an expression that a scan can compute.
     pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
         let (value, rows) = self.over_rows(text, table)?;
         let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None)?;
@@ -193,6 +206,7 @@ impl Planner {
         })
     }
 
+    /// Translates the text of a condition on one row of `table` into a filter that a scan can evaluate.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
         let (condition, rows) = self.over_rows(text, table)?;
         let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None)?;
@@ -212,7 +226,8 @@ impl Planner {
         NameResolver { library, options, zone, snapshot, shows_draws: false, used: Default::default() }
     }
 
-    /// Without `now`, the text is a shape's.
+    /// Parses the query and resolves its names. `now` is `None` when a shape is planned: the time is then a
+    /// placeholder.
     fn resolve(&self, query: &Shape, now: Option<Millis>, snapshot: &dyn Snapshot) -> Result<Resolved> {
         let mut parsed = parse::query(&query.text, now.is_none())?;
         match self.resolve_parsed(parsed, query, now, snapshot) {
@@ -273,8 +288,8 @@ impl Planner {
         plan.transform_up_with_subqueries(|node| self.simplifier.rewrite(node, &context)).data()
     }
 
-    /// The plan of a plain query, if it is one scan and a projection. Then the other rules have nothing to add, and
-    /// running them would be a third of all planning.
+    /// The fast path for a plain query. Returns its plan if that is one scan and a projection. The optimizer's other
+    /// rules have nothing to add to such a plan, and running them would take a third of the planning time.
     fn push_whole(&self, plan: LogicalPlan) -> Option<(LogicalPlan, DirectProjection)> {
         let (plan, _) = pushdown::push_down(self.simplify(plan).ok()?, false).ok()?;
         let mut has_subquery = false;
@@ -282,6 +297,7 @@ impl Planner {
         DirectProjection::of(&plan).filter(|_| !has_subquery).map(|direct| (plan, direct))
     }
 
+    /// Takes a resolved query through analysis, optimization and pushdown.
     fn finish(
         &self,
         Resolved { mode, is_plain, logical, tables }: Resolved,
@@ -329,6 +345,7 @@ impl Planner {
     }
 }
 
+/// The result's columns as a client sees them, without the suffix that kept repeated names apart during planning.
 fn result_schema(schema: &DFSchema, kinds: Vec<ColumnType>) -> SchemaRef {
     let field = |(field, kind): (&Arc<Field>, ColumnType)| {
         kind.field(field.name().split(rewrite::REPEATED).next().unwrap_or_default())
@@ -336,6 +353,7 @@ fn result_schema(schema: &DFSchema, kinds: Vec<ColumnType>) -> SchemaRef {
     Arc::new(Schema::new(schema.fields().iter().zip(kinds).map(field).collect::<Vec<_>>()))
 }
 
+/// Casts the plan's columns to the types of `wanted`, unless they have those types already.
 fn with_types(plan: LogicalPlan, wanted: &Schema) -> Result<LogicalPlan> {
     let types = |schema: &Schema| schema.fields().iter().map(|it| it.data_type().clone()).collect::<Vec<DataType>>();
     if types(plan.schema().as_arrow()) == types(wanted) {

@@ -25,7 +25,8 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-/// These give a result for any arguments. Any other is taken to be able to fail, unless [`is_total`] knows better.
+/// The total functions, which return a result for any arguments. We assume that any other function can fail, unless
+/// [`is_total`] can tell otherwise from its arguments.
 const TOTAL: &str = "acos array_contains array_element array_first_match array_length array_overlap as_boolean as_double \
     as_long asin atan atan2 boolean_to_digit bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
     bitwise_shift_right bitwise_xor cbrt ceil contains_string cos degrees ends_with exp floor greatest icontains_string \
@@ -33,7 +34,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null";
 
-/// A place in a string up to this cannot overflow.
+/// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;
 
 /// What a function of a few numbers takes at most, and one that reads a calendar or formats a number, in nanoseconds.
@@ -43,8 +44,10 @@ const SLOW_CALL_NANOS: usize = 500;
 const BYTE_NANOS: usize = 4;
 /// The text of any number or time fits in this many bytes.
 const NUMBER_BYTES: usize = 400;
-/// No scan may make a string of this length, so any longer bound is as good. It keeps nested bounds from overflowing.
+/// Bounds on a string's length are capped here, so that those of nested calls cannot overflow. No scan may make a
+/// string this long, so the cap changes no decision.
 const UNBOUNDED_BYTES: usize = 1 << 40;
+/// The most bytes of one character in UTF-8.
 const CHARACTER_BYTES: usize = 4;
 /// Changing the case of a text makes it at most this many times longer, however often that is done.
 pub const CASE_GROWTH: usize = 3;
@@ -93,7 +96,7 @@ fn is_total(name: &str, arguments: &[Expr], kind: ColumnType) -> bool {
     }
 }
 
-/// The call, which says whether it can fail.
+/// Builds a scan's call of a function, and works out whether the call can fail.
 pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>) -> Expr {
     let is_total = is_total(name, &arguments, kind);
     // The bound on a string that is made from a computed one grows with each level, until a scan refuses it as too costly.
@@ -104,7 +107,8 @@ pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>
     Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
 }
 
-/// What is null in just the rows in which `value` is. A column can tell that without computing anything.
+/// Strips from `value` the calls that return null exactly when their argument is null. If a column is left, a null
+/// check can read it without computing anything.
 pub fn null_source(value: &Expr) -> &Expr {
     /// These give null only for null.
     const STRICT: [&str; 8] = ["btrim", "initcap", "length", "lower", "ltrim", "reverse", "rtrim", "upper"];
@@ -116,7 +120,7 @@ pub fn null_source(value: &Expr) -> &Expr {
     }
 }
 
-/// Whether it is a function of arrays or JSON.
+/// Whether `name` is a function of arrays or JSON.
 fn is_nested(name: &str) -> bool {
     super::array::FUNCTIONS.iter().chain(super::json::FUNCTIONS).any(|it| it.names == name)
 }
@@ -126,6 +130,7 @@ enum Body {
     Cast(CastOptions<'static>),
 }
 
+/// A scan's call with its function looked up and its literals converted, ready to be applied to batches of rows.
 struct BoundCall {
     name: String,
     body: Body,

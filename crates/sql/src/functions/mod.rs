@@ -42,22 +42,26 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-/// None of these reads a file or a clock, is random, or can return much more than it was given.
+/// The scalar functions of DataFusion's that a query may call. None reads a file or a clock, is random, or can return
+/// much more than it was given.
 const SCALARS: &str = "abs acos asin atan atan2 btrim cbrt ceil coalesce cos cot degrees ends_with exp floor greatest \
     initcap isnan least left ln log log10 log2 lower ltrim nullif pi power radians reverse right rtrim signum \
     sin split_part starts_with substr tan translate upper";
 
+/// The aggregate functions of DataFusion's that a query may call.
 const AGGREGATES: &str = "approx_percentile_cont array_agg avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
     covar_samp first_value grouping last_value max median min percentile_cont stddev stddev_pop string_agg sum var \
     var_pop";
 
 pub const APPROX_DISTINCT: &str = "approx_count_distinct";
-/// Given only a long, these give it back.
+/// The rounding functions. Called with a long as their only argument, they return it unchanged.
 pub const WHOLE: [&str; 4] = ["floor", "ceil", "round", "trunc"];
 /// DataFusion leaves casts and brackets out of names, and so would mistake `SUM(x)` for `SUM(CAST(x AS DOUBLE))`. A call of
 /// this keeps the names apart until they are fixed.
 pub const NAMED: &str = "named";
 
+/// The functions that do not depend on a query's time zone, by name and alias, and our extensions of DataFusion's
+/// planner. The functions that we define row by row are found with [`scalar()`].
 pub struct Library {
     pub scalars: BTreeMap<String, Arc<ScalarUDF>>,
     pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
@@ -133,7 +137,7 @@ pub fn scalar(name: &str, zone: Option<Tz>) -> Option<Arc<ScalarUDF>> {
     Some(Arc::new(Scalar::new(BY_NAME.get(name)?, zone).into()))
 }
 
-/// A call to one of ours, with arguments of exactly the right types.
+/// Builds a call to one of our functions. The arguments must have exactly the types that it takes.
 pub fn call(name: &str, zone: Option<Tz>, arguments: Vec<Expr>) -> Expr {
     scalar(name, zone).expect("the planner names only functions that exist").call(arguments)
 }
@@ -155,12 +159,13 @@ impl ScalarUDFImpl for RoundToInteger {
         Ok(arguments.first().cloned().unwrap_or(DataType::Null))
     }
 
-    /// Calls on longs are gone by now.
+    /// The planner has already removed the calls on longs, so only doubles arrive here.
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         self.0.invoke_with_args(call)
     }
 }
 
+/// Wraps a rounding function in [`RoundToInteger`], and returns any other function unchanged.
 fn keeping_longs(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     use DataType::{Float64, Int64};
     if !WHOLE.contains(&function.name()) {
@@ -170,7 +175,8 @@ fn keeping_longs(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     Arc::new(RoundToInteger(function, Signature::one_of(forms.into(), Volatility::Immutable)).into())
 }
 
-/// Gives its first argument. It only tells the planner something, which then takes it out.
+/// A marker function that returns its first argument. It carries information to the planner, which then removes the
+/// call.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct FirstArgument(&'static str, Signature);
 
@@ -192,7 +198,8 @@ impl ScalarUDFImpl for FirstArgument {
     }
 }
 
-/// Sketched where the data is. What is left above the scans is counted exactly instead, so this never runs.
+/// `APPROX_COUNT_DISTINCT`, for planning only. A call that is pushed down is computed by the scan with a sketch, and
+/// one that stays above the scans is replaced by an exact count, so this function needs no accumulator.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct ApproxDistinct(Signature);
 

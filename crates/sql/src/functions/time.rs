@@ -108,7 +108,7 @@ fn pattern(text: &str) -> Result<Pattern> {
     Pattern::parse(text).map_err(carry)
 }
 
-/// Whether it names one of these functions. No other depends on the query's zone.
+/// Whether `name` is one of this module's functions. No other function depends on the query's time zone.
 pub fn defines(name: &str) -> bool {
     FUNCTIONS.iter().any(|function| function.names == name)
 }

@@ -11,8 +11,9 @@ use datafusion::{
     logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when},
 };
 
+/// Adds `aggregate` to the chain. Returns `None` if a scan cannot compute one of its keys or aggregates.
 pub fn push(chain: &mut OperatorChain, aggregate: &Aggregate) -> Option<()> {
-    // A key that is named twice has only one column, and the optimiser has to take the other out first.
+    // A key that is named twice has only one output column. The optimizer must remove the duplicate before pushdown.
     if aggregate.group_expr.len() + aggregate.aggr_expr.len() != aggregate.schema.fields().len() {
         return None;
     }
@@ -21,7 +22,8 @@ pub fn push(chain: &mut OperatorChain, aggregate: &Aggregate) -> Option<()> {
     let keys = aggregate.group_expr.iter().map(|key| chain.inline(key, schema)).collect::<Option<Vec<_>>>()?;
     for key in &keys {
         let value = table.value(key)?;
-        // Such a key makes no further groups, so it is computed for each group and not for each row.
+        // A key that is a function of other keys makes no further groups, so it is computed once for each group and not
+        // for each row.
         let is_implied = |column: &Column| keys.contains(&Expr::Column(column.clone()));
         let inputs = key.column_refs();
         if key.try_as_col().is_none() && !inputs.is_empty() && inputs.into_iter().all(is_implied) {
@@ -57,11 +59,13 @@ pub fn grouping(aggregate: &Aggregate) -> Option<(Vec<scan::Expr>, Vec<scan::Agg
     (keys.len() + calls.len() == aggregate.schema.fields().len()).then_some((keys, calls))
 }
 
+/// Translates an aggregate call into a scan's function and filter, if a scan can compute it.
 pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Function, Filter)> {
     let (name, call) = (call.func.name(), &call.params);
     let filter = call.filter.as_ref().map_or(Some(Filter::TRUE), |filter| table.filter(filter))?;
     let number = |expr| table.value(expr).filter(|value| value.kind().is_number());
-    // These take longs as they are, which is more exact, and is what a summary keeps.
+    // Averages and quantiles take longs without the cast to double. That is more exact, and it is what a summary
+    // stores.
     let uncast = |expr| number(expr).map(|value| if let scan::Expr::ToDouble(long) = value { *long } else { value });
     let function = match (name, &call.args[..], call.distinct) {
         ("count", [value], true) => Function::CountDistinct(table.value(value)?),
@@ -104,6 +108,7 @@ fn without_case(mut function: Function, mut filter: Filter) -> (Function, Filter
     }
 }
 
+/// Matches `CASE WHEN condition THEN value ELSE literal END`, and returns those three parts.
 fn single_branch(value: &scan::Expr) -> Option<(&Filter, &scan::Expr, &Value)> {
     let scan::Expr::Case(branches, otherwise) = value else { return None };
     let ([(when, then)], scan::Expr::Literal(otherwise, _)) = (&branches[..], &**otherwise) else { return None };
@@ -111,7 +116,8 @@ fn single_branch(value: &scan::Expr) -> Option<(&Filter, &scan::Expr, &Value)> {
 }
 
 impl Outputs {
-    /// Like [`Self::aggregate`], but gets `SUM(CASE WHEN c THEN x ELSE 0 END)` and `SUM(1)` from plainer ones.
+    /// Like [`Self::aggregate`], but computes `SUM(CASE WHEN c THEN x ELSE 0 END)` and `SUM(1)` from filtered sums and
+    /// counts, which summaries can serve.
     pub fn simplest(&mut self, function: Function, filter: Filter) -> Option<Expr> {
         let Function::Sum(value) = &function else { return Some(self.aggregate(function, filter)) };
         let (chosen, then, zero) = match single_branch(value) {

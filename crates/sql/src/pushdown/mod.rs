@@ -35,7 +35,8 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-/// Also says whether any aggregate was [`regroup`]ed, which it does only if it `may_regroup`.
+/// Replaces each table in `plan` with a scan. If `may_regroup` is set, an aggregation that cannot be pushed whole may
+/// be split in two steps (see [`regroup`]). The returned flag says whether that happened.
 pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, bool)> {
     let mut regrouped = false;
     let plan = plan.transform_down_with_subqueries(|node| {
@@ -51,14 +52,14 @@ pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, b
     Ok((plan.data, regrouped))
 }
 
-/// A chain of operators over one table, flattened.
+/// A chain of operators over one table, flattened into the clauses of a scan. It is built from the table upwards.
 struct OperatorChain {
     /// The table or, in a later stage, the columns of the stage before under the table's name.
     table: Arc<TableSpec>,
-    /// The stages before this one, each with its conditions. Only the first's may have holes.
+    /// The stages before this one, each with its conditions. Only the first stage's conditions may have placeholders.
     earlier: Vec<(Condition, Scan)>,
     conditions: Vec<Condition>,
-    /// The conditions that a scan cannot check. While there are any, nothing later is pushed.
+    /// The conditions that a scan cannot check. If there are any, no later aggregation, sort or limit is pushed down.
     residual: Vec<Expr>,
     /// The arrays that are unnested above the scan, in terms of its columns. See [`unnest`].
     unnested: Vec<Expr>,
@@ -75,11 +76,11 @@ struct OperatorChain {
 #[derive(Default)]
 struct Outputs {
     values: Vec<scan::Expr>,
-    /// These come after all the values, so none may be added before the last value is.
+    /// Aggregates are numbered after the values, so none may be added before the last value has been.
     aggregates: Vec<scan::Aggregate>,
 }
 
-/// The place of `item`, which is added unless it is there.
+/// Returns the index of `item` in `list`, appending it first if it is missing.
 pub fn place_in<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|it| *it == item).unwrap_or_else(|| {
         list.push(item);
@@ -114,7 +115,8 @@ impl Outputs {
         .data()
     }
 
-    /// Asks the scan for what `expr` is computed from, with time as coarse as will do, and refers to that instead.
+    /// Asks the scan for the inputs of `expr`, and returns `expr` rewritten to read them. Time is read at the coarsest
+    /// grain that gives the same result.
     fn inputs_of(&mut self, expr: Expr, table: Translator) -> Result<Expr> {
         expr.transform_down(|expr| {
             let grain = if let Expr::ScalarFunction(call) = &expr { translate::resolution(call) } else { None };
@@ -144,6 +146,7 @@ impl Outputs {
     }
 }
 
+/// Replaces each column in `expr` with what `with` returns for it, and removes aliases.
 pub fn substitute(expr: Expr, with: impl Fn(&Column) -> Result<Expr>) -> Result<Expr> {
     expr.transform_up(|expr| match expr {
         Expr::Column(column) => with(&column).map(Transformed::yes),
@@ -163,6 +166,7 @@ pub fn project_as(input: LogicalPlan, columns: Vec<Expr>, schema: &DFSchema) -> 
 }
 
 impl OperatorChain {
+    /// Flattens `plan`, or returns `None` if it is not a chain of operators over one table that can be pushed down.
     fn of(plan: &LogicalPlan) -> Option<Self> {
         let [input] = plan.inputs()[..] else {
             return if let LogicalPlan::TableScan(scan) = plan { Self::table(scan) } else { None };
@@ -226,6 +230,7 @@ impl OperatorChain {
         Some(chain)
     }
 
+    /// The chain that only reads a table.
     fn table(scan: &TableScan) -> Option<Self> {
         let source = PlanSource::of(scan)?;
         let SourceKind::Table(table) = &source.origin else { return None };
@@ -243,11 +248,13 @@ impl OperatorChain {
         })
     }
 
+    /// Whether the current stage still yields plain rows: it has no grouping, sort or limit.
     fn is_rows(&self) -> bool {
         !self.grouped && self.top.is_none()
     }
 
-    /// If it is grouped, ends this stage and begins one that has the groups for its rows. It must have no top.
+    /// If the current stage is grouped, ends it and begins a stage whose rows are its groups. The stage must have no
+    /// sort or limit.
     fn next_stage_if_grouped(mut self) -> Self {
         if self.grouped {
             let stage = self.end_stage();
@@ -258,6 +265,7 @@ impl OperatorChain {
         self
     }
 
+    /// Takes the current stage out of the chain, as its condition and a scan that has no filter yet.
     fn end_stage(&mut self) -> (Condition, Scan) {
         let Outputs { values, aggregates } = std::mem::take(&mut self.outputs);
         let grouped = std::mem::take(&mut self.grouped);
@@ -267,13 +275,14 @@ impl OperatorChain {
         (Condition::All(std::mem::take(&mut self.conditions)), scan)
     }
 
-    /// What holds where an SQL condition on this stage's rows is true.
+    /// Translates an SQL condition on this stage's rows, if a scan can check it.
     fn condition(&self, expr: &Expr) -> Option<Condition> {
         let table = Translator(&self.table);
         if self.earlier.is_empty() { table.condition(expr, true) } else { table.filter(expr).map(Condition::Fixed) }
     }
 
-    /// An expression over the chain's columns, which `schema` names, in terms of what those are computed from.
+    /// Rewrites an expression over the chain's columns, which `schema` names, in terms of what those columns are
+    /// computed from. Returns `None` if it has a subquery other than an uncorrelated scalar one.
     fn inline(&self, expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         let is_correlated = |expr: &Expr| match expr {
             Expr::ScalarSubquery(subquery) => Ok(!subquery.outer_ref_columns.is_empty()),
@@ -295,6 +304,7 @@ impl OperatorChain {
         Some(Order { column, descending: !sort.asc, nulls_first: sort.nulls_first })
     }
 
+    /// Builds the plan that replaces the chain: its scan, and a projection to the columns of `schema`.
     fn finish(mut self, schema: &DFSchema) -> Result<LogicalPlan> {
         let mut columns = std::mem::take(&mut self.columns);
         if !self.grouped {
@@ -307,7 +317,8 @@ impl OperatorChain {
         project_as(self.scan()?, columns, schema)
     }
 
-    /// Has the scan compute a column of the rows, unless only some of its rows will be kept: then fewer need it afterwards.
+    /// Has the scan compute an output column. If a residual condition, an offset or a limit will drop rows, the scan
+    /// returns the column's inputs instead, so that it is computed only for the rows that are kept.
     fn row_output(&mut self, expr: Expr) -> Result<Expr> {
         let keeps_all =
             self.residual.is_empty() && self.skip == 0 && self.top.as_ref().is_none_or(|it| it.limit.is_none());
@@ -330,7 +341,8 @@ impl OperatorChain {
         Ok(())
     }
 
-    /// The scan, then what is unnested, and then the residual conditions or the offset.
+    /// Builds the scan and the operators that stay above it: `UNNEST`, the residual conditions, and the offset and
+    /// limit.
     fn scan(mut self) -> Result<LogicalPlan> {
         // Each of the scan's rows gives at least one when it is unnested, so its limit is enough, but must be applied again.
         let limit = self.top.as_ref().and_then(|top| top.limit).filter(|_| !self.unnested.is_empty());

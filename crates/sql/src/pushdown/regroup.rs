@@ -1,5 +1,8 @@
-//! For a `GROUP BY` that cannot be pushed whole, because of its grouping sets, an aggregate such as `LATEST`, or a
-//! condition with a subquery. The scan groups by all that those need, and the finer groups are grouped again.
+//! Two-step aggregation, for a `GROUP BY` that cannot be pushed down whole because it has grouping sets, an aggregate
+//! such as `LATEST`, or a condition with a subquery.
+//!
+//! In the first step the scan groups by every value that those constructs need, which gives finer groups than the query
+//! asks for. In the second step DataFusion groups the finer groups again.
 
 use super::{OperatorChain, Translator, aggregate, column, place_in, project_as, translate};
 use crate::functions::{self, APPROX_DISTINCT};
@@ -18,16 +21,18 @@ use std::sync::Arc;
 
 /// How one aggregate is put together from the finer groups.
 enum Step {
-    /// From the same aggregate of each. It has a condition of its own if the scan cannot check its `FILTER`.
+    /// Merges the same aggregate of each finer group. The expression is the aggregate's `FILTER`, if the scan cannot
+    /// check it.
     Merge(Function, Filter, Option<Expr>),
-    /// Repeated rows do not change it, so its arguments become keys and it stays as it is.
+    /// Duplicate rows do not change the aggregate, so its arguments become keys of the scan and it is applied to those.
     Reapply(AggregateFunction),
     /// A count, sum or average of something that a scan cannot compute: each value counts as often as it has rows.
     Weighted(AggregateFunction),
-    /// The value in the first or last row, which is the one whose own first or last time is.
+    /// The value in the earliest or latest row. It is taken from the finer group with the least or greatest time.
     ByTime(AggregateFunction),
 }
 
+/// Plans `aggregate` in two steps, or returns `None` if its input or one of its aggregates does not allow that.
 pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     let Some(mut chain) = OperatorChain::of(&aggregate.input).filter(OperatorChain::is_rows) else { return Ok(None) };
     let inline =
@@ -79,7 +84,8 @@ pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     project_as(plan, columns, &aggregate.schema).map(Some)
 }
 
-/// A key that can fail must not be computed for rows that a condition above the scan will drop.
+/// Adds a key, or its inputs, to the scan's keys. A key whose computation can fail must not be computed for rows that a
+/// condition above the scan will drop, so then only its inputs are added.
 fn finer_key(key: Expr, chain: &mut OperatorChain) -> Result<Expr> {
     match Translator(&chain.table).value(&key).filter(|value| chain.residual.is_empty() || !value.can_fail()) {
         Some(value) => Ok(chain.outputs.value(value)),
@@ -87,6 +93,7 @@ fn finer_key(key: Expr, chain: &mut OperatorChain) -> Result<Expr> {
     }
 }
 
+/// Chooses how an aggregate call is computed from the finer groups, if it can be.
 fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
     let Expr::AggregateFunction(call) = expr else { return None };
     let table = Translator(&chain.table);
@@ -112,7 +119,7 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
 }
 
 impl Step {
-    /// Makes keys of what it needs, and refers to those.
+    /// Adds the aggregate's inputs to the scan's keys, and rewrites the aggregate to read those keys.
     fn read_inputs(mut self, chain: &mut OperatorChain) -> Result<Self> {
         let inputs: Vec<&mut Expr> = match &mut self {
             Self::Merge(_, _, above) => above.iter_mut().collect(),
@@ -136,6 +143,7 @@ struct SecondStep {
 }
 
 impl SecondStep {
+    /// Adds an aggregate to the second step unless it is there already, and returns its output column.
     fn add(&mut self, mut call: Expr, filter: Option<Expr>) -> Expr {
         if let (Expr::AggregateFunction(call), Some(filter)) = (&mut call, filter) {
             call.params.filter = Some(Box::new(filter));
@@ -143,6 +151,7 @@ impl SecondStep {
         column(format!("a{}", place_in(&mut self.calls, call)))
     }
 
+    /// Adds the aggregates that `step` needs to both steps, and returns the expression for its final value.
     fn result(&mut self, step: Step, kind: DataType) -> Result<Expr> {
         let or_zero = |count: Expr| when(count.clone().is_null(), lit(0_i64)).otherwise(count);
         let double = |number| cast(number, DataType::Float64);

@@ -1,4 +1,5 @@
-//! DataFusion's expressions as a scan's. `None` means that a scan cannot compute exactly the same.
+//! Translates DataFusion's expressions into a scan's expressions and filters. A translation returns `None` if a scan
+//! cannot compute exactly the same result.
 
 use crate::{
     buckets,
@@ -29,12 +30,13 @@ use std::sync::Arc;
 pub struct Translator<'a>(pub &'a TableSpec);
 
 impl Translator<'_> {
-    /// Holds where the SQL condition is true. It must have no holes.
+    /// A filter that selects the rows for which the SQL condition is true. A condition with placeholders gives `None`.
     pub fn filter(self, expr: &Expr) -> Option<Filter> {
         self.condition(expr, true)?.bind(&[]).ok()
     }
 
-    /// Holds where the SQL condition is `wanted`. Where it is null, neither holds.
+    /// A condition that selects the rows for which `expr` equals `wanted`. SQL's logic has three values, so a row for
+    /// which `expr` is null is selected for neither value of `wanted`.
     pub fn condition(self, expr: &Expr, wanted: bool) -> Option<Condition> {
         // For predicates that are never null.
         let either =
@@ -50,7 +52,8 @@ impl Translator<'_> {
             Expr::IsNotNull(inner) | Expr::IsNotUnknown(inner) => either(self.is_null(inner)?, !wanted),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
                 Operator::And | Operator::Or => {
-                    // Flat, since DataFusion makes chains deep again, and they are bound on an ordinary stack.
+                    // Chains of AND or OR are flattened. DataFusion nests them deeply, and they are later bound on a
+                    // stack of ordinary size.
                     let parts = split_binary(expr, *op).into_iter().map(|part| self.condition(part, wanted));
                     let parts = parts.collect::<Option<_>>()?;
                     if (*op == Operator::And) == wanted { Condition::All(parts) } else { Condition::Any(parts) }
@@ -136,7 +139,8 @@ impl Translator<'_> {
         })
     }
 
-    /// A value to compare. There, a time and its milliseconds are the same.
+    /// Translates an operand of a comparison. A timestamp compares like its milliseconds, so that conversion is
+    /// dropped.
     fn operand(self, expr: &Expr) -> Option<scan::Expr> {
         match expr {
             Expr::ScalarFunction(call) if call.name() == "timestamp_to_millis" => self.plain(&call.args[0]),
@@ -144,7 +148,7 @@ impl Translator<'_> {
         }
     }
 
-    /// A value to return or aggregate, which may be a condition's.
+    /// Translates a value to return, group by or aggregate. It may be a predicate, whose value is then a boolean.
     pub fn value(self, expr: &Expr) -> Option<scan::Expr> {
         let is_predicate = match expr {
             Expr::BinaryExpr(it) => it.op.supports_propagation() || it.op.is_logic_operator(),
@@ -163,6 +167,7 @@ impl Translator<'_> {
         Some(scan::Expr::Case(vec![branch(true)?, branch(false)?], Box::new(boolean(Value::Null))))
     }
 
+    /// Translates an expression that is not a predicate, provided that every node of the cluster can compute it.
     fn plain(self, expr: &Expr) -> Option<scan::Expr> {
         self.plain_in_any_format(expr).filter(super::upgrade::is_known_to_all_nodes)
     }
@@ -207,7 +212,7 @@ impl Translator<'_> {
         if (value.kind(), kind) == (ColumnType::Long, ColumnType::Double) {
             return Some(scan::Expr::ToDouble(Box::new(value)));
         }
-        // Between times and strings there are our own functions. What is left of such casts is DataFusion's affair.
+        // Our own functions convert between times and strings. Any other cast to or from a time is left to DataFusion.
         if [value.kind(), kind].contains(&ColumnType::Timestamp) {
             return None;
         }
@@ -249,6 +254,8 @@ impl Translator<'_> {
     }
 }
 
+/// Translates an expression whose value is known once the plan is bound: a literal, a placeholder, or a call or cast of
+/// those.
 fn hole(expr: &Expr) -> Option<Hole> {
     Some(match expr {
         Expr::Literal(scalar, _) => Hole::Literal(values::value(scalar)?),
@@ -278,7 +285,8 @@ pub fn is_time(expr: &Expr) -> bool {
     matches!(expr, Expr::Column(column) if column.name == TIME)
 }
 
-/// For a call that is all literals but for its time: that time, and what is done with it.
+/// For a call of a time function whose other arguments are all literals, returns its time argument and what it does to
+/// it.
 fn effect(call: &ScalarFunction) -> Option<(&Expr, Effect)> {
     let arguments: Vec<_> = call.args.iter().map(literal).collect();
     let known: Vec<_> = arguments.iter().map(|it| it.clone().unwrap_or(Value::Null)).collect();
@@ -287,7 +295,7 @@ fn effect(call: &ScalarFunction) -> Option<(&Expr, Effect)> {
     others_known.then(|| (&call.args[time], effect))
 }
 
-/// Buckets within which `call` gives the same, if it is a function of `__time` alone and we know of any.
+/// A grain within whose buckets `call` is constant, if it is a function of `__time` alone and such a grain is known.
 pub fn resolution(call: &ScalarFunction) -> Option<Grain> {
     let (time, Effect::Floor(grain) | Effect::Within(grain)) = effect(call)? else { return None };
     if is_time(time) {

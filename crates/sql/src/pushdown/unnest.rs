@@ -15,7 +15,8 @@ use datafusion::{
     logical_expr::{BinaryExpr, Expr, LogicalPlanBuilder, Operator, Unnest, lit, utils::split_binary},
 };
 
-/// No table's column can have brackets in its name.
+/// The name of the column for an unnested array's elements. It cannot clash, since no table's column has brackets in
+/// its name.
 fn element_name(place: usize) -> String {
     format!("(element {place})")
 }
@@ -26,6 +27,7 @@ pub fn element_place(column: &Column) -> Option<usize> {
 }
 
 impl OperatorChain {
+    /// Adds an `UNNEST` of one array to the chain, or returns `None` if it cannot be pushed down.
     pub(super) fn unnest(&mut self, unnest: &Unnest) -> Option<()> {
         let [(place, ref list)] = unnest.list_type_columns[..] else { return None };
         if list.depth != 1 || unnest.options.null_handling != without_nulls().null_handling {
@@ -42,7 +44,8 @@ impl OperatorChain {
         Some(())
     }
 
-    /// If `predicate` wants an element to be one of a few values: that its array has one of them.
+    /// If `predicate` requires an unnested element to be one of a few values, returns the condition that its array
+    /// contains one of them. The scan can check that, and so drop rows before they are unnested.
     pub(super) fn condition_on_array(&self, predicate: &Expr) -> Option<Condition> {
         let (mut element, mut wanted) = (None, Vec::new());
         for choice in split_binary(predicate, Operator::Or) {

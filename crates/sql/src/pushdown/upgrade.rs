@@ -1,15 +1,17 @@
-//! During an upgrade, what the release before cannot compute is not pushed down. The broker computes it above the scan.
+//! Limits pushdown during a rolling upgrade. What the previous release cannot compute is not pushed down, and the
+//! broker computes it above the scan.
 
 use baton_types::Format;
 use serde::Serialize;
 use std::cell::Cell;
 
 thread_local! {
-    /// Like the budget of work, it belongs to the planning that this thread is doing.
+    /// The format that this thread is planning for. Like the work budget, it is thread-local.
     static FORMAT: Cell<Format> = const { Cell::new(Format::NEWEST) };
 }
 
-/// While it lives, this thread pushes down only what a format has.
+/// While this guard lives, the thread pushes down only what the given format can express. The guard holds the previous
+/// format, and restores it when dropped.
 pub struct FormatGuard(Format);
 
 impl FormatGuard {
@@ -24,6 +26,7 @@ impl Drop for FormatGuard {
     }
 }
 
+/// Whether the format that this thread is planning for can express `part_of_scan`.
 pub(super) fn is_known_to_all_nodes(part_of_scan: &impl Serialize) -> bool {
     FORMAT.get().check(part_of_scan).is_ok()
 }
