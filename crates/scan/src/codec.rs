@@ -1,8 +1,9 @@
-//! The bytes of partials and sketches: varints, and arrays narrowed to the fewest whole bytes that hold their range.
+//! The primitives with which partials and sketches are encoded: varints, and arrays of integers that are narrowed to
+//! the fewest whole bytes that hold their range.
 
 use baton_segment::vectorized;
 
-/// Bytes that no writer of ours would have made.
+/// The error for bytes that are not a valid encoding of the expected partial or sketch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the partial aggregate is damaged, or belongs to another scan")]
 pub struct Malformed;
@@ -13,10 +14,12 @@ impl Malformed {
     }
 }
 
+/// Appends encoded values to a buffer.
 #[derive(Default)]
 pub(crate) struct Writer(pub Vec<u8>);
 
 impl Writer {
+    /// Writes a varint.
     pub fn number(&mut self, mut number: u64) {
         while number >= 0x80 {
             self.0.push(number as u8 | 0x80);
@@ -30,13 +33,14 @@ impl Writer {
         self.0.extend_from_slice(bytes);
     }
 
-    /// Ends a partial that starts at `start`.
+    /// Appends the checksum of all bytes from `start` on. Every partial ends with one.
     pub fn checksum_from(&mut self, start: usize) {
         let checksum = xxhash_rust::xxh3::xxh3_64(&self.0[start..]);
         self.0.extend(checksum.to_le_bytes());
     }
 
-    /// The count; unless that is 0, the least, a width, and what each exceeds the least by.
+    /// Writes an array of integers: their count and, unless that is 0, their minimum, a width in bytes, and each
+    /// integer less the minimum.
     pub fn words(&mut self, words: impl ExactSizeIterator<Item = i64> + Clone) {
         self.number(words.len() as u64);
         if words.len() == 0 {
@@ -57,7 +61,7 @@ impl Writer {
         }
     }
 
-    /// [`Self::words`] of a word for each of some places, each of which is looked up only once.
+    /// Writes `word(place)` for each of `places`, as [`Self::words`] does, but calls `word` only once for each.
     pub fn words_at(&mut self, places: &[u32], word: impl Fn(u32) -> i64) {
         let words: Vec<_> = places.iter().map(|&place| word(place)).collect();
         self.words(words.iter().copied());
@@ -73,7 +77,8 @@ impl Writer {
     }
 }
 
-/// Never allocates more than eight times what is left to read.
+/// Decodes what a [`Writer`] wrote. The bytes are not trusted: a reader never allocates more than eight times what is
+/// left to read.
 pub(crate) struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
@@ -98,7 +103,7 @@ impl<'a> Reader<'a> {
         self.take(count)
     }
 
-    /// What [`Writer::words`] wrote.
+    /// Reads an array that [`Writer::words`] wrote, without decoding its integers yet.
     pub fn array(&mut self) -> Result<Array<'a>, Malformed> {
         let count = self.number()?;
         let (min, width) = if count == 0 { (0, 1) } else { (self.number()? as i64, self.number()?) };
@@ -118,6 +123,7 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// An encoded array of integers, each of which takes `width` bytes and counts from `min`.
 pub(crate) struct Array<'a> {
     bytes: &'a [u8],
     min: i64,

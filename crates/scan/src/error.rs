@@ -1,18 +1,21 @@
+//! The errors of a scan, and how they map to the errors of a query.
+
 use baton_types::QueryError;
 
 /// Why a scan has no result, sorted by what the caller does next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ScanError {
-    /// This input, by position, is damaged: drop the copy, and scan again without it or with another.
+    /// The input at position `input` is damaged. The caller should drop that copy, and scan again without it or with
+    /// another copy.
     #[error("{reason}")]
     Corrupt { input: usize, reason: String },
-    /// The query overflows or divides by zero. It would on any node.
+    /// The query is at fault, for example because it overflows or divides by zero. It would fail on any node.
     #[error("{0}")]
     Invalid(String),
-    /// It needs more memory than one query may have.
+    /// The scan needs more memory than one query may have.
     #[error("{0}")]
     TooLarge(String),
-    /// It would be faster [partitioned](crate::partitioned), and no sieve would help.
+    /// The scan would be faster [partitioned](crate::partitioned), and no sieve would help.
     #[error("the query has too many groups for one table")]
     NeedsPartitions,
     /// A single row could take more time or memory than a scan may, so no other way of running it would help.
@@ -21,10 +24,11 @@ pub enum ScanError {
     /// A function refused a row as too large, as it would however the scan was run.
     #[error("{0}")]
     Refused(String),
-    /// Ask another node, or again later.
+    /// This node is too busy. The caller should ask another node, or try again later.
     #[error("{0}")]
     Overloaded(String),
-    /// A bug, which nobody has reported yet, unless an input changed under the scan. See [`baton_types::panics`].
+    /// The scan panicked, and the panic has not been reported yet. It is a bug, unless an input's bytes changed during
+    /// the scan. See [`baton_types::panics`].
     #[error("{0}")]
     Panicked(String),
     /// A bug: the scan is ill-typed, or does not fit its inputs.
@@ -33,7 +37,7 @@ pub enum ScanError {
 }
 
 impl ScanError {
-    /// Says which input was being read.
+    /// Records which input was being read, if the error is about a damaged input.
     pub(crate) fn at(self, input: usize) -> Self {
         match self {
             Self::Corrupt { reason, .. } => Self::Corrupt { input, reason },

@@ -8,18 +8,20 @@ use baton_types::{
     work_budget::{self, Exhausted},
 };
 
-/// None of these reads a clock, so whether an evaluation is within them depends on its input alone.
+/// Bounds on the work of [`evaluate`]. None of them reads a clock, so whether an evaluation stays within them depends
+/// on its input alone.
 #[derive(Clone, Copy)]
 pub struct EvaluationLimits {
-    /// For the worst case that the expression and the longest strings allow.
+    /// The limit on the estimated worst-case time, which follows from the expression and the longest strings.
     pub worst_nanos: usize,
-    /// For the functions that count their work as they go. See [`work_budget`].
+    /// The limit for functions that count their work as they go. See [`work_budget`].
     pub steps: u64,
-    /// For the result.
+    /// The limit on the memory of the result.
     pub bytes: usize,
 }
 
-/// The value of `expr` in each of the `rows`. It names the `columns` as [`Scan::result_column`] does.
+/// Computes the value of `expr` in each of the `rows`. The expression refers to `columns` by the names that
+/// [`Scan::result_column`] gives.
 pub fn evaluate(
     expr: &Expr,
     columns: &[(ColumnType, ArrayRef)],
@@ -27,8 +29,8 @@ pub fn evaluate(
     limits: EvaluationLimits,
 ) -> Result<ArrayRef, QueryError> {
     let scan = Scan { filter: Filter::TRUE, output: Output::Rows(vec![expr.clone()]), top: None, sieve: None };
-    let (frame, hashes) =
-        (Frame::of_arrays(columns.iter().map(|(kind, array)| (*kind, array)), rows), Default::default());
+    let frame = Frame::of_arrays(columns.iter().map(|(kind, array)| (*kind, array)), rows);
+    let hashes = Default::default();
     let mut aggregator = Aggregator::new(&scan, &hashes, StepBudget::of(0), limits.bytes);
     let mut reading = aggregator.open_frame(&frame)?;
     if reading.worst_nanos > limits.worst_nanos {

@@ -16,18 +16,20 @@ use baton_types::{
     scan::{Output, Scan},
 };
 
+/// A table of decoded columns, which a later stage of a scan reads in place of a section.
 pub(crate) struct Frame {
     rows: usize,
     columns: Vec<FrameColumn>,
-    /// Several keys of each row, as [`keys::pack`] made them. They are unpacked only for the rows that are read.
+    /// Each row's group keys in one value, as [`keys::pack`] made it, if there are several keys. They are unpacked only
+    /// for the rows that are read.
     packed_keys: Vector,
 }
 
 struct FrameColumn {
     kind: ColumnType,
-    /// `None` for a key that is packed.
+    /// `None` if the column is one of the frame's `packed_keys`.
     values: Option<Vector>,
-    /// At least the bytes of its longest string.
+    /// An upper bound on the length of the column's strings, in bytes.
     longest: usize,
 }
 
@@ -43,7 +45,7 @@ impl Frame {
         Self { rows, columns: columns.map(column).collect(), packed_keys: Vector::default() }
     }
 
-    /// Finishes the groups of [`keys::packed_scan`] of `scan`.
+    /// Makes a frame of the finished `groups`, which must come from the [`keys::packed_scan`] of `scan`.
     pub fn of_packed_groups(scan: &Scan, groups: Groups) -> Result<Self> {
         let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("they are its groups") };
         let (rows, mut columns) = (groups.keys.len(), Vec::new());
@@ -114,8 +116,10 @@ impl Frame {
     }
 }
 
-/// Runs a later `stage` over the whole `result` of `scan`, on this thread. Between its steps it asks `reserve` for
-/// memory, which may also stop it. Gives `None`, having done next to nothing, if it could take over `most_nanos`.
+/// Runs a later `stage` over the whole `result` of `scan`, on this thread.
+///
+/// Between steps it asks `reserve` for memory, and stops if that fails. If the stage could take more than `most_nanos`,
+/// it returns `None` before it reads any row.
 pub fn run_stage(
     scan: &Scan,
     result: &RecordBatch,
@@ -131,7 +135,8 @@ pub fn run_stage(
     let frame = Frame::of_arrays(scan.kinds().into_iter().zip(result.columns()), result.num_rows());
     let hashes = Default::default();
     let mut aggregator = Aggregator::new(stage, &hashes, StepBudget::of(0), usize::MAX);
-    let (mut reading, mut reserved) = (aggregator.open_frame(&frame)?, 0);
+    let mut reading = aggregator.open_frame(&frame)?;
+    let mut reserved = 0;
     let worst_nanos = if reading.may_overrun { usize::MAX } else { reading.worst_nanos };
     if worst_nanos > most_nanos {
         return Ok(None);

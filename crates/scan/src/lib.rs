@@ -1,9 +1,14 @@
-//! Runs a [`Scan`](baton_types::scan::Scan) over segments into a [`Partial`] that can be merged, sent and finished.
+//! Runs a [`Scan`](baton_types::scan::Scan) over segments. The outcome is a [`Partial`]: a partial result that can be
+//! merged with others, sent to another node, and finished into rows.
 //!
-//! `select` finds an [`Input`]'s rows, on packed keys. `fold` gathers their columns and adds them to a `partial`.
-//! The [`Pool`] decides where and when that runs. Raw rows and [`summary`] rows fold into the same partial.
-//! A top-N of many groups goes through a [`sieve`]. A scan with too many groups even so is [`partitioned`].
-//! The later stages of a scan read a `frame`: the result of the stage before.
+//! A scan of one [`Input`] has two halves. The module `select` finds the rows that pass the filter, mostly without
+//! decoding them. The module `fold` then reads the columns of those rows, and aggregates ("folds") them into a
+//! `partial`. Raw rows and the rows of a [`summary`] are aggregated into the same partial. The [`Pool`] decides on
+//! which threads, and in which order, scans run.
+//!
+//! A top-N over many groups goes through a [`sieve`], which builds only the groups that may win. A group-by that is too
+//! large for one hash table is [`partitioned`]. A scan may have later stages, each of which reads the result of the
+//! stage before it as a `frame`.
 
 mod codec;
 mod error;

@@ -1,8 +1,9 @@
-//! Exact top-N without making the groups that cannot win. See journal/sieve.md.
+//! Computes an exact top-N without building the groups that cannot win. See journal/sieve.md.
 //!
-//! Groups fall into buckets by hash. A scan through a [`Sieve`] makes only the groups of its open buckets, and for every
-//! bucket a ceiling that none of its groups exceeds. If the last winner beats all closed ceilings, the winners are those
-//! of all groups. [`conclude`] checks that, and is all that the answer rests on: the rest only guesses what to open.
+//! Groups fall into buckets by hash. A scan through a [`Sieve`] builds only the groups of the sieve's *open* buckets.
+//! For every bucket it also computes a *ceiling*: an upper bound on the value of each group in it. If the last of the N
+//! winners beats the ceilings of all closed buckets, no group that was left out could have won. [`conclude`] checks
+//! that, and the answer's correctness rests on that check alone. The rest of this module guesses which buckets to open.
 //!
 //! ```text
 //! trial ── few groups ──────────────────────────────────────────────► result
@@ -29,17 +30,18 @@ use baton_types::{
 const MARGIN: f32 = 3.0;
 /// A sample's winners must beat the closed buckets by this factor, or a sieve is not tried.
 const LEAST_MARGIN: f32 = 1.4;
-/// At most one bucket in this many is opened, and at most so many for each winner.
+/// A sieve opens at most one bucket in this many, since it saves little if it opens more.
 const RAREST_OPEN: usize = 16;
+/// A sieve also opens at most this many buckets for each winner.
 const OPEN_PER_WINNER: usize = 64;
-/// A sample is this many stretches of time, spread over the rows.
+/// A sample consists of this many intervals of time, spread evenly over the rows.
 const STRETCHES: usize = 4;
 
-/// How a scan that can be sifted orders its groups: downwards by a count or a sum.
+/// The order of a top-N that can use a sieve. It must be descending, by a count or a sum.
 #[derive(Clone, Copy)]
 pub(crate) struct Ranking<'a> {
     pub keys: &'a [Expr],
-    /// What bounds the column, when given only values above zero.
+    /// The aggregate whose total over a bucket, counting only positive values, is a ceiling for the ordering column.
     pub function: &'a Function,
     pub filter: &'a Filter,
     column: usize,
@@ -47,6 +49,7 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl<'a> Ranking<'a> {
+    /// Returns `None` if the scan cannot use a sieve.
     pub fn of(scan: &'a Scan) -> Option<Self> {
         let (Output::Groups { keys, aggregates }, Some(top)) = (&scan.output, &scan.top) else { return None };
         let (order, limit) = (top.order.first().filter(|it| it.descending)?, top.limit.filter(|&it| it > 0)?);
@@ -80,7 +83,7 @@ impl<'a> Ranking<'a> {
 pub struct Sizes {
     pub sampled_rows_per_winner: u64,
     pub buckets_per_winner: u64,
-    /// A node sends this many groups, at least, rather than a sample.
+    /// A node always may send this many groups as they are. Only with more does it fall back to a sample.
     pub few_groups: u64,
 }
 
@@ -91,27 +94,32 @@ impl Default for Sizes {
 }
 
 impl Sizes {
-    /// For one of `nodes`, which reads this `share` of the rows. `None` if the scan cannot be sifted.
+    /// Sizes the first attempt at a top-N for one of `nodes`, which reads this `share` of the rows. Returns `None` if
+    /// the scan cannot use a sieve.
     pub fn trial(&self, scan: &Scan, nodes: usize, share: f64) -> Option<Trial> {
-        // Fewer winners stand out no more than about this many do.
+        // A smaller limit is sized like this one, since fewer winners do not stand out any more clearly.
         const FEWEST_WINNERS: u64 = 16;
         let winners = (Ranking::of(scan)?.limit as u64).max(FEWEST_WINNERS);
         let bits = winners.checked_mul(self.buckets_per_winner)?.checked_next_power_of_two()?.ilog2();
         let sampled = winners.saturating_mul(self.sampled_rows_per_winner);
         let sample_rows = (sampled as f64 * share) as u64 + 1;
-        // The same for all, since one node's sample makes all read their rows again.
+        // The limit is the same for all nodes, since one node that falls back to a sample makes all of them read their
+        // rows again.
         let most_groups = self.few_groups.max(sampled / 6 / nodes.max(1) as u64);
         (bits <= Sieve::MAX_BITS.into()).then_some(Trial { most_groups, sample_rows, bits: bits as u8 })
     }
 }
 
+/// What [`conclude`] makes of a top-N's merged partial.
 pub enum Verdict {
+    /// The partial proves that this is the result.
     Exact(RecordBatch),
     /// Scan all the rows again, through this sieve or none.
     Again(Option<Sieve>),
 }
 
-/// The scan's result if the partial proves it, whichever way its rows were read.
+/// Finishes the scan if the partial proves who the winners are, and otherwise says how to scan again. The partial may
+/// come from a plain scan, from a sample or from a sieve.
 pub fn conclude(partial: &Partial, scan: &Scan, reserve: Reserve) -> Result<Verdict, QueryError> {
     let Some(ceilings) = partial.ceilings() else { return partial.finish_within(scan, reserve).map(Verdict::Exact) };
     let ranking = Ranking::of(scan).ok_or_else(|| QueryError::Internal("a scan was sifted that cannot be".into()))?;
@@ -129,7 +137,8 @@ pub fn conclude(partial: &Partial, scan: &Scan, reserve: Reserve) -> Result<Verd
     })
 }
 
-/// Opens the buckets that may hold a winner, unless those are too many. The last winner has at least `known`.
+/// Chooses a sieve that opens the buckets that may hold a winner, or `None` if those are too many. `totals` has each
+/// bucket's ceiling, and the last winner's value is known to be at least `known`.
 fn choose(totals: &[f32], limit: usize, known: f32, least_margin: f32) -> Option<Sieve> {
     let most = (totals.len() / RAREST_OPEN).min(limit.saturating_mul(OPEN_PER_WINNER)).max(limit.saturating_mul(2));
     let mut ranked: Vec<_> = totals.iter().map(|total| std::cmp::Reverse(total.to_bits())).collect();
@@ -151,21 +160,25 @@ fn choose(totals: &[f32], limit: usize, known: f32, least_margin: f32) -> Option
     (cut * least_margin < bar).then_some(Sieve { bits: totals.len().ilog2() as u8, open })
 }
 
-/// Turns the partial of a `share` of the rows, sifted with nothing open, into a guess at the ceilings of all.
+/// Scales up the ceilings of a sample, which had this `share` of the rows and no open bucket, into an estimate of the
+/// ceilings of all rows.
 pub(crate) fn extrapolate(partial: &mut Partial, trial: Trial, share: f64) {
     if let Body::Groups(groups) = &mut partial.0 {
-        // Even a sample without rows must say that it is one.
+        // A sample without rows still needs ceilings, since they are what marks a partial as a sample.
         let none = || Ceilings::new(&closed(trial), (0..1 << trial.bits).map(|_| 0.0));
         groups.ceilings.get_or_insert_with(none).extrapolate(1.0 / share as f32);
     }
 }
 
+/// A sieve with no open bucket. A scan through it builds no groups, and computes only ceilings.
 pub(crate) fn closed(trial: Trial) -> Sieve {
     Sieve { bits: trial.bits, open: Vec::new() }
 }
 
-/// About `share` of the inputs' rows, each with the position of its input. Files are sorted by key within hours or days, so neighbouring rows are much alike,
-/// and a fair sample is a stretch of time rather than of blocks.
+/// Picks about `share` of the inputs' rows. Returns narrowed inputs, each with the position of its original.
+///
+/// Segments are sorted by key within hours or days, so neighbouring rows are much alike. A fair sample therefore takes
+/// intervals of time, and not ranges of blocks.
 pub(crate) fn sample(inputs: &[Input], share: f64) -> Vec<(usize, Input)> {
     let measure = |input: &Input| {
         let time = time_column(input.section().ok()?).ok()?;
@@ -187,7 +200,9 @@ pub(crate) fn sample(inputs: &[Input], share: f64) -> Vec<(usize, Input)> {
         let stretches =
             stretches.map(|(from, to)| Interval::new(hull.from + from as i64, hull.from + to.ceil() as i64));
         let intervals = wanted.intersect(&Intervals::from_iter(stretches));
-        sample.extend((!intervals.is_empty()).then(|| (position, Input { intervals, ..input.clone() })));
+        if !intervals.is_empty() {
+            sample.push((position, Input { intervals, ..input.clone() }));
+        }
         before += rows;
     }
     sample

@@ -31,8 +31,8 @@ fn locate(key: i64, words: usize) -> (usize, u64) {
     (((u128::from(hash) * words as u128) >> 64) as usize, bits)
 }
 
-/// Whether these longs, none of them null, look like ids that the bounds of blocks cannot find: their middle half is
-/// widely spread, and most stretches of a block's length reach across as much.
+/// Whether a Bloom filter would help to search these longs, none of which is null. It does if they look like ids that
+/// block bounds cannot prune: their middle half is widely spread, and most blocks span a large share of that spread.
 pub fn is_worthwhile(keys: &[i64]) -> bool {
     if keys.len() < LEAST_ROWS {
         return false;
@@ -44,7 +44,8 @@ pub fn is_worthwhile(keys: &[i64]) -> bool {
     spread >= LEAST_SPREAD && 2 * keys.chunks(BLOCK).filter(is_wide).count() > keys.len() / BLOCK
 }
 
-/// A slight underestimate: the number of bits that the keys hit in a table with eight bits for each.
+/// Estimates the number of distinct keys, slightly too low. It counts the bits that they hit in a table with eight bits
+/// for each key.
 fn count_distinct(keys: &[i64]) -> usize {
     let mut seen = vec![0u8; keys.len()];
     for hash in keys.iter().map(|&key| hash(key)) {
@@ -53,6 +54,7 @@ fn count_distinct(keys: &[i64]) -> usize {
     seen.iter().map(|byte| byte.count_ones() as usize).sum()
 }
 
+/// Appends a Bloom filter of `keys` to `to`.
 pub fn write(keys: &[i64], to: &mut Vec<u8>) {
     let mut words = vec![0u64; (count_distinct(keys) * BITS_PER_KEY).div_ceil(64)];
     for &key in keys {
@@ -68,7 +70,7 @@ pub struct BloomFilter {
 }
 
 impl BloomFilter {
-    /// `bytes` is the extent, and [`SLACK`] more.
+    /// Opens a filter. `bytes` has its extent, followed by [`SLACK`] more bytes.
     pub fn open(bytes: Bytes) -> Result<Self> {
         let words = (bytes.len() - SLACK) / 8;
         check!(words > 0, "its Bloom filter is empty");

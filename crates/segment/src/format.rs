@@ -1,4 +1,5 @@
-//! What writer and reader agree on. The footer is encoded by [`baton_types::format`], which says how it may grow.
+//! The structures and constants of the segment format, which the writer and the reader share. The footer is encoded by
+//! [`baton_types::format`], which says how it may grow.
 
 use baton_types::{ColumnType, Layout, Level, Millis, Summary};
 use serde::{Deserialize, Serialize};
@@ -6,12 +7,15 @@ use std::{ops::Range, sync::Arc};
 
 /// The rows in a block. Only a section's last block may have fewer.
 pub const BLOCK: usize = 1_024;
+/// The most rows that one section may have.
 pub const MAX_SECTION_ROWS: usize = 1 << 25;
 
 pub(crate) const MAGIC: [u8; 4] = *b"BSEG";
-/// The footer's length and checksum, its [`baton_types::Format`] in four bytes, and the magic.
+/// The size of the trailer. It has the footer's length and checksum, its [`baton_types::Format`] in four bytes, and the
+/// magic.
 pub(crate) const TRAILER_BYTES: usize = 20;
 pub(crate) const MAX_FOOTER_BYTES: usize = 16 << 20;
+/// The size of a bitmap with one bit for each row of a block.
 pub(crate) const MASK_BYTES: usize = BLOCK / 8;
 
 /// The blocks in a page, which is the least that is fetched of a column in deep storage.
@@ -19,17 +23,17 @@ pub(crate) const PAGE_BLOCKS: usize = 8;
 /// A column with fewer blocks has no checksums for its pages: fetching all of it takes no longer than a round trip.
 pub(crate) const LEAST_PAGED_BLOCKS: usize = 64;
 
-/// Of a column that has `blocks` in all.
+/// The blocks in one page of a column that has `blocks` in all.
 pub(crate) fn blocks_of_page(page: usize, blocks: usize) -> Range<usize> {
     page * PAGE_BLOCKS..blocks.min((page + 1) * PAGE_BLOCKS)
 }
 
-/// The checksums of a column's pages follow its directory.
+/// Where a page's checksum is, from the start of its column. The checksums follow the column's directory.
 pub(crate) fn page_checksum_at(page: usize, blocks: usize) -> usize {
     blocks * BlockEntry::BYTES + page * size_of::<u64>()
 }
 
-/// Of the directory and the pages' checksums together.
+/// The size of a column's head, which is its directory of blocks and its pages' checksums.
 pub(crate) fn head_bytes(blocks: usize) -> usize {
     page_checksum_at(blocks.div_ceil(PAGE_BLOCKS), blocks)
 }
@@ -38,9 +42,10 @@ pub(crate) fn checksum(bytes: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(bytes)
 }
 
+/// How a column's values are stored. Several column types share one kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
-    /// Timestamps too.
+    /// Integers and timestamps.
     Long,
     Double,
     Boolean,
@@ -67,29 +72,34 @@ impl From<ColumnType> for Kind {
     }
 }
 
+/// The table of contents at the end of a segment.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Footer {
     pub holds: Holds,
     pub sections: Vec<SectionEntry>,
 }
 
+/// Whether a segment has raw rows or summaries.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Holds {
     /// One section of raw rows, and how they are sorted and indexed.
     Rows(Layout),
-    /// The times of the rows that were summarised.
+    /// Sections of summaries. `spans` covers the times of the rows that were summarised.
     Summaries { spans: Vec<(Millis, Millis)> },
 }
 
+/// What the footer says about one section.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SectionEntry {
-    /// With its id and its definition, so that the file can be read without the catalog.
+    /// The summary's id, level and definition, so that the segment can be read without the catalog. `None` for raw
+    /// rows.
     pub summary: Option<(u64, Level, Arc<Summary>)>,
     pub rows: u32,
     /// In order of name. Columns that are all null are left out.
     pub columns: Vec<ColumnEntry>,
 }
 
+/// What the footer says about one column.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ColumnEntry {
     pub name: String,
@@ -99,7 +109,7 @@ pub(crate) struct ColumnEntry {
     /// The key of every row, if they share one. Then there are no blocks.
     pub constant: Option<i64>,
     pub blocks: Extent,
-    /// Of the first [`head_bytes`] of `blocks`, if its pages have checksums.
+    /// The checksum of the first [`head_bytes`] of `blocks`, if the column's pages have checksums.
     pub head_checksum: Option<u64>,
     pub dictionary: Option<Extent>,
     pub index: Option<Extent>,
@@ -109,7 +119,8 @@ pub(crate) struct ColumnEntry {
 }
 
 impl ColumnEntry {
-    /// The least that has its directory and can be checked. `blocks` is how many it has.
+    /// The smallest extent that has the column's directory and a checksum of its own. `blocks` is the column's number
+    /// of blocks.
     pub fn head(&self, blocks: usize) -> Extent {
         match self.head_checksum {
             Some(checksum) => Extent { at: self.blocks.at, bytes: head_bytes(blocks) as u64, checksum },
@@ -128,7 +139,7 @@ impl ColumnEntry {
     }
 }
 
-/// A checksummed stretch of the file.
+/// A range of a segment's bytes, with their checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Extent {
     pub at: u64,
@@ -137,7 +148,7 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// Checks that these are its bytes.
+    /// Checks that `bytes` have this extent's length and checksum.
     pub fn verify(self, bytes: &[u8]) -> crate::Result<()> {
         crate::check!(bytes.len() as u64 == self.bytes && checksum(bytes) == self.checksum, "it fails its checksum");
         Ok(())
@@ -147,28 +158,29 @@ impl Extent {
 /// A block's entry in its column's directory.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct BlockEntry {
-    /// Of the rows that have a key; `min > max` if none has.
+    /// The least and greatest key among the rows that have one. If no row has a key, `min > max`.
     pub min: i64,
     pub max: i64,
     /// Where its masks and packed values start, from the start of the column.
     pub at: u32,
     /// How many values are packed.
     pub packed: u16,
+    /// The bits in each packed value.
     pub width: u8,
     pub flags: u8,
 }
 
 impl BlockEntry {
     pub const BYTES: usize = 24;
-    /// It has a mask of the rows that are not null.
+    /// The block has a mask of the rows that are not null.
     pub const NULLS: u8 = 1;
-    /// It has a mask of the rows whose keys are stored. The others have the key `min`.
+    /// The block has a mask of the rows whose keys are stored. The other rows have the key `min`.
     pub const SPARSE: u8 = 2;
     /// With [`Self::SPARSE`], and in place of [`Self::NULLS`]: the rows that are not stored are the null ones.
     pub const ABSENT_ARE_NULL: u8 = 4;
-    /// It has a mask of the rows whose keys are stored. Each of the others has the key of the row before it.
+    /// The block has a mask of the rows whose keys are stored. Each other row has the key of the row before it.
     pub const RUNS: u8 = 8;
-    /// See [`Coding`].
+    /// This and the next two are values of a two-bit field, which gives the block's [`Coding`].
     pub const TABLE: u8 = 16;
     pub const EXCEPTIONS: u8 = 32;
     pub const LINE: u8 = 48;
@@ -214,13 +226,13 @@ impl BlockEntry {
 /// What a block's packed values are.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Coding {
-    /// Keys less the least.
+    /// Each key less the block's least key (frame of reference).
     Plain,
-    /// Places in a table of its distinct keys, which follows them.
+    /// Positions in a table of the block's distinct keys. The table follows the packed values.
     Table,
-    /// Narrow numbers. The keys that those cannot stand for follow them.
+    /// Narrow numbers. The keys that do not fit them are stored as exceptions, after the packed values.
     Exceptions,
-    /// How far each key is above a straight line, which follows them.
+    /// How far each key is above a straight [`Line`], which follows the packed values.
     Line,
 }
 
@@ -242,9 +254,11 @@ impl Line {
     }
 }
 
-/// The base of the narrow numbers, their decimals, and the number of exceptions.
+/// The size of the header of a block's exceptions. It has the base of the narrow numbers, their decimals, and the
+/// number of exceptions.
 pub(crate) const EXCEPTIONS_HEADER_BYTES: usize = 11;
-/// In that header, in place of the decimals: the narrow numbers count keys.
+/// A value for the decimals in that header. It says that the narrow numbers are differences of keys, and not scaled
+/// doubles.
 pub(crate) const NO_DECIMALS: u8 = 0xff;
 
 /// The shape of an index's list of rows, which is Elias-Fano coded: each row's low bits, then the rest in unary.
@@ -257,7 +271,8 @@ pub(crate) struct RowList {
 }
 
 impl RowList {
-    /// `None` for a key so common that comparing blocks is as fast as a list. Needs `count > 0`.
+    /// The shape of a list of `count` rows, which must not be 0. Returns `None` for a key so common that comparing
+    /// blocks is as fast as a list.
     #[inline]
     pub fn of(count: usize, section_rows: usize) -> Option<Self> {
         let low_bits = Some(section_rows / count).filter(|&one_in| one_in >= 32)?.ilog2() as usize;

@@ -1,11 +1,11 @@
-//! The immutable columnar file: checkpoints, seals, loads, compacted files and summaries alike.
+//! The segment: Baton's immutable file of columns. Checkpoints, seals, loads, compacted data and summaries all use it.
 //!
-//! Single rows, Arrow batches and older files are gathered in [`Rows`], which are sorted and written as files.
-//! A [`Segment`] reads one in place: it has [`Section`]s of [`Column`]s of [`Block`]s.
+//! To write, gather single rows, Arrow batches or the rows of older segments in [`Rows`], which sorts and encodes them.
+//! To read, open the bytes as a [`Segment`]. It has [`Section`]s, which have [`Column`]s, which have [`Block`]s.
 //!
-//! Every value is read as an `i64` **key** that orders as the value does: a long is itself, a boolean 0 or 1, a string
-//! its code in a sorted [`Dictionary`], and a double is mapped by [`Column::double`]. So all filters are ranges of keys.
-//! docs/reference/segment-format.md has the byte layout.
+//! Every value is read as an `i64` **key** that orders as the value does. A long is its own key, a boolean is 0 or 1, a
+//! string is its code in a sorted [`Dictionary`], and a double is mapped as [`Column::double`] says. So a comparison
+//! with a constant becomes a range of keys. The byte layout is in docs/reference/segment-format.md.
 
 mod bloom;
 mod dictionary;
@@ -25,6 +25,7 @@ pub use read::{Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outlin
 pub use rows::{Field, Head, LABEL, RowBuffer, RowValue, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 
+/// Why a segment could not be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The file is damaged, or is not the one that was expected: fetch another copy.

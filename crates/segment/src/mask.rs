@@ -1,4 +1,4 @@
-//! A set of the rows of one block.
+//! A bitmap of the rows of one block.
 
 use crate::{
     format::{BLOCK, MASK_BYTES},
@@ -6,7 +6,7 @@ use crate::{
 };
 use std::ops::{BitAndAssign, BitOrAssign};
 
-/// Row `r` is bit `r % 64` of word `r / 64`.
+/// A set of the rows of one block. Row `r` is bit `r % 64` of word `r / 64`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mask(pub [u64; BLOCK / 64]);
 
@@ -99,19 +99,20 @@ impl Mask {
         &to[..count]
     }
 
-    /// Writes the items in its rows, all of which `items` must have, to the start of `to`.
+    /// Copies the items at the mask's rows to the start of `to`. `items` must have an item for each of those rows.
     #[inline]
     pub fn compress<T: Lane>(&self, items: &[T], to: &mut [T]) {
         pack::compress(Simd::best(), items, self, to);
     }
 
-    /// Numbers its rows from `first`, and adds to `numbers` the number of each that is also one of `rows`.
+    /// Numbers the mask's rows in order, starting at `first`. For each that is also in `rows`, inserts its number into
+    /// `numbers`.
     #[inline]
     pub fn number(&self, rows: &Self, first: usize, numbers: &mut Self) {
         pack::extract(Simd::best(), rows, self, first, numbers);
     }
 
-    /// Those of its rows whose rank among them is in `ranks`.
+    /// Keeps the mask's `n`th row, counting from 0, for each `n` in `ranks`.
     #[inline]
     pub fn at_ranks(&self, ranks: &Self) -> Self {
         pack::deposit(Simd::best(), ranks, self)

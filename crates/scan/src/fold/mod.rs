@@ -1,4 +1,8 @@
-//! Folds the selected rows of one input after another into a partial, on one thread.
+//! Aggregates ("folds") the selected rows of one input after another into a partial, on one thread.
+//!
+//! An [`Aggregator`] owns the partial. [`Aggregator::open`] binds the scan to an input, and [`Aggregator::fold`] then
+//! adds that input's rows a step at a time. For each batch of rows, `key` finds the groups and `feed` updates the
+//! aggregates. A scan that returns plain rows goes through `rows` instead.
 
 mod bounds;
 mod computed_key;
@@ -50,17 +54,19 @@ use std::{
 use tables::CodeHashes;
 use vocabulary::{Numbering, Vocabulary};
 
-/// The rows that a scan looked at, after pruning.
+/// Counts the work that a scan did, after pruning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
+    /// The raw rows that were examined.
     pub raw: u64,
+    /// The rows of summaries that were examined.
     pub summarised: u64,
-    /// Of both, those that an index led to.
+    /// How many of the examined rows an index led to.
     pub indexed: u64,
-    /// Of both, those that passed the filter.
+    /// How many of the examined rows passed the filter.
     pub selected: u64,
     pub blocks: u64,
-    /// Of all threads together. Only a pool with threads measures it.
+    /// The CPU time of all threads together. Only a pool with threads measures it.
     pub cpu: std::time::Duration,
 }
 
@@ -75,24 +81,27 @@ impl AddAssign for Stats {
     }
 }
 
-/// A scan bound to one input. What it has learned of codes and ids ties it to the aggregator that it is first used with.
+/// A scan that is bound to one input. It caches which group ids the input's dictionary codes map to, so it must stay
+/// with the aggregator that first uses it.
 pub(crate) struct Reading<'a> {
     pub selector: Selector<'a>,
     /// The scan in terms of this input's columns.
     scan: &'a Scan,
-    /// Bound only once a row is selected, so that other columns are not even opened before.
+    /// The outputs are bound only once a row is selected, so that their columns are not even opened before that.
     outputs: Option<Outputs<'a>>,
     /// The most that a selected row can cost, once the outputs are bound.
     output_cost: RowCost,
-    /// How many rows the next step may select from: a power of two. It follows how many of them are selected.
+    /// How many rows the next step may select from: a power of two. It adapts to the share of rows that are selected.
     pub step: usize,
     sifted: Option<Sifted<'a>>,
-    /// If there are any, no row needs to be read.
+    /// Set if the columns' least and greatest keys answer the scan, so that no row needs to be read.
     bounds: Option<Bounds<'a>>,
-    /// The [`Aggregator::bar`] that the selector knows.
+    /// The value of [`Aggregator::bar`] that has been added to the selector's predicate.
     bar: i64,
 }
 
+/// The scan's output expressions, bound to one input. In a summary, `weights` has the number of raw rows that each row
+/// stands for.
 enum Outputs<'a> {
     Groups { keys: Vec<Key<'a>>, feeds: Vec<Feed<'a>>, weights: Option<&'a Column> },
     Rows(Vec<Term<'a>>),
@@ -103,7 +112,8 @@ impl Reading<'_> {
         self.bounds.is_none()
     }
 
-    /// Some costs cannot be foreseen, such as that of a sketch that has grown large. They show in how long a slice took.
+    /// Shortens the step if the last time slice ran far too long. Some costs cannot be foreseen, such as that of a
+    /// sketch that has grown large, and show only in the time that was taken.
     pub fn shorten_step_after(&mut self, slice: Duration) {
         const LONG_SLICE: Duration = Duration::from_millis(100);
         const SHORTER_BY: usize = 16;
@@ -154,7 +164,7 @@ impl<'a> Outputs<'a> {
         })
     }
 
-    /// For when the aggregator's table has been emptied.
+    /// Drops the cached ids of keys and groups. They are invalid once the aggregator's table has been emptied.
     fn forget_ids(&mut self) {
         if let Self::Groups { keys, feeds, .. } = self {
             keys.iter_mut().for_each(Key::forget_ids);
@@ -163,7 +173,8 @@ impl<'a> Outputs<'a> {
     }
 }
 
-/// The column of longs or times that a scan for its first few rows is ordered by.
+/// If the scan returns rows with a limit, and is ordered first by a column of longs or times, returns that column and
+/// its order. Blocks can then be pruned by it.
 pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
     let (Output::Rows(values), Some(top)) = (&scan.output, &scan.top) else { return None };
     let order = top.limit.and(top.order.first())?;
@@ -173,27 +184,30 @@ pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
     }
 }
 
+/// Builds one partial from any number of inputs.
 pub(crate) struct Aggregator<'a> {
     scan: &'a Scan,
     partial: Partial,
     pub stats: Stats,
-    /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
+    /// The top-N threshold of a scan with a [`leading_column`]. Enough rows are known whose [`top::rank`] is at most
+    /// this, so rows with a higher rank can be skipped.
     pub bar: i64,
     pub group_limit: GroupLimit,
     /// The most that the rows so far can have cost, in nanoseconds.
     pub worst_nanos: usize,
     budget: StepBudget,
-    /// What the whole scan may hold.
+    /// The memory limit of the whole scan.
     memory_bytes: usize,
     hashes: &'a CodeHashes,
     sifter: Option<Sifter<'a>>,
     partitioner: Option<Partitioner<'a>>,
-    /// For each key, or for none.
+    /// One entry for each key, or empty if no key uses a vocabulary.
     numberings: Vec<Option<Numbering<'a>>>,
     batch: Batch,
     scratch: Scratch,
 }
 
+/// Buffers that are reused from batch to batch.
 #[derive(Default)]
 struct Scratch {
     groups: Vec<u32>,
@@ -207,7 +221,7 @@ struct Scratch {
 impl<'a> Aggregator<'a> {
     pub fn new(scan: &'a Scan, hashes: &'a CodeHashes, budget: StepBudget, memory_bytes: usize) -> Self {
         let sifter = scan.sieve.as_ref().and_then(|sieve| Some(Sifter::new(sieve, Ranking::of(scan)?, hashes)));
-        let (numberings, batch, scratch) = Default::default();
+
         Self {
             scan,
             partial: Partial::empty(scan),
@@ -220,13 +234,14 @@ impl<'a> Aggregator<'a> {
             hashes,
             sifter,
             partitioner: None,
-            numberings,
-            batch,
-            scratch,
+            numberings: Vec::new(),
+            batch: Batch::default(),
+            scratch: Scratch::default(),
         }
     }
 
-    /// The keys that have a vocabulary hold its numbers in the partial, until [`spell`].
+    /// Makes the keys that have a vocabulary group by its numbers and not by strings. The partial then holds numbers,
+    /// until [`spell`] turns them back into strings.
     pub fn numbered(self, vocabularies: &'a [Option<Arc<Vocabulary>>]) -> Self {
         let numberings = vocabularies.iter().map(|it| it.as_deref().map(Numbering::new)).collect();
         let mut aggregator = Self { numberings, ..self };
@@ -254,7 +269,7 @@ impl<'a> Aggregator<'a> {
         self.partial_bytes() + self.numberings.iter().flatten().map(Numbering::heap_bytes).sum::<usize>()
     }
 
-    /// Without what it has added to vocabularies.
+    /// The aggregator's memory, not counting what it has added to shared vocabularies.
     pub fn partial_bytes(&self) -> usize {
         self.partial.heap_bytes() + self.sifter.as_ref().map_or(0, Sifter::heap_bytes)
     }
@@ -267,14 +282,16 @@ impl<'a> Aggregator<'a> {
         Ok((self.partial, self.stats))
     }
 
-    /// Whether any rows will do, and it has enough.
+    /// Whether the scan asks for any few rows, in no order, and the partial already has enough.
     pub fn is_satisfied(&self) -> bool {
         let enough = |it: &_| self.partial.len() >= top::limit(it) && (it.order.is_empty() || top::limit(it) == 0);
         matches!(self.scan.output, Output::Rows(_)) && self.scan.top.as_ref().is_some_and(enough)
     }
 
-    /// Adds the selected ones among some rows, and returns true. If so many are selected that they could cost more than
-    /// a step may, it adds none, shortens the reading's step and returns false.
+    /// Takes one step: selects among `rows`, adds the selected rows to the partial, and returns true.
+    ///
+    /// If so many rows are selected that they could exceed a step's budget, it adds none, shortens the step and returns
+    /// false. The caller must then offer those rows again.
     pub fn fold(&mut self, reading: &mut Reading<'a>, rows: Range<usize>) -> Result<bool> {
         if self.bar < reading.bar {
             reading.bar = self.bar;
@@ -310,7 +327,8 @@ impl<'a> Aggregator<'a> {
         Ok(true)
     }
 
-    /// Whether the rows that were selected, out of `asked`, fit into one step. Sets the length of the next.
+    /// Whether the rows that were selected, out of `asked`, fit a step's budget. Also binds the outputs when the first
+    /// row is selected, and sets the length of the next step.
     fn can_afford(&mut self, reading: &mut Reading<'a>, asked: usize) -> Result<bool> {
         let (selected, section) = (self.batch.selected(), reading.selector.section);
         let is_new = selected > 0 && reading.outputs.is_none();
@@ -334,6 +352,7 @@ impl<'a> Aggregator<'a> {
         Ok(true)
     }
 
+    /// Adds the top-N threshold to the selector's predicate, so that rows that cannot win are pruned.
     fn apply_bar(&self, selector: &mut Selector<'a>) -> Result<()> {
         let Some((name, order)) = leading_column(self.scan) else { return Ok(()) };
         match find_column(selector.section, name, Kind::Long)? {
@@ -368,7 +387,7 @@ impl<'a> Aggregator<'a> {
     }
 }
 
-/// Puts the strings back into what [`Aggregator::numbered`] made.
+/// Replaces vocabulary numbers with their strings, in a partial from [`Aggregator::numbered`].
 pub(crate) fn spell(partial: &mut Partial, vocabularies: &[Option<Arc<Vocabulary>>]) {
     replace_dictionaries(partial, vocabularies, Vocabulary::spell);
 }
@@ -386,6 +405,7 @@ fn replace_dictionaries(
     }
 }
 
+/// Finds or creates the group of each row in the batch, and updates every aggregate.
 fn add_to_groups(
     partial: &mut Groups,
     batch: &Batch,

@@ -1,8 +1,8 @@
-//! Refuses scans that would wait too long, at once, so that overload does not outlast its cause.
+//! Admission control: refuses at once the scans that would wait too long, so that overload does not outlast its cause.
 //!
-//! Estimates alone cannot say how long that is: the cores are shared with other classes and other processes. So a class
-//! that stays behind may hold only as much as it has lately finished within its aim. Both are counted in estimated
-//! cost, so the estimates' error cancels out.
+//! Estimates alone cannot say how long a scan would wait, because the cores are shared with other classes and other
+//! processes. So a class that stays behind may hold only as much work as it has lately finished within its target
+//! latency. Both amounts are counted in estimated cost, so the error of the estimates cancels out.
 
 use super::class::{CHEAP, Class, Kind};
 use crate::ScanError;
@@ -13,31 +13,37 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The most that a class ever holds for each thread.
+/// The most estimated work, for each thread, that a class of cheap scans ever holds.
 const CHEAP_WAIT: Duration = Duration::from_millis(250);
+/// The same limit for every other class.
 const EXPENSIVE_WAIT: Duration = Duration::from_secs(2);
 /// With fewer scans than this, a class is slow because they are long, and not because they queue.
 const FEW: usize = 8;
-/// A class may always hold what this part of the threads would do within its aim.
+/// A class may always hold the work that one in this many threads would do within the class's target latency.
 const LEAST_SHARE: u32 = 16;
-/// A class is held to its pace only once it has been behind for this long, with no break of as long, or has so many
-/// scans. A cold start or a failover stays well below both.
+/// Scans are refused for being behind only once their class has been behind for this long, with no break of as long, or
+/// once it has [`BURST`] scans. A cold start or a failover stays well below both.
 const GRACE: Duration = Duration::from_millis(1_500);
+/// With this many scans under way, a class that is behind gets no grace period.
 const BURST: usize = 128;
 
 /// The scans of one class that are under way.
 #[derive(Default)]
 struct Line {
-    /// By arrival, then by number.
+    /// Each scan's time of arrival and serial number, oldest first.
     scans: BTreeSet<(Instant, u64)>,
+    /// How many scans have been admitted so far. It gives them their serial numbers.
     admitted: u64,
+    /// The estimated cost of all of `scans`.
     cost: Duration,
-    /// The cost of those that have ended, as of when. It fades, so that at a steady pace it is what ends in one aim.
+    /// The cost of the scans that have ended, and when that was last updated. It decays exponentially, so that at a
+    /// steady rate it equals the work that ends within one target latency.
     done: Option<(Instant, Duration)>,
-    /// When it was first and last found behind, in its latest spell of that.
+    /// When the class was first and last found to be behind, in the latest such period.
     behind: Option<(Instant, Instant)>,
 }
 
+/// One admitted scan's entry in the backlog of its class.
 struct Ticket {
     class: Class,
     key: (Instant, u64),
@@ -65,6 +71,7 @@ impl Line {
         now - since >= GRACE || self.scans.len() >= BURST
     }
 
+    /// Admits a scan, or returns `None` if the class has too much work already.
     fn enter(&mut self, kind: Kind, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
         let class = Class::of(kind, cost);
         let most = if class.terms().most_cost > CHEAP { EXPENSIVE_WAIT } else { CHEAP_WAIT };
@@ -78,7 +85,8 @@ impl Line {
         Some(Ticket { class, key: (now, self.admitted), cost })
     }
 
-    /// A scan that was given up says nothing about the pace.
+    /// Removes a scan. Only one that has ended counts as work done, since a cancelled scan says nothing about
+    /// throughput.
     fn leave(&mut self, ticket: &Ticket, has_ended: bool, now: Instant) {
         self.scans.remove(&ticket.key);
         self.cost -= ticket.cost;
@@ -88,10 +96,11 @@ impl Line {
     }
 }
 
+/// The admitted scans of every class.
 #[derive(Default)]
 pub(super) struct Backlog([Mutex<Line>; Class::COUNT]);
 
-/// Counts in the backlog until it is dropped.
+/// A guard for an admitted scan, which counts in the backlog until the guard is dropped.
 pub(super) struct Admitted<'a> {
     line: &'a Mutex<Line>,
     ticket: Ticket,
@@ -109,6 +118,7 @@ impl Backlog {
 }
 
 impl Admitted<'_> {
+    /// Keeps the scan in the backlog until `end` is ready, and then counts it as work done.
     pub async fn until<T>(mut self, end: impl Future<Output = T>) -> T {
         let outcome = end.await;
         self.has_ended = true;

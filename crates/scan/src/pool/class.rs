@@ -6,7 +6,8 @@ use std::time::Duration;
 /// Work that costs more than this, by estimate or so far, is expensive.
 pub(super) const CHEAP: Duration = ms(8);
 
-/// Each has threads of its own, since only the kernel can make one process's scans yield to another's.
+/// A group of classes with threads of its own. Tiers differ in the niceness of their threads, since only the kernel can
+/// make one process's scans yield to another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Tier {
     Refresh,
@@ -18,8 +19,8 @@ pub(super) enum Tier {
 }
 
 impl Tier {
-    /// With their threads' names and niceness. Cheap scans are level with seals and jobs, and expensive ones below:
-    /// those are few, and if they starve, every query has more raw rows to read.
+    /// Every tier, with the name and niceness of its threads. Cheap scans run at the priority of seals and jobs, and
+    /// expensive scans below it. Seals and jobs are few, and if they starve, every query has more raw rows to read.
     pub const ALL: [(Self, &str, i32); 4] = [
         (Self::Refresh, "scan-refresh", 0),
         (Self::Cheap, "scan-cheap", 5),
@@ -27,7 +28,7 @@ impl Tier {
         (Self::Overrunning, "scan-overrun", 12),
     ];
 
-    /// Whether its threads stand back while the disk is slow.
+    /// Whether some of the tier's threads pause while the disk is slow.
     pub fn yields_to_disk(self) -> bool {
         matches!(self, Self::Expensive | Self::Overrunning)
     }
@@ -47,13 +48,14 @@ impl From<Priority> for Kind {
     }
 }
 
+/// Which scans belong to a class, and how the class is scheduled.
 pub(super) struct Terms {
     only_for: Option<Priority>,
     pub most_cost: Duration,
     pub tier: Tier,
-    /// Its share of the tier's threads, against the other classes that have work.
+    /// The class's share of its tier's threads, relative to the other classes that have work.
     pub weight: u32,
-    /// Under overload, scans are admitted as long as they can be expected to end within this.
+    /// The target latency. Under overload, scans are admitted as long as they can be expected to end within it.
     pub aim: Duration,
 }
 
@@ -65,10 +67,12 @@ const fn terms(only_for: Option<Priority>, most_cost: Duration, tier: Tier, weig
     Terms { only_for, most_cost, tier, weight, aim }
 }
 
-/// At least twice the weights of a tier's unprotected classes together, so that they get at most a third of it.
+/// The weight of a protected class. It is at least twice the weights of a tier's unprotected classes together, so that
+/// those get at most a third of the tier.
 const PROTECTED_WEIGHT: u32 = 16;
 
-/// A scan is in the first that fits it. A protected scan never shares a class with others, whatever it costs.
+/// All classes. A scan belongs to the first that fits it. A protected scan never shares a class with unprotected ones,
+/// whatever it costs.
 const CLASSES: [Terms; 20] = [
     terms(Some(Refresh), ms(32), Tier::Refresh, 1, ms(1_000)),
     terms(Some(Refresh), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(1_000)),
@@ -78,7 +82,8 @@ const CLASSES: [Terms; 20] = [
     terms(Some(Dashboard), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
     terms(Some(Foreseen), ms(32), Tier::Cheap, 2, ms(1_000)),
     terms(Some(Foreseen), ms(2_000), Tier::Expensive, 2, ms(1_000)),
-    // Also the start of every new scan, which finds out its cost. So a refusal is prompt.
+    // The first, short part of every new scan, which estimates its cost, runs in this class too. So a refusal is
+    // prompt.
     terms(None, ms(1), Tier::Cheap, 2, ms(250)),
     terms(None, CHEAP, Tier::Cheap, 1, ms(500)),
     terms(None, ms(32), Tier::Expensive, 2, ms(500)),
@@ -94,6 +99,7 @@ const CLASSES: [Terms; 20] = [
     terms(None, Duration::MAX, Tier::Overrunning, 1, ms(2_000)),
 ];
 
+/// A class of scans, as a position in [`CLASSES`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Class(pub usize);
 

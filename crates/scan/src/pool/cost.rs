@@ -1,4 +1,5 @@
-//! What a scan will cost, from its inputs' bounds and a small sample. Only the order of work depends on it.
+//! The cost model: estimates what a scan will cost, from its inputs' bounds and a small sample of their rows. Estimates
+//! steer admission, scheduling and the choice of strategy, so a wrong one never makes an answer wrong.
 
 use super::class::Kind;
 use crate::{
@@ -15,7 +16,8 @@ use baton_types::{
 };
 use std::time::Duration;
 
-/// In nanoseconds of one core, roughly as `examples/shapes.rs` measures them.
+/// The cost of opening one input. Like all the `PER_` constants, it is in nanoseconds of one core, roughly as the
+/// example `shapes` measures them.
 const PER_INPUT: f64 = 2_000.0;
 /// To find one value of an `IN` in an input's dictionary, or to bind one condition.
 const PER_CONDITION: f64 = 100.0;
@@ -26,18 +28,19 @@ const PER_SLOW_VALUE: f64 = 8.0;
 /// For a call of a function, between one that is looked up and one that is computed for each row.
 const PER_CALL: f64 = 5.0;
 const PER_PATTERN: f64 = 100.0;
-/// To find a group in one file, and to merge it with other lanes'.
+/// To find a group in one segment, and to merge it with the same group of other lanes.
 const PER_GROUP: f64 = 50.0;
 const PER_BUCKET: f64 = 4.0;
-/// Where the keys could make more groups than there are rows, this many are taken to share one.
+/// Where the keys could make more groups than there are rows, this many rows are assumed to share a group.
 const ROWS_PER_GROUP: f64 = 8.0;
 /// What a run costs however few its groups are, to write and to merge.
 const RUN_OVERHEAD: Duration = Duration::from_micros(500);
-/// A lane gets at least this much work and, if lanes are costly, still at most about the second.
+/// The bounds on the work that justifies one more lane. Between them, it grows with what a further lane costs.
 const LANE_WORK: [Duration; 2] = [Duration::from_micros(300), Duration::from_millis(150)];
 
 /// Sections up to this size are checked so quickly, when first read, that any thread may do it.
 const SMALL_SECTION_ROWS: usize = 1 << 16;
+/// An estimate looks at no more than this many inputs, and in each at so many zones' bounds and so many blocks' rows.
 const SAMPLED_INPUTS: usize = 8;
 /// What binding and trying out the filter on one input may take, in the steps of [`work_budget`].
 const STEPS_PER_SAMPLE: u64 = 2 << 20;
@@ -57,6 +60,7 @@ pub(super) struct CostModel<'a> {
     may_overrun: bool,
 }
 
+/// What the cost model expects of a scan.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Estimate {
     pub cost: Duration,
@@ -74,7 +78,7 @@ impl Estimate {
         Self { cost: self.cost.saturating_sub(self.per_lane) + runs, per_lane: RUN_OVERHEAD, ..self }
     }
 
-    /// As many as do not add more than half to the work.
+    /// How many lanes to run in parallel: as many as add no more than half to the work.
     pub fn lanes(&self) -> usize {
         let [least, most] = LANE_WORK;
         1 + self.cost.div_duration_f64((least + 2 * self.per_lane).min(most)) as usize
@@ -135,6 +139,7 @@ impl<'a> CostModel<'a> {
         Kind { priority, may_overrun: self.may_overrun }
     }
 
+    /// The modelled cost of the work that `stats` counts.
     pub fn spent(&self, inputs: usize, stats: &Stats) -> Duration {
         nanos(self.price(inputs, stats.blocks as f64, stats.selected as f64))
     }
@@ -145,7 +150,8 @@ impl<'a> CostModel<'a> {
         self.can_select(input) && are_open(input, |visit| scan.for_each_input(&mut |it| visit(it)))
     }
 
-    /// Likewise, but only as far as finding its rows.
+    /// Whether the input's rows can be selected here, without first checking many bytes or running a function that may
+    /// overrun.
     fn can_select(&self, input: &Input) -> bool {
         let scan = input.rewritten.as_deref().unwrap_or(self.scan);
         let filters = input.hidden.iter().map(|hidden| &hidden.filter).chain([&scan.filter]);
@@ -153,8 +159,8 @@ impl<'a> CostModel<'a> {
             && are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
     }
 
-    /// Whether reading it costs at most `budget`, even if every row that pruning leaves is selected, and
-    /// whether selecting them is within one `step`.
+    /// Whether reading the input costs at most `budget`, even if every row that pruning leaves is selected, and whether
+    /// selecting those rows fits in one `step`.
     pub fn fits(&self, reading: &Reading, budget: Duration, step: StepBudget) -> bool {
         if !reading.needs_rows() {
             return true;
@@ -213,7 +219,7 @@ impl<'a> CostModel<'a> {
         keys.iter().chain(sets.filter_map(|it| it.function.argument()))
     }
 
-    /// Counts only what is plain from the columns that are open.
+    /// A rough bound on the number of groups, from the ranges of the key columns that are already open.
     fn most_groups(&self, section: &Section) -> f64 {
         let values = |key: &Expr| match open_column(key, section) {
             Some(column) => column.map_or(1.0, |it| it.max().abs_diff(it.min()) as f64 + 1.0),
@@ -222,20 +228,22 @@ impl<'a> CostModel<'a> {
         self.grouped_by().map(values).product()
     }
 
-    /// The largest dictionary that it groups by, among those that are open.
+    /// The size of the largest dictionary among the open columns that the scan groups by.
     fn most_strings(&self, section: &Section) -> usize {
         let columns = self.grouped_by().filter_map(|key| open_column(key, section)?);
         columns.map(|column| column.dictionary().len()).max().unwrap_or(0)
     }
 }
 
-/// `None` unless it is a column that can be looked at without first being checked. The inner one is for a column of nulls.
+/// Returns `None` unless `value` is a column that has been checked already, and so is free to look at. Returns
+/// `Some(None)` for a column that is absent or all null.
 fn open_column<'s>(value: &Expr, section: &'s Section) -> Option<Option<&'s Column>> {
     let Expr::Column(column) = value else { return None };
     section.is_open(&column.name).then(|| section.column(&column.name).ok().flatten())
 }
 
-/// Whether the columns that `list` visits, and those that place the input's rows, are small or have been checked.
+/// Whether the input is small, or else its time and offset columns and the columns that `list` visits have all been
+/// checked already.
 fn are_open(input: &Input, list: impl FnOnce(&mut dyn FnMut(&Expr))) -> bool {
     let Some(section) = input.section().ok().filter(|it| it.rows() > SMALL_SECTION_ROWS) else { return true };
     let mut open = section.is_open(TIME) && (input.offsets.is_none() || section.is_open(OFFSET));
@@ -243,7 +251,7 @@ fn are_open(input: &Input, list: impl FnOnce(&mut dyn FnMut(&Expr))) -> bool {
     open
 }
 
-/// The share of the blocks that pruning leaves, and how many rows are selected in one of those.
+/// Estimates the share of the blocks that pruning leaves, and how many rows are selected in each such block.
 fn sample(selector: &mut Selector) -> (f64, f64) {
     let blocks = selector.section.blocks();
     // Of a large section, only some zones are looked at.

@@ -14,34 +14,39 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The disk is judged this often, if there were enough faults to go by.
+/// The disk's speed is judged this often.
 const PERIOD: Duration = Duration::from_millis(100);
+/// A period with fewer major page faults says too little about the disk.
 const FEWEST_FAULTS: u64 = 20;
 /// An SSD takes longer for a fault only if it has a queue.
 const SLOW_FAULT: Duration = Duration::from_micros(700);
-/// A verdict is forgotten after this long.
+/// A limit on the threads expires this long after it was last set.
 const MEMORY: Duration = Duration::from_secs(5);
-/// Estimates know nothing of what is in memory, so a scan also counts as long once it has run for this long.
+/// A scan counts as long if it is estimated to take more than this. Estimates do not know which pages are in memory, so
+/// it also counts as long once it has run for more than this.
 pub(super) const LONG: Duration = Duration::from_millis(250);
-/// For each thread that the disk has room for. With more they would all be overdue, and short ones wait behind them.
+/// How many long scans may run for each thread that may read the disk. With more they would all miss their deadlines,
+/// and short scans would wait behind them.
 const LONG_SCANS: usize = 2;
 
-/// Held by a long scan.
+/// A permit that each long scan holds. The reference count says how many there are.
 pub(super) type Turn = Arc<()>;
 
+/// Limits the expensive threads and the long scans while the disk is slow.
 pub(super) struct Disk {
     turns: Turn,
     threads: usize,
-    /// Whether there is a verdict. It spares the lock while data is in memory.
+    /// Whether there is a verdict. Reading this avoids the lock while all data is in memory.
     judged: AtomicBool,
     state: Mutex<State>,
 }
 
 struct State {
     since: Instant,
-    /// Of the slices since then that had faults.
+    /// The usage of the time slices since then that had major page faults.
     used: ThreadUsage,
     took: Duration,
+    /// When the disk was last judged, and how many expensive threads may read it.
     verdict: Option<(Instant, usize)>,
 }
 
@@ -51,20 +56,22 @@ impl Disk {
         Self { turns: Turn::default(), threads, judged: AtomicBool::new(false), state: Mutex::new(state) }
     }
 
-    /// Halves the threads after a period of slow faults, and adds one after a period of quick ones.
+    /// Records one time slice. The limit on threads is halved after a period of slow faults, and grows by one after a
+    /// period of quick ones.
     pub fn note(&self, used: ThreadUsage, took: Duration, now: Instant) {
         if used.major_faults == 0 {
             return;
         }
-        let (before, mut state) = (self.room(now), self.state.lock());
+        let before = self.room(now);
+        let mut state = self.state.lock();
         state.used =
             ThreadUsage { cpu: state.used.cpu + used.cpu, major_faults: state.used.major_faults + used.major_faults };
         state.took += took;
         if now < state.since + PERIOD {
             return;
         }
-        let (ThreadUsage { cpu, major_faults }, took) =
-            (std::mem::take(&mut state.used), std::mem::take(&mut state.took));
+        let ThreadUsage { cpu, major_faults } = std::mem::take(&mut state.used);
+        let took = std::mem::take(&mut state.took);
         state.since = now;
         let is_slow = took.saturating_sub(cpu) > SLOW_FAULT * major_faults as u32;
         if major_faults >= FEWEST_FAULTS && (is_slow || before.is_some()) {
@@ -75,11 +82,12 @@ impl Disk {
         }
     }
 
-    /// Reads no clock while data is in memory.
+    /// Whether a limit is in force. This reads no clock while all data is in memory.
     pub fn is_slow(&self) -> bool {
         self.judged.load(Relaxed) && self.room(Instant::now()).is_some()
     }
 
+    /// Gives a permit to a long scan, unless the disk is slow and has enough of them.
     pub fn turn(&self) -> Result<Turn, ScanError> {
         if self.room(Instant::now()).is_some_and(|threads| Arc::strong_count(&self.turns) > threads * LONG_SCANS) {
             return Err(ScanError::Overloaded("a node reads its disk as fast as it can; try again".into()));
@@ -87,7 +95,8 @@ impl Disk {
         Ok(self.turns.clone())
     }
 
-    /// For how many expensive threads. `None` unless the disk has been slow, and scans have gone on reading it since.
+    /// How many expensive threads may run. Returns `None`, for no limit, unless the disk has been slow and scans have
+    /// gone on reading it since.
     pub fn room(&self, now: Instant) -> Option<usize> {
         let mut state = self.judged.load(Relaxed).then(|| self.state.lock())?;
         state.verdict.take_if(|(at, _)| now > *at + MEMORY);

@@ -1,5 +1,8 @@
-//! One scan on the pool's threads. Its lanes claim stretches of rows, each folds them into a partial of its own, and
-//! as they run out of work they merge in pairs, so that merging is parallel too.
+//! Runs one scan in parallel on the pool's threads.
+//!
+//! A *lane* is one of a scan's parallel workers. It is a future, which any thread of the pool may poll for a time
+//! slice. Each lane claims ranges of rows and aggregates them into a partial of its own. As lanes run out of work they
+//! merge their partials in pairs, so that merging is parallel too.
 
 use super::{
     Limits, Memory, conclude, contained_lane,
@@ -26,18 +29,20 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-/// A scan that holds less is not refused because others hold too much, until all hold a quarter more than they should.
-/// Then only scans that hold no more than the second are spared. That quarter is also for dashboards' scans of any size.
+/// While the pool is over its memory budget, a scan that holds no more than this may still grow, and so may a protected
+/// scan of any size.
 const FREE_BYTES: usize = 4 << 20;
+/// Once the pool is a quarter over its budget, only scans that hold no more than this may grow.
 const ALWAYS_FREE_BYTES: usize = 256 << 10;
 /// A lane accounts for its memory at the end of each slice, and as soon as it has grown by this much.
 const UNREPORTED_BYTES: usize = 1 << 20;
-/// The last lane goes on until it has this part of the limit, however little the others have left of it.
+/// The last lane does not stop to merge until it holds the scan's memory limit divided by this, however little of the
+/// limit the other lanes have left.
 const LEAST_SHARE: usize = 8;
 
 pub(super) type Outcome = Result<(Partial, Stats)>;
 
-/// Some rows of an input.
+/// A range of rows of one input, which is the unit of work that a lane takes.
 #[derive(Clone)]
 pub(super) struct Claim {
     pub input: usize,
@@ -63,7 +68,8 @@ impl Claim {
         Self { input: self.input, rows: taken }
     }
 
-    /// Folds the rows of one step and takes them off the claim, unless the step turns out to be too long.
+    /// Aggregates the rows of one step and takes them off the claim. If the step turns out to be too costly, the claim
+    /// stays as it is, and the next call takes a shorter step.
     pub fn step<'a>(
         &mut self,
         aggregator: &mut Aggregator<'a>,
@@ -79,18 +85,20 @@ impl Claim {
     }
 }
 
-/// Files are in order of time, roughly, so the newest rows are found soonest from the end.
+/// Whether to read the inputs from the end. Segments are roughly in order of time, so a scan for the newest rows finds
+/// them soonest there.
 pub(super) fn goes_backwards(scan: &Scan) -> bool {
     leading_column(scan).is_some_and(|(_, order)| order.descending)
 }
 
+/// Everything about a job that is fixed before its lanes start.
 pub(super) struct JobPlan {
     pub scan: Arc<Scan>,
     pub inputs: Arc<[Input]>,
     /// The inputs before this one are in `done`.
     pub first: usize,
     pub done: Partial,
-    /// For each key, or for none.
+    /// One entry for each key, or empty if no key uses a vocabulary.
     pub vocabularies: Vec<Option<Arc<Vocabulary>>>,
     pub hashes: Arc<CodeHashes>,
     pub group_limit: GroupLimit,
@@ -102,6 +110,7 @@ pub(super) struct JobPlan {
     pub lanes: usize,
 }
 
+/// One scan under way, shared by its lanes.
 pub(super) struct Job {
     plan: JobPlan,
     memory: Arc<Memory>,
@@ -109,22 +118,27 @@ pub(super) struct Job {
     shared: Mutex<Shared>,
 }
 
-/// Invariant: every row is in `claims`, or with a lane that is `seated`, or in `spare`. The last seated lane leaves
-/// only when there are no claims, so the scan is then complete.
+/// The state that a job's lanes change.
+///
+/// Invariant: every row is in `claims`, or with an active lane, or in the partial that waits to be merged. The last
+/// active lane leaves only when there are no claims, so the scan is then complete.
 struct Shared {
     claims: VecDeque<Claim>,
     unclaimed_rows: usize,
+    /// The lanes that have joined and not yet left.
     seated: usize,
+    /// How many of the active lanes will ask for another claim.
     claiming: usize,
-    /// With the bytes that it counts for.
+    /// A partial that a lane has left for the next one to merge, with the bytes that it counts for.
     spare: Option<(Partial, usize)>,
     stats: Stats,
+    /// The lowest top-N threshold that any lane has found.
     bar: i64,
-    /// What the lanes and the spare hold. It counts in the pool's memory too.
+    /// The memory of the lanes and of the partials that wait to be merged. It counts in the pool's memory too.
     bytes: usize,
     /// Once memory is short, lanes leave but none joins.
     crowded: bool,
-    /// By all lanes together.
+    /// The time that all lanes together have run.
     served: Duration,
     turn: Option<Turn>,
     /// Taken when the scan ends.
@@ -137,7 +151,8 @@ impl Shared {
     }
 }
 
-/// A lane's place among those seated. If it is dropped without leaving, the scan never completes: it has failed.
+/// A lane that has joined its job. If it is dropped without [`Self::leave`], its rows are lost, so the job must fail
+/// and never complete.
 struct Seat<'a> {
     job: &'a Job,
     bytes: usize,
@@ -175,6 +190,7 @@ impl Job {
         (Arc::new(Self { plan, memory, disk, shared: Mutex::new(shared) }), outcome)
     }
 
+    /// Runs one lane. An error in any lane ends the whole job.
     pub async fn lane(self: Arc<Self>) {
         if let Err(error) = contained_lane(self.work(), || self.shared.lock().is_wanted()).await {
             self.end(Err(error));
@@ -202,7 +218,8 @@ impl Job {
         })
     }
 
-    /// Whole inputs at first, since a lane pays for each dictionary that it meets; then less, so that all end together.
+    /// Hands out the next range of rows. Claims are whole inputs at first, since every dictionary that a lane meets
+    /// costs it time. Towards the end they shrink, so that all lanes finish together.
     fn claim(&self, backwards: bool) -> Option<Claim> {
         let mut shared = self.shared.lock();
         let most = shared.unclaimed_rows.div_ceil(self.plan.lanes).next_multiple_of(STEP_ROWS);
@@ -218,6 +235,7 @@ impl Job {
         Some(claim)
     }
 
+    /// Adds a time slice to the job's total. A job that thereby becomes long needs a permit from the disk throttle.
     fn charge(&self, slice: Duration) -> Result<()> {
         let mut shared = self.shared.lock();
         shared.served += slice;
@@ -241,10 +259,12 @@ impl Drop for Job {
 }
 
 impl<'a> Seat<'a> {
-    /// Returns when there is nothing left to claim, or when this lane should make room.
+    /// Claims and aggregates rows. Returns when there is nothing left to claim, or when this lane should merge its
+    /// partial to free memory.
     async fn work(&mut self, aggregator: &mut Aggregator<'a>) -> Result<()> {
         let JobPlan { scan, inputs, .. } = &self.job.plan;
-        let (backwards, mut slice) = (goes_backwards(scan), Slice::start());
+        let backwards = goes_backwards(scan);
+        let mut slice = Slice::start();
         let mut current: Option<(usize, Reading)> = None;
         while let Some(mut claim) = self.job.claim(backwards) {
             let input = claim.input;
@@ -253,7 +273,8 @@ impl<'a> Seat<'a> {
                 _ => aggregator.open(&inputs[input]).map_err(|error| error.at(input))?,
             };
             loop {
-                let (lasted, bytes) = (slice.over(), aggregator.heap_bytes() + aggregator.bytes_to_read(&reading));
+                let lasted = slice.over();
+                let bytes = aggregator.heap_bytes() + aggregator.bytes_to_read(&reading);
                 if let Some(lasted) = lasted {
                     self.job.charge(lasted)?;
                 }
@@ -282,13 +303,15 @@ impl<'a> Seat<'a> {
         now.saturating_sub(std::mem::replace(&mut self.cpu_mark, now))
     }
 
+    /// Records that this lane now holds `bytes`, in the accounts of both the job and the pool.
     fn hold(&mut self, shared: &mut Shared, bytes: usize) {
         self.job.memory.used.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
         shared.bytes = shared.bytes + bytes - self.bytes;
         self.bytes = bytes;
     }
 
-    /// Accounts for the lane's memory. Returns whether to go on; if not, `rest` has been given back.
+    /// Accounts for the lane's memory, and shares its top-N threshold. Returns whether the lane should go on. If not,
+    /// the unread rows in `rest` have been given back to the job.
     fn report(&mut self, aggregator: &mut Aggregator, bytes: usize, rest: &Claim) -> Result<bool> {
         let Job { plan: JobPlan { limits, done, .. }, memory, .. } = self.job;
         let mut shared = self.job.shared.lock();
@@ -321,10 +344,12 @@ impl<'a> Seat<'a> {
         if shared.claiming > 1 || is_over && is_worth_merging {
             shared.claiming -= 1;
             shared.unclaimed_rows += rest.rows.len();
-            shared.claims.extend(Some(rest.clone()).filter(|rest| !rest.rows.is_empty()));
+            if !rest.rows.is_empty() {
+                shared.claims.push_back(rest.clone());
+            }
             return Ok(false);
         }
-        // What it adds to a vocabulary is not its own, but must be bounded too.
+        // What a lane adds to a shared vocabulary is not part of its partial, but must be bounded too.
         limits.check(aggregator.heap_bytes() / 2)?;
         limits.check((bytes - aggregator.heap_bytes()) / 2)?;
         if pool_is_full && !is_over {
@@ -333,8 +358,8 @@ impl<'a> Seat<'a> {
         Ok(true)
     }
 
-    /// Merges with the spare for as long as there is one, then becomes it, or else is the result. The last lane keeps
-    /// its seat if there are claims left.
+    /// Merges the lane's partial with those that other lanes have left, and then leaves it for the next lane. The last
+    /// lane sends it as the job's result instead, or stays active if there are claims left.
     fn leave(&mut self, (mut partial, mut stats): (Partial, Stats)) -> Result<()> {
         let job = self.job;
         stats.cpu += self.take_cpu();

@@ -1,5 +1,8 @@
-//! Runs scans: tiny ones that are expected on the caller, the rest in slices on the pool's threads. See journal/scheduling.md
-//! and journal/overload.md.
+//! Schedules and runs scans. See journal/scheduling.md and journal/overload.md.
+//!
+//! A tiny scan for a dashboard runs on its caller's thread. Any other scan is priced (`cost`), sorted into a class
+//! (`class`), and admitted or refused (`admission`). It then runs as a `job` of parallel *lanes*, which take turns on
+//! the pool's threads in short time slices (`queue` and `order`).
 
 mod admission;
 mod class;
@@ -53,33 +56,37 @@ use tokio::sync::oneshot;
 
 /// A scan runs on its caller for about this long at most: a few times what handing it to a thread and back costs.
 const ON_CALLER: Duration = Duration::from_micros(250);
-/// At worst, that is, with every string as long as the longest, it may run there this many times as long.
+/// The worst case on the caller, with every string as long as the longest, may be this many times [`ON_CALLER`].
 const WORST_ON_CALLER: u32 = 16;
-/// What searches of dictionaries and functions may take there, in the steps of [`work_budget`].
+/// What dictionary searches and functions may take on the caller, in the steps of [`work_budget`].
 const STEPS_ON_CALLER: u64 = 8 << 20;
-/// All threads' steps together, before their memory has been counted, take at most this part of the pool's memory.
-/// One step takes at most the second part of its scan's.
+/// A step's memory is counted only after the step. So the steps of all threads together may take at most the pool's
+/// memory divided by this.
 const STEPS_IN_POOL: usize = 4;
+/// One step may also take at most its scan's memory limit divided by this.
 const STEPS_IN_SCAN: usize = 8;
-/// A partitioned scan's tables, one on each thread, take at most this part of the pool's memory, and each at most so many bytes.
+/// A partitioned scan's hash tables, one on each thread, together take at most the pool's memory divided by this.
 const TABLES_IN_POOL: usize = 3;
 const MAX_TABLE_BYTES: usize = 128 << 20;
-/// The runs of all partitioned scans may keep this part of as much memory again. Further ones go to disk.
+/// Runs of partitioned scans may take the pool's memory divided by this, on top of it. Further runs go to disk.
 const RUNS_IN_POOL: usize = 2;
-/// What the codes of files stand for is remembered in this part of as much memory again.
+/// Cached vocabularies may take the pool's memory divided by this, on top of it.
 const VOCABULARIES_IN_POOL: usize = 2;
-/// Merging and finishing takes about a nanosecond for so many bytes of runs, and a lane gets at least the second amount.
+/// Merging and finishing handles about this many bytes of runs in a nanosecond.
 const REDUCED_BYTES_PER_NANO: f64 = 0.7;
+/// A reduction gets one more lane for every so many bytes of runs.
 const LANE_RUN_BYTES: u64 = 256 << 10;
-/// With fewer selected rows, or fewer strings in a file, a vocabulary saves too little.
+/// A vocabulary saves too little if the scan selects fewer rows than this.
 const NUMBERED_ROWS: usize = 4_096;
+/// A vocabulary also saves too little if the key's dictionary has fewer strings than this.
 const NUMBERED_STRINGS: usize = 1_024;
 
+/// The limits and options with which one scan runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// For the scan's partials. Beyond it the scan fails as too large.
+    /// The memory limit for the scan's partials. Beyond it the scan fails as too large.
     pub memory_bytes: usize,
-    /// With one, a scan of many groups gives a sample. See [`crate::sieve`].
+    /// If this is set, a top-N that has too many groups returns a sample's ceilings instead. See [`crate::sieve`].
     pub trial: Option<Trial>,
     pub priority: Priority,
     pub grouping: Grouping,
@@ -126,26 +133,28 @@ impl Limits {
     }
 }
 
-/// What the partials of all scans under way may hold, and do.
+/// How much memory the partials of all running scans may hold together, and how much they do hold.
 struct Memory {
     budget: usize,
     used: AtomicUsize,
 }
 
-/// Counts in a pool's memory until it is dropped.
+/// A reservation that counts in a pool's memory until it is dropped. See [`Pool::hold`].
 pub struct Held(Option<(Arc<Memory>, usize)>);
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.0.as_ref().inspect(|(memory, bytes)| _ = memory.used.fetch_sub(*bytes, Relaxed));
+        if let Some((memory, bytes)) = &self.0 {
+            memory.used.fetch_sub(*bytes, Relaxed);
+        }
     }
 }
 
-/// Keeps slices of runs where a pool keeps its own.
+/// Stores the slices of runs that other nodes send, in the same memory or on the same disk as the pool's own runs.
 pub struct RunCopier(RunWriter);
 
 impl RunCopier {
-    /// The slice starts at partition `first`. It may have to be written to disk.
+    /// Stores a slice whose first partition is `first`. This may write to disk.
     pub fn copy(&mut self, first: usize, slice: Slice) -> Result<()> {
         self.0.copy(first, slice)
     }
@@ -159,7 +168,8 @@ fn unbounded_storage() -> Arc<Storage> {
     Storage::new(u64::MAX, None)
 }
 
-/// Clones share their threads, which end with the last.
+/// The threads and the memory with which a node runs scans. Clones share the threads, which end when the last clone is
+/// dropped.
 #[derive(Clone)]
 pub struct Pool(Option<Arc<Threads>>);
 
@@ -174,9 +184,11 @@ struct Threads {
 }
 
 impl Pool {
-    /// Starts `threads` for each of four tiers: refreshes, cheap scans, expensive ones, and those that may overrun.
-    /// Their partials share `memory_bytes`, and hold up to twice that while tables double and lanes merge. Half as much
-    /// again goes to remembering what the codes of files stand for, and as much to runs.
+    /// Starts `threads` threads for each of four tiers: refreshes, cheap scans, expensive ones, and those that may
+    /// overrun.
+    ///
+    /// The partials of all scans share `memory_bytes`, and can hold up to twice that while hash tables double and lanes
+    /// merge. On top of that, half of `memory_bytes` goes to cached vocabularies, and another half to runs.
     pub fn new(threads: usize, memory_bytes: usize) -> Self {
         Self::with_spill(threads, memory_bytes, None)
     }
@@ -184,9 +196,11 @@ impl Pool {
     /// Like [`Self::new`]. Without a place to spill to, a partitioned scan whose runs do not fit in memory is too large.
     pub fn with_spill(threads: usize, memory_bytes: usize, spill: Option<Spill>) -> Self {
         let storage = Storage::new((memory_bytes / RUNS_IN_POOL) as u64, spill);
-        let (count, memory) = (threads.max(1), Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) }));
+        let count = threads.max(1);
+        let memory = Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) });
         let disk = Arc::new(Disk::new(count));
-        let (queue, vocabularies) = (Queue::new(count, &disk), Vocabularies::new(memory_bytes / VOCABULARIES_IN_POOL));
+        let queue = Queue::new(count, &disk);
+        let vocabularies = Vocabularies::new(memory_bytes / VOCABULARIES_IN_POOL);
         Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), disk, memory, vocabularies, storage })))
     }
 
@@ -200,7 +214,7 @@ impl Pool {
         Self(None)
     }
 
-    /// For what a finished scan keeps until it has been sent. Running scans get that much less.
+    /// Reserves memory for a finished scan's result until it has been sent. Running scans get that much less.
     pub fn hold(&self, bytes: usize) -> Held {
         Held(self.0.as_ref().map(|threads| {
             threads.memory.used.fetch_add(bytes, Relaxed);
@@ -222,7 +236,10 @@ impl Pool {
         conclude(scan, (partial, Stats::default()), limits).map(|(partial, _)| partial)
     }
 
-    /// Folds all of `inputs` into one partial, or fails. Dropping the future stops the work within a slice.
+    /// Aggregates all of `inputs` into one partial. Dropping the future stops the work within a time slice.
+    ///
+    /// If the scan is too large and `limits` has a trial, the partial has the estimated ceilings of a [`sieve`] instead
+    /// of groups.
     pub async fn run(&self, scan: Arc<Scan>, mut inputs: Vec<Input>, limits: Limits) -> Result<(Partial, Stats)> {
         summary::prepare(&scan, &mut inputs);
         let inputs: Arc<[Input]> = inputs.into();
@@ -232,7 +249,8 @@ impl Pool {
         };
         let limits = Limits { trial: None, priority: limits.priority.continued(), ..limits };
         let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
-        // It looks at every input's times, which may have to be checked first.
+        // Drawing the sample reads every input's time column, which may have to be checked first. So it runs on the
+        // pool.
         let draw = move || {
             let selected = CostModel::new(&scan).estimate(&inputs).unwrap_or_default().selected;
             let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
@@ -259,12 +277,14 @@ impl Pool {
             job.lane().await;
             return outcome.await.unwrap_or_else(|_| Err(lost()));
         };
-        let (limits, bytes) = (threads.fitted(limits), reduction.runs.bytes(&reduction.partitions));
+        let limits = threads.fitted(limits);
+        let bytes = reduction.runs.bytes(&reduction.partitions);
         let cost = Duration::from_nanos((bytes as f64 / REDUCED_BYTES_PER_NANO) as u64);
         let kind = CostModel::new(&reduction.next).kind(limits.priority);
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let lanes = (1 + (bytes / LANE_RUN_BYTES) as usize).min(threads.count);
-        let (sizes, memory) = ((threads.step(limits), threads.table_bytes()), Some(threads.memory.clone()));
+        let sizes = (threads.step(limits), threads.table_bytes());
+        let memory = Some(threads.memory.clone());
         let (job, outcome) = ReduceJob::new(reduction, limits, sizes, threads.storage.clone(), memory);
         threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
@@ -276,8 +296,8 @@ impl Pool {
         RunCopier(RunWriter::new(storage, 0))
     }
 
-    /// Runs a little work on the caller, whose thread answers other requests too: so not while the disk is slow, and never
-    /// for new questions, of which there can be a flood.
+    /// Runs a little work, on the caller's thread if that is safe. That thread answers other requests too, so the work
+    /// goes to the pool while the disk is slow, and for unexpected queries, of which there can be a flood.
     async fn briefly<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -303,17 +323,21 @@ impl Pool {
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
+    /// Runs one pass over the inputs. It starts with those that are cheap to read, estimates the rest, and runs them as
+    /// a job.
     async fn fold(&self, scan: Arc<Scan>, inputs: Arc<[Input]>, mut limits: Limits) -> Result<(Partial, Stats)> {
         let Some(threads) = &self.0 else { return run_here(&scan, &inputs, limits) };
         check(&scan)?;
         check_grouping(&scan, limits)?;
         limits = threads.fitted(limits);
-        let (hashes, disk) = (threads.vocabularies.hashes(), threads.disk.clone());
+        let hashes = threads.vocabularies.hashes();
+        let disk = threads.disk.clone();
         let step = threads.step(limits);
         let begin = {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
-                let (cost_model, cpu_before) = (CostModel::new(&scan), ThreadUsage::cpu_time());
+                let cost_model = CostModel::new(&scan);
+                let cpu_before = ThreadUsage::cpu_time();
                 let start_on = |inputs| start(&scan, inputs, &hashes, cost_model, step, limits);
                 // Nothing can stop this thread, so work that turns out to be long is dropped and left to the lanes.
                 let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs));
@@ -338,7 +362,8 @@ impl Pool {
         limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let turn = (cost > disk::LONG).then(|| disk.turn()).transpose()?;
-        let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
+        let lanes = estimate.lanes().min(threads.count);
+        let (done, stats) = done;
         let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned();
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
         let plan = JobPlan {
@@ -366,11 +391,13 @@ impl Pool {
     }
 }
 
+/// Runs `work`, and turns a panic into an error.
 fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     baton_types::panics::contain(work).map_err(ScanError::Panicked)?
 }
 
-/// Runs a lane, which may panic in any of its slices.
+/// Runs a lane, and turns a panic in any of its time slices into an error. Long-running functions call `is_wanted` to
+/// learn whether to stop.
 async fn contained_lane<T>(lane: impl Future<Output = Result<T>>, is_wanted: impl Fn() -> bool) -> Result<T> {
     let mut lane = pin!(lane);
     let slice = |context: &mut Context| match baton_types::panics::contain(|| {
@@ -387,7 +414,8 @@ fn lost() -> ScanError {
 }
 
 impl Threads {
-    /// A partitioned scan's tables are bounded one by one, so together they may have all the memory.
+    /// Caps a scan's memory limit at the pool's. A partitioned scan gets all of the pool's, since each of its tables
+    /// has a bound of its own.
     fn fitted(&self, limits: Limits) -> Limits {
         let wanted = if limits.is_partitioned() { usize::MAX } else { limits.memory_bytes };
         Limits { memory_bytes: wanted.min(self.memory.budget), ..limits }
@@ -401,7 +429,8 @@ impl Threads {
         (self.memory.budget / TABLES_IN_POOL / self.count).min(MAX_TABLE_BYTES)
     }
 
-    /// For the keys that, judging by the largest input, have many strings, which repeat.
+    /// Returns a vocabulary for each key that, judging by the largest input, has many strings that each occur several
+    /// times.
     fn vocabularies_for(&self, scan: &Scan, inputs: &[Input]) -> Vec<Option<Arc<Vocabulary>>> {
         let Output::Groups { keys, .. } = &scan.output else { return Vec::new() };
         let largest = inputs.iter().filter_map(|input| input.section().ok()).max_by_key(|section| section.rows());
@@ -437,7 +466,8 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     conclude(scan, aggregator.end()?, limits)
 }
 
-/// Folds the first inputs, for as long as that is cheap. Returns how many.
+/// Aggregates the first inputs, for as long as that stays within [`ON_CALLER`]. Returns how many it did, and their
+/// partial.
 fn start(
     scan: &Scan,
     inputs: &[Input],
@@ -466,6 +496,7 @@ fn start(
     Ok((done, aggregator.end()?))
 }
 
+/// Drops the rows beyond the scan's limit, and checks the partial against the memory limit.
 fn conclude(scan: &Scan, (mut partial, stats): (Partial, Stats), limits: Limits) -> Result<(Partial, Stats)> {
     if let Body::Rows(rows) = &mut partial.0 {
         rows.prune(scan);
@@ -473,6 +504,7 @@ fn conclude(scan: &Scan, (mut partial, stats): (Partial, Stats), limits: Limits)
     limits.check(partial.heap_bytes()).map(|()| (partial, stats))
 }
 
+/// Whether the scan asks for a few rows, and so can usually stop before it has read all its inputs.
 fn ends_early(scan: &Scan) -> bool {
     let any_will_do = scan.top.as_ref().is_some_and(|top| top.limit.is_some() && top.order.is_empty());
     leading_column(scan).is_some() || any_will_do && matches!(scan.output, Output::Rows(_))
@@ -491,6 +523,7 @@ fn check_grouping(scan: &Scan, limits: Limits) -> Result<()> {
     Ok(())
 }
 
+/// Refuses a malformed scan, which another node may have sent, before it can cause an index out of bounds.
 pub(crate) fn check(scan: &Scan) -> Result<()> {
     let columns = match &scan.output {
         Output::Groups { keys, aggregates } => keys.len() + aggregates.len(),

@@ -1,7 +1,7 @@
-//! Which work gets the next slice.
+//! Decides which work gets the next time slice, by weighted fair queueing.
 //!
 //! The classes that have work share the threads by weight, so none starves and none waits for another's backlog. Within
-//! a class the earliest due runs first, which keeps few partials in memory at once.
+//! a class, the work that is due earliest runs first, which keeps few partials in memory at once.
 
 use super::class::Class;
 use std::{
@@ -10,11 +10,12 @@ use std::{
 };
 
 pub(super) struct Order<T> {
-    /// By when they are due, then by turn.
+    /// Each class's work, ordered by when it is due and then by when it was pushed.
     waiting: [BTreeMap<(Instant, u64), T>; Class::COUNT],
     /// The time that each class has had, divided by its weight.
     served: [Duration; Class::COUNT],
-    /// That of the class that ran last. One that comes back starts from here, so it saves nothing up while idle.
+    /// The `served` time of the class that ran last. A class that was idle resumes from here, so that it saves up no
+    /// credit.
     level: Duration,
     turns: u64,
 }

@@ -1,7 +1,8 @@
-//! The threads, which take slices of work in the [`Order`] of their tier.
+//! The pool's threads. Each takes work from the [`Order`] of its tier, and runs it for one time slice.
 //!
-//! Work is due at its arrival plus a multiple of its cost. So cheap work passes dearer work of its class that arrived
-//! shortly before it, and nothing waits for ever. Work that outgrows its estimate moves on to the class that it has earned.
+//! Work is due at its arrival plus a multiple of its cost. So cheap work overtakes costlier work of its class that
+//! arrived shortly before it, and nothing waits for ever. Work that outgrows its estimate moves to the class that fits
+//! its real cost.
 
 use super::{
     class::{CHEAP, Class, Kind, Tier},
@@ -21,13 +22,16 @@ use std::{
 
 /// How long work runs before the queue is looked at again.
 const SLICE: Duration = Duration::from_millis(1);
+/// Work is due this many times its cost after it arrives.
 const GROUP_LIMIT: u32 = 4;
-/// How often a thread that the disk has no room for looks again.
+/// How long a thread that is paused for a slow disk sleeps before it checks again.
 const BENCHED: Duration = Duration::from_millis(20);
 
-/// Waits for nothing: it is pending only because it has used up a [`Slice`]. It is dropped if it panics.
+/// A future that never waits for anything: it is pending only because it has used up a [`Slice`]. It is dropped if it
+/// panics.
 pub(super) type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
 
+/// The time for which work may keep its thread. It holds the time at which it started.
 pub(super) struct Slice(Instant);
 
 impl Slice {
@@ -35,12 +39,12 @@ impl Slice {
         Self(Instant::now())
     }
 
-    /// How long it has lasted, once that is enough.
+    /// Returns how long the time slice has lasted, if it is used up.
     pub fn over(&self) -> Option<Duration> {
         Some(self.0.elapsed()).filter(|lasted| *lasted >= SLICE)
     }
 
-    /// Goes back into the queue, and starts the next slice when its turn comes.
+    /// Yields the thread, and starts a new time slice when the work is polled again.
     pub async fn renew(&mut self) {
         let mut waited = false;
         poll_fn(|_| if std::mem::replace(&mut waited, true) { Poll::Ready(()) } else { Poll::Pending }).await;
@@ -68,13 +72,14 @@ struct Waiting {
     closed: bool,
 }
 
+/// The tasks that wait for the threads of one tier.
 #[derive(Default)]
 struct Crew {
     waiting: Mutex<Waiting>,
     filled: Condvar,
 }
 
-/// A crew of threads for each tier.
+/// The queue of each tier, and the disk throttle that their threads obey.
 struct Tiers([Crew; Tier::ALL.len()], Arc<Disk>);
 
 impl Tiers {
@@ -82,9 +87,10 @@ impl Tiers {
         &self.0[tier as usize]
     }
 
-    /// Returns the tier that it went to.
+    /// Queues a task in the class that fits its cost so far, and returns that class's tier.
     fn push(&self, task: Task, group_limit: u32) -> Tier {
-        // A slow disk leaves few expensive threads, and makes a dashboard's few pages take longer than `CHEAP`.
+        // While the disk is slow, few expensive threads run, and even a dashboard's few pages take longer than `CHEAP`.
+        // Such work still counts as cheap.
         let is_excused = (CHEAP..=LONG).contains(&task.cost()) && self.1.is_slow();
         let class = Class::of(task.kind, if is_excused { CHEAP } else { task.cost() });
         let (tier, due) = (class.terms().tier, task.arrived + task.cost() * group_limit);
@@ -92,10 +98,13 @@ impl Tiers {
         tier
     }
 
-    /// Charges for the caller's `last` slice first.
+    /// Charges the caller's `last` time slice to its class, and then waits for a task. Returns `None` once the queue is
+    /// closed.
     fn pop(&self, tier: Tier, last: Option<(Class, Duration)>) -> Option<(Class, Task)> {
         let mut waiting = self.crew(tier).waiting.lock();
-        last.inspect(|(class, slice)| waiting.tasks.charge(*class, *slice));
+        if let Some((class, slice)) = last {
+            waiting.tasks.charge(class, slice);
+        }
         while !waiting.closed {
             match waiting.tasks.pop() {
                 None => self.crew(tier).filled.wait(&mut waiting),
@@ -105,13 +114,17 @@ impl Tiers {
         None
     }
 
+    /// The main loop of a tier's `nth` thread.
     fn serve(&self, tier: Tier, nth: usize) {
-        let (disk, mut total, mut last) = (&self.1, ThreadUsage::now(), None);
+        let disk = &self.1;
+        let mut total = ThreadUsage::now();
+        let mut last = None;
         while let Some((class, mut task)) = self.pop(tier, last) {
             let start = Instant::now();
             let slice = AssertUnwindSafe(|| task.work.as_mut().poll(&mut Context::from_waker(Waker::noop())));
             let is_pending = catch_unwind(slice).is_ok_and(|poll| poll.is_pending());
-            let (end, before) = (Instant::now(), std::mem::replace(&mut total, ThreadUsage::now()));
+            let end = Instant::now();
+            let before = std::mem::replace(&mut total, ThreadUsage::now());
             let used = total.since(before);
             disk.note(used, end - start, end);
             // Waiting for the disk is the scan's own cost, but waiting for a core is not.
@@ -132,7 +145,7 @@ impl Tiers {
     }
 }
 
-/// Its threads end when it is dropped.
+/// Owns the pool's threads, which end when it is dropped.
 pub(super) struct Queue(Arc<Tiers>);
 
 impl Queue {
@@ -151,8 +164,8 @@ impl Queue {
         Self(tiers)
     }
 
-    /// Queues the lanes of one scan. Each starts less eagerly than the one before: a further lane shortens the wait but
-    /// adds work, which pays only while threads are idle.
+    /// Queues the lanes of one scan. Each lane is due later than the one before: a further lane shortens the wait but
+    /// adds work, which is worthwhile only while threads are idle.
     pub fn submit(&self, kind: Kind, estimate: Duration, lanes: impl Iterator<Item = Work>) {
         let arrived = Instant::now();
         for (work, nth) in lanes.zip(1..) {

@@ -1,4 +1,4 @@
-//! The merging of some partitions, on the pool's threads. Each lane takes one partition after another.
+//! Merges the partitions of a partitioned group-by, on the pool's threads. Each lane takes one partition after another.
 
 use super::{Limits, Memory, conclude, queue::Slice};
 use crate::{
@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 /// Some partitions of a group-by, and what is to be made of their finished groups.
 pub struct Reduction {
-    /// Has the keys and aggregates of the groups.
+    /// The scan that defines the groups' keys and aggregates.
     pub groups: Arc<Scan>,
     /// Every run that has groups in these partitions.
     pub runs: Runs,
@@ -33,7 +33,7 @@ pub(super) struct ReduceJob {
     step: StepBudget,
     table_bytes: usize,
     storage: Arc<Storage>,
-    /// `None` if it runs on its caller, without a clock.
+    /// `None` if the job runs on its caller, without a clock.
     memory: Option<Arc<Memory>>,
     shared: Mutex<Shared>,
 }
@@ -49,7 +49,8 @@ struct Shared {
     reply: Option<oneshot::Sender<Result<Partial>>>,
 }
 
-/// Between the steps of one lane: accounts for its memory, lets others run, and stops it when nobody is waiting.
+/// What a lane calls between its steps. It accounts for the lane's memory, yields to other work, and stops the lane
+/// when nobody waits for the result.
 pub(crate) struct Pace<'a> {
     job: &'a ReduceJob,
     slice: Option<Slice>,
@@ -57,7 +58,7 @@ pub(crate) struct Pace<'a> {
 }
 
 impl Pace<'_> {
-    /// `bytes` is all that the lane holds.
+    /// Ends a step, after which the lane holds `bytes` in all.
     pub async fn step(&mut self, bytes: usize) -> Result<()> {
         let (Some(memory), Some(slice)) = (&self.job.memory, &mut self.slice) else { return Ok(()) };
         if bytes > self.bytes {
@@ -105,7 +106,7 @@ impl ReduceJob {
         self.shared.lock().reply.as_ref().is_some_and(|reply| !reply.is_closed())
     }
 
-    /// It is pending only when it has used up a slice of time.
+    /// Runs one lane. The future is pending only when it has used up a time slice.
     pub async fn lane(self: Arc<Self>) {
         match super::contained_lane(self.work(), || self.is_wanted()).await {
             Ok(None) => {}
@@ -120,8 +121,8 @@ impl ReduceJob {
         }
     }
 
-    /// The next partition for a lane. Unless it is the only one, it gets none while the pool's memory is short.
-    /// A lane that gets none must leave, and is no longer counted on.
+    /// Hands a lane its next partition. While the pool's memory is short, only the last lane that is still claiming
+    /// gets one. A lane that gets none must leave.
     fn claim(&self, claiming: &mut bool) -> Option<usize> {
         let is_short = self.memory.as_ref().is_some_and(|memory| memory.used.load(Relaxed) > memory.budget);
         let mut shared = self.shared.lock();
@@ -137,7 +138,8 @@ impl ReduceJob {
 
     /// Gives the job's result, if this lane is the last to end.
     async fn work(&self) -> Result<Option<Partial>> {
-        let (Reduction { groups, runs, next, .. }, mut claiming) = (&self.reduction, false);
+        let Reduction { groups, runs, next, .. } = &self.reduction;
+        let mut claiming = false;
         let Some(first) = self.claim(&mut claiming) else { return Ok(None) };
         let hashes = CodeHashes::default();
         let aggregator = self.limits.aggregator(next, &hashes, self.step, self.table_bytes, &self.storage);

@@ -11,10 +11,10 @@ use baton_segment::{BLOCK, Column};
 const TEXT_BYTES_PER_NANO: usize = 2;
 /// A scan is refused if one row can take longer, since it could not be stopped within a second of its deadline.
 const LONGEST_ROW_NANOS: usize = 250_000_000;
-/// The tables that speed up one input's scan may together take this many times the bytes of a step.
+/// The lookup tables that speed up the scan of one input may together take this many times a step's memory budget.
 const TABLE_STEPS: usize = 2;
 
-/// What one step may take.
+/// The memory and time that one step may take.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StepBudget {
     pub bytes: usize,
@@ -22,7 +22,7 @@ pub(crate) struct StepBudget {
 }
 
 impl StepBudget {
-    /// Ordinary scans stay below both with a whole step of rows, and so are never slowed down.
+    /// The largest budget. An ordinary scan stays below both limits with a full step of rows, so they never slow it.
     const MOST_BYTES: usize = 32 << 20;
     const MOST_NANOS: usize = 20_000_000;
     /// Below this, ordinary scans would be cut into steps that cost more than their rows.
@@ -39,9 +39,9 @@ impl StepBudget {
 pub(crate) struct RowCost {
     pub nanos: usize,
     bytes: usize,
-    /// What is held however few the rows are, tables included.
+    /// The memory that is held however few the rows are, lookup tables included.
     fixed_bytes: usize,
-    /// What is left for tables with an entry for each code of a dictionary.
+    /// The bytes that are left for lookup tables, which have an entry for each code of a dictionary.
     table_allowance: usize,
     /// Set if `nanos` holds only for ordinary rows. See [`baton_types::functions::Kernel::may_overrun`].
     pub may_overrun: bool,
@@ -86,7 +86,7 @@ impl RowCost {
         true
     }
 
-    /// Grants no table to what `add` visits.
+    /// Runs `add` with no allowance for lookup tables, so that every request for one is refused.
     pub fn without_tables(&mut self, add: impl FnOnce(&mut Self)) {
         let allowance = std::mem::take(&mut self.table_allowance);
         add(self);
@@ -103,7 +103,7 @@ impl RowCost {
         self.fixed_bytes.saturating_add(self.bytes.saturating_mul(self.rows_within(budget).min(BLOCK)))
     }
 
-    /// Refuses what even a step of one row could not bound.
+    /// Refuses the scan if even a step of one row could take too much time or memory.
     pub fn check(&self, memory_bytes: usize) -> Result<()> {
         if self.nanos > LONGEST_ROW_NANOS || self.bytes > memory_bytes.max(StepBudget::LEAST_BYTES) {
             return Err(ScanError::TooCostly);

@@ -1,4 +1,8 @@
-//! Finds an input's rows that pass a filter: by the bounds of zones and blocks, by an index, then on packed keys.
+//! Finds the rows of an input that pass a filter.
+//!
+//! A [`Selector`] first prunes zones and blocks by their least and greatest keys. It then uses an index if one helps,
+//! and evaluates the rest of the predicate on bit-packed keys. A scan advances in *steps*: ranges of rows that are
+//! small enough to bound the time and memory between two checks (see [`cost`]).
 
 mod arithmetic;
 pub(crate) mod batch;
@@ -24,9 +28,9 @@ use predicate::Predicate;
 use smallvec::SmallVec;
 use std::{iter::once_with, ops::Range, sync::Arc};
 
-/// The rows that are selected from at a time, unless they are costly.
+/// The number of rows in an ordinary step. Steps are shorter if rows are costly.
 pub(crate) const STEP_ROWS: usize = 2 * ZONE * BLOCK;
-/// With an index, a step is longer: enough for about this many of its rows.
+/// With an index, a step is made long enough to contain about this many of the rows that the index lists.
 const LISTED_STEP_ROWS: f64 = 4_096.0;
 
 /// The rows of a section whose `__time` is in `intervals`, whose `__offset` is in `offsets`, and that are not `hidden`.
@@ -39,7 +43,8 @@ pub struct Input {
     pub intervals: Intervals,
     pub offsets: Option<Offsets>,
     pub hidden: Vec<HiddenRows>,
-    /// The scan in terms of a summary's own columns or of path columns, where those differ. Whatever runs the scan fills it in.
+    /// The scan, rewritten to use a summary's own columns or JSON path columns, if this section needs that. Callers
+    /// leave it `None`, and the code that runs the scan fills it in.
     pub rewritten: Option<Arc<Scan>>,
 }
 
@@ -55,7 +60,8 @@ impl Input {
     }
 }
 
-/// The input's rows, in order, or `None` if that is all of its section: what [`baton_segment::Rows::push_section`] takes.
+/// Lists the input's rows in ascending order, or returns `None` if they are all the rows of its section. This is the
+/// form that [`baton_segment::Rows::push_section`] takes.
 pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     static EVERYTHING: Filter = Filter::TRUE;
     let mut selector = Selector::new(input, &EVERYTHING, StepBudget::of(0))?;
@@ -75,7 +81,7 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     Ok((visible.len() < selector.section.rows()).then_some(visible))
 }
 
-/// What filters and expressions are bound to.
+/// The columns that a filter or an expression is bound to.
 #[derive(Clone, Copy)]
 pub(crate) enum Columns<'a> {
     Section(&'a Section),
@@ -94,7 +100,7 @@ impl<'a> Columns<'a> {
     }
 }
 
-/// `None` if it is absent or all null.
+/// Looks up a column and checks its kind. Returns `None` if the column is absent or all null.
 pub(crate) fn find_column<'a>(section: &'a Section, name: &str, kind: Kind) -> Result<Option<&'a Column>> {
     match section.column(name)? {
         Some(column) if column.kind() != kind => {
@@ -104,13 +110,14 @@ pub(crate) fn find_column<'a>(section: &'a Section, name: &str, kind: Kind) -> R
     }
 }
 
-/// A column of longs that has a value in every row.
+/// Looks up a column of longs that must have a value in every row.
 pub(crate) fn full_column<'a>(section: &'a Section, name: &str) -> Result<&'a Column> {
     let column = find_column(section, name, Kind::Long)?.filter(|column| !column.has_nulls());
     column.ok_or_else(|| ScanError::Internal(format!("the scan needs {name}, which a file lacks")))
 }
 
-/// A row without a draw would be in no sample, and estimates would silently leave it out.
+/// Looks up the column of draws, and fails unless every row has one. A row without a draw would be in no sample, and
+/// estimates would silently leave it out.
 fn draw_column(section: &Section) -> Result<&Column> {
     let column = find_column(section, DRAW, Kind::Long)?.filter(|column| !column.has_nulls());
     let why = "some of these rows were written by a version without samples; ask exactly, or load them again";
@@ -134,13 +141,14 @@ fn offset_within(section: &Section, offsets: Offsets) -> Result<Predicate<'_>> {
     Ok(Predicate::between(full_column(section, OFFSET)?, key(offsets.start)..=key(offsets.end) - 1))
 }
 
+/// The predicate that holds for the rows that `hidden` describes.
 fn is_hidden<'a>(hidden: &'a HiddenRows, section: &'a Section) -> Result<Predicate<'a>> {
     let time = once_with(|| Ok(time_within(time_column(section)?, hidden.interval)));
     let below = hidden.below.iter().map(|&below| offset_within(section, Offset(0)..below));
     Predicate::all(time.chain(below).chain(once_with(|| Predicate::bind(&hidden.filter, Columns::Section(section)))))
 }
 
-/// What a selector has looked at, after pruning.
+/// How many blocks and rows a selector has examined, after pruning.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Effort {
     pub blocks: u64,
@@ -149,13 +157,14 @@ pub(crate) struct Effort {
     pub indexed: u64,
 }
 
+/// A filter that is bound to one input, together with the input's own conditions on time, offsets and tombstones.
 pub(crate) struct Selector<'a> {
     pub section: &'a Section,
     predicate: Predicate<'a>,
     /// The most that the predicate can cost.
     pub cost: RowCost,
     budget: StepBudget,
-    /// If there are any, their rows stand in for a part of the predicate.
+    /// The index's row lists for one condition, if an index is used. That condition is then no longer in `predicate`.
     listings: SmallVec<[Listing<'a>; 1]>,
     listed: Vec<u32>,
     picked: Vec<Picked>,
@@ -180,14 +189,22 @@ impl<'a> Selector<'a> {
                 .chain(shown)
                 .chain(once_with(|| Predicate::bind(filter, Columns::Section(section)))),
         )?;
-        let (listings, listed, picked) = Default::default();
-        let mut selector = Self { section, predicate, cost: RowCost::within(budget), budget, listings, listed, picked };
+        let mut selector = Self {
+            section,
+            predicate,
+            cost: RowCost::within(budget),
+            budget,
+            listings: SmallVec::new(),
+            listed: Vec::new(),
+            picked: Vec::new(),
+        };
         selector.choose_index()?;
         selector.predicate.add_cost(&mut selector.cost);
         Ok(selector)
     }
 
-    /// Replaces the condition that has the shortest lists of rows, if any has.
+    /// Finds the indexed equality or `IN` condition that matches the fewest rows, and replaces it with the index's row
+    /// lists. An index is used only if it lists less than a sixteenth of the rows.
     fn choose_index(&mut self) -> Result<()> {
         let parts = match &mut self.predicate {
             Predicate::All(parts) => parts.as_mut_slice(),
@@ -253,7 +270,7 @@ impl<'a> Selector<'a> {
         1 << step.ilog2()
     }
 
-    /// Those of `blocks` that the bounds do not rule out.
+    /// Prunes `blocks`: returns those whose least and greatest keys allow a row to pass.
     pub fn candidates(&self, blocks: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
         let zones = blocks.start / ZONE..blocks.end.div_ceil(ZONE);
         zones.filter(|&zone| self.predicate.may_hold(1, &|column, _| column.zone_bounds(zone)) != 0).flat_map(
@@ -266,7 +283,7 @@ impl<'a> Selector<'a> {
         )
     }
 
-    /// Replaces the rows that `batch` goes through with those selected among `rows`.
+    /// Selects among `rows`, and replaces the contents of `batch` with the rows that pass.
     pub fn select(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<Effort> {
         let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
         if !self.listings.is_empty() {
@@ -286,7 +303,8 @@ impl<'a> Selector<'a> {
         Ok(effort)
     }
 
-    /// Tests only the listed rows, a batch at a time: most blocks have too few of them to be compared whole.
+    /// Selects through the index. The listed rows are tested a batch at a time, because most blocks have too few of
+    /// them to be worth comparing whole.
     fn look_up(&mut self, rows: Range<usize>, blocks: Range<usize>, batch: &mut Batch) -> Result<Effort> {
         let mut candidates = self.candidates(blocks);
         let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);

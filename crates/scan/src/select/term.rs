@@ -1,4 +1,4 @@
-//! An expression bound to one section's columns.
+//! Expressions that are bound to the columns of one section or frame, and their evaluation a batch at a time.
 
 use super::{
     Columns,
@@ -24,11 +24,14 @@ use baton_types::{
     scan::{Expr, Operator},
 };
 
-/// The most that one row takes, in nanoseconds: for any value, for a bucket of time, and for one in a time zone.
+/// The worst-case time for one row of any expression.
 const VALUE_NANOS: usize = 3;
+/// The further time to find a row's time bucket in UTC.
 const TIME_NANOS: usize = 30;
+/// The further time to find a row's time bucket in a time zone.
 const ZONED_TIME_NANOS: usize = 200;
 
+/// An [`Expr`] whose column names have been resolved, so that it can be evaluated.
 pub(crate) enum Term<'a> {
     Constant(Cell<'a>, ColumnType),
     Column(&'a Column),
@@ -49,7 +52,7 @@ pub(crate) enum Term<'a> {
     Case(Vec<(Predicate<'a>, Self)>, ColumnType),
 }
 
-/// Whether evaluating it can be an error.
+/// Whether evaluating `expr` can return an error.
 pub(super) fn can_fail(expr: &Expr) -> bool {
     match expr {
         Expr::Column(_) | Expr::Literal(..) | Expr::TimeFloor(_) => false,
@@ -59,7 +62,7 @@ pub(super) fn can_fail(expr: &Expr) -> bool {
     }
 }
 
-/// Refuses operands that would be misread.
+/// Fails unless both operands are stored as the same kind. Otherwise one's bits would be read as the other's type.
 pub(crate) fn same_kind(left: &Expr, right: &Expr) -> Result<()> {
     let stored = |expr: &Expr| baton_segment::Kind::from(expr.kind());
     if stored(left) != stored(right) {
@@ -117,7 +120,7 @@ impl<'a> Term<'a> {
         })
     }
 
-    /// The bytes of the longest string that it can give.
+    /// An upper bound, in bytes, on the strings that the expression can give.
     pub fn longest(&self) -> usize {
         match self {
             Self::Constant(Cell::Text(text), _) => text.len(),
@@ -160,7 +163,7 @@ impl<'a> Term<'a> {
         }
     }
 
-    /// Replaces `to` with its value in each row.
+    /// Replaces `to` with the expression's value in each row of the batch.
     pub fn eval(&mut self, batch: &Batch, to: &mut Vector) -> Result<()> {
         match self {
             Self::Constant(cell, kind) => {
@@ -181,7 +184,8 @@ impl<'a> Term<'a> {
                 let (mut known, mut floor) = (Interval::new(0, 0), 0);
                 for word in &mut to.words {
                     if !known.contains(*word) {
-                        // In a time zone, a bucket vouches only for the times from the one that it was asked for.
+                        // In a time zone, the bucket is known to be right only from the time that was looked up
+                        // onwards.
                         let Interval { from, to } = grain.bucket(*word);
                         (known, floor) = (Interval::new(if grain.zone.is_some() { *word } else { from }, to), from);
                     }
@@ -208,9 +212,11 @@ impl<'a> Term<'a> {
     }
 }
 
-/// Evaluates each branch only in the rows that take it.
+/// Evaluates a `CASE`. Each branch is evaluated only in the rows that take it, so it cannot fail on the others.
 fn choose(branches: &mut [(Predicate, Term)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
-    let (mut rest, mut taken, room) = (Mask::first(batch.len()), Batch::default(), &mut [0; BLOCK]);
+    let mut rest = Mask::first(batch.len());
+    let mut taken = Batch::default();
+    let room = &mut [0; BLOCK];
     // The branches' values end to end, and where among them each row's is.
     let (mut all, mut places) = (Vector::new(kind), vec![0; batch.len()]);
     for (when, then) in branches {

@@ -19,10 +19,12 @@ use std::{
     },
 };
 
-/// Blocks are pruned this many at a time first.
+/// The blocks in a zone. Pruning looks at the bounds of whole zones before those of single blocks.
 pub const ZONE: usize = 32;
 
-/// Invariant, even in a hostile file: every key lies within its block's bounds, and codes within the dictionary.
+/// One column of a section, whose checksum and structure have been checked.
+///
+/// Invariant, even in a hostile file: every key lies within its block's bounds, and every code within the dictionary.
 pub struct Column {
     serial: Arc<u64>,
     kind: Kind,
@@ -113,13 +115,13 @@ impl Column {
         &self.bytes
     }
 
-    /// Tells it from every other column that this process has opened, even from the same file.
+    /// A number that tells this column from every other that this process has opened, even from the same file.
     #[inline]
     pub fn serial(&self) -> u64 {
         *self.serial
     }
 
-    /// Dangles once the column has been closed, so that what was remembered about it can go too.
+    /// A weak reference that dies when the column is closed, so that caches can drop what they hold about it.
     pub fn watch(&self) -> Weak<u64> {
         Arc::downgrade(&self.serial)
     }
@@ -167,7 +169,7 @@ impl Column {
         &self.dictionary
     }
 
-    /// Its row lists, if it has any. They are checked when first asked for.
+    /// The column's inverted index, if it has one. The index is checked when it is first asked for.
     pub fn index(&self) -> Result<Option<&Index>> {
         self.index.as_ref().map(|index| index.get(|bytes| Index::open(bytes, self.rows))).transpose()
     }
@@ -199,7 +201,7 @@ impl Column {
         Block::new(self.entry(i), &self.bytes, self.rows_of(i), self.kind.is_coded())
     }
 
-    /// Holds the rows from `i * BLOCK`. This reads only the directory.
+    /// Returns block `i`, whose first row is `i * BLOCK`. This reads only the directory.
     #[inline(always)]
     pub fn block(&self, i: usize) -> Block<'_> {
         assert!(i < self.blocks());
@@ -213,7 +215,8 @@ impl Column {
         prefetch(&self.bytes, (i + 1) * BlockEntry::BYTES - 1);
     }
 
-    /// Starts loading what reading some rows of a block will need. They ascend; if none is given, all are meant.
+    /// Prefetches the bytes that reading `rows` of block `i` will need. The rows must ascend, and an empty list means
+    /// all rows.
     #[inline(always)]
     pub fn prefetch(&self, i: usize, rows: &[u16]) {
         const LINE: usize = 64;
@@ -313,7 +316,8 @@ impl Column {
         self.block(row / BLOCK).get(row % BLOCK)
     }
 
-    /// What a key of a column of doubles stands for. Keys of different files cannot be compared.
+    /// The double that a key of this column stands for. Each segment may scale its doubles differently, so keys of
+    /// different segments cannot be compared.
     #[inline]
     pub fn double(&self, key: i64) -> f64 {
         double::value(key, self.decimals)
@@ -342,7 +346,7 @@ impl Column {
         }
     }
 
-    /// The key that stands for `value`, if one does. No row need have it.
+    /// The key that stands for `value`, if there is one. That does not mean that any row has it.
     pub fn key_of(&self, value: &Value) -> Option<i64> {
         if let Value::String(text) = value {
             return self.dictionary.code(text.as_bytes()).map(i64::from);

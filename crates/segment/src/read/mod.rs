@@ -1,7 +1,7 @@
-//! Opens a file in place. Opening checks the footer; each column is checked in full when it is first asked for.
+//! Reads a segment in place. Opening checks the footer, and each column is checked in full when it is first asked for.
 //!
-//! A mapped file can rot after that check. So whatever writes new files reads a [`Segment::private_view`], and whatever
-//! answers queries calls [`Segment::recheck`] soon afterwards.
+//! The bytes of a memory-mapped file can still be damaged on disk after that check. So code that writes new segments
+//! reads a [`Segment::private_view`], and code that answers queries calls [`Segment::recheck`] soon afterwards.
 
 mod block;
 mod column;
@@ -33,7 +33,7 @@ use std::{
     },
 };
 
-/// An open file. Clones are cheap, and share what has been checked.
+/// An open segment. Clones are cheap, and share the columns that have been checked.
 #[derive(Clone)]
 pub struct Segment(Arc<Opened>);
 
@@ -71,7 +71,7 @@ impl Segment {
         FileRef { id, bytes: self.0.bytes.len() as u64, checksum: self.0.checksum, packed: None }
     }
 
-    /// A file of raw rows has exactly one.
+    /// The segment's sections. A segment of raw rows has exactly one.
     pub fn sections(&self) -> &[Section] {
         &self.0.sections
     }
@@ -92,9 +92,11 @@ impl Segment {
         Self(Arc::new(Opened { bytes: bytes.clone(), checksum: *checksum, holds: holds.clone(), sections }))
     }
 
-    /// Compares the columns that have been used since the last call with their checksums again. Returns their bytes.
+    /// Verifies again the checksums of the columns that have been used since the last call. Returns how many bytes it
+    /// read.
     ///
-    /// While `is_being_read` holds, a reader may still have a column, so the next recheck compares it again.
+    /// While `is_being_read` returns true, a reader may still hold a column, so the next call verifies that column
+    /// again.
     pub fn recheck(&self, is_being_read: impl Fn() -> bool) -> Result<u64> {
         let mut bytes = 0;
         for section in self.sections() {
@@ -128,7 +130,8 @@ impl Segment {
         Self::open(self.0.bytes.clone(), &self.file_ref(FileId::default()))?.verify()
     }
 
-    /// Checks all that has not been checked yet.
+    /// Checks every column, dictionary, index and Bloom filter. Checksums that have passed before may not be computed
+    /// again.
     pub fn verify(&self) -> Result<()> {
         for section in self.sections() {
             for entry in &section.entry.columns {
@@ -154,13 +157,14 @@ fn footer_bytes(end_of_file: &[u8]) -> Result<usize> {
     Ok(length)
 }
 
-/// Of a file whose trailer is whole.
+/// Reads the footer's format from the trailer, which the caller has found to be complete.
 fn footer_format(end_of_file: &[u8]) -> Result<Format> {
     let version = format::word(end_of_file, end_of_file.len() - size_of::<u64>()) as u32;
     Format(version.try_into().unwrap_or(u8::MAX)).readable().map_err(|error| Error::Corrupt(error.to_string()))
 }
 
-/// The checked footer of a file of `file_bytes`, and its checksum.
+/// Decodes and checks the footer, given the end of a file that has `file_bytes` in all. Also returns the footer's
+/// checksum.
 fn read_footer(end_of_file: &[u8], file_bytes: u64) -> Result<(Footer, u64)> {
     let length = footer_bytes(end_of_file)?;
     let end = end_of_file.len() - format::TRAILER_BYTES;
@@ -175,7 +179,7 @@ fn read_footer(end_of_file: &[u8], file_bytes: u64) -> Result<(Footer, u64)> {
     let (raw, sections) = (matches!(footer.holds, Holds::Rows(_)), &footer.sections);
     check!(!raw || sections.len() == 1, "raw rows come in one section");
     check!(sections.iter().all(|it| it.summary.is_none() == raw), "it mixes raw rows and summaries");
-    // Else columns could share their bytes, and checking a small file take any amount of work.
+    // Without this check, columns could share their bytes, and checking a small file could take any amount of work.
     let extents = sections.iter().flat_map(|section| &section.columns).flat_map(ColumnEntry::extents);
     let claimed = extents.fold(0, |sum, extent| extent.bytes.saturating_add(sum));
     check!(claimed <= file_bytes.saturating_sub(format::TRAILER_BYTES as u64), "its columns are larger than the file");
@@ -224,6 +228,7 @@ impl Section {
         self.rows().div_ceil(BLOCK)
     }
 
+    /// Which summary, and which of its levels, the section holds. `None` for raw rows.
     pub fn summary(&self) -> Option<(SummaryId, Level)> {
         self.entry.summary.as_ref().map(|(id, level, _)| (SummaryId(*id), *level))
     }
@@ -237,7 +242,7 @@ impl Section {
         self.entry.columns.iter().flat_map(ColumnEntry::extents).map(|extent| extent.bytes).sum()
     }
 
-    /// Its entry, and a checked copy of its columns' bytes that the entry's extents count from.
+    /// Returns the section's entry and a checked copy of its columns' bytes. The entry's extents point into that copy.
     pub(crate) fn copy_out(&self) -> Result<(SectionEntry, Vec<u8>)> {
         let (mut entry, mut bytes, body) = ((*self.entry).clone(), Vec::new(), self.body.copying());
         for extent in entry.columns.iter_mut().flat_map(ColumnEntry::extents_mut) {
@@ -248,7 +253,8 @@ impl Section {
         Ok((entry, bytes))
     }
 
-    /// Those that are not all null, but for [path columns](path_column).
+    /// The names and kinds of the stored columns. Columns that are all null and [path columns](path_column) are left
+    /// out.
     pub fn columns(&self) -> impl Iterator<Item = (&str, Kind)> {
         self.entry.columns.iter().map(|it| (it.name.as_str(), it.kind)).filter(|it| path_column::parse(it.0).is_none())
     }
@@ -263,7 +269,8 @@ impl Section {
         Some((entry.blocks.bytes, entry.dictionary.or(entry.bloom_filter).map_or(0, |extent| extent.bytes)))
     }
 
-    /// `None` if it is absent or all null. The caller must check that its kind is the one expected.
+    /// Opens a column, and checks it if this is its first use. Returns `None` if the column is absent or all null. The
+    /// caller must check that its kind is the one expected.
     pub fn column(&self, name: &str) -> Result<Option<&Column>> {
         let Some(i) = self.position(name) else { return Ok(None) };
         let ColumnState { checked, used } = &self.states[i];
@@ -285,7 +292,8 @@ impl Section {
         self.position(name).is_none_or(|i| self.states[i].checked.get().is_some())
     }
 
-    /// A scan of a tail asks hundreds of sections that are not in the cache, so short names are found by their heads.
+    /// Finds a column by name. A scan of a tail asks hundreds of sections that are not in the CPU's cache, so short
+    /// names are found in one compact array, without following a pointer to each name.
     pub(crate) fn position(&self, name: &str) -> Option<usize> {
         match name.len() {
             ..16 => self.heads.binary_search(&head(name)).ok(),
@@ -302,7 +310,8 @@ impl Section {
     }
 }
 
-/// The first 15 bytes and the length, up to 16. Heads sort as names do, and each name below 16 bytes has its own.
+/// Packs a name's first 15 bytes and its length, capped at 16, into one number. These numbers sort as the names do, and
+/// are unique for names of less than 16 bytes.
 fn head(name: &str) -> u128 {
     let mut head = [0; 16];
     head[..15].iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte);
@@ -310,7 +319,7 @@ fn head(name: &str) -> u128 {
     u128::from_be_bytes(head)
 }
 
-/// A file up to its footer.
+/// The bytes of a segment before its footer.
 #[derive(Clone)]
 struct Body {
     bytes: Bytes,
@@ -323,7 +332,7 @@ impl Body {
         Self { bytes: self.bytes.clone(), copies: true }
     }
 
-    /// The bytes of an extent, if its checksum holds, and [`SLACK`] more.
+    /// Verifies an extent's checksum, and returns its bytes followed by [`SLACK`] more.
     fn fetch(&self, extent: Extent) -> Result<Bytes> {
         let end = extent.at.saturating_add(extent.bytes);
         check!(end <= (self.bytes.len() - SLACK) as u64, "it lies outside the file");

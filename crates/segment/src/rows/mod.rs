@@ -1,4 +1,5 @@
-//! Rows on their way into a file: unsorted, and gathered from events, Arrow batches and older files.
+//! Buffers the rows that are to be written as segments. They are unsorted, and come from events, Arrow batches and
+//! older segments.
 
 mod arrow;
 mod digest;
@@ -19,14 +20,15 @@ pub const LABEL: &str = "__label";
 /// Row numbers are 32 bits wide.
 const MAX_ROWS: usize = 1 << 31;
 
+/// The name and kind of one column of [`Rows`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Field {
     pub name: String,
     pub kind: Kind,
 }
 
-/// Rows with a fixed set of columns. Whatever is pushed, columns that it lacks are null and others are ignored.
-/// A push that fails changes nothing.
+/// A buffer of rows with a fixed set of columns. Where pushed data lacks one of those columns the value is null, and
+/// any other columns that it has are ignored. A push that fails changes nothing.
 pub struct Rows {
     fields: Vec<Field>,
     pub(crate) sort_by: Vec<String>,
@@ -49,6 +51,7 @@ pub struct Rows {
     output_limit: usize,
 }
 
+/// Rows of another segment: all those of a section, or those in `selection`.
 struct Borrowed {
     segment: Segment,
     section: usize,
@@ -77,9 +80,10 @@ impl Gaps {
     }
 }
 
-/// One column's values, but for its [`Gaps`]. It may end before the others: the rest is null.
+/// One column's values, without its [`Gaps`]. A column may be shorter than the others, and is then null in the
+/// remaining rows.
 enum Cells {
-    /// Doubles are unscaled keys. Nulls are 0.
+    /// Doubles are held as unscaled keys. A null has the key 0, and is not `valid`.
     Numbers {
         keys: Vec<i64>,
         valid: Vec<bool>,
@@ -91,25 +95,26 @@ enum Cells {
 }
 
 impl Rows {
-    /// For a table's raw rows, without `__offset`. Those from other files keep their draws, and the others have none:
-    /// see [`Segment::with_draws`].
+    /// An empty buffer for a table's raw rows, without `__offset`. Rows from other segments keep their draws, and other
+    /// rows have none: see [`Segment::with_draws`].
     pub fn new(spec: &TableSpec) -> Self {
         Self::of_table(spec, None)
     }
 
-    /// For a table's raw rows, with `__offset`.
+    /// An empty buffer for a table's raw rows, with `__offset`.
     pub fn with_offsets(spec: &TableSpec) -> Self {
         Self::of_table(spec, Some(Field { name: OFFSET.to_owned(), kind: Kind::Long }))
     }
 
-    /// For the events of one partition, each with its offset and the draw that follows from that.
+    /// An empty buffer for the events of one partition. Each row has its offset, and the draw that follows from it.
     pub fn of_partition(spec: &TableSpec, partition: Partition) -> Self {
         let mut rows = Self::with_offsets(spec);
         rows.drawn_field = rows.position(DRAW).ok().zip(Some(DrawGenerator::of_partition(&spec.name, partition)));
         rows
     }
 
-    /// For a table's raw rows from other files, each with the number of the push that brought it, as [`LABEL`].
+    /// An empty buffer for a table's raw rows from other segments. The column [`LABEL`] has the number of the push that
+    /// brought each row.
     pub fn with_labels(spec: &TableSpec) -> Self {
         Self::of_table(spec, Some(Field { name: LABEL.to_owned(), kind: Kind::Long }))
     }
@@ -124,7 +129,7 @@ impl Rows {
         Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), json_fields, compression, ..rows }
     }
 
-    /// For a summary's rows. The names must differ, and `__time` be among them.
+    /// An empty buffer with any columns, such as a summary's. The names must differ, and `__time` must be among them.
     pub fn with_fields(fields: Vec<Field>) -> Self {
         let cells = |field: &Field| match field.kind.is_coded() {
             true => Cells::Coded { codes: Vec::new(), words: Words::default() },
@@ -242,7 +247,8 @@ impl Cells {
         }
     }
 
-    /// Makes `row` the next, by noting a gap or by dropping the cell that it has already.
+    /// Prepares for the next value to belong to `row`. Records a gap if rows were skipped, or drops the value that
+    /// `row` has already.
     #[inline]
     fn seek(&mut self, gaps: &mut Gaps, row: usize) {
         let next = self.len() + gaps.rows;

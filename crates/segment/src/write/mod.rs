@@ -1,4 +1,5 @@
-//! Sorts rows, cuts them into files, and encodes those a column at a time. The same rows give the same bytes.
+//! Sorts rows, splits them into segments, and encodes those a column at a time. The same rows always give the same
+//! bytes.
 
 mod block;
 mod encode;
@@ -28,7 +29,8 @@ pub enum Compression {
 }
 
 impl Rows {
-    /// Writes raw files, sorted by time bucket, the table's `sort_by`, and time. No rows give no files.
+    /// Writes segments of raw rows, sorted by time bucket, then by the table's `sort_by`, then by time. With no rows it
+    /// writes no segment.
     pub fn write(&self, split: &Split) -> Result<Vec<Segment>> {
         if self.is_empty() {
             return Ok(Vec::new());
@@ -49,7 +51,7 @@ impl Rows {
         files.into_iter().map(|file| file.finish(Holds::Rows(layout.clone()))).collect()
     }
 
-    /// Adds a section to each file, with the rows that its cut of `order` lists.
+    /// Adds one section to each of `files`. The section of `files[i]` has the rows `order[cuts[i]]`.
     fn encode(
         &self,
         order: &[u32],
@@ -63,7 +65,8 @@ impl Rows {
             |cut: &Range<usize>| SectionEntry { summary: summary.clone(), rows: cut.len() as u32, columns: Vec::new() };
         let mut sections: Vec<_> = cuts.iter().map(section).collect();
         for (i, field) in fields {
-            let (loaded, indexed) = (self.load(i)?, self.indexes.contains(&field.name));
+            let loaded = self.load(i)?;
+            let indexed = self.indexes.contains(&field.name);
             for ((cut, file), section) in cuts.iter().zip(&mut *files).zip(&mut sections) {
                 section.columns.extend(encode::column(
                     field,
@@ -84,7 +87,8 @@ impl Rows {
 }
 
 impl Segment {
-    /// This file of raw rows with a draw for each, by its position. The other columns keep their bytes.
+    /// Copies this segment of raw rows, and adds a draw for each row that follows from the row's position. The other
+    /// columns keep their bytes.
     pub fn with_draws(&self, drawer: DrawGenerator) -> Result<Self> {
         let (Footer { holds, sections }, body) = self.footer_and_body();
         let (Holds::Rows(_), Ok([mut section])) = (&holds, <[_; 1]>::try_from(sections)) else {
@@ -103,7 +107,7 @@ impl Segment {
     }
 }
 
-/// Writes a file of summaries, a section at a time.
+/// Writes a segment of summaries, a section at a time.
 #[derive(Default)]
 pub struct SummaryWriter(File);
 
@@ -150,7 +154,7 @@ impl SummaryWriter {
         Ok(())
     }
 
-    /// `spans` holds the time of every row that was summarised.
+    /// Ends the segment. `spans` must cover the time of every row that was summarised.
     pub fn finish(self, spans: &Intervals) -> Result<Segment> {
         self.0.finish(Holds::Summaries { spans: spans.iter().map(|span| (span.from, span.to)).collect() })
     }
@@ -174,7 +178,7 @@ impl File {
         self.bytes.len() as u64 + self.expanded_bytes
     }
 
-    /// Seals what `write` appends.
+    /// Calls `write` to append some bytes, and returns their place and checksum.
     pub fn extent(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
         let at = self.bytes.len();
         write(&mut self.bytes);
