@@ -11,8 +11,8 @@ use baton_segment::{Mask, prefetch, vectorized};
 use baton_types::{ColumnType, QueryError, Value};
 use std::{cmp::Ordering, sync::Arc};
 
-/// Every value but a string is a *word*: an `i64` that sorts as the value does. As in segments, there is one zero
-/// and one NaN, which is above all numbers.
+/// Maps a double to its *word*. Every value but a string is held as a word: an `i64` that sorts as the value does. As
+/// in segments, there is only one zero, and only one NaN, which sorts above all numbers.
 #[inline]
 pub(crate) fn to_word(double: f64) -> i64 {
     if double.is_nan() { 0x7ff8 << 48 } else { flip((double + 0.0).to_bits() as i64) }
@@ -28,7 +28,7 @@ fn flip(bits: i64) -> i64 {
     bits ^ ((bits >> 63) as u64 >> 1) as i64
 }
 
-/// One value, borrowed. Cells of one column sort as their values do, nulls first.
+/// A reference to one value. Cells of one column sort as their values do, with nulls first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cell<'a> {
     Null,
@@ -57,13 +57,14 @@ impl<'a> From<&'a Value> for Cell<'a> {
     }
 }
 
+/// A column of decoded values in memory, which are either all words or all strings.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Vector {
     pub is_text: bool,
-    /// The values, or for text where each ends in `bytes`. What stands in the place of a null word means nothing.
+    /// The values, or for text the offset in `bytes` at which each string ends. The word of a null means nothing.
     pub words: Vec<i64>,
     pub bytes: Vec<u8>,
-    /// May stop short, and usually is empty: the rest are not null.
+    /// Which rows are null. This may be shorter than the vector, and usually is empty: the remaining rows are not null.
     pub nulls: Vec<bool>,
 }
 
@@ -76,7 +77,7 @@ impl Vector {
         self.words.len()
     }
 
-    /// Empties it for values of another kind, keeping its memory.
+    /// Empties the vector for values of `kind`, and keeps its memory.
     pub fn reset(&mut self, kind: ColumnType) {
         self.clear_text(kind.stored() == ColumnType::String);
         self.words.clear();
@@ -129,12 +130,12 @@ impl Vector {
         self.nulls.truncate(rows);
     }
 
-    /// The rows that are not null. It must not be longer than a block.
+    /// The rows that are not null. The vector must not be longer than a block.
     pub fn present(&self) -> Mask {
         Mask::first(self.len()).without(&Mask::of(&self.nulls, |null| null))
     }
 
-    /// Drops the rows that are null, and returns where the others were. It must not be longer than a block.
+    /// Drops the rows that are null, and returns where the others were. The vector must not be longer than a block.
     pub fn drop_nulls(&mut self, spare: &mut Self) -> Mask {
         let present = self.present();
         if present.count() < self.len() {
@@ -244,7 +245,7 @@ impl Vector {
         vector
     }
 
-    /// Of text, for Arrow.
+    /// The offsets of a vector of text, in Arrow's form.
     pub fn offsets(&self) -> Result<OffsetBuffer<i32>, QueryError> {
         if i32::try_from(self.bytes.len()).is_err() {
             return Err(QueryError::TooLarge("a column of the result exceeds 2 GiB; add a LIMIT".into()));

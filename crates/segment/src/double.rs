@@ -7,18 +7,20 @@ pub const MAX_SCALED: i64 = 1 << 50;
 const POWERS: [f64; MAX_DECIMALS as usize + 1] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 const NAN_BITS: i64 = 0x7ff8 << 48;
 
-/// Its own inverse. Makes the bits of doubles order as [`f64::total_cmp`] does.
+/// Makes the bits of doubles order as [`f64::total_cmp`] does. The function is its own inverse.
 #[inline]
 fn flip(bits: i64) -> i64 {
     bits ^ ((bits >> 63) as u64 >> 1) as i64
 }
 
-/// The unscaled key. Negative zero becomes zero, and all NaNs one that is above every number.
+/// The unscaled key of a double. Negative zero becomes zero, and every NaN becomes one NaN that sorts above all
+/// numbers.
 #[inline]
 pub fn key(value: f64) -> i64 {
     if value.is_nan() { NAN_BITS } else { flip((value + 0.0).to_bits() as i64) }
 }
 
+/// The double that a key stands for, in a column that is scaled by `decimals` or not at all.
 #[inline]
 pub fn value(key: i64, decimals: Option<u8>) -> f64 {
     match decimals {
@@ -27,7 +29,8 @@ pub fn value(key: i64, decimals: Option<u8>) -> f64 {
     }
 }
 
-/// The double of an unscaled key times ten to the `decimals`, if that gives it back exactly.
+/// Scales an unscaled key: returns its double times ten to the `decimals`, if that integer gives the double back
+/// exactly.
 #[inline]
 pub fn scaled(key: i64, decimals: u8) -> Option<i64> {
     let exact = value(key, None);
@@ -35,7 +38,8 @@ pub fn scaled(key: i64, decimals: u8) -> Option<i64> {
     (scaled.unsigned_abs() <= MAX_SCALED as u64 && value(scaled, Some(decimals)) == exact).then_some(scaled)
 }
 
-/// The fewest decimals that give back three quarters of some unscaled keys, and at most one fewer than any number does.
+/// The fewest decimals that exactly represent at least three quarters of a sample of unscaled keys, and at most one key
+/// fewer than the best number of decimals does.
 pub fn usual_decimals(sample: &[i64]) -> Option<u8> {
     let fitting = |decimals| sample.iter().filter(|&&key| scaled(key, decimals).is_some()).count();
     let counts: [usize; POWERS.len()] = std::array::from_fn(|decimals| fitting(decimals as u8));

@@ -1,4 +1,5 @@
-//! Answers `COUNT`, `MIN` and `MAX` of a whole file from the bounds of its columns, without reading a row.
+//! Answers `COUNT`, `MIN` and `MAX` of a whole section from the least and greatest keys of its columns, without reading
+//! a row.
 
 use super::Aggregator;
 use crate::{
@@ -13,11 +14,11 @@ use baton_types::scan::{Expr, Function, Output, Scan};
 /// Longer strings are left to an ordinary scan, whose steps are bounded in bytes.
 const MAX_TEXT_BYTES: usize = 4 << 10;
 
-/// For each aggregate that is more than a count of the rows: its position, its column, and the key that is its answer.
+/// For each `MIN` or `MAX`: its position among the aggregates, its column, and the key that is its answer.
 pub(super) struct Bounds<'a>(Vec<(usize, &'a Column, i64)>);
 
 impl<'a> Bounds<'a> {
-    /// `None` unless they are all that the scan needs of the selector's section.
+    /// Returns `None` unless the columns' bounds are all that the scan needs of the selector's section.
     pub fn of(scan: &Scan, selector: &Selector<'a>) -> Result<Option<Self>> {
         let Output::Groups { keys, aggregates } = &scan.output else { return Ok(None) };
         if !keys.is_empty() || !selector.selects_all() || selector.section.summary().is_some() {
@@ -49,7 +50,8 @@ impl<'a> Bounds<'a> {
 }
 
 impl Aggregator<'_> {
-    /// Stands in for so many of the section's rows. Its extremes may be in other rows, but a scan covers those too.
+    /// Accounts for `rows` of the section's rows without reading them. The least and greatest values may be in other
+    /// rows of the section, but the scan covers those too.
     pub(super) fn add_bounds(&mut self, Bounds(extremes): &Bounds, rows: usize) {
         let Body::Groups(groups) = &mut self.partial.0 else { unreachable!("only groups have bounds") };
         groups.rows.add(0, rows as i64);

@@ -18,11 +18,11 @@ use baton_segment::{BLOCK, Mask};
 use baton_types::scan::Expr;
 
 pub(super) enum ComputedKey<'a> {
-    /// With its id, once a row has had it.
+    /// A constant, with its id once a row has had it.
     Constant(Cell<'a>, Option<u32>),
     /// A `CASE` or `COALESCE` of several inputs. Each branch is a key of its own, so a column's codes lead straight to ids.
     Branches { branches: Vec<(Predicate<'a>, Key<'a>)>, taken: Box<Batch>, taken_ids: Vec<u32> },
-    /// If it has a single input, the memo has the id for each value of that.
+    /// Any other expression. If it has a single input, the memo has the id for each value of that input.
     Values { term: Term<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },
 }
 
@@ -141,7 +141,7 @@ fn id_of(cell: Cell, known: &mut Option<u32>, dictionary: &mut Dictionary) -> u3
     })
 }
 
-/// The ids of numbers that were met lately. Computed numbers are often buckets, of which there are few.
+/// A direct-mapped cache of the ids of recent numbers. Computed numbers are often buckets, of which there are few.
 #[derive(Default)]
 pub(super) struct RecentWords {
     /// A word has a single place, where it replaces any other. Empty until a large batch comes.
@@ -155,7 +155,7 @@ impl RecentWords {
     const BYTES: usize = Self::PLACES * size_of::<(i64, u32)>();
     /// With more values than this in the dictionary, too many words would share a place.
     const MAX_VALUES: usize = Self::PLACES / 2;
-    /// A smaller batch is hashed sooner than the entries are made.
+    /// For a smaller batch, hashing its values is quicker than setting up the cache.
     const MIN_ROWS: usize = BLOCK / 4;
 
     fn place(word: i64) -> usize {

@@ -1,4 +1,5 @@
-//! Feeds one aggregate from one section: with its raw values, or with what a summary stored.
+//! Reads the input of one aggregate from one section, and adds it to the aggregate's state. The input is either raw
+//! values or the states that a summary has stored.
 
 use super::{
     tables::CodeHashes,
@@ -28,7 +29,8 @@ use baton_types::{
     scan::{Aggregate, Expr, Filter, Function, Operator},
 };
 
-/// The most that one row takes for each aggregate, apart from its text, if it starts a group.
+/// The worst-case time and memory of one aggregate in one row, apart from its text. That is a row that starts a new
+/// group.
 const AGGREGATE_NANOS: usize = 5;
 const AGGREGATE_BYTES: usize = 32;
 /// Sets and sketches take this much longer.
@@ -36,27 +38,31 @@ const SKETCH_NANOS: usize = 50;
 /// A stored sketch is up to this many times larger once it has been read.
 const SKETCH_GROWTH: usize = 4;
 
+/// One aggregate, bound to a section: its `FILTER` clause, and how its input is read.
 pub(super) struct Feed<'a> {
     filter: Option<Predicate<'a>>,
     source: Source<'a>,
 }
 
+/// How an aggregate's input is read. Most variants are shortcuts that avoid decoding every value.
 enum Source<'a> {
+    /// For `COUNT(*)`, which needs no values.
     Rows,
-    /// Only whether they are null matters.
+    /// For `COUNT` of a column, which needs only to know which rows are null.
     Presence(&'a Column),
     Values(Term<'a>),
-    /// For a sum of longs that are mostly 0: only the others.
+    /// For a sum of longs that are mostly 0. Only the other values are read.
     Nonzero(&'a Column),
-    /// For the least or greatest long: only the blocks whose bounds pass what is known.
+    /// For `MIN` or `MAX` of longs. Only the blocks whose bounds beat the value so far are read.
     Outliers(&'a Column),
     /// For a sum of a column of longs plus a constant, which cannot overflow in any row.
     Shifted(&'a Column, i64),
     ExtremeText(ExtremeCodes<'a>),
     DistinctText(HashedCodes<'a>),
-    /// The values that the aggregate before has just read, in the same rows.
+    /// Reuses the values that the previous aggregate has just read, in the same rows.
     Again,
-    /// The state is absent if every value was null, or if the count is all that is wanted.
+    /// The columns that a summary has stored. `state` is absent if every value was null, or if only the count is
+    /// wanted.
     Stored {
         nulls: &'a Column,
         state: Option<&'a Column>,
@@ -73,7 +79,8 @@ pub(super) struct Grouped<'a> {
     /// How many groups the partial has.
     pub groups: usize,
     pub hashes: &'a CodeHashes,
-    /// Values below zero count as zero, so that a sum bounds that of any of the rows.
+    /// If this is set, values below zero count as zero, so that the sum is an upper bound on the sum of any subset of
+    /// the rows. A sieve's ceilings need that.
     pub only_gains: bool,
 }
 
@@ -89,7 +96,7 @@ impl Grouped<'_> {
     }
 }
 
-/// Room for the groups and weights of some of a batch's rows.
+/// Buffers for the groups and weights of some of a batch's rows.
 #[derive(Default)]
 struct Room {
     targets: Vec<u32>,
@@ -106,7 +113,7 @@ impl<'a> Grouped<'a> {
         Self { targets: self.targets.at(positions, &mut room.targets), weights, ..self }
     }
 
-    /// Every row has been counted already, so this takes those that are not `present` off again.
+    /// Subtracts the rows that are not `present` from the count of values, since every row has been counted already.
     fn uncount_nulls(self, present: &Mask, state: &mut State, room: &mut Room) {
         let nulls = Mask::first(self.batch.len()).without(present);
         if nulls.is_empty() {
@@ -207,7 +214,7 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
-    /// For when the partial's groups have been numbered anew.
+    /// Drops what is cached for each group, which is invalid once the partial's groups have been numbered anew.
     pub fn forget_groups(&mut self) {
         if let Source::ExtremeText(codes) = &mut self.source {
             codes.forget_groups();
@@ -235,7 +242,8 @@ impl<'a> Feed<'a> {
 }
 
 impl<'a> Source<'a> {
-    /// A source that is quicker than reading every value, if there is one. It leaves nothing for [`Self::Again`].
+    /// Returns a source that is quicker than reading every value, if there is one. Such a source leaves no values for
+    /// [`Self::Again`] to reuse.
     fn shortcut(function: &Function, columns: Columns<'a>) -> Option<Self> {
         let section = columns.section().filter(|section| section.summary().is_none())?;
         let wanted = match (function, operand(function)?) {

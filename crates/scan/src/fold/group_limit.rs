@@ -1,20 +1,23 @@
-//! When an aggregator gives a scan up because another way of running it will be faster.
+//! Limits on the number of groups, at which an aggregator abandons a scan because another strategy will be faster: a
+//! sieve, or partitioning.
 
 use crate::{ScanError, error::Result, partial::Groups};
 use baton_types::scan::{Grouping, Trial};
 
-/// A scan that is well under way gives up only at this many times the count, since its work so far would be lost:
-/// on trial, and otherwise.
+/// A scan that is well under way would lose its work so far. So a trial gives up late only at this many times its
+/// limit.
 const LATE_TRIAL_FACTOR: u64 = 16;
+/// The same factor for the limit at which a scan is partitioned.
 const LATE_FACTOR: u64 = 2;
-/// A scan that is expected to have too many groups gives up at this part of them.
+/// A scan that is expected to have too many groups gives up once it has its limit divided by this.
 const CONFIRMING_SHARE: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) struct GroupLimit {
-    /// On trial: the groups at which a sample for a sieve is taken instead.
+    /// For a top-N's trial: the number of groups at which a sample for a sieve is taken instead.
     trial: Option<Limit>,
-    /// The groups and distinct values at which the scan is partitioned instead. On trial only the values count.
+    /// The number of groups and distinct values at which the scan is partitioned instead. In a trial only the distinct
+    /// values count.
     whole: Option<Limit>,
 }
 
@@ -43,11 +46,13 @@ impl Limit {
 impl GroupLimit {
     pub const ENDLESS: Self = Self { trial: None, whole: None };
 
-    /// For an aggregator that will meet about so many rows, in a scan that is likely to find at least so many groups.
+    /// The limits for an aggregator that will read about `rows` rows, in a scan that is likely to find at least
+    /// `likely_groups`.
     pub fn new(trial: Option<Trial>, grouping: Grouping, rows: u64, likely_groups: u64) -> Self {
         let Grouping::Whole { most_groups } = grouping else { return Self::ENDLESS };
         let whole = if likely_groups > most_groups {
-            // The dictionaries promise too many, so a few are enough to show that the filter does not rule them out.
+            // The dictionaries predict too many groups, so a few are enough to show that the filter does not rule them
+            // out.
             Limit::new(most_groups / CONFIRMING_SHARE, CONFIRMING_SHARE, rows)
         } else {
             Limit::new(most_groups, LATE_FACTOR, rows)
@@ -55,7 +60,7 @@ impl GroupLimit {
         Self { trial: trial.map(|trial| Limit::new(trial.most_groups, LATE_TRIAL_FACTOR, rows)), whole: Some(whole) }
     }
 
-    /// `rows` have gone into the groups.
+    /// Fails if there are too many groups, given that `rows` rows have gone into them.
     pub fn check(&self, groups: &Groups, rows: u64) -> Result<()> {
         if self.trial.is_some_and(|limit| limit.is_passed(groups.keys.len(), rows)) {
             return Err(ScanError::TooLarge("the scan has too many groups for its trial".into()));

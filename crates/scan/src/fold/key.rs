@@ -16,22 +16,25 @@ use crate::{
 use baton_segment::Column;
 use baton_types::scan::Expr;
 
-/// The most that one row takes for each key, apart from its text: if it starts a group, and the tables are large.
+/// The worst-case time and memory of one key in one row, apart from its text. That is a row that starts a new group, in
+/// large tables.
 const KEY_NANOS: usize = 15;
 const KEY_BYTES: usize = 48;
-/// With a vocabulary, a table saves only one lookup for each row.
+/// With a vocabulary, a table of ids saves only one lookup for each row. So it is built only after this many rows for
+/// each slot.
 const NUMBERED_ROWS_PER_SLOT: usize = 4;
 
+/// One key of a group-by, bound to an input.
 pub(super) enum Key<'a> {
     Stored(StoredKey<'a>),
     Computed(ComputedKey<'a>),
 }
 
-/// A column, or a bucket of time.
+/// A key that is a column or a time bucket.
 pub(super) struct StoredKey<'a> {
     term: Term<'a>,
     slots: Option<(Slots<'a>, usize)>,
-    /// Each slot's id. Empty until enough rows have come for it to pay.
+    /// Each slot's id. The table stays empty until enough rows have come to make it worthwhile.
     ids: Vec<u32>,
     has_room_for_ids: bool,
     /// Whether the partial's dictionary gets the codes of its strings, and not the strings.
@@ -53,12 +56,12 @@ impl<'a> Key<'a> {
         }
     }
 
-    /// The column of strings that it is, if it is one.
+    /// The key's column, if the key is a plain column of strings.
     pub fn coded_column(&self) -> Option<&'a Column> {
         if let Self::Stored(key) = self { key.coded_column() } else { None }
     }
 
-    /// If it is a column of strings, makes it give their codes, and returns the column.
+    /// If the key is a plain column of strings, makes it group by their codes, and returns the column.
     pub fn group_by_codes(&mut self) -> Option<&'a Column> {
         if let Self::Stored(key) = self {
             key.gives_codes = key.coded_column().is_some();
@@ -73,7 +76,7 @@ impl<'a> Key<'a> {
         }
     }
 
-    /// For when the partial's dictionary has been emptied.
+    /// Drops the cached ids, which are invalid once the partial's dictionary has been emptied.
     pub fn forget_ids(&mut self) {
         match self {
             Self::Stored(key) => key.ids.fill(UNKNOWN),
@@ -97,8 +100,8 @@ impl<'a> Key<'a> {
         }
     }
 
-    /// Replaces `ids` with each row's. Only values that a row has enter the dictionary: their numbers, if the
-    /// key has a numbering, as only a column can.
+    /// Replaces `ids` with each row's id in `dictionary`. Only values that some row has enter the dictionary. If the
+    /// key has a `numbering`, which only a column can have, their vocabulary numbers enter in their place.
     pub fn ids(
         &mut self,
         batch: &Batch,

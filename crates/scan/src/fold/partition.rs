@@ -15,7 +15,8 @@ use crate::{
 use baton_segment::Column;
 use baton_types::ColumnType;
 
-/// Codes mean nothing in the next input, so the table must then be written out. That pays only for an input of this many rows.
+/// A table holds codes only for an input with at least this many rows. Codes mean nothing in the next input, so the
+/// table must be written out in between, which is not worthwhile for a small input.
 const CODED_ROWS: usize = 1 << 16;
 
 pub(super) struct Partitioner<'a> {
@@ -25,12 +26,12 @@ pub(super) struct Partitioner<'a> {
     most_bytes: usize,
     /// For each key, the column whose codes the table holds, if it does. Empty if it holds no codes.
     coded: Vec<Option<&'a Column>>,
-    /// At most the bytes of all the strings of one group.
+    /// An upper bound on the bytes of all the strings of one group.
     longest_keys: usize,
 }
 
 impl<'a> Aggregator<'a> {
-    /// Makes it end with runs. The scan must be a group-by.
+    /// Makes the aggregator write its groups out as runs. The scan must be a group-by.
     pub fn partitioned(self, writer: RunWriter, most_groups: usize, most_bytes: usize) -> Self {
         let partitioner = Partitioner { writer, most_groups, most_bytes, coded: Vec::new(), longest_keys: 0 };
         Self { partitioner: Some(partitioner), ..self }
@@ -79,7 +80,7 @@ impl<'a> Aggregator<'a> {
         }
     }
 
-    /// Empties the table. Whatever has been bound must then forget the ids that it has learned.
+    /// Writes the table out as a run, and empties it. Bound outputs must then forget the ids that they have cached.
     pub(super) fn write_run(&mut self) -> Result<()> {
         let is_empty = self.partial.is_empty();
         let (Body::Groups(groups), Some(partitioner), false) = (&self.partial.0, &mut self.partitioner, is_empty)
@@ -87,7 +88,8 @@ impl<'a> Aggregator<'a> {
             return Ok(());
         };
         partitioner.writer.write(packed_keys(groups, &partitioner.coded).as_ref(), groups)?;
-        // The next table will be much like this one, so its indexes start at their size, if that leaves it room.
+        // The next table will be much like this one, so its hash indexes start at the same size, unless that would
+        // leave too little room.
         let has_room = self.partial.heap_bytes() < partitioner.most_bytes / 2;
         let sizes: Vec<_> = groups.keys.columns.iter().map(|it| if has_room { it.indexed() } else { 0 }).collect();
         self.empty_table();
@@ -107,7 +109,7 @@ impl<'a> Aggregator<'a> {
     }
 }
 
-/// `None` if there are no keys.
+/// Each group's keys as one value, or `None` if there are no keys.
 fn packed_keys(groups: &Groups, coded: &[Option<&Column>]) -> Option<Vector> {
     let values = |position: usize| {
         let held = groups.keys.columns[position].values();

@@ -48,13 +48,13 @@ pub(super) fn add_rows(
     Ok(was_pruned)
 }
 
-/// The batch's positions that do not come after the last row that is in the result so far. Each column of the order is
-/// computed only for the rows that tie in those before it.
+/// Finds the batch's positions that do not sort after the last row of the result so far. Each column of the order is
+/// computed only for the rows that tie in the columns before it.
 fn contenders(partial: &Rows, top: &Top, terms: &mut [Term], batch: &Batch, scratch: &mut RowScratch) -> Result<Mask> {
     let (mut ahead, mut tied) = (Mask::NONE, Mask::first(batch.len()));
     for (nth, &order) in top.order.iter().enumerate() {
-        let (last, values) =
-            (partial.columns[order.column].get(top::limit(top) - 1), &mut scratch.columns[order.column]);
+        let last = partial.columns[order.column].get(top::limit(top) - 1);
+        let values = &mut scratch.columns[order.column];
         if nth == 0 {
             (ahead, tied) = compare_term(&mut terms[order.column], batch, last, order, values)?;
         } else {

@@ -1,4 +1,5 @@
-//! Adds every selected row to its bucket's ceiling, and lets only the rows of open buckets go on to be grouped.
+//! Applies a [`crate::sieve`] during a scan: adds every selected row to its bucket's ceiling, and lets only the rows of
+//! open buckets go on to be grouped.
 
 use super::{
     feed::{Feed, FeedScratch, Grouped},
@@ -32,12 +33,12 @@ use std::sync::Arc;
 /// A dictionary is hashed whole once a scan has met one row for this many of its strings. Later scans gain too.
 const STRINGS_PER_ROW: usize = 64;
 
-/// One lane's buckets.
+/// One lane's totals for each bucket of a sieve.
 pub(super) struct Sifter<'a> {
     sieve: &'a Sieve,
     ranking: Ranking<'a>,
     hashes: &'a CodeHashes,
-    /// All three are empty until a row comes.
+    /// A bitmap of the open buckets. Like `rows` and `state`, it is empty until the first row comes.
     open_bits: Vec<u32>,
     rows: Counts,
     state: State,
@@ -64,12 +65,13 @@ pub(super) struct Sifted<'a> {
 struct Hashed<'a> {
     term: Term<'a>,
     by_code: Option<Arc<[u32]>>,
-    /// For a computed key of a single input: the hash for each value of that.
+    /// For a computed key with a single input: the hash for each value of that input.
     memo: Option<Box<Memo<'a>>>,
     rows_seen: usize,
 }
 
-/// All nodes must compute it alike, and `bucket` too: a group that is open on one must be open on all.
+/// Hashes one key. All nodes must compute this and [`combine`] alike, since a group that is open on one node must be
+/// open on all.
 fn hash(cell: Cell) -> u32 {
     match cell {
         Cell::Null => 1,
@@ -78,7 +80,7 @@ fn hash(cell: Cell) -> u32 {
     }
 }
 
-/// From the least code that the column has.
+/// The hash of each of the column's strings, starting at its least code.
 fn hash_of_each_code(column: &Column) -> Arc<[u32]> {
     let mut hashes = Vec::with_capacity((column.max() - column.min()) as usize + 1);
     column.dictionary().for_each(column.min() as u32..column.max() as u32 + 1, |code, text| {
@@ -212,7 +214,7 @@ impl<'a> Sifter<'a> {
         ))
     }
 
-    /// `None` if it met no row.
+    /// The ceiling of every bucket, or `None` if no row was sifted.
     pub fn ceilings(self) -> Option<Ceilings> {
         let Self { open_bits, rows, state, ranking, sieve, .. } = self;
         let base = ranking.filter.is_true().then_some(&rows);

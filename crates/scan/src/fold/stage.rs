@@ -15,9 +15,9 @@ pub(crate) struct FrameReading<'a> {
     outputs: Outputs<'a>,
     rest: Range<usize>,
     step: usize,
-    /// What it holds between steps.
+    /// The memory that is held between steps.
     pub held_bytes: usize,
-    /// The most that all its rows can take.
+    /// The worst-case time for all the frame's rows.
     pub worst_nanos: usize,
     /// Set if `worst_nanos` holds only for ordinary rows.
     pub may_overrun: bool,
@@ -35,8 +35,8 @@ impl<'a> Aggregator<'a> {
         'a: 'f,
     {
         let columns = Columns::Frame(frame);
-        let (mut predicate, mut outputs) =
-            (Predicate::bind(&self.scan.filter, columns)?, Outputs::bind(self.scan, columns)?);
+        let mut predicate = Predicate::bind(&self.scan.filter, columns)?;
+        let mut outputs = Outputs::bind(self.scan, columns)?;
         self.expect_keys(&outputs);
         let mut cost = RowCost::within(self.budget);
         predicate.add_cost(&mut cost);

@@ -1,4 +1,5 @@
-//! Something for each code of a column, kept from scan to scan for as long as the column is open.
+//! Caches of lookup tables that have an entry for each code of a column. A table is kept from scan to scan, for as long
+//! as its column is open.
 
 use baton_segment::Column;
 use parking_lot::Mutex;
@@ -10,10 +11,11 @@ use std::{
     },
 };
 
+/// Tables of closed columns are swept out whenever the number of tables is a multiple of this.
 const FORGET_EVERY: usize = 16;
 
-/// By [`Column::serial`] rather than by file, so that what was read from a copy that went bad is not believed of the
-/// next copy.
+/// A table for each open column. The key is [`Column::serial`] and not the file, so that what was read from a damaged
+/// copy is never applied to the next copy.
 #[derive(Default)]
 pub(crate) struct CodeTables<T> {
     tables: Mutex<BTreeMap<u64, Table<T>>>,
@@ -38,8 +40,9 @@ impl<T> CodeTables<T> {
         if let Some(known) = self.get(column) {
             return known;
         }
-        let (entries, mut tables) = (make(), self.tables.lock());
-        // Now and then, so that it costs little for each table, forget the files that have gone.
+        let entries = make();
+        let mut tables = self.tables.lock();
+        // Sweep only now and then, so that the cost for each table is small.
         if tables.len().is_multiple_of(FORGET_EVERY) {
             for (_, gone) in tables.extract_if(.., |_, table| table.column.strong_count() == 0) {
                 self.bytes.fetch_sub(size_of_val(&*gone.entries), Relaxed);
@@ -56,11 +59,11 @@ impl<T> CodeTables<T> {
 /// The hashes of the strings that codes stand for.
 #[derive(Default)]
 pub(crate) struct CodeHashes {
-    /// For a sieve, from the least code that the column has.
+    /// The hashes that sieves use. Each table starts at its column's least code.
     pub for_sieves: CodeTables<u32>,
-    /// For sketches of distinct values. They are filled in as scans meet the codes, and are 0 until then.
+    /// The entries that sketches of distinct values use. They are 0 until a scan meets their code.
     pub entries: CodeTables<AtomicU32>,
-    /// With more bytes than this, it keeps no further table of entries.
+    /// Once the tables take this many bytes, no further table of `entries` is cached.
     budget: usize,
 }
 

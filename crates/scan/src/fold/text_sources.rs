@@ -16,7 +16,8 @@ use std::sync::{
 /// Clearing this many entries of a table costs less than reading one string.
 const ENTRIES_PER_ROW: usize = 64;
 
-/// For `MIN` and `MAX`. Codes sort as their strings do, so only a code that beats its group's best is spelled.
+/// Feeds `MIN` and `MAX` of strings. Codes sort as their strings do, so only a code that beats its group's best is
+/// decoded.
 pub(super) struct ExtremeCodes<'a> {
     pub column: &'a Column,
     is_greatest: bool,
@@ -86,7 +87,8 @@ impl<'a> ExtremeCodes<'a> {
 /// For `APPROX_COUNT_DISTINCT`. Each string is hashed when a row first has it, and later scans remember the hash.
 pub(super) struct HashedCodes<'a> {
     pub column: &'a Column,
-    /// For each code, its string's [`sparse_entry`] or else 0. There is none until enough rows have come for it to pay.
+    /// For each code, its string's [`sparse_entry`], or 0 if that is not known yet. There is no table until enough rows
+    /// have come to make one worthwhile.
     table: Option<Arc<[AtomicU32]>>,
     has_room: bool,
     rows_seen: usize,

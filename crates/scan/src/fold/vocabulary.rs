@@ -1,8 +1,8 @@
-//! Numbers for a column's strings that hold across files and queries, so that a large scan hashes no string twice.
+//! Vocabularies: global dictionaries, which give a column's strings numbers that hold across segments and queries.
 //!
-//! Every file has its own codes. Turning each (file, code) into a group by way of its string costs more than all else in
-//! a scan with many groups. So a pool remembers the number that each code stands for, as scans meet it. Their lanes
-//! group by these numbers, and strings are put back once, at the end. See journal/kernels.md.
+//! Every segment has its own codes. In a scan with many groups, turning each segment's codes into groups by way of
+//! their strings costs more than everything else. So a pool caches the number that each code stands for, as scans meet
+//! it. Lanes group by these numbers, and the strings are put back once, at the end. See journal/kernels.md.
 
 use super::tables::{CodeHashes, CodeTables};
 use crate::{partial::dictionary::Dictionary, select::batch::values_of_keys, vector::Vector};
@@ -17,7 +17,8 @@ use std::{
     },
 };
 
-/// By the column's name, and beside them the hashes of codes. What outgrows the budget is forgotten whole.
+/// A pool's cache of vocabularies, by column name, and of the hashes of codes. Each of the two is emptied completely
+/// when it outgrows the budget.
 pub(crate) struct Vocabularies {
     budget: usize,
     by_name: Mutex<BTreeMap<String, Arc<Vocabulary>>>,
@@ -50,21 +51,22 @@ impl Vocabularies {
     }
 }
 
+/// The global dictionary of one column name.
 pub(crate) struct Vocabulary {
-    /// Only grows, so a number never changes its meaning.
+    /// The string of each number. It only grows, so a number never changes its meaning.
     strings: Mutex<Dictionary>,
-    /// For each code its number plus 1, or 0.
+    /// For each code of each open column, its number plus 1, or 0 if that is not known yet.
     tables: CodeTables<AtomicU32>,
-    /// Of the strings.
+    /// The memory of `strings`.
     bytes: AtomicUsize,
 }
 
 /// One lane's use of a vocabulary for one key.
 pub(crate) struct Numbering<'a> {
     vocabulary: &'a Vocabulary,
-    /// That of the column last read.
+    /// The serial number and the table of the column that was read last.
     table: Option<(u64, Arc<[AtomicU32]>)>,
-    /// For each number its id in the lane's partial plus 1, or 0.
+    /// For each number, its id in the lane's partial plus 1, or 0 if it has none yet.
     ids: Vec<u32>,
     /// What this lane has made the vocabulary grow by.
     added_bytes: usize,
@@ -98,7 +100,8 @@ impl<'a> Numbering<'a> {
         self.ids.capacity() * 4 + self.added_bytes
     }
 
-    /// Replaces `ids` with those, in a dictionary of numbers, of a column's `slots`: its codes less the least.
+    /// Replaces `ids` with the id in `dictionary` of each of `slots`. A slot is one of the column's codes less its
+    /// least code, and the dictionary holds vocabulary numbers.
     pub fn ids_of_slots(&mut self, column: &Column, slots: &[u32], dictionary: &mut Dictionary, ids: &mut Vec<u32>) {
         let table = match self.table.take() {
             Some((serial, table)) if serial == column.serial() => table,

@@ -1,15 +1,17 @@
-//! For each bucket of a sieve, the most that any of its groups can have reached.
+//! The ceilings of a [`crate::sieve`]: for each bucket, an upper bound on the value of every group in it.
 
 use crate::codec::{Malformed, Reader, Writer};
 use baton_types::scan::Sieve;
 use xxhash_rust::xxh3::Xxh3;
 
-/// Invariant: none is negative or NaN, and each step rounds upwards.
+/// One ceiling for each bucket.
+///
+/// Invariant: no ceiling is negative or NaN, and all arithmetic on them rounds upwards.
 #[derive(Clone, Debug)]
 pub(crate) struct Ceilings {
     pub totals: Vec<f32>,
-    /// The fingerprint of the sieve that all the partial's rows went through. `None` if they are only a sample, or if
-    /// they went different ways: then its groups prove nothing.
+    /// The fingerprint of the sieve that all the partial's rows went through. It is `None` if the rows are only a
+    /// sample, or if they did not all go through the same sieve. The partial's groups then prove nothing.
     through: Option<u64>,
 }
 
@@ -19,9 +21,10 @@ fn fingerprint(sieve: &Sieve) -> u64 {
     hasher.digest()
 }
 
-/// More than a step's rounding, and than the difference between two orders of adding doubles.
+/// The factor that rounds a total upwards. It outweighs the rounding of one operation, and the difference between two
+/// orders of adding doubles.
 const UPWARDS: f32 = 1.0 + 4.0 * f32::EPSILON;
-/// On the wire a total has only its upper bits, which costs at most 0.8%.
+/// On the wire a total loses this many low bits and is rounded up, which raises it by at most 0.8%.
 const DROPPED_BITS: u32 = 16;
 
 impl Ceilings {
@@ -39,13 +42,13 @@ impl Ceilings {
         self.through == Some(fingerprint(sieve)) && self.totals.len() == 1 << sieve.bits
     }
 
-    /// Makes it stand, roughly, for `times` as many rows.
+    /// Scales the ceilings of a sample into an estimate for `times` as many rows.
     pub fn extrapolate(&mut self, times: f32) {
         self.totals.iter_mut().for_each(|total| *total *= times);
         self.through = None;
     }
 
-    /// Both are those of partials that have rows.
+    /// Merges the ceilings of two partials, neither of which may be empty.
     pub fn merge(mine: &mut Option<Self>, theirs: &Option<Self>) {
         match (mine.as_mut(), theirs) {
             (None, None) => {}

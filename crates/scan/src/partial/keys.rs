@@ -13,7 +13,7 @@ use baton_types::scan::Expr;
 #[derive(Clone, Debug)]
 pub(crate) struct Keys {
     pub columns: Vec<Dictionary>,
-    /// One for each column but the first.
+    /// The pairs that add each column but the first to the chain.
     pairs: Vec<Pairs>,
 }
 
@@ -47,7 +47,7 @@ impl Keys {
         self.pairs[column - 1].intern(combined, ids, counts);
     }
 
-    /// Adds the other's groups, and returns their numbers here.
+    /// Adds the groups of `other`, and returns the number that each of them has here.
     pub fn merge(&mut self, other: &Self) -> Vec<u32> {
         let (mut combined, mut ids) = (vec![0], Vec::new());
         for (column, theirs) in other.columns.iter().enumerate() {

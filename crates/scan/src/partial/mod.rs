@@ -1,4 +1,7 @@
-//! The result of a scan over some of its rows, in a form that can still be merged.
+//! Partial results: the result of a scan over some of its rows, in a form that can still be merged with others.
+//!
+//! A group-by's partial has the groups' `keys`, and a `state` for each aggregate. Finishing it computes the aggregates'
+//! values, and applies `ORDER BY` and `LIMIT` (`top`).
 
 pub(crate) mod ceilings;
 pub(crate) mod dictionary;
@@ -25,11 +28,14 @@ use std::sync::Arc;
 use totals::Counts;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Is asked before a result takes so many bytes more. A partial keeps each string once, but its result repeats it for
-/// every group that has it, and so can be far larger.
+/// A callback that is asked before a result takes so many bytes more, and that may refuse. A partial keeps each string
+/// once, but its result repeats the string for every group that has it, and so can be far larger.
 pub type Reserve<'a> = &'a dyn Fn(usize) -> Result<(), QueryError>;
 
-/// Every method must be given the scan that it was made for. Its `top` may differ if it has groups.
+/// The unfinished groups or rows of a scan.
+///
+/// Every method must be given the scan that the partial was made for. If the partial has groups, that scan's `top` may
+/// differ.
 #[derive(Clone, Debug)]
 pub struct Partial(pub(crate) Body);
 
@@ -41,7 +47,10 @@ pub(crate) enum Body {
     Runs(Runs),
 }
 
-/// Invariant: every state has grown to the number of groups. Without `ceilings`, every row is in a group.
+/// The groups of a group-by, with each group's count of rows and the state of each aggregate.
+///
+/// Invariant: every state has grown to the number of groups. Unless there are `ceilings`, every selected row is in a
+/// group.
 #[derive(Clone, Debug)]
 pub(crate) struct Groups {
     pub keys: Keys,
@@ -50,11 +59,12 @@ pub(crate) struct Groups {
     pub ceilings: Option<Ceilings>,
 }
 
-/// With a limit, those that cannot be among the first are dropped from time to time.
+/// The rows of a scan that does not aggregate. If the scan has a limit, rows that cannot be among the first are dropped
+/// from time to time.
 #[derive(Clone, Debug)]
 pub(crate) struct Rows {
     pub columns: Vec<Vector>,
-    /// Kept apart, because there may be no columns.
+    /// The number of rows. It is a field of its own, because there may be no columns.
     pub len: usize,
 }
 
@@ -74,7 +84,7 @@ impl Partial {
         })
     }
 
-    /// Its groups or rows. A scan without keys always has one group.
+    /// The number of groups or rows. A group-by without keys always has one group.
     pub fn len(&self) -> usize {
         match &self.0 {
             Body::Groups(groups) => groups.keys.len(),
@@ -83,7 +93,7 @@ impl Partial {
         }
     }
 
-    /// Whether no row went into it, so that merging it changes nothing.
+    /// Whether no row went into the partial, so that merging it changes nothing.
     pub fn is_empty(&self) -> bool {
         match &self.0 {
             Body::Groups(groups) => groups.is_empty(),
@@ -92,7 +102,7 @@ impl Partial {
         }
     }
 
-    /// Takes constant time for each column.
+    /// The partial's memory. Computing it takes constant time for each column.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
             Body::Groups(Groups { keys, rows, states, ceilings }) => {
@@ -105,7 +115,8 @@ impl Partial {
         }
     }
 
-    /// At least what it takes after [`Self::encode`] and [`Self::decode`], which leave out its indexes.
+    /// An upper bound on the partial's memory after [`Self::encode`] and [`Self::decode`], which leave out its hash
+    /// indexes.
     pub fn decoded_bytes(&self) -> usize {
         match &self.0 {
             Body::Groups(groups) => self.heap_bytes() - groups.keys.index_bytes(),
@@ -113,8 +124,8 @@ impl Partial {
         }
     }
 
-    /// Adds the other's rows, in time that follows the other's size. (The first merge into a decoded partial also
-    /// indexes its keys.)
+    /// Merges `other` into this partial, in time proportional to the size of `other`. The first merge into a decoded
+    /// partial also builds the hash indexes of its keys.
     pub fn merge(&mut self, scan: &Scan, other: &Self) {
         match (&mut self.0, &other.0) {
             _ if other.is_empty() => {}
@@ -133,8 +144,10 @@ impl Partial {
         self.merge(scan, &other);
     }
 
-    /// Takes out rows that went into it. `None` if that would empty a group or may change a group's least or greatest value,
-    /// and unless [`Scan::is_subtractable`].
+    /// Takes out the rows of `other`, all of which must have gone into this partial.
+    ///
+    /// Returns `None` if the result might not be exact: if a group would become empty, if a group's least or greatest
+    /// value might change, or if the scan is not [subtractable](Scan::is_subtractable).
     pub fn subtract(self, other: &Self) -> Option<Self> {
         if other.is_empty() {
             return Some(self);
@@ -143,14 +156,16 @@ impl Partial {
         mine.subtract(theirs).map(|groups| Self(Body::Groups(groups)))
     }
 
-    /// A copy without indexes or spare room. The next merge builds them again.
+    /// A copy without hash indexes or spare capacity. The next merge builds the indexes again.
     pub fn lean(&self) -> Self {
         let Body::Groups(Groups { keys, rows, states, ceilings }) = &self.0 else { return self.clone() };
-        let (rows, states, ceilings) = (rows.clone(), states.clone(), ceilings.clone());
+        let rows = rows.clone();
+        let states = states.clone();
+        let ceilings = ceilings.clone();
         Self(Body::Groups(Groups { keys: keys.lean(), rows, states, ceilings }))
     }
 
-    /// For the wire, not for files. Ends with a checksum.
+    /// Encodes the partial, with a checksum at the end. The bytes are for sending to other nodes, and not for storing.
     pub fn encode(&self) -> Bytes {
         let mut to = Writer(Vec::with_capacity(256 + self.len() * 16));
         match &self.0 {
@@ -170,6 +185,7 @@ impl Partial {
         to.0.into()
     }
 
+    /// Decodes what [`Self::encode`] wrote for the same scan.
     pub fn decode(scan: &Scan, bytes: Bytes) -> Result<Self, Malformed> {
         let (bytes, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
         Malformed::unless(xxh3_64(bytes) == u64::from_le_bytes(*checksum))?;
@@ -194,7 +210,8 @@ impl Partial {
         from.end().map(|()| Self(body))
     }
 
-    /// The runs of a scan that was partitioned. That of no rows may also be an ordinary partial, which has none.
+    /// Takes the runs of a scan that was partitioned. Such a scan may give an ordinary partial if it found no rows, and
+    /// then there are no runs.
     pub fn into_runs(self) -> Runs {
         match self.0 {
             Body::Runs(runs) => runs,
@@ -212,7 +229,8 @@ impl Partial {
         self.finish_within(scan, &|_| Ok(()))
     }
 
-    /// The scan's result. After a trial or a sieve use [`crate::sieve::conclude`].
+    /// The scan's result, with its memory taken from `reserve`. After a trial or a sieve, use
+    /// [`crate::sieve::conclude`] instead.
     pub fn finish_within(&self, scan: &Scan, reserve: Reserve) -> Result<RecordBatch, QueryError> {
         match self.ceilings() {
             Some(_) => Err(QueryError::Internal("a partial lacks some of its groups".into())),
@@ -220,7 +238,7 @@ impl Partial {
         }
     }
 
-    /// The result of the groups or rows that it has.
+    /// Finishes the groups or rows that the partial has, even if a sieve has left some out.
     pub(crate) fn finish_groups(&self, scan: &Scan, reserve: Reserve) -> Result<RecordBatch, QueryError> {
         let mut columns = match (&self.0, &scan.output) {
             (Body::Groups(groups), Output::Groups { aggregates, .. }) => groups.finish(scan, aggregates, reserve)?,
@@ -247,12 +265,12 @@ impl Groups {
         groups
     }
 
-    /// The state that serves the aggregate at a position.
+    /// The state for the aggregate at `position`. Several aggregates may share one.
     pub fn state(&self, position: usize) -> &State {
         &self.states[self.states[position].owner().unwrap_or(position)]
     }
 
-    /// The values in all its sets.
+    /// The number of values in all the sets that `COUNT(DISTINCT)` keeps.
     pub fn set_members(&self) -> usize {
         self.states.iter().map(State::set_members).sum()
     }
@@ -304,7 +322,8 @@ impl Groups {
 
     /// The result's columns, for at least the groups that the scan's `top` keeps.
     pub fn finish(&self, scan: &Scan, aggregates: &[Aggregate], reserve: Reserve) -> Result<Vec<Vector>, QueryError> {
-        let (all, columns) = (0..self.keys.len() as u32, 0..self.keys.columns.len() + aggregates.len());
+        let all = 0..self.keys.len() as u32;
+        let columns = 0..self.keys.columns.len() + aggregates.len();
         let column = |column: usize, groups: Option<&[u32]>| match groups {
             None => {
                 reserve(self.keys.text_bytes(column, all.clone()))?;
@@ -325,7 +344,7 @@ impl Groups {
 }
 
 impl Rows {
-    /// Returns whether it pruned.
+    /// Appends rows, and prunes once there are over twice as many as the scan's limit. Returns whether it pruned.
     pub fn append(&mut self, scan: &Scan, columns: &[Vector], len: usize) -> bool {
         self.columns.iter_mut().zip(columns).for_each(|(mine, theirs)| mine.append(theirs));
         self.len = self.len.saturating_add(len);
@@ -336,7 +355,7 @@ impl Rows {
         crowded
     }
 
-    /// If it has more rows than the scan's limit, keeps the first, sorted.
+    /// If there are more rows than the scan's limit, sorts them and keeps only the first.
     pub fn prune(&mut self, scan: &Scan) {
         if let Some(top) = scan.top.as_ref().filter(|top| self.len > top::limit(top)) {
             top::apply(top, &mut self.columns);

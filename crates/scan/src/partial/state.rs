@@ -1,4 +1,5 @@
-//! What one aggregate keeps for all groups: how it takes rows, merges, travels, and ends as a value.
+//! The state of one aggregate, for all groups: how it accumulates values, merges, is encoded, and is finished into a
+//! value.
 
 use super::{
     dictionary::{Dictionary, Pairs},
@@ -24,14 +25,16 @@ pub(crate) fn operand(function: &Function) -> Option<&Expr> {
     }
 }
 
+/// One aggregate's accumulator for every group of a partial.
 #[derive(Clone, Debug)]
 pub(crate) struct State {
-    /// How many values each group has had. Without a filter of its own, how many more than it has had rows: so this is
-    /// minus the nulls, and stays empty if there are none.
+    /// How many values each group has had. If the aggregate has no filter of its own, this is relative to the group's
+    /// count of rows: it is minus the number of nulls, and stays empty if there are none.
     pub counted: Counts,
     kept: Kept,
 }
 
+/// What an aggregate accumulates, besides its count of values.
 #[derive(Clone, Debug)]
 enum Kept {
     Nothing,
@@ -44,7 +47,7 @@ enum Kept {
     },
     LeastText(Sketches<ExtremeText<false>>),
     GreatestText(Sketches<ExtremeText<true>>),
-    /// Which groups have had which values.
+    /// For `COUNT(DISTINCT)`: all values, and the pairs of a group and a value that have occurred.
     Values(Box<(Dictionary, Pairs)>),
     Distinct(Sketches<Distinct>),
     Quantiles {
@@ -74,7 +77,7 @@ fn set_sizes(members: &Pairs) -> Counts {
     sizes
 }
 
-/// The sketches of `ApproxDistinct` take up to [`BLOCK`] `items`, each of which has a `hash`.
+/// Adds the `hash` of each of up to [`BLOCK`] `items` to the sketches of an `ApproxDistinct`.
 #[inline(always)]
 fn add_hashes<T: Copy>(each: &mut Sketches<Distinct>, targets: Targets, items: &[T], hash: impl Fn(T) -> u64) {
     vectorized(
@@ -93,7 +96,7 @@ fn add_hashes<T: Copy>(each: &mut Sketches<Distinct>, targets: Targets, items: &
     );
 }
 
-/// Likewise for `ApproxQuantile`.
+/// Adds up to [`BLOCK`] values to the sketches of an `ApproxQuantile`.
 fn add_to_quantiles(
     each: &mut Sketches<Quantiles>,
     targets: Targets,
@@ -134,7 +137,7 @@ impl State {
         states
     }
 
-    /// The position of the state that serves in its place, if another does. It is then never fed.
+    /// If this aggregate shares another's state, the position of that state. This one is then never fed.
     pub fn owner(&self) -> Option<usize> {
         if let Kept::SameAs(owner) = self.kept { Some(owner) } else { None }
     }
@@ -166,14 +169,15 @@ impl State {
         );
     }
 
-    /// For the least or greatest word: whether words within some bounds may change it, in any of these groups.
+    /// For `MIN` or `MAX`: returns a function that says whether words within some bounds could change any of these
+    /// groups.
     pub fn may_change(&self, targets: Targets) -> impl Fn((i64, i64)) -> bool + use<> {
         let Kept::Extreme { words, flip } = &self.kept else { unreachable!("it keeps an extreme") };
         let (lowest, flip) = (lowest(words, targets), *flip);
         move |(min, max)| (min ^ flip).max(max ^ flip) > lowest
     }
 
-    /// Adds up to [`BLOCK`] values, none of them null, each as often as its weight says. The caller keeps `counted`.
+    /// Adds up to [`BLOCK`] values, none of them null, each as often as its weight says. The caller updates `counted`.
     pub fn add(&mut self, groups: usize, targets: Targets, values: &Vector, weights: Option<&[i64]>) {
         let words = values.words.as_slice();
         let weight = |row: usize| weights.map_or(1, |weights| weights[row]);
@@ -236,7 +240,7 @@ impl State {
         }
     }
 
-    /// Adds states, none of them null, that [`Self::stored`] made. The caller keeps `counted`.
+    /// Merges states that [`Self::stored`] made, none of which is null. The caller updates `counted`.
     pub fn add_stored(&mut self, groups: usize, targets: Targets, stored: &Vector) -> Result<(), Malformed> {
         let mut outcome = Ok(());
         match &mut self.kept {
@@ -268,7 +272,8 @@ impl State {
         }
     }
 
-    /// `targets` says where each of the other's groups goes. There are `groups` in all, and it has grown to that.
+    /// Merges each group of `other` into the group that `targets` gives for it. This state must already have grown to
+    /// `groups` groups.
     pub fn merge(&mut self, groups: usize, other: &Self, targets: &[u32]) {
         self.counted.merge(groups, &other.counted, targets);
         match (&mut self.kept, &other.kept) {
@@ -293,7 +298,7 @@ impl State {
         }
     }
 
-    /// Undoes [`Self::merge`]. Returns false, and is then of no use, if it cannot.
+    /// Undoes [`Self::merge`]. Returns false if it cannot, and the state must then be dropped.
     pub fn subtract(&mut self, groups: usize, other: &Self, targets: &[u32]) -> bool {
         self.counted.subtract(groups, &other.counted, targets);
         match (&mut self.kept, &other.kept) {
@@ -302,7 +307,8 @@ impl State {
                 (0..).zip(targets).for_each(|(group, &target)| mine.add(target, theirs.get(group).wrapping_neg()));
                 true
             }
-            // An extreme stays if another row has it. The least word is also that of a group without values.
+            // An extreme is unchanged if the rows taken out did not reach it. `i64::MIN` also stands for a group
+            // without values.
             (Kept::Extreme { words: mine, .. }, Kept::Extreme { words: theirs, .. }) => {
                 theirs.iter().zip(targets).all(|(&word, &target)| word == i64::MIN || word < mine[target as usize])
             }
@@ -310,7 +316,7 @@ impl State {
         }
     }
 
-    /// The final values of some groups. Fails if any group's would, even one that is not asked for.
+    /// The final values of some groups. Fails if any group's sum overflows, even one that is not asked for.
     pub fn finish(
         &self,
         aggregate: &Aggregate,

@@ -8,7 +8,7 @@ pub(crate) fn limit(top: &Top) -> usize {
     top.limit.map_or(usize::MAX, |limit| usize::try_from(limit).unwrap_or(usize::MAX))
 }
 
-/// A number that never falls along the order, though different cells may share it.
+/// Maps a cell to an integer that never decreases along the sort order. Different cells may have the same rank.
 #[inline]
 pub(crate) fn rank(cell: Cell, order: Order) -> i64 {
     let ascending = match cell {
@@ -23,7 +23,8 @@ pub(crate) fn rank(cell: Cell, order: Order) -> i64 {
     if order.descending { !ascending } else { ascending }
 }
 
-/// The groups that may be among the first `limit`, judging by as few of their columns as will do.
+/// Finds the groups that may be among the first `limit`, and finishes as few columns as it can to do so. `column`
+/// finishes one column, for the given groups or for all.
 pub(crate) fn candidates<E>(
     top: &Top,
     (groups, columns): (usize, usize),
@@ -55,7 +56,8 @@ pub(crate) fn candidates<E>(
     Ok(sure)
 }
 
-/// The `limit` least ranks and all that tie with them, with their positions, and the greatest of them.
+/// Returns the `limit` least ranks and all that tie with them, each with its position, and also the threshold that they
+/// do not exceed.
 fn least(ranks: impl Iterator<Item = i64>, limit: usize) -> (Vec<(i64, u32)>, i64) {
     let (mut best, mut passed) = (BinaryHeap::new(), Vec::new());
     let mut bar = i64::MAX;
@@ -75,7 +77,8 @@ fn least(ranks: impl Iterator<Item = i64>, limit: usize) -> (Vec<(i64, u32)>, i6
     (passed, bar)
 }
 
-/// Sorts and cuts. The other columns break ties, so that the result does not depend on the order of merging.
+/// Sorts the rows and applies the limit. The other columns break ties, so that the result does not depend on the order
+/// of merging.
 pub(crate) fn apply(top: &Top, columns: &mut [Vector]) {
     let lead = |row: u32| top.order.first().map_or(0, |&it| rank(columns[it.column].get(row as usize), it));
     let mut rows: Vec<_> = (0..columns.first().map_or(0, Vector::len) as u32).map(|row| (lead(row), row)).collect();

@@ -63,7 +63,8 @@ pub(crate) fn unpack(packed: &[u8], position: usize, is_text: bool) -> Result<Ce
     })
 }
 
-/// Places a packed key. All nodes must compute it alike, or one group would be finished in two partitions.
+/// The hash that decides a packed key's partition. All nodes must compute it alike, or one group would be finished in
+/// two partitions.
 #[inline]
 pub(crate) fn hash(key: Cell) -> u64 {
     match key {

@@ -1,4 +1,4 @@
-//! From a scan and its later stages to the steps that nodes run.
+//! Plans a partitioned group-by: turns a scan and its later stages into the steps that nodes run.
 //!
 //! An *exchange* is the partitioned groups of one group-by, on however many nodes. Each step reads the table or an
 //! earlier exchange, and adds to a later one. The last step reads an exchange and gives rows.
@@ -17,6 +17,7 @@ use baton_types::{
 };
 use std::{ops::Range, sync::Arc};
 
+/// One scan of an [`ExchangePlan`], whose groups go into the exchange `output`.
 #[derive(Clone, Debug)]
 pub struct Step {
     /// The exchange whose finished groups it reads, or `None` for the table.
@@ -25,9 +26,11 @@ pub struct Step {
     pub output: usize,
 }
 
+/// The steps of a partitioned query, and the exchanges between them.
 #[derive(Clone, Debug)]
 pub struct ExchangePlan {
-    /// For each exchange, a scan with the keys and aggregates of its groups. Those of every step into it are alike in type.
+    /// For each exchange, a scan with the keys and aggregates of its groups. All steps into one exchange have keys and
+    /// aggregates of the same types.
     pub exchanges: Vec<Arc<Scan>>,
     /// Every step into an exchange comes before any that reads it.
     pub steps: Vec<Step>,
@@ -71,7 +74,8 @@ fn of_null(original: &Function) -> Function {
 }
 
 impl ExchangePlan {
-    /// `None` unless the scan and all stages but the last are group-bys without a top, and the scan is a group-by.
+    /// Returns `None` unless the scan is a group-by, and every stage before the last, the scan included, is a group-by
+    /// without a `top`.
     pub fn new(scan: &Arc<Scan>, stages: &[Arc<Scan>]) -> Option<Self> {
         let mut all: Vec<&Arc<Scan>> = std::iter::once(scan).chain(stages).collect();
         let last = *all.last()?;
@@ -99,13 +103,14 @@ impl ExchangePlan {
         self.exchanges.len() - 1
     }
 
-    /// Adds the steps of a group-by that reads the last exchange so far, or else the table. Its own becomes the last.
+    /// Adds the steps of a group-by that reads the last exchange so far, or the table if there is none. The group-by's
+    /// own exchange becomes the last.
     fn add_group_by(&mut self, filter: &Filter, keys: &[Expr], aggregates: &[Aggregate]) {
         let input = self.exchanges.len().checked_sub(1);
         let is_only_distinct = matches!(aggregates, [only] if distinct_value(only).is_some() && only.filter.is_true());
 
-        // An aggregate without a filter counts on the rows of its group, to which the counting steps would add. So beside
-        // a distinct count each gets a filter, if only one that always holds.
+        // An aggregate without a filter relies on its group's count of rows, which the counting steps would inflate. So
+        // next to a distinct count every aggregate gets a filter, even if it is one that always holds.
         let has_distinct = aggregates.iter().any(|it| distinct_value(it).is_some());
         let without_sets = |aggregate: &Aggregate| match distinct_value(aggregate) {
             Some(_) => Aggregate { function: Function::Rows, filter: FALSE },
@@ -132,14 +137,15 @@ impl ExchangePlan {
         let whole = groups(filter.clone(), keys.to_vec(), plain);
         let output = self.add_exchange(&whole);
         self.steps.extend(counting.into_iter().map(|(input, scan)| Step { input, scan, output }));
-        // A lone distinct count has met every group already, if only with null.
+        // If the only aggregate is a distinct count, its steps have already produced every group, even those whose
+        // values are all null.
         if !is_only_distinct {
             self.steps.push(Step { input, scan: whole, output });
         }
     }
 
-    /// Runs all of it on one pool, as a broker would on many: for tests and measurements. Gives a partial of the last
-    /// stage for each of `shares`, which are ranges of partitions.
+    /// Runs the whole plan on one pool, as a broker would on many nodes. This is for tests and measurements. Returns a
+    /// partial of the last stage for each of `shares`, which are ranges of partitions.
     pub async fn run_on(
         &self,
         pool: &Pool,

@@ -14,18 +14,18 @@ use std::sync::Arc;
 
 /// One thread's work on partitions.
 pub(crate) struct Reducer<'a> {
-    /// Has the keys and aggregates of the groups.
+    /// The scan that defines the groups' keys and aggregates.
     groups: &'a Scan,
     packed: Scan,
     storage: &'a Arc<Storage>,
     /// A partition whose table outgrows this is partitioned further.
     table_bytes: usize,
-    /// The last partition's groups. The next will have about as many.
+    /// The number of groups in the last partition. The next will have about as many.
     expected_groups: usize,
     pub next: Aggregator<'a>,
 }
 
-/// A partition that is still to be merged, and how often its groups have been partitioned, less one.
+/// A partition that is still to be merged. `depth` is 0 at first, and grows each time a partition is split further.
 struct Pending {
     runs: Runs,
     partition: usize,
@@ -88,7 +88,8 @@ impl<'a> Reducer<'a> {
     async fn feed(&mut self, whole: Partial, pace: &mut Pace<'_>) -> Result<()> {
         let Body::Groups(groups) = whole.0 else { unreachable!("only group-bys are partitioned") };
         let frame = Frame::of_packed_groups(self.groups, groups)?;
-        let (mut reading, frame_bytes) = (self.next.open_frame(&frame)?, frame.heap_bytes());
+        let mut reading = self.next.open_frame(&frame)?;
+        let frame_bytes = frame.heap_bytes();
         while !reading.is_done() {
             pace.step(frame_bytes + reading.held_bytes + self.next.heap_bytes()).await?;
             self.next.fold_frame(&mut reading)?;

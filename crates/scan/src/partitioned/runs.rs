@@ -52,7 +52,7 @@ impl Runs {
         self.0.extend_from_slice(&other.0);
     }
 
-    /// Of the chunks of some partitions.
+    /// The size of the chunks of `partitions`, in all runs together.
     pub fn bytes(&self, partitions: &Range<usize>) -> u64 {
         self.0.iter().map(|run| run.range(partitions).len() as u64).sum()
     }
@@ -67,7 +67,7 @@ impl Runs {
         self.0[run].stored.read(self.0[run].range(&(partition..partition + 1)))
     }
 
-    /// It may have to be read from disk.
+    /// Reads some partitions of one run. This may read from disk.
     pub fn slice(&self, run: usize, partitions: &Range<usize>) -> Result<Slice> {
         let run = &self.0[run];
         let starts = &run.starts[partitions.start..=partitions.end];
@@ -80,13 +80,13 @@ impl Runs {
 pub(crate) struct RunWriter {
     storage: Arc<Storage>,
     file: SpillFile,
-    /// How often its groups have been partitioned before. Each time takes other bits of their hashes.
+    /// How many times the groups have been partitioned before. Each round uses other bits of their hashes.
     depth: u32,
     runs: Runs,
 }
 
 impl RunWriter {
-    /// A hash has no bits left for partitions that are deeper.
+    /// Beyond this depth, a hash has no unused bits left.
     pub const MAX_DEPTH: u32 = u64::BITS / PARTITION_BITS - 1;
 
     pub fn new(storage: Arc<Storage>, depth: u32) -> Self {
@@ -129,7 +129,8 @@ impl RunWriter {
         self.push(starts, to.0.into())
     }
 
-    /// Adds a run that has only what another node sent of it, from partition `first` on.
+    /// Adds the slice of a run that another node sent. Its first partition is `first`, and partitions outside it are
+    /// empty.
     pub fn copy(&mut self, first: usize, Slice { chunk_bytes, chunks }: Slice) -> Result<()> {
         let total: u64 = chunk_bytes.iter().copied().map(u64::from).sum();
         if first + chunk_bytes.len() > PARTITIONS || total != chunks.len() as u64 || total > u32::MAX.into() {

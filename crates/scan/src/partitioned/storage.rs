@@ -17,14 +17,16 @@ use std::{
 /// Runs leave this much of the disk free, so that the node can still take new files.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 
-/// A folder for the runs that do not fit in memory. Its files have no names, so none outlives its query or its process.
+/// A directory for the runs that do not fit in memory. Its files have no names, so none outlives its query or its
+/// process.
 #[derive(Clone, Debug)]
 pub struct Spill {
     pub folder: PathBuf,
-    /// For all queries together.
+    /// The limit on the disk space of all queries together.
     pub bytes: u64,
 }
 
+/// A node's memory and disk space for runs.
 pub(crate) struct Storage {
     memory: Arc<Allowance>,
     disk: Option<(PathBuf, Arc<Allowance>)>,
@@ -92,6 +94,7 @@ impl Storage {
         Arc::new(Self { memory: Allowance::new(memory_bytes), disk })
     }
 
+    /// Stores a run in memory if there is room, and otherwise appends it to `file`.
     pub(super) fn store(&self, bytes: Bytes, file: &mut SpillFile) -> Result<Stored> {
         let length = bytes.len() as u64;
         if let Some(_taken) = self.memory.take(length) {

@@ -1,5 +1,7 @@
-//! Selected rows of one section, taken a batch at a time. A batch spans as many blocks as it needs to fill up, so that
-//! later steps pay their fixed costs seldom, and what the next rows need is loaded while these are read.
+//! The selected rows of one step, which are processed a batch at a time.
+//!
+//! A batch spans as many blocks as it needs to fill up, so that the fixed costs of each batch are spread over many
+//! rows. The data of the next rows is prefetched while the current ones are read.
 
 use crate::{error::Result, partial::totals::exact_sum, vector::Vector};
 use baton_segment::{BLOCK, Block, Column, Kind, Lane, Mask, vectorized};
@@ -17,13 +19,14 @@ static EVERY_ROW: [u16; BLOCK] = {
     rows
 };
 
-/// Values are loaded at most this many blocks ahead, and their entries in the directory as many again.
+/// Values are prefetched at most this many blocks ahead, and their entries in the directory twice as many.
 const AHEAD: usize = 16;
-/// With fewer rows for each block, a batch is read row by row.
+/// A batch that has fewer rows than this for each of its blocks is read row by row.
 const THIN: usize = 8;
 /// With at least this many of a block's rows, keeping their mask costs less than it saves.
 const MASKED: usize = 64;
-/// With at least this many, unpacking the whole block and dropping the other rows is faster than gathering them.
+/// With at least this many of a block's rows, unpacking the whole block and dropping the others is faster than
+/// gathering them.
 const DENSE: usize = 3 * BLOCK / 8;
 
 /// Some rows of one block.
@@ -47,7 +50,7 @@ pub(super) fn is_cached(column: &Column) -> bool {
     column.blocks() <= 32
 }
 
-/// The selected rows of one block. It has at least one.
+/// The selected rows of one block. There is at least one.
 #[derive(Clone, Copy, Default)]
 struct Run {
     block: u32,
@@ -58,27 +61,30 @@ struct Run {
     mask: Option<u16>,
 }
 
-/// Invariant: the batch has at most [`BLOCK`] rows, so a [`Mask`] can name its *positions*.
+/// All the selected rows of a step, and a cursor over them. The rows under the cursor are the current batch.
+///
+/// Invariant: the current batch has at most [`BLOCK`] rows, so a [`Mask`] can name its *positions*.
 #[derive(Default)]
 pub(crate) struct Batch {
-    /// Of all the selected rows, in order.
+    /// One run for each block that has selected rows, in order.
     runs: Vec<Run>,
-    /// Each row's number in its block, then leftovers.
+    /// Each selected row's number within its block. Stale entries may follow.
     rows: Vec<u16>,
     /// The same rows, for some of the runs that have many.
     masks: Vec<Mask>,
     /// The runs of this batch, and their rows in all.
     current: Range<usize>,
     len: usize,
-    /// The runs that are to be loaded while it is read. Earlier batches have loaded those before.
+    /// The runs to prefetch while this batch is read. Earlier batches have prefetched the runs before them.
     loading: Range<usize>,
-    /// Its rows' numbers in the section, if it is [`THIN`].
+    /// The numbers of this batch's rows in the section, if the batch is [`THIN`]. Otherwise it is empty.
     spread: Vec<u32>,
     /// A column's serial, and its keys. The filters of several aggregates often share it.
     cached: RefCell<(Option<u64>, Vec<i64>)>,
     /// A column's serial, and the sum of its keys.
     summed: Cell<Option<(u64, i128)>>,
-    /// Which call of a sample computed them, and the words of each row's inverse probability.
+    /// A cache of each row's inverse probability of being sampled, as words, with the identity of the call that
+    /// computed them.
     inverse_probabilities: RefCell<(Option<u64>, Vec<i64>)>,
 }
 
@@ -87,17 +93,17 @@ impl Batch {
         self.len
     }
 
-    /// Forgotten whenever the batch has other rows.
+    /// The cache of inverse probabilities. It is invalidated whenever the batch advances.
     pub fn inverse_probabilities(&self) -> RefMut<'_, (Option<u64>, Vec<i64>)> {
         self.inverse_probabilities.borrow_mut()
     }
 
-    /// The rows of all batches.
+    /// The number of selected rows, in all batches together.
     pub fn selected(&self) -> usize {
         self.runs.iter().map(|run| run.len as usize).sum()
     }
 
-    /// How many blocks those are in.
+    /// The number of blocks that have selected rows.
     pub fn selected_blocks(&self) -> usize {
         self.runs.len()
     }
@@ -106,7 +112,7 @@ impl Batch {
         (self.current, self.len, self.loading) = (0..0, 0, 0..0);
     }
 
-    /// Selects these rows instead. There is no batch until [`Self::advance`].
+    /// Replaces the selection. There is no current batch until [`Self::advance`] is called.
     pub fn select(&mut self, picked: &[Picked]) {
         self.restart();
         self.runs.clear();
@@ -245,7 +251,8 @@ impl Batch {
         })
     }
 
-    /// Visits each block, its run and the position of that run's first row, while loading those ahead whose bounds say that it `reads` them.
+    /// Visits each block with its run and the position of that run's first row. Meanwhile it prefetches the next
+    /// blocks, if `reads` says from their bounds that they will be read.
     #[inline(always)]
     fn read(&self, column: &Column, reads: impl Fn((i64, i64)) -> bool, mut visit: impl FnMut(Block, Run, usize)) {
         vectorized(
@@ -278,13 +285,13 @@ impl Batch {
         );
     }
 
-    /// Each row's key. That of a null means nothing, unless the column is coded.
+    /// Replaces `to` with each row's key. The key of a null means nothing, unless the column is coded.
     pub fn keys(&self, column: &Column, to: &mut Vec<i64>) {
         self.keys_where(column, |_| true, to);
     }
 
-    /// Reads only the blocks whose bounds say that they `matter`; the rows of the others get their block's least key.
-    /// If none matters it may return false, and then what `to` holds means nothing.
+    /// Like [`Self::keys`], but reads only the blocks whose bounds `matter`. The rows of the other blocks get their
+    /// block's least key. If no block matters it may return false, and `to` then holds nothing of use.
     #[inline]
     pub fn keys_where(&self, column: &Column, matter: impl Fn((i64, i64)) -> bool, to: &mut Vec<i64>) -> bool {
         to.resize(self.len, 0);
@@ -341,7 +348,7 @@ impl Batch {
         );
     }
 
-    /// The positions and keys of at least those rows whose key is not 0.
+    /// Returns the positions and keys of all rows whose key is not 0. It may include some whose key is 0.
     pub fn nonzero<'s>(&self, column: &Column, room: &'s mut (Vec<u16>, Vec<i64>)) -> (&'s [u16], &'s [i64]) {
         let ((positions, keys), mut count) = (room, 0);
         positions.resize(self.len + BLOCK, 0);

@@ -42,11 +42,11 @@ impl<'a> Inputs<'a> {
     }
 }
 
-/// Remembers a number for each slot. What the number stands for is up to its user.
+/// A cache with a number for each slot. What the numbers stand for is up to the caller.
 pub(crate) struct Memo<'a> {
     slots: Slots<'a>,
     count: usize,
-    /// Empty until enough rows have come for it to pay.
+    /// The table stays empty until enough rows have come to make it worthwhile.
     table: Vec<u32>,
     has_room: bool,
     rows_seen: usize,
@@ -71,21 +71,21 @@ impl<'a> Memo<'a> {
         self.count
     }
 
-    /// Asks for room for the table and for `more_bytes`, without which it is never used. `inner` adds the cost of the
-    /// expression itself, whose parts then need no tables of their own.
+    /// Asks for memory for the table and `more_bytes`. The memo is never used unless that is granted. `inner` adds the
+    /// cost of the expression itself, whose operands then need no tables of their own.
     pub fn add_cost(&mut self, more_bytes: usize, cost: &mut RowCost, inner: impl FnOnce(&mut RowCost)) {
         self.has_room = cost.grant_table(self.count * size_of::<u32>() + more_bytes);
         cost.add(ROW_NANOS, ROW_BYTES);
         cost.without_tables(inner);
     }
 
-    /// Notes that a batch has come, and returns whether to [`Self::look_up`] its rows.
+    /// Counts a batch's rows, and returns whether it is now worthwhile to [`Self::look_up`] them.
     pub fn pays_for(&mut self, batch: &Batch) -> bool {
         self.rows_seen += batch.len();
         self.has_room && self.rows_seen >= self.count / SLOTS_PER_ROW && batch.len() > 0
     }
 
-    /// As [`Self::look_up`] if there is a memo and it pays. Otherwise `compute` is given the whole batch.
+    /// Calls [`Self::look_up`] if there is a memo and it is worthwhile. Otherwise `compute` is given the whole batch.
     pub fn look_up_or_compute(
         memo: &mut Option<Box<Self>>,
         batch: &Batch,
@@ -121,7 +121,7 @@ impl<'a> Memo<'a> {
     }
 }
 
-/// A term with the values that it has given so far.
+/// An expression with a cache of the values that it has given so far.
 pub(crate) struct Memoized<'a> {
     term: Term<'a>,
     /// For each slot, its place in `known`.
@@ -131,7 +131,7 @@ pub(crate) struct Memoized<'a> {
 }
 
 impl<'a> Memoized<'a> {
-    /// When the values outgrow this, they are forgotten. Those that are common are soon known again.
+    /// The cache is emptied when its values outgrow this. The common ones are soon computed again.
     const MAX_KNOWN_BYTES: usize = 2 << 20;
 
     /// Gives `term` as it is if `expr`, to which it is bound, cannot be memoized.

@@ -1,4 +1,5 @@
-//! A filter bound to one section: its values are turned into that section's keys, so it runs on packed blocks.
+//! Predicates: filters that are bound to one section. A filter's constants are turned into that section's keys, so most
+//! predicates run on packed blocks without decoding them.
 
 use super::{
     Columns,
@@ -28,31 +29,35 @@ use std::{
 
 /// Up to this many keys are each compared with the packed block; more are looked up row by row.
 const FEW_KEYS: usize = 12;
+/// How many blocks ahead of the one being tested a column is prefetched.
 const BLOCKS_AHEAD: usize = 4;
-/// The most that one row takes, in nanoseconds, where its key is looked up and where its value is.
+/// The worst-case time for one row whose key is looked up in a list.
 const LOOKUP_NANOS: usize = 20;
+/// The worst-case time for one row whose value is computed and checked.
 const CHECK_NANOS: usize = 50;
-/// What a [`Computed`] predicate holds whatever its rows: its batch, and the sieve of an `IN`.
+/// What a [`Computed`] predicate holds however few its rows are: its batch, and the bitmap of an `IN`.
 const COMPUTED_BYTES: usize = 12 << 10;
 
+/// A [`Filter`] that is bound to the columns of one section or frame.
 pub(crate) enum Predicate<'a> {
     Always(bool),
     All(Vec<Self>),
     Any(Vec<Self>),
     Not(Box<Self>),
     Between(&'a Column, RangeInclusive<i64>),
-    /// Sorted keys, and what is known of each code if the column is coded.
+    /// An `IN`: the sorted keys and, if the column is coded, a cache of which codes are among them.
     AnyOf(&'a Column, SmallVec<[i64; 4]>, Verdicts),
     Like(Box<LikeCodes<'a>>),
-    /// All that cannot be told from one column's keys.
+    /// Any condition that cannot be decided from the keys of a single column.
     Computed(Box<Computed<'a>>),
 }
 
+/// A predicate that evaluates an expression and checks its value.
 pub(crate) struct Computed<'a> {
     left: Term<'a>,
     check: Check<'a>,
     can_fail: bool,
-    /// If it has a single input: 1 for each value of that with which it holds, and 0 for the others.
+    /// If the predicate reads a single input: 1 for each value of that input for which it holds, and 0 for the others.
     memo: Option<Box<Memo<'a>>>,
     verdicts: Vec<u32>,
     batch: Batch,
@@ -61,18 +66,19 @@ pub(crate) struct Computed<'a> {
 
 enum Check<'a> {
     IsNull,
-    /// With a sieve, made when first needed, that has a bit for the last 16 of each word among them.
+    /// An `IN` list, with a bitmap that is made when it is first needed. The bitmap has a bit for the low 16 bits of
+    /// each word in the list, and so rules out most other words.
     In(&'a [Value], Vec<u64>),
     Range(Bound<Cell<'a>>, Bound<Cell<'a>>),
     Like(Box<Pattern>),
     Compare(Ordering, Term<'a>),
 }
 
-/// For each code of a dictionary, whether it passes. Filled in as codes are met.
+/// A cache of whether each code of a dictionary passes. It is filled in as codes are met.
 #[derive(Default)]
 pub(crate) struct Verdicts {
     known: Vec<Option<bool>>,
-    /// Set if there is no room for them. Then each row is decided anew.
+    /// Set if there is no memory for the cache. Each row is then decided anew.
     is_off: bool,
 }
 
@@ -134,7 +140,8 @@ impl<'a> Predicate<'a> {
                     Filter::Equal(left, right) | Filter::Less(left, right) => [left, right],
                     _ => [value; 2],
                 };
-                let (can_fail, (verdicts, batch, values)) = (sides.into_iter().any(can_fail), Default::default());
+                let can_fail = sides.into_iter().any(can_fail);
+                let (verdicts, batch, values) = Default::default();
                 let memo = Memo::of(Inputs::of(sides), columns)?;
                 let exact = Self::Computed(Box::new(Computed { left, check, can_fail, memo, verdicts, batch, values }));
                 sample::with_shortcut(exact, filter, columns)?
@@ -198,7 +205,8 @@ impl<'a> Predicate<'a> {
         Self::join(parts, false)
     }
 
-    /// Stops binding at a part that decides. `neutral` is what no parts give.
+    /// Builds an `AND` if `neutral` is true, and an `OR` otherwise. Constant operands are folded, and binding stops at
+    /// one that decides the outcome.
     fn join(parts: impl Iterator<Item = Result<Self>>, neutral: bool) -> Result<Self> {
         let mut kept = SmallVec::<[Self; 1]>::new();
         for part in parts {
@@ -216,8 +224,10 @@ impl<'a> Predicate<'a> {
         Ok(if neutral { Self::All(kept.into_vec()) } else { Self::Any(kept.into_vec()) })
     }
 
-    /// Lower ones run first: the narrowest share of a column's keys, and last, in the order in which they were written,
-    /// those that can fail. So a predicate never sees a row that one before it was meant to keep away.
+    /// The sort key for the operands of an `AND` or `OR`, of which the lowest runs first.
+    ///
+    /// Those that match the smallest share of a column's keys come first. Those that can fail come last, in the order
+    /// in which they were written. So a predicate never sees a row that an earlier one was meant to keep from it.
     fn turn(&self) -> f64 {
         let share = |column: &Column, keys: f64| keys / (column.max().abs_diff(column.min()) as f64 + 1.0);
         match self {
@@ -253,8 +263,8 @@ impl<'a> Predicate<'a> {
         }
     }
 
-    /// Of up to 32 stretches, each a bit of `among`, leaves out some in which it holds for no row. It is given the least
-    /// and greatest key that a column has in each.
+    /// Prunes up to 32 zones or blocks, each of which is a bit of `among`. Returns those in which the predicate may
+    /// hold for some row. `bounds` gives the least and greatest key that a column has in each.
     #[inline]
     pub fn may_hold(&self, among: u32, bounds: &impl Fn(&Column, usize) -> (i64, i64)) -> u32 {
         match self {
@@ -278,18 +288,20 @@ impl<'a> Predicate<'a> {
         }
     }
 
-    /// Takes out the rows for which it does not hold. It goes a column at a time, so that each is read as a stream.
+    /// Removes from `picked` the rows for which the predicate does not hold. It works a column at a time, so that each
+    /// column is read sequentially.
     pub fn narrow(&mut self, picked: &mut [Picked]) -> Result<()> {
         self.narrow_in(None, picked)
     }
 
-    /// Those of a batch's `positions` at which it holds.
+    /// Returns those of a batch's `positions` at which the predicate holds.
     pub fn passing(&mut self, batch: &Batch, positions: Mask) -> Result<Mask> {
         let mut picked = [Picked { block: 0, rows: positions }];
         self.narrow_in(Some(batch), &mut picked).map(|()| picked[0].rows)
     }
 
-    /// With a batch, the one mask that is picked names its positions, and not a block's rows.
+    /// If there is a `batch`, then `picked` has a single mask, which names the batch's positions and not a block's
+    /// rows.
     fn narrow_in(&mut self, batch: Option<&Batch>, picked: &mut [Picked]) -> Result<()> {
         match (self, batch) {
             (Self::Always(true), _) => {}
@@ -356,7 +368,7 @@ impl<'a> Predicate<'a> {
         Ok(())
     }
 
-    /// Takes out the rows for which it holds.
+    /// Removes from `picked` the rows for which the predicate holds.
     fn reject(&mut self, batch: Option<&Batch>, picked: &mut [Picked]) -> Result<()> {
         let mut passed = SmallVec::<[_; 1]>::from_slice(picked);
         self.narrow_in(batch, &mut passed).map(|()| subtract(picked, &passed))
@@ -369,8 +381,8 @@ fn keep_binding() -> Result<()> {
     Ok(work_budget::spend(STEPS_PER_CONDITION).map_err(QueryError::from)?)
 }
 
-/// Whether looking up all `values` in a column's dictionary takes less than a step may. It is done while binding, which
-/// keeps its thread until it is over. Otherwise each row's value is looked up among them.
+/// Whether searching a column's dictionary for all `values` takes less time than a step may. The search happens while
+/// binding, which cannot yield its thread. If it would take longer, each row's value is looked up in the list instead.
 fn are_quickly_found(column: &Column, values: &[Value]) -> bool {
     const MOST_NANOS: usize = 20_000_000;
     values.len().saturating_mul(column.dictionary().search_nanos()) <= MOST_NANOS
@@ -391,7 +403,8 @@ fn subtract(picked: &mut [Picked], other: &[Picked]) {
     picked.iter_mut().zip(other).for_each(|(mine, theirs)| mine.rows = mine.rows.without(&theirs.rows));
 }
 
-/// Visits the blocks that still have rows, while loading those ahead whose bounds say that it `reads` them.
+/// Visits the blocks that still have rows. Meanwhile it prefetches the next blocks, if `reads` says from their bounds
+/// that they will be read.
 #[inline(always)]
 fn stream(
     column: &Column,
@@ -443,7 +456,7 @@ fn keep_keys(column: &Column, block: usize, rows: &mut Mask, mut passes: impl Fn
     keep(rows, |_, row| passes(keys[row]));
 }
 
-/// Likewise, of a batch's positions.
+/// Like [`keep_keys`], for the positions of a batch.
 fn keep_in(batch: &Batch, column: &Column, positions: &mut Mask, mut passes: impl FnMut(i64) -> bool) {
     let keys = batch.cached_keys(column);
     *positions &= &batch.valid(column);
@@ -561,7 +574,7 @@ impl Check<'_> {
         Some(passed)
     }
 
-    /// The positions of at least those words that are in a list, if that is the check.
+    /// For an `IN`, returns the positions of the words that may be in its list. There may be false positives.
     fn sift(&mut self, words: &[i64]) -> Option<Mask> {
         let Self::In(values, sieve) = self else { return None };
         let place = |word: i64| (word as u16 as usize / 64, word as u16 % 64);

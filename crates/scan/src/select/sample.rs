@@ -20,8 +20,8 @@ use std::{
     ops::Bound,
 };
 
-/// Speeds up the `exact` predicate of a filter, if that is a weighted sample's, by a predicate on packed keys before it. A kept row
-/// has either a weight above half the level, or a draw that makes up the rest, and both are rare.
+/// Speeds up the `exact` predicate of a weighted sample's filter, by putting a predicate on packed keys before it. A
+/// row that is kept has either a weight above half the level, or a draw that makes up the rest, and both are rare.
 pub(super) fn with_shortcut<'a>(exact: Predicate<'a>, filter: &Filter, columns: Columns<'a>) -> Result<Predicate<'a>> {
     let (Some(Sampling { method: Method::Rows { weights }, level }), Some(section)) =
         (Sampling::of_condition(filter), columns.section())
@@ -29,7 +29,8 @@ pub(super) fn with_shortcut<'a>(exact: Predicate<'a>, filter: &Filter, columns: 
         return Ok(exact);
     };
     let usual_weight = (level / 2).min(level - FIRST_LEVEL);
-    // At the first level any weight keeps a row. Only longs that no double can hold are weighed otherwise than they compare.
+    // At the first level, any weight keeps a row, so the shortcut is exact. The exception is longs too large for a
+    // double to hold exactly, since rounding may change their weight.
     let is_exact = usual_weight == 0 && weights.iter().all(|it| it.scale_log2 < f64::MANTISSA_DIGITS as i16);
     let mut predicates = vec![Predicate::between(draw_column(section)?, i64::from(level - usual_weight)..=i64::MAX)];
     for Weight { column, scale_log2 } in weights {

@@ -1,4 +1,5 @@
-//! Small numbers that stand for the values of a column in one section, so that a table can hold something for each.
+//! Slots: small, dense numbers that stand for the values of a column in one section, so that an array can serve as a
+//! map from those values.
 
 use super::{
     batch::{Batch, values_of_keys},
@@ -17,23 +18,23 @@ use baton_types::{
 
 /// Marks an entry that an earlier row of the batch is about to fill.
 const PENDING: u32 = UNKNOWN - 1;
-/// Numbers and times get a table only if it is at most this long. Strings always may.
+/// Numbers and times get slots only if they need at most this many. Strings always get them.
 const MAX_SLOTS: u64 = 1 << 20;
 /// Clearing this many slots costs less than hashing one value.
 pub(crate) const SLOTS_PER_ROW: usize = 64;
 
 /// A way to give each row a small number, its slot, that decides its value.
 pub(crate) enum Slots<'a> {
-    /// The key less the least.
+    /// The slot is the key less the column's least key.
     Keys(&'a Column),
-    /// Likewise, of numbers with nulls. Null has the slot after the last.
+    /// Like [`Self::Keys`], for numbers with nulls. Null has the slot after the last.
     NullableKeys(&'a Column),
-    /// Stretches of time, each within one bucket.
+    /// Each slot is a period of `unit` milliseconds, counted from `origin`, that lies within one time bucket.
     Times { time: &'a Column, grain: &'a Grain, origin: Millis, unit: Millis },
 }
 
 impl<'a> Slots<'a> {
-    /// With their number.
+    /// Returns the slots of an expression and how many there are, if it can have any.
     pub fn of(term: &Term<'a>) -> Option<(Self, usize)> {
         let (slots, last) = match *term {
             Term::Column(column) if column.kind().is_coded() => {
@@ -133,7 +134,8 @@ pub(crate) struct NewSlots<'a> {
     pub positions: &'a [u16],
 }
 
-/// Replaces `entries` with the table's for each of a batch's `slots`. `find` gives those that are [`UNKNOWN`].
+/// Replaces `entries` with the table's entry for each of a batch's `slots`. `find` computes the entries that are still
+/// [`UNKNOWN`], and they are added to the table.
 pub(crate) fn look_up_or_find(
     table: &mut [u32],
     slots: &[u32],

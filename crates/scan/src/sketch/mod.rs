@@ -13,6 +13,7 @@ pub(crate) use quantiles::{Quantiles, bucket};
 
 use crate::codec::{Malformed, Reader, Writer};
 
+/// An aggregate's state for one group, which can be merged and encoded.
 pub(crate) trait Sketch: Clone + Default {
     fn merge(&mut self, other: &Self);
 
@@ -48,7 +49,7 @@ impl<S: Sketch> Sketches<S> {
         self.bytes = self.bytes + sketch.heap_bytes() - before;
     }
 
-    /// As [`Self::change`], but first tries a `quick` way. That must take no memory, and returns whether it sufficed.
+    /// Like [`Self::change`], but first tries `quick`, which must not allocate and returns whether it was enough.
     #[inline(always)]
     pub fn change_quickly(&mut self, group: u32, quick: impl FnOnce(&mut S) -> bool, slow: impl FnOnce(&mut S)) {
         if !quick(&mut self.each[group as usize]) {
@@ -56,7 +57,7 @@ impl<S: Sketch> Sketches<S> {
         }
     }
 
-    /// `groups` says where each of the other's goes.
+    /// Merges each sketch of `other` into the group that `groups` gives for it.
     pub fn merge(&mut self, other: &Self, groups: &[u32]) {
         groups.iter().zip(&other.each).for_each(|(&group, theirs)| self.change(group, |mine| mine.merge(theirs)));
     }

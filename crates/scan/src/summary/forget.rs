@@ -12,8 +12,10 @@ use baton_types::{
 };
 use std::ops::Bound;
 
-/// The scan, which names the section's own columns, with forgotten values read as null. `None` if nothing is forgotten.
-/// Of a `summary` of groups only keys can be blanked, and of rows any column.
+/// Rewrites a scan so that it reads forgotten values as null. The scan must already name the section's own columns.
+/// Returns `None` if nothing is forgotten.
+///
+/// In a `summary` of groups only keys can be blanked. In a section of rows, any column can.
 pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[HiddenRows]) -> Option<Scan> {
     if hidden.iter().all(|it| it.blank.is_empty()) {
         return None;
@@ -22,7 +24,8 @@ pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[Hi
     scan.map_children(&mut |it| blanker.expr(it), &mut |it| blanker.filter(it))
 }
 
-/// Its methods never give `None`. They return an option because `map_children` asks for one.
+/// Wraps each blanked column in a `CASE`. Its methods never return `None`, and have that type only because
+/// `map_children` asks for it.
 #[derive(Clone, Copy)]
 struct Blanker<'a> {
     summary: Option<&'a Summary>,
@@ -49,8 +52,9 @@ impl Blanker<'_> {
     }
 }
 
+/// The filter for the cells whose values a deletion has forgotten.
 fn matching_cells(HiddenRows { interval: Interval { from, to }, filter, .. }: &HiddenRows) -> Filter {
-    // The interval covers whole cells, so their minutes tell which.
+    // The interval covers whole cells, so the minute in which a cell starts tells whether it is inside.
     let time = Expr::TimeFloor(Level::Minute.grain());
     let within = Filter::Range(time, Bound::Included(Value::Long(*from)), Bound::Excluded(Value::Long(*to)));
     Filter::All(vec![within, filter.clone()])
@@ -81,7 +85,7 @@ pub fn forget_distinct_values<'a>(
     Ok(())
 }
 
-/// As a sketch of distinct values hashes it.
+/// Hashes a value in the same way as a sketch of distinct values does.
 fn hash(value: &Value) -> Option<u64> {
     Some(match value {
         Value::Null => return None,

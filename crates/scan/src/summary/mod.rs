@@ -27,13 +27,15 @@ use baton_types::{
 };
 use std::sync::Arc;
 
+/// The column with the number of raw rows that each row of a summary stands for.
 pub(crate) const ROWS: &str = "COUNT(*)";
 
 fn named(what: &str, column: &str) -> String {
     [what, "(", column, ")"].concat()
 }
 
-/// What a summary must keep for a function of `column`, beside the nulls.
+/// The column in which a summary keeps the state of a function of `column`, if the function needs more than the count
+/// of nulls.
 fn state_field(function: &Function, column: &Column) -> Option<Field> {
     let (state, kind) = match function {
         Function::Rows | Function::Count(_) | Function::CountDistinct(_) => return None,
@@ -46,17 +48,18 @@ fn state_field(function: &Function, column: &Column) -> Option<Field> {
     Some(Field { name: named(state, &column.name), kind })
 }
 
-/// The columns of nulls and of states that serve a function. `None` in raw rows, and for functions of keys.
+/// Finds the columns of a summary that serve a function: its count of nulls, and its state. Returns `None` for a
+/// section of raw rows, and for a function of one of the summary's keys.
 pub(crate) fn stored_in(section: &Section, function: &Function) -> Result<Option<(String, Option<Field>)>> {
     let can_be_stored = section.summary().is_some() && !matches!(function, Function::CountDistinct(_));
     let Some(column) = operand(function).and_then(Expr::as_column).filter(|_| can_be_stored) else { return Ok(None) };
     let nulls = named("NULLS", &column.name);
-    // Files leave out columns that are all null. So a key may be absent too, but then it needs no state.
+    // Segments leave out columns that are all null. So a key may be absent too, but then it needs no state.
     let is_key = column.name != TIME && section.column(&column.name)?.is_some();
     Ok((!is_key && section.column(&nulls)?.is_some()).then(|| (nulls, state_field(function, column))))
 }
 
-/// The column, real or not, that a summary's aggregate is stored as a function of.
+/// The column under whose name a summary stores an aggregate: the aggregate's own column, or else `VALUE(n)`.
 fn value_column(position: usize, aggregate: &Aggregate) -> Column {
     match aggregate.function.argument() {
         Some(Expr::Column(column)) if aggregate.filter.is_true() => column.clone(),
@@ -64,7 +67,7 @@ fn value_column(position: usize, aggregate: &Aggregate) -> Column {
     }
 }
 
-/// Whether its columns have the names that a scan of raw rows uses, so that scans need no rewriting.
+/// Whether the summary's columns have the names that a scan of raw rows uses, so that scans need no rewriting.
 fn is_plain(summary: &Summary) -> bool {
     let is_of_column = |it: &Aggregate| it.filter.is_true() && matches!(it.function.argument(), Some(Expr::Column(_)));
     summary.filter.is_true()
@@ -102,7 +105,7 @@ pub(crate) fn prepare(scan: &Scan, inputs: &mut [Input]) {
     if !path_column::may_serve(scan) {
         return;
     }
-    // This comes second, since a path column still has the values that a forgotten column had.
+    // Path columns are substituted second, since a path column still has the values that a forgotten column had.
     for input in inputs {
         let (Ok(section), Ok(scan)) = (input.section(), input.scan(scan)) else { continue };
         input.rewritten = Some(Arc::new(path_column::rewrite(scan, &|name| section.has_column(name))));
@@ -123,7 +126,7 @@ fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
             known.len() - 1
         });
         let rewritten = known[position].1.clone();
-        // A scan that the summary does not answer stays without a rewriting, which is how that is noticed.
+        // If the summary does not answer the scan, `rewritten` stays `None`, and `Input::scan` then returns an error.
         let answered = rewritten.as_deref().or(is_plain(summary).then_some(scan));
         input.rewritten =
             answered.and_then(|it| forget::blank_columns(it, Some(summary), &input.hidden)).map(Arc::new).or(rewritten);
@@ -131,7 +134,7 @@ fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
 }
 
 impl Input {
-    /// What to bind to its section in the place of `scan`, once it has been through [`prepare`].
+    /// The scan to bind to this input's section in place of `scan`. The input must have been through [`prepare`].
     pub(crate) fn scan<'a>(&'a self, scan: &'a Scan) -> Result<&'a Scan> {
         match &self.rewritten {
             Some(rewritten) => Ok(rewritten),
@@ -144,15 +147,16 @@ impl Input {
     }
 }
 
-/// What to run to build one level of a summary of groups, over raw rows or over sections that answer it.
+/// The scan that builds one level of a summary of groups. It may run over raw rows, or over summaries that answer it.
 pub fn scan(summary: &Summary, level: Level) -> Scan {
     let keys = summary.keys().iter().cloned().chain([Expr::TimeFloor(level.grain())]).collect();
     let output = Output::Groups { keys, aggregates: summary.aggregates().to_vec() };
     Scan { filter: summary.filter.clone(), output, top: None, sieve: None }
 }
 
-/// Adds to `file` the section that holds a partial of [`scan`], sorted by the first key, time, and the other keys.
-/// Returns false, and adds none, if it has no rows or too many, or if a sum does not fit 64 bits.
+/// Writes a partial of [`scan`] to `file` as one section, sorted by the first key, then time, then the other keys.
+///
+/// Returns false, and adds no section, if the partial has no rows or too many, or if a sum does not fit 64 bits.
 pub fn section(file: &mut SummaryWriter, summary: &Summary, level: Level, partial: Partial) -> Result<bool> {
     if partial.is_empty() || partial.len() > MAX_SECTION_ROWS {
         return Ok(false);

@@ -10,7 +10,7 @@ use baton_types::{
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 
-/// `None` if the summary, which must be one of groups, does not answer the scan.
+/// Rewrites the scan for a summary of groups. Returns `None` if the summary does not answer the scan.
 pub(super) fn rewrite(summary: &Summary, scan: &Scan) -> Option<Scan> {
     let Output::Groups { keys, aggregates } = &scan.output else { return None };
     if !scan.filter.implies(&summary.filter) {
@@ -53,7 +53,7 @@ impl Rewriter<'_> {
         always().or_else(as_key).or_else(of_keys)
     }
 
-    /// Keeps the order, since an earlier condition may guard a later one's division.
+    /// Rewrites an `AND`. It keeps the conditions in order, since an earlier one may guard a later one's division.
     fn conjunction(self, parts: Vec<&Filter>) -> Option<Filter> {
         let as_part_of_key = |part: &Filter| {
             let mut keys = self.condition_keys();
@@ -64,7 +64,8 @@ impl Rewriter<'_> {
         rewritten.collect::<Option<_>>().map(Filter::All)
     }
 
-    /// The conditions that a key records, each with the test of that key which holds for the same rows.
+    /// Finds the keys of the form `CASE WHEN condition THEN constant ...`. Returns each condition with a filter on that
+    /// key which holds for exactly the same rows.
     fn condition_keys(&self) -> impl Iterator<Item = (&Filter, Filter)> {
         self.0.keys().iter().enumerate().filter_map(|(position, key)| {
             let Expr::Case(branches, otherwise) = key else { return None };

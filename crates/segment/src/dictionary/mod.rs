@@ -20,7 +20,7 @@ use plain::Plain;
 use std::ops::{Range, RangeInclusive};
 use symbols::Symbols;
 
-/// The number of values, the length of the longest, and the encoding's tag.
+/// The size of the header, which has the number of values, the length of the longest, and the encoding's tag.
 const HEADER_BYTES: usize = 9;
 /// A smaller dictionary stays plain: a symbol table alone takes 2 KiB, and training it takes a millisecond.
 const LEAST_COMPRESSED_BYTES: usize = 16 << 10;
@@ -28,15 +28,16 @@ const LEAST_COMPRESSED_BYTES: usize = 16 << 10;
 const ROWS_PER_NEGLIGIBLE_BYTE: usize = 16;
 /// Values of this mean length may be stored in pages. Reading a shorter one from a page costs too much for its size.
 const LEAST_PAGED_VALUE_BYTES: usize = 256;
-/// Nor are pages worth their time unless symbols would take this much for each row.
+/// Pages are also not worth their decoding time unless symbols would take at least this many bytes for each row.
 const LEAST_PAGED_ROW_BYTES: usize = 8;
 /// How many values are located, and their loads started, before the first of them is decoded.
 const LOOKAHEAD: usize = 32;
-/// A walk decodes about this much at a time, which stays in the processor's cache.
+/// Iteration decodes about this many bytes at a time, which stay in the processor's cache.
 const CHUNK_BYTES: usize = 256 << 10;
 const MOST_CHUNK_VALUES: usize = 1_024;
 
-/// Codes run from 1 to [`Self::len`]. The code 0 stands for null, and reads as empty.
+/// The sorted distinct values of a column of strings or bytes. Codes run from 1 to [`Self::len`]. The code 0 stands for
+/// null, and reads as empty.
 #[derive(Default)]
 pub struct Dictionary {
     len: u32,
@@ -58,7 +59,7 @@ enum Encoding {
 }
 
 impl Dictionary {
-    /// `bytes` is the extent, and [`SLACK`] more.
+    /// Opens a dictionary. `bytes` has its extent, followed by [`SLACK`] more bytes.
     pub(crate) fn open(bytes: Bytes, expanded_bytes: u64) -> Result<Self> {
         check!(bytes.len() >= HEADER_BYTES + SLACK, "its dictionary is cut off");
         let (len, longest) = (half_word(&bytes, 0), half_word(&bytes, 4));
@@ -114,7 +115,7 @@ impl Dictionary {
         self.len == 0
     }
 
-    /// All but that of null.
+    /// All codes except that of null.
     pub fn codes(&self) -> Range<u32> {
         1..self.len + 1
     }
@@ -134,8 +135,8 @@ impl Dictionary {
     pub fn search_nanos(&self) -> usize {
         const PROBE_NANOS: usize = 4;
         const BYTES_PER_NANO: usize = 4;
-        let (probes, usual_bytes) =
-            (self.len().max(1).ilog2() as usize + 2, self.expanded_bytes as usize / self.len().max(1));
+        let probes = self.len().max(1).ilog2() as usize + 2;
+        let usual_bytes = self.expanded_bytes as usize / self.len().max(1);
         probes * (PROBE_NANOS + self.decoding_nanos() + usual_bytes / BYTES_PER_NANO)
     }
 
@@ -189,8 +190,9 @@ impl Dictionary {
         value
     }
 
-    /// Lends a plain value, and decodes any other into `buffer`. That is charged to the thread's [`work_budget`]. A search
-    /// goes on to its end whatever the budget says, so whoever makes many of them asks it in between.
+    /// Returns one value. A plain value is borrowed, and any other is decoded into `buffer` and charged to the thread's
+    /// [`work_budget`]. A search runs to its end whatever the budget says, so a caller that makes many searches must
+    /// check the budget between them.
     #[inline]
     fn read<'a>(&'a self, code: u32, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         if let Encoding::Plain(plain) = &self.encoding {
@@ -202,6 +204,7 @@ impl Dictionary {
         buffer
     }
 
+    /// The code of `value`, if the dictionary has it.
     pub fn code(&self, value: &[u8]) -> Option<u32> {
         let code = self.partition_point(|it| it < value);
         (code <= self.len && self.read(code, &mut Vec::new()) == value).then_some(code)

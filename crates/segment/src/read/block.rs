@@ -11,8 +11,10 @@ use std::ops::RangeInclusive;
 /// From so many rows on, it is faster to unpack a block that has a mask than to find each row in it.
 const MANY_ROWS: usize = BLOCK / 8;
 
-/// Nulls: in a coded column they have the key 0 like any other code. In other columns they have no key, match nothing,
-/// and unpack as [`Self::min`]; see [`Self::valid`]. Masks never hold rows beyond [`Self::rows`].
+/// A view of one block of a column.
+///
+/// In a coded column, nulls have the key 0, which behaves like any other code. In other columns nulls have no key,
+/// match nothing, and unpack as [`Self::min`]: see [`Self::valid`]. Masks never hold rows beyond [`Self::rows`].
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
     min: i64,
@@ -136,7 +138,8 @@ impl<'a> Block<'a> {
         self.gather_onto(self.min, rows, to);
     }
 
-    /// Of `rows`, which ascend, writes the positions and keys of at least those whose key is not 0, and counts them.
+    /// Writes the positions and keys of all those `rows` whose key is not 0, and perhaps of some others. Returns how
+    /// many it wrote. The rows must ascend.
     #[inline(always)]
     pub fn gather_nonzero(&self, rows: &[u16], positions: &mut [u16; BLOCK], keys: &mut [i64; BLOCK]) -> usize {
         match self.stored {
@@ -210,7 +213,7 @@ impl<'a> Block<'a> {
         to.iter_mut().zip(rows).for_each(|(to, &row)| *to = all[usize::from(row) % BLOCK]);
     }
 
-    /// Needs fewer than [`MANY_ROWS`].
+    /// Gathers from a run-length encoded block. There must be fewer than [`MANY_ROWS`] rows.
     #[inline(always)]
     fn gather_from_runs<T: Lane>(&self, starts: &[u8; MASK_BYTES], base: T, rows: &[u16], to: &mut [T]) {
         let (starts, mut runs) = (Mask::read(starts), [0; MANY_ROWS]);

@@ -10,10 +10,11 @@ use baton_types::{
 use std::collections::BTreeMap;
 
 impl Segment {
-    /// For a file of raw rows that has passed [`Self::verify`]. A column of the wrong kind is left for the caller to refuse.
+    /// Checks the values of a segment of raw rows, which must have passed [`Self::verify`]. A column of the wrong kind
+    /// is left for the caller to refuse.
     ///
-    /// Replies have arrays and JSON as they are stored, and scans read path columns in their place, so neither may be
-    /// taken on trust.
+    /// Replies contain arrays and JSON exactly as they are stored, and scans read path columns in place of the JSON. So
+    /// neither may be taken on trust.
     pub fn verify_declared_types(&self, spec: &TableSpec) -> Result<()> {
         let Some(section) = self.sections().first() else { return Ok(()) };
         for baton_types::Column { name, kind } in spec.columns.iter() {

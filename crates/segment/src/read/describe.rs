@@ -1,4 +1,5 @@
-//! What the catalog is told about a file. It is computed from the rows, so a file cannot lie about them.
+//! Computes a segment's [`SegmentMeta`], which is what the catalog knows of it. The description of raw rows is computed
+//! from the rows themselves, so an uploaded segment cannot lie about them.
 
 use super::{Column, Section, Segment};
 use crate::{
@@ -10,12 +11,13 @@ use baton_types::{
     TIME, TableSpec, Value, sample::ValueRanges, time::SECOND,
 };
 
-/// Longer strings would bloat the catalog.
+/// A key range with a longer string is left out, since it would bloat the catalog.
 const MAX_KEY_BYTES: usize = 64;
-/// A column's entry in the footer, its name and its [`Column`], rounded up.
+/// The memory of a column's entry in the footer, its name and its [`Column`], rounded up.
 const COLUMN_METADATA_BYTES: u64 = 640;
 
 impl Segment {
+    /// Describes the segment for the catalog, as the file `id`.
     pub fn describe(&self, id: FileId) -> Result<SegmentMeta> {
         let (spans, content) = match &self.0.holds {
             Holds::Rows(layout) => {
@@ -36,7 +38,8 @@ impl Segment {
         Ok(SegmentMeta { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content, ranges: None })
     }
 
-    /// As [`Self::describe`], for raw rows that are new to their table.
+    /// Like [`Self::describe`], but also records the range of each numeric column. This is for raw rows that are new to
+    /// their table.
     pub fn describe_new(&self, id: FileId) -> Result<SegmentMeta> {
         let mut ranges = ValueRanges::default();
         for section in self.sections() {
@@ -59,7 +62,8 @@ impl Segment {
         columns.fold(self.bytes().len() as u64 + self.metadata_bytes(), |sum, it| sum.saturating_add(it.expanded_bytes))
     }
 
-    /// What describing its open columns takes. In a small file with thousands of columns, that is most of it.
+    /// The memory for the descriptions of its columns, once all are open. In a small segment with thousands of columns,
+    /// that is most of its memory.
     pub fn metadata_bytes(&self) -> u64 {
         self.sections().iter().map(|section| section.entry.metadata_bytes()).sum()
     }
@@ -116,7 +120,7 @@ fn key_range(section: &Section, name: &str) -> Result<Option<Box<KeyRange>>> {
     Ok((fits(&min) && fits(&max)).then(|| Box::new(KeyRange { column: name.to_owned(), min, max })))
 }
 
-/// The seconds that hold rows, but for gaps that are a tiny share of a block's range.
+/// The whole seconds that have rows. Gaps that are a tiny share of a block's time range count as having rows.
 fn spans(times: &Column) -> Intervals {
     const CELLS: usize = 64;
     let (mut spans, mut keys) = (Vec::<Interval>::new(), [0; BLOCK]);

@@ -1,4 +1,4 @@
-//! Reads a part of a file that is far away: some pages of some columns of one section.
+//! Reads an excerpt of a segment that is in deep storage: some pages of some columns of one section.
 //!
 //! Each step names the [`Extent`]s that the next one needs, and the caller fetches them:
 //!
@@ -22,7 +22,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 /// Extents with their bytes, which have passed [`Extent::verify`].
 pub type Fetched = BTreeMap<Extent, Bytes>;
 
-/// Stands for a column that was not fetched. No bytes have this checksum, so it can never be read as all null.
+/// Stands for a column that was not fetched. No bytes have this checksum, so reading the column fails, whereas an
+/// absent column would read as all null.
 const NOT_FETCHED: Extent = Extent { at: 0, bytes: 0, checksum: 0 };
 
 /// A file's footer, which says where everything else is.
@@ -34,7 +35,7 @@ impl Contents {
         Ok((super::footer_bytes(end_of_file)? + SLACK + format::TRAILER_BYTES) as u64)
     }
 
-    /// Reads it from the last bytes of the file that `file` names.
+    /// Reads the footer from the last bytes of the file that `file` names.
     pub fn read(end_of_file: &[u8], file: &FileRef) -> Result<Self> {
         let (footer, checksum) = read_footer(end_of_file, file.bytes)?;
         check!(checksum == file.checksum, "{} holds another file", file.id);
@@ -44,7 +45,7 @@ impl Contents {
         Ok(Self(footer))
     }
 
-    /// What it takes in memory.
+    /// The memory that the footer takes.
     pub fn metadata_bytes(&self) -> u64 {
         self.0.sections.iter().map(SectionEntry::metadata_bytes).sum()
     }
@@ -78,7 +79,7 @@ impl Excerpt {
         self.columns.iter().map(|&position| &self.entry().columns[position])
     }
 
-    /// Of the whole section.
+    /// The number of blocks in the whole section.
     pub fn blocks(&self) -> usize {
         (self.entry().rows as usize).div_ceil(BLOCK)
     }
@@ -91,7 +92,7 @@ impl Excerpt {
         self.pages.is_empty()
     }
 
-    /// Whether the section has it, be it among those to be read or not.
+    /// Whether the section has the column, whether or not it is among those to be read.
     pub fn has_column(&self, name: &str) -> bool {
         self.entry().columns.binary_search_by(|it| it.name.as_str().cmp(name)).is_ok()
     }
@@ -107,7 +108,8 @@ impl Excerpt {
         self.pages.retain(|&page| format::blocks_of_page(page, blocks).any(&is_wanted));
     }
 
-    /// The directories of its columns, with the checksums of their pages. A column that has no pages comes whole.
+    /// The extents with the directories of the chosen columns and the checksums of their pages. For a column without
+    /// pages, the extent is all its blocks.
     pub fn heads(&self) -> impl Iterator<Item = Extent> {
         self.columns().filter(|column| column.constant.is_none()).map(|column| column.head(self.blocks()))
     }
@@ -116,7 +118,8 @@ impl Excerpt {
         self.columns().find(|column| column.name == name)?.dictionary
     }
 
-    /// Needs the column's head and dictionary. `None` if the column is not among those to be read.
+    /// What is needed to prune a column's blocks. The column's head and dictionary must have been fetched. Returns
+    /// `None` if the column is not among those to be read.
     pub fn outline<'a>(&'a self, name: &str, fetched: &'a Fetched) -> Result<Option<Outline<'a>>> {
         let Some(entry) = self.columns().find(|column| column.name == name) else { return Ok(None) };
         let dictionary = entry.dictionary.map(|extent| bytes_of(extent, fetched)).transpose()?;
@@ -138,7 +141,7 @@ impl Excerpt {
         Directory::new(entry, bytes_of(entry.head(self.blocks()), fetched)?, self.blocks()).map(Some)
     }
 
-    /// All that [`Self::assemble`] needs. This needs the [`Self::heads`].
+    /// All the extents that [`Self::assemble`] needs. The [`Self::heads`] must have been fetched.
     pub fn extents(&self, fetched: &Fetched) -> Result<Vec<Extent>> {
         let mut extents: Vec<_> = self.heads().collect();
         for entry in self.columns() {
@@ -152,7 +155,8 @@ impl Excerpt {
         Ok(extents)
     }
 
-    /// A file with one section, which has the rows of the pages. Asking it for a column that was left out is an error.
+    /// Builds a segment with one section, which has the rows of the chosen pages. Asking it for a column that was left
+    /// out is an error.
     pub fn assemble(&self, fetched: &Fetched) -> Result<Segment> {
         let section = self.entry();
         let rows_of = |page: &usize| (section.rows as usize - page * BLOCK * PAGE_BLOCKS).min(BLOCK * PAGE_BLOCKS);
@@ -161,7 +165,8 @@ impl Excerpt {
         let (mut file, mut columns) = (File::with_capacity(bytes), Vec::new());
         for (position, entry) in section.columns.iter().enumerate() {
             if self.columns.binary_search(&position).is_ok() {
-                // A path column that was just left out would send a scan to the JSON values, which were not fetched.
+                // If an all-null path column were simply left out, a scan would fall back to the JSON values, which
+                // were not fetched. So a marker takes its place.
                 let marker = || path_column::parse(&entry.name).map(|(of, path)| path_column::null_marker(of, path));
                 columns.extend(self.copy_column(entry, fetched, &mut file)?.or_else(|| marker().map(paths::marker)));
             } else {
@@ -174,7 +179,8 @@ impl Excerpt {
         file.finish(self.contents.0.holds.clone())
     }
 
-    /// `None` if the column is all null in these pages, since files leave such columns out.
+    /// Appends a column's chosen pages to `file`. Returns `None` if they are all null, since segments leave such
+    /// columns out.
     fn copy_column(&self, entry: &ColumnEntry, fetched: &Fetched, file: &mut File) -> Result<Option<ColumnEntry>> {
         let (mut entries, mut pages) = (Vec::new(), Vec::new());
         if let Some(directory) = self.directory(entry, fetched)? {
@@ -228,7 +234,8 @@ impl ColumnEntry {
         }
     }
 
-    /// Checks the checksums that only an excerpt reads. `bytes` start with its blocks' extent.
+    /// Verifies the checksums of the head and the pages, which otherwise only an excerpt reads. `bytes` must start with
+    /// the extent of the column's blocks.
     pub(super) fn verify_pages(&self, bytes: &[u8], blocks: usize) -> Result<()> {
         if self.head_checksum.is_none() {
             return Ok(());
@@ -283,7 +290,7 @@ impl<'a> Directory<'a> {
         BlockEntry::read(&self.head.as_chunks().0[i])
     }
 
-    /// From the start of the column's blocks' extent.
+    /// The bytes of a page, counted from the start of the extent of the column's blocks.
     fn place_of_page(&self, page: usize) -> Result<Range<usize>> {
         let (blocks, column_end) = (format::blocks_of_page(page, self.blocks), self.entry.blocks.bytes as usize);
         let start = self.block(blocks.start).at as usize;
@@ -292,7 +299,7 @@ impl<'a> Directory<'a> {
         Ok(start..end)
     }
 
-    /// Only for a column that has pages.
+    /// A page's extent in the file. The column must have pages.
     fn page(&self, page: usize) -> Result<Extent> {
         let place = self.place_of_page(page)?;
         let checksum = format::word(self.head, format::page_checksum_at(page, self.blocks));

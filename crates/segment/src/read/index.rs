@@ -1,4 +1,4 @@
-//! For each key of a column, the rows that have it.
+//! Reads a column's inverted index, which lists the rows that have each key.
 
 use super::Column;
 use crate::{
@@ -13,7 +13,9 @@ const HEADER_BYTES: usize = 15;
 /// The bits that one unaligned load is sure to give.
 const WINDOW: usize = 56;
 
-/// Invariant: every list lies within the bytes. That the lists match the column is checked by `Segment::verify` alone.
+/// The inverted index of one column.
+///
+/// Invariant: every list lies within the bytes. Only `Segment::verify` checks that the lists match the column.
 pub struct Index {
     bytes: Bytes,
     section_rows: usize,
@@ -108,7 +110,8 @@ impl Index {
     }
 }
 
-/// One key's rows. It remembers how far it has been read, so that reading on costs nothing for the rows before.
+/// A cursor over the rows that have one key. It remembers how far it has read, so that reading on does not decode the
+/// earlier rows again.
 pub struct Listing<'a> {
     lists: &'a [u8],
     /// The bit at which its list starts.
@@ -118,7 +121,8 @@ pub struct Listing<'a> {
     resume: Place,
 }
 
-/// A bit of a list's unary part, and the ones before it. Each is a row, whose high bits are the zeros before its one.
+/// A position in the unary part of an Elias-Fano list, with the number of ones before it. Each one stands for a row,
+/// and the number of zeros before it gives the row's high bits.
 #[derive(Clone, Copy, Default)]
 struct Place {
     bit: usize,
@@ -137,7 +141,7 @@ impl Listing<'_> {
         self.list.count
     }
 
-    /// Appends, in order, those that are among `rows`.
+    /// Appends to `to`, in order, the listed rows that are within `rows`.
     pub fn rows(&mut self, rows: Range<usize>, to: &mut Vec<u32>) {
         let (wanted, before) = (rows.start..rows.end.min(self.section_rows), to.len());
         let ascends = vectorized(
@@ -147,7 +151,7 @@ impl Listing<'_> {
                 to[before..].windows(2).fold(true, |ascends, pair| ascends & (pair[0] < pair[1]))
             },
         );
-        // Only a hostile file's rows do not, and even those must not be given out of order.
+        // Rows fail to ascend only in a hostile file, and even then they must not be returned out of order.
         let found = if ascends { &to[before..] } else { &[] };
         let [from, end] = [wanted.start, wanted.end].map(|edge| found.partition_point(|&row| (row as usize) < edge));
         to.truncate(before + end);

@@ -3,7 +3,7 @@
 use super::{Cells, Rows};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Odd, and with its bits well mixed: the golden ratio's.
+/// The 64-bit golden ratio, which is odd and has well-mixed bits.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 impl Rows {

@@ -5,7 +5,8 @@ use crate::{BLOCK, Block, Column, Error, Kind, Result, double};
 use baton_types::{Interval, TIME};
 use std::borrow::Cow;
 
-/// A value for each row: those of other files first, then the others.
+/// One column's value in every row. The rows from other segments come first, and then those that were pushed as events
+/// or batches.
 pub(crate) struct Loaded<'a> {
     pub keys: Keys,
     words: Cow<'a, Words>,
@@ -14,9 +15,9 @@ pub(crate) struct Loaded<'a> {
 }
 
 pub(crate) enum Keys {
-    /// `valid` is absent if all are. Doubles are unscaled.
+    /// `valid` is `None` if no row is null. Doubles are held as unscaled keys.
     Numbers { keys: Vec<i64>, valid: Option<Vec<bool>> },
-    /// They order as their values do. Some codes may be unused.
+    /// Codes, which order as their values do. Some codes may be unused.
     Codes(Vec<u32>),
 }
 
@@ -43,7 +44,7 @@ impl<'a> Loaded<'a> {
                 keys.len() == others.len()
                     && (0..keys.len()).all(|row| at(keys, valid, row) == at(others, others_valid, row))
             }
-            // This takes it that neither has words that no row uses.
+            // This assumes that neither dictionary has a word that no row uses.
             (Keys::Codes(codes), Keys::Codes(others)) => {
                 let has_same_word = |code| self.word(code) == other.word(code);
                 codes == others
@@ -153,7 +154,8 @@ impl Rows {
         Ok(Loaded::of_words(words, codes))
     }
 
-    /// A copy that is checked here and now, so that damage never gets a valid checksum in a new file.
+    /// Copies a column of another segment and checks the copy, so that damage never gets a valid checksum in a new
+    /// segment.
     fn source(&self, part: &Borrowed, field: usize) -> Result<Option<Column>> {
         let super::Field { name, kind } = &self.fields[field];
         match part.segment.sections()[part.section].copy_column(name)? {
@@ -170,7 +172,7 @@ impl Borrowed {
         self.selection.as_ref().map_or(self.segment.sections()[self.section].rows(), Vec::len)
     }
 
-    /// Visits each block that has selected rows, with those rows unless all are.
+    /// Visits each block that has selected rows. It passes those rows too, or `None` if the whole section is selected.
     fn for_each_block(&self, column: &Column, mut visit: impl FnMut(Block<'_>, Option<&[u32]>)) {
         match &self.selection {
             None => (0..column.blocks()).for_each(|i| visit(column.block(i), None)),

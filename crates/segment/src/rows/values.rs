@@ -15,8 +15,8 @@ pub enum RowValue {
     Text(Range<u32>),
 }
 
-/// Some hundreds of rows on their way into [`Rows`]. They are stored a column at a time, which keeps one dictionary in the
-/// processor's cache, and lets its look-ups wait for memory together.
+/// A few hundred rows on their way into [`Rows`]. They are appended a column at a time, which keeps one dictionary in
+/// the processor's cache, and lets the cache misses of its lookups overlap.
 pub struct RowBuffer {
     /// By field: its values that are not null, in the order of their rows.
     columns: Vec<Vec<Entry>>,

@@ -72,8 +72,8 @@ pub fn column(
     })
 }
 
-/// Appends the draws of so many rows to the file. It holds a block of them at a time, since a tiny file can have
-/// millions of rows.
+/// Appends a column of draws for `rows` rows to the file. It holds only one block of them at a time, since a tiny
+/// segment can have millions of rows.
 pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut File) -> ColumnEntry {
     let block = |first: usize| Vec::from_iter((first..rows.min(first + BLOCK)).map(|row| drawer.draw(row as u64)));
     let (writer, mut head_checksum) = (BlockWriter::new(Compression::Full, false), None);
@@ -116,7 +116,8 @@ fn renumber(codes: &mut [i64], distinct: usize) -> Vec<u32> {
     used
 }
 
-/// Returns the checksum of the head, if the column is long enough to have pages.
+/// Appends a column's directory and blocks. Returns the checksum of the head, if the column is long enough to have
+/// pages.
 fn write_blocks(
     mut writer: BlockWriter,
     keys_by_block: impl ExactSizeIterator<Item = impl AsRef<[i64]>>,

@@ -11,17 +11,19 @@ use std::{collections::BTreeMap, ops::Range};
 const BUCKET_ROWS: f64 = 1.5e6;
 const SAMPLES: usize = 1_024;
 
-/// How rows are shared among files. The default is one file.
+/// How rows are divided among segments. By default they all go into one, if they fit.
 #[derive(Clone, Debug)]
 pub struct Split {
     /// Files are cut to at most this many rows: at the edges of buckets if possible, else along the sort key.
     pub most_rows: usize,
     /// No file has rows on both sides of one of these times. They must ascend.
     pub edges: Vec<Millis>,
-    /// Late and future rows, far from the bulk, go together to a last file, whatever the edges.
+    /// If this is set, late and future rows that are far from the bulk go together into a last segment, whatever the
+    /// edges.
     pub strays_apart: bool,
-    /// Rows are sorted into time buckets before the sort key. Without, a value's rows are together, however long a
-    /// time the file spans, but a short window reads all of a file unless it picks a value.
+    /// Whether rows are sorted into time buckets before the sort key. If not, all rows with one value are together,
+    /// however long a time the segment spans. But a query of a short window must then read the whole segment, unless it
+    /// filters on that value.
     pub time_buckets: bool,
 }
 
@@ -32,7 +34,8 @@ impl Default for Split {
 }
 
 impl Split {
-    /// Numbers each row's bucket in the order of output, and lists each file's positions in that order.
+    /// Returns each row's time bucket, numbered in the order of output, and for each segment its range of positions in
+    /// the sorted rows.
     pub(super) fn plan(&self, times: &[Millis]) -> (Vec<u32>, Vec<Range<usize>>) {
         let middle = middle_half(times);
         let grain = grain_for(times.len() as f64 / 2.0 / middle.length() as f64);
@@ -94,14 +97,15 @@ impl Split {
     }
 }
 
-/// From the first quartile to the third, which a minority of strays cannot stretch.
+/// The times from the first quartile to the third. A minority of late or future rows cannot widen that.
 fn middle_half(times: &[Millis]) -> Interval {
     let mut sample: Vec<_> = times.iter().copied().step_by(times.len().div_ceil(SAMPLES)).collect();
     sample.sort_unstable();
     Interval::new(sample[sample.len() / 4], sample[sample.len() * 3 / 4] + 1)
 }
 
-/// How many rows are sorted together in a table of this density.
+/// How many rows fall in one time bucket, and so are sorted together, in a table with this many rows in each
+/// millisecond.
 pub fn bucket_rows(rows_per_milli: f64) -> f64 {
     rows_per_milli * grain_for(rows_per_milli).bucket(0).length() as f64
 }
