@@ -32,13 +32,13 @@ pub fn evaluate(
     let frame = Frame::of_arrays(columns.iter().map(|(kind, array)| (*kind, array)), rows);
     let hashes = Default::default();
     let mut aggregator = Aggregator::new(&scan, &hashes, StepBudget::of(0), limits.bytes);
-    let mut reading = aggregator.open_frame(&frame)?;
-    if reading.worst_nanos > limits.worst_nanos {
+    let mut bound_stage = aggregator.open_frame(&frame)?;
+    if bound_stage.worst_nanos > limits.worst_nanos {
         return Err(Exhausted.into());
     }
     work_budget::within(limits.steps, || {
-        while !reading.is_done() {
-            aggregator.fold_frame(&mut reading)?;
+        while !bound_stage.is_done() {
+            aggregator.fold_frame(&mut bound_stage)?;
             if aggregator.heap_bytes() > limits.bytes {
                 return Err(QueryError::from(Exhausted));
             }

@@ -135,17 +135,17 @@ pub fn run_stage(
     let frame = Frame::of_arrays(scan.kinds().into_iter().zip(result.columns()), result.num_rows());
     let hashes = Default::default();
     let mut aggregator = Aggregator::new(stage, &hashes, StepBudget::of(0), usize::MAX);
-    let mut reading = aggregator.open_frame(&frame)?;
+    let mut bound_stage = aggregator.open_frame(&frame)?;
     let mut reserved = 0;
-    let worst_nanos = if reading.may_overrun { usize::MAX } else { reading.worst_nanos };
+    let worst_nanos = if bound_stage.may_overrun { usize::MAX } else { bound_stage.worst_nanos };
     if worst_nanos > most_nanos {
         return Ok(None);
     }
-    while !reading.is_done() {
-        let bytes = reading.held_bytes + aggregator.heap_bytes();
+    while !bound_stage.is_done() {
+        let bytes = bound_stage.held_bytes + aggregator.heap_bytes();
         reserve(bytes.saturating_sub(reserved))?;
         reserved = reserved.max(bytes);
-        baton_types::work_budget::watched(&|| reserve(0).is_ok(), || aggregator.fold_frame(&mut reading))?;
+        baton_types::work_budget::watched(&|| reserve(0).is_ok(), || aggregator.fold_frame(&mut bound_stage))?;
     }
     let (partial, _): (Partial, _) = aggregator.end()?;
     partial.finish_within(stage, reserve).map(Some)

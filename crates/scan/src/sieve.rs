@@ -35,7 +35,7 @@ const RAREST_OPEN: usize = 16;
 /// A sieve also opens at most this many buckets for each winner.
 const OPEN_PER_WINNER: usize = 64;
 /// A sample consists of this many intervals of time, spread evenly over the rows.
-const STRETCHES: usize = 4;
+const SAMPLE_INTERVALS: usize = 4;
 
 /// The order of a top-N that can use a sieve. It must be descending, by a count or a sum.
 #[derive(Clone, Copy)]
@@ -154,10 +154,10 @@ fn choose(totals: &[f32], limit: usize, known: f32, least_margin: f32) -> Option
     }
     let [usual, first_closed, last] = ranks.map(|bits| f32::from_bits(bits as u32));
     // A winner's bucket also has about as much from other groups as the usual bucket has.
-    let bar = known.max(last - usual);
-    let cut = first_closed.max(bar / MARGIN);
+    let threshold = known.max(last - usual);
+    let cut = first_closed.max(threshold / MARGIN);
     let open = (0..).zip(totals).filter(|(_, total)| **total > cut).map(|(bucket, _)| bucket).collect();
-    (cut * least_margin < bar).then_some(Sieve { bits: totals.len().ilog2() as u8, open })
+    (cut * least_margin < threshold).then_some(Sieve { bits: totals.len().ilog2() as u8, open })
 }
 
 /// Scales up the ceilings of a sample, which had this `share` of the rows and no open bucket, into an estimate of the
@@ -187,19 +187,17 @@ pub(crate) fn sample(inputs: &[Input], share: f64) -> Vec<(usize, Input)> {
         Some((time.rows() as f64 * wanted.length() as f64 / all.length() as f64, wanted))
     };
     let measured: Vec<_> = inputs.iter().enumerate().filter_map(|it| Some((it, measure(it.1)?))).collect();
-    let period = measured.iter().map(|(_, (rows, _))| rows).sum::<f64>() / STRETCHES as f64;
+    let period = measured.iter().map(|(_, (rows, _))| rows).sum::<f64>() / SAMPLE_INTERVALS as f64;
     let (mut before, mut sample) = (0.0, Vec::new());
     for ((position, input), (rows, wanted)) in measured.into_iter().filter(|(_, (rows, _))| *rows > 0.0) {
         let hull = wanted.hull();
-        let time = |stretch: usize, side: f64| {
-            let row = period * (stretch as f64 + 0.5 + side * share / 2.0);
+        let time = |nth: usize, side: f64| {
+            let row = period * (nth as f64 + 0.5 + side * share / 2.0);
             hull.length() as f64 * ((row - before) / rows).clamp(0.0, 1.0)
         };
-        let stretches =
-            (0..STRETCHES).map(|stretch| (time(stretch, -1.0), time(stretch, 1.0))).filter(|it| it.0 < it.1);
-        let stretches =
-            stretches.map(|(from, to)| Interval::new(hull.from + from as i64, hull.from + to.ceil() as i64));
-        let intervals = wanted.intersect(&Intervals::from_iter(stretches));
+        let windows = (0..SAMPLE_INTERVALS).map(|nth| (time(nth, -1.0), time(nth, 1.0))).filter(|it| it.0 < it.1);
+        let windows = windows.map(|(from, to)| Interval::new(hull.from + from as i64, hull.from + to.ceil() as i64));
+        let intervals = wanted.intersect(&Intervals::from_iter(windows));
         if !intervals.is_empty() {
             sample.push((position, Input { intervals, ..input.clone() }));
         }

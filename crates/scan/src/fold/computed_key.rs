@@ -10,7 +10,7 @@ use crate::{
         cost::RowCost,
         memo::{Inputs, Memo},
         predicate::Predicate,
-        term::{Term, same_kind},
+        term::{BoundExpr, same_kind},
     },
     vector::{Cell, Vector},
 };
@@ -23,7 +23,7 @@ pub(super) enum ComputedKey<'a> {
     /// A `CASE` or `COALESCE` of several inputs. Each branch is a key of its own, so a column's codes lead straight to ids.
     Branches { branches: Vec<(Predicate<'a>, Key<'a>)>, taken: Box<Batch>, taken_ids: Vec<u32> },
     /// Any other expression. If it has a single input, the memo has the id for each value of that input.
-    Values { term: Term<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },
+    Values { term: BoundExpr<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },
 }
 
 impl<'a> ComputedKey<'a> {
@@ -38,8 +38,8 @@ impl<'a> ComputedKey<'a> {
             branches.push((Predicate::Always(true), Key::bind(otherwise, columns)?));
             return Ok(Self::Branches { branches, taken: Box::default(), taken_ids: Vec::new() });
         }
-        Ok(match Term::bind(expr, columns)? {
-            Term::Constant(cell, _) => Self::Constant(cell, None),
+        Ok(match BoundExpr::bind(expr, columns)? {
+            BoundExpr::Constant(cell, _) => Self::Constant(cell, None),
             term => Self::Values { term, memo, recent: RecentWords::default() },
         })
     }

@@ -9,7 +9,7 @@ use crate::{
     ScanError,
     error::Result,
     partial::{
-        state::{State, operand},
+        state::{AggregateState, operand},
         totals::Targets,
     },
     select::{
@@ -18,7 +18,7 @@ use crate::{
         cost::RowCost,
         find_column, full_column,
         predicate::Predicate,
-        term::Term,
+        term::BoundExpr,
     },
     summary,
     vector::Vector,
@@ -41,26 +41,26 @@ const SKETCH_GROWTH: usize = 4;
 /// One aggregate, bound to a section: its `FILTER` clause, and how its input is read.
 pub(super) struct Feed<'a> {
     filter: Option<Predicate<'a>>,
-    source: Source<'a>,
+    source: AggregateInput<'a>,
 }
 
 /// How an aggregate's input is read. Most variants are shortcuts that avoid decoding every value.
-enum Source<'a> {
+enum AggregateInput<'a> {
     /// For `COUNT(*)`, which needs no values.
     Rows,
     /// For `COUNT` of a column, which needs only to know which rows are null.
     Presence(&'a Column),
-    Values(Term<'a>),
+    Values(BoundExpr<'a>),
     /// For a sum of longs that are mostly 0. Only the other values are read.
     Nonzero(&'a Column),
     /// For `MIN` or `MAX` of longs. Only the blocks whose bounds beat the value so far are read.
-    Outliers(&'a Column),
+    ExtremeLong(&'a Column),
     /// For a sum of a column of longs plus a constant, which cannot overflow in any row.
     Shifted(&'a Column, i64),
     ExtremeText(ExtremeCodes<'a>),
     DistinctText(HashedCodes<'a>),
     /// Reuses the values that the previous aggregate has just read, in the same rows.
-    Again,
+    SameAsPrevious,
     /// The columns that a summary has stored. `state` is absent if every value was null, or if only the count is
     /// wanted.
     Stored {
@@ -81,12 +81,12 @@ pub(super) struct Grouped<'a> {
     pub hashes: &'a CodeHashes,
     /// If this is set, values below zero count as zero, so that the sum is an upper bound on the sum of any subset of
     /// the rows. A sieve's ceilings need that.
-    pub only_gains: bool,
+    pub ignores_negatives: bool,
 }
 
 impl Grouped<'_> {
     fn adjust(&self, values: &mut Vector) {
-        if self.only_gains && !values.is_text {
+        if self.ignores_negatives && !values.is_text {
             // For doubles too, since their words order as they do.
             vectorized(
                 #[inline(always)]
@@ -98,14 +98,14 @@ impl Grouped<'_> {
 
 /// Buffers for the groups and weights of some of a batch's rows.
 #[derive(Default)]
-struct Room {
+struct SubsetBuffers {
     targets: Vec<u32>,
     weights: Vec<i64>,
 }
 
 impl<'a> Grouped<'a> {
     /// The groups and weights of the rows at some positions. The batch stays as it is.
-    fn at(self, positions: &Mask, room: &'a mut Room) -> Self {
+    fn at(self, positions: &Mask, room: &'a mut SubsetBuffers) -> Self {
         let weights = self.weights.map(|all| {
             compress(all, positions, &mut room.weights);
             room.weights.as_slice()
@@ -114,7 +114,7 @@ impl<'a> Grouped<'a> {
     }
 
     /// Subtracts the rows that are not `present` from the count of values, since every row has been counted already.
-    fn uncount_nulls(self, present: &Mask, state: &mut State, room: &mut Room) {
+    fn uncount_nulls(self, present: &Mask, state: &mut AggregateState, room: &mut SubsetBuffers) {
         let nulls = Mask::first(self.batch.len()).without(present);
         if nulls.is_empty() {
             return;
@@ -124,7 +124,7 @@ impl<'a> Grouped<'a> {
     }
 
     /// As [`Self::at`], but free if no row is left out.
-    fn only(self, present: &Mask, room: &'a mut Room) -> Self {
+    fn only(self, present: &Mask, room: &'a mut SubsetBuffers) -> Self {
         if present.count() == self.batch.len() { self } else { self.at(present, room) }
     }
 }
@@ -132,12 +132,12 @@ impl<'a> Grouped<'a> {
 #[derive(Default)]
 pub(super) struct FeedScratch {
     subset: Batch,
-    room: Room,
-    source: SourceScratch,
+    room: SubsetBuffers,
+    source: InputScratch,
 }
 
 #[derive(Default)]
-struct SourceScratch {
+struct InputScratch {
     /// The last values that were read, without the nulls, and their positions in the batch.
     values: Vector,
     present: Option<Mask>,
@@ -145,7 +145,7 @@ struct SourceScratch {
     codes: Vec<u32>,
     present_codes: Vec<u32>,
     nonzero: (Vec<u16>, Vec<i64>),
-    room: Room,
+    room: SubsetBuffers,
 }
 
 impl<'a> Feed<'a> {
@@ -158,23 +158,23 @@ impl<'a> Feed<'a> {
         let counts = |function: &Function| matches!(function, Function::Count(_));
         let read_already = before.is_some_and(|it| {
             let alike = operand(&it.function) == operand(function) && it.filter == *filter;
-            alike && !counts(&it.function) && Source::shortcut(&it.function, columns).is_none()
+            alike && !counts(&it.function) && AggregateInput::shortcut(&it.function, columns).is_none()
         });
         let stored = match columns.summary() {
             Some(section) => summary::stored_in(section, function)?.map(|stored| (section, stored)),
             None => None,
         };
         let source = match (operand(function), stored) {
-            (None, _) => Source::Rows,
-            (_, Some((section, (nulls, state)))) => Source::Stored {
+            (None, _) => AggregateInput::Rows,
+            (_, Some((section, (nulls, state)))) => AggregateInput::Stored {
                 nulls: full_column(section, &nulls)?,
                 needs_state: state.is_some(),
                 state: state.map_or(Ok(None), |state| find_column(section, &state.name, state.kind))?,
             },
-            (Some(_), None) if read_already && columns.summary().is_none() => Source::Again,
-            (Some(value), None) => match Term::bind(value, columns)? {
-                Term::Column(column) if counts(function) => Source::Presence(column),
-                term => Source::shortcut(function, columns).unwrap_or(Source::Values(term)),
+            (Some(_), None) if read_already && columns.summary().is_none() => AggregateInput::SameAsPrevious,
+            (Some(value), None) => match BoundExpr::bind(value, columns)? {
+                BoundExpr::Column(column) if counts(function) => AggregateInput::Presence(column),
+                term => AggregateInput::shortcut(function, columns).unwrap_or(AggregateInput::Values(term)),
             },
         };
         Ok(Self { filter: (!filter.is_true()).then(|| Predicate::bind(filter, columns)).transpose()?, source })
@@ -190,23 +190,23 @@ impl<'a> Feed<'a> {
             filter.add_cost(cost);
         }
         match (&mut self.source, operand(function)) {
-            (Source::Values(term), _) => {
+            (AggregateInput::Values(term), _) => {
                 term.add_cost(cost);
                 cost.add_text(term.longest());
             }
-            (Source::ExtremeText(codes), _) => {
+            (AggregateInput::ExtremeText(codes), _) => {
                 cost.add_value_of(codes.column);
                 // The state keeps a copy.
                 cost.add_text(codes.column.dictionary().longest());
             }
-            (Source::DistinctText(codes), _) => {
+            (AggregateInput::DistinctText(codes), _) => {
                 codes.add_cost(cost);
                 cost.add_value_of(codes.column);
             }
-            (Source::Again, Some(value)) if value.kind() == ColumnType::String => {
-                cost.add_text(Term::bind(value, columns)?.longest());
+            (AggregateInput::SameAsPrevious, Some(value)) if value.kind() == ColumnType::String => {
+                cost.add_text(BoundExpr::bind(value, columns)?.longest());
             }
-            (Source::Stored { state: Some(state), .. }, _) => {
+            (AggregateInput::Stored { state: Some(state), .. }, _) => {
                 cost.add_text(SKETCH_GROWTH * state.dictionary().longest());
             }
             _ => {}
@@ -216,12 +216,12 @@ impl<'a> Feed<'a> {
 
     /// Drops what is cached for each group, which is invalid once the partial's groups have been numbered anew.
     pub fn forget_groups(&mut self) {
-        if let Source::ExtremeText(codes) = &mut self.source {
+        if let AggregateInput::ExtremeText(codes) = &mut self.source {
             codes.forget_groups();
         }
     }
 
-    pub fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut FeedScratch) -> Result<()> {
+    pub fn feed(&mut self, state: &mut AggregateState, rows: Grouped, scratch: &mut FeedScratch) -> Result<()> {
         let FeedScratch { subset, room, source } = scratch;
         let Some(filter) = &mut self.filter else { return self.source.feed(state, rows, source) };
         let passing = filter.passing(rows.batch, Mask::first(rows.batch.len()))?;
@@ -230,7 +230,7 @@ impl<'a> Feed<'a> {
         }
         let passed = rows.only(&passing, room);
         state.counted.add_rows(rows.groups, passed.targets, passed.weights);
-        if matches!(self.source, Source::Rows) {
+        if matches!(self.source, AggregateInput::Rows) {
             return Ok(());
         }
         if passing.count() == rows.batch.len() {
@@ -241,9 +241,9 @@ impl<'a> Feed<'a> {
     }
 }
 
-impl<'a> Source<'a> {
+impl<'a> AggregateInput<'a> {
     /// Returns a source that is quicker than reading every value, if there is one. Such a source leaves no values for
-    /// [`Self::Again`] to reuse.
+    /// [`Self::SameAsPrevious`] to reuse.
     fn shortcut(function: &Function, columns: Columns<'a>) -> Option<Self> {
         let section = columns.section().filter(|section| section.summary().is_none())?;
         let wanted = match (function, operand(function)?) {
@@ -258,7 +258,7 @@ impl<'a> Source<'a> {
             (Kind::String, Function::ApproxDistinct(_)) => Some(Self::DistinctText(HashedCodes::new(column))),
             _ if column.has_nulls() => None,
             (Kind::Long, Function::Sum(_) | Function::Avg(_)) if column.is_mostly_zero() => Some(Self::Nonzero(column)),
-            (Kind::Long, Function::Min(_) | Function::Max(_)) => Some(Self::Outliers(column)),
+            (Kind::Long, Function::Min(_) | Function::Max(_)) => Some(Self::ExtremeLong(column)),
             _ => None,
         }
     }
@@ -276,8 +276,8 @@ impl<'a> Source<'a> {
         (fits && column.kind() == Kind::Long && !column.has_nulls()).then_some(Self::Shifted(column, shift))
     }
 
-    fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut SourceScratch) -> Result<()> {
-        let SourceScratch { values, spare, codes, present_codes, room, .. } = scratch;
+    fn feed(&mut self, state: &mut AggregateState, rows: Grouped, scratch: &mut InputScratch) -> Result<()> {
+        let InputScratch { values, spare, codes, present_codes, room, .. } = scratch;
         let Grouped { batch, targets, groups, .. } = rows;
         match self {
             Self::Rows => {}
@@ -285,7 +285,7 @@ impl<'a> Source<'a> {
                 feed_stored(state, rows, nulls, (*needs_state).then_some(*stored), scratch)?;
             }
             Self::Presence(column) => rows.uncount_nulls(&batch.valid(column), state, room),
-            Self::Values(Term::Column(column)) => {
+            Self::Values(BoundExpr::Column(column)) => {
                 scratch.present = Some(batch.present_values(column, values));
                 feed_values(state, rows, scratch);
             }
@@ -294,7 +294,7 @@ impl<'a> Source<'a> {
                 scratch.present = Some(values.drop_nulls(spare));
                 feed_values(state, rows, scratch);
             }
-            Self::Again => feed_values(state, rows, scratch),
+            Self::SameAsPrevious => feed_values(state, rows, scratch),
             Self::Nonzero(column) => {
                 let (positions, keys) = batch.nonzero(column, &mut scratch.nonzero);
                 values.reset(ColumnType::Long);
@@ -302,7 +302,7 @@ impl<'a> Source<'a> {
                 rows.adjust(values);
                 state.add(groups, targets.listed(positions, &mut room.targets), values, None);
             }
-            Self::Outliers(column) => {
+            Self::ExtremeLong(column) => {
                 let matter = state.may_change(targets);
                 values.clear_text(false);
                 if matter((column.min(), column.max())) && batch.keys_where(column, matter, &mut values.words) {
@@ -310,7 +310,7 @@ impl<'a> Source<'a> {
                 }
             }
             Self::Shifted(column, shift) => match targets {
-                Targets::Same { group, .. } if !rows.only_gains => {
+                Targets::Same { group, .. } if !rows.ignores_negatives => {
                     state.add_to_sum(group, batch.cached_sum(column) + i128::from(*shift) * batch.len() as i128);
                 }
                 _ => {
@@ -338,8 +338,8 @@ impl<'a> Source<'a> {
 }
 
 /// Feeds the values that the scratch has.
-fn feed_values(state: &mut State, rows: Grouped, scratch: &mut SourceScratch) {
-    let SourceScratch { values, present, room, .. } = scratch;
+fn feed_values(state: &mut AggregateState, rows: Grouped, scratch: &mut InputScratch) {
+    let InputScratch { values, present, room, .. } = scratch;
     let present = present.as_ref().expect("values have been read");
     rows.uncount_nulls(present, state, room);
     if !present.is_empty() {
@@ -352,10 +352,10 @@ fn feed_values(state: &mut State, rows: Grouped, scratch: &mut SourceScratch) {
 /// Replaces `present_codes` with the codes that are not null, takes the nulls off the count, and returns the other rows.
 fn read_codes<'r>(
     column: &Column,
-    state: &mut State,
+    state: &mut AggregateState,
     rows: Grouped<'r>,
     (all_codes, present_codes): (&mut Vec<u32>, &mut Vec<u32>),
-    room: &'r mut Room,
+    room: &'r mut SubsetBuffers,
 ) -> Grouped<'r> {
     if !column.has_nulls() {
         rows.batch.codes(column, 0, present_codes);
@@ -369,11 +369,11 @@ fn read_codes<'r>(
 }
 
 fn feed_stored(
-    state: &mut State,
+    state: &mut AggregateState,
     rows @ Grouped { batch, targets, weights, groups, .. }: Grouped,
     nulls: &Column,
     stored: Option<Option<&Column>>,
-    SourceScratch { values, room, .. }: &mut SourceScratch,
+    InputScratch { values, room, .. }: &mut InputScratch,
 ) -> Result<()> {
     if nulls.max() != 0 || matches!(stored, Some(None)) {
         batch.keys(nulls, &mut values.words);

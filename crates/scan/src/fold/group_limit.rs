@@ -44,12 +44,12 @@ impl Limit {
 }
 
 impl GroupLimit {
-    pub const ENDLESS: Self = Self { trial: None, whole: None };
+    pub const UNLIMITED: Self = Self { trial: None, whole: None };
 
     /// The limits for an aggregator that will read about `rows` rows, in a scan that is likely to find at least
     /// `likely_groups`.
     pub fn new(trial: Option<Trial>, grouping: Grouping, rows: u64, likely_groups: u64) -> Self {
-        let Grouping::Whole { most_groups } = grouping else { return Self::ENDLESS };
+        let Grouping::Whole { most_groups } = grouping else { return Self::UNLIMITED };
         let whole = if likely_groups > most_groups {
             // The dictionaries predict too many groups, so a few are enough to show that the filter does not rule them
             // out.

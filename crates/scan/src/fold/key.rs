@@ -9,7 +9,7 @@ use crate::{
         batch::Batch,
         cost::RowCost,
         slots::{SLOTS_PER_ROW, Slots, look_up_or_find},
-        term::Term,
+        term::BoundExpr,
     },
     vector::{Cell, Vector},
 };
@@ -32,7 +32,7 @@ pub(super) enum Key<'a> {
 
 /// A key that is a column or a time bucket.
 pub(super) struct StoredKey<'a> {
-    term: Term<'a>,
+    term: BoundExpr<'a>,
     slots: Option<(Slots<'a>, usize)>,
     /// Each slot's id. The table stays empty until enough rows have come to make it worthwhile.
     ids: Vec<u32>,
@@ -91,7 +91,7 @@ impl<'a> Key<'a> {
         match self {
             Self::Stored(StoredKey { slots: Some((_, count)), has_room_for_ids, term, .. }) => {
                 *has_room_for_ids = cost.grant_table(*count * size_of::<u32>());
-                if let Term::Column(column) = term {
+                if let BoundExpr::Column(column) = term {
                     cost.add(column.dictionary().decoding_nanos(), 0);
                 }
             }
@@ -118,7 +118,7 @@ impl<'a> Key<'a> {
 
 impl<'a> StoredKey<'a> {
     fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
-        let term = Term::bind(expr, columns)?;
+        let term = BoundExpr::bind(expr, columns)?;
         Ok(Self {
             slots: Slots::of(&term),
             term,
@@ -130,7 +130,7 @@ impl<'a> StoredKey<'a> {
     }
 
     fn coded_column(&self) -> Option<&'a Column> {
-        if let Term::Column(column) = self.term { Some(column).filter(|it| it.kind().is_coded()) } else { None }
+        if let BoundExpr::Column(column) = self.term { Some(column).filter(|it| it.kind().is_coded()) } else { None }
     }
 
     fn ids(

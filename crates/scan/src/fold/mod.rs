@@ -22,12 +22,12 @@ use crate::{
     error::Result,
     partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
     select::{
-        Columns, Effort, Selector,
+        Columns, SelectionStats, Selector,
         batch::Batch,
         cost::{RowCost, StepBudget},
         find_column, full_column,
         predicate::Predicate,
-        term::Term,
+        term::BoundExpr,
     },
     sieve::Ranking,
     summary,
@@ -83,7 +83,7 @@ impl AddAssign for Stats {
 
 /// A scan that is bound to one input. It caches which group ids the input's dictionary codes map to, so it must stay
 /// with the aggregator that first uses it.
-pub(crate) struct Reading<'a> {
+pub(crate) struct BoundScan<'a> {
     pub selector: Selector<'a>,
     /// The scan in terms of this input's columns.
     scan: &'a Scan,
@@ -96,18 +96,18 @@ pub(crate) struct Reading<'a> {
     sifted: Option<Sifted<'a>>,
     /// Set if the columns' least and greatest keys answer the scan, so that no row needs to be read.
     bounds: Option<Bounds<'a>>,
-    /// The value of [`Aggregator::bar`] that has been added to the selector's predicate.
-    bar: i64,
+    /// The value of [`Aggregator::threshold`] that has been added to the selector's predicate.
+    threshold: i64,
 }
 
 /// The scan's output expressions, bound to one input. In a summary, `weights` has the number of raw rows that each row
 /// stands for.
 enum Outputs<'a> {
     Groups { keys: Vec<Key<'a>>, feeds: Vec<Feed<'a>>, weights: Option<&'a Column> },
-    Rows(Vec<Term<'a>>),
+    Rows(Vec<BoundExpr<'a>>),
 }
 
-impl Reading<'_> {
+impl BoundScan<'_> {
     pub fn needs_rows(&self) -> bool {
         self.bounds.is_none()
     }
@@ -160,7 +160,9 @@ impl<'a> Outputs<'a> {
             Output::Rows(_) if columns.summary().is_some() => {
                 return Err(crate::ScanError::Internal("a summary has no raw rows".into()));
             }
-            Output::Rows(values) => Self::Rows(values.iter().map(|it| Term::bind(it, columns)).collect::<Result<_>>()?),
+            Output::Rows(values) => {
+                Self::Rows(values.iter().map(|it| BoundExpr::bind(it, columns)).collect::<Result<_>>()?)
+            }
         })
     }
 
@@ -191,7 +193,7 @@ pub(crate) struct Aggregator<'a> {
     pub stats: Stats,
     /// The top-N threshold of a scan with a [`leading_column`]. Enough rows are known whose [`top::rank`] is at most
     /// this, so rows with a higher rank can be skipped.
-    pub bar: i64,
+    pub threshold: i64,
     pub group_limit: GroupLimit,
     /// The most that the rows so far can have cost, in nanoseconds.
     pub worst_nanos: usize,
@@ -226,8 +228,8 @@ impl<'a> Aggregator<'a> {
             scan,
             partial: Partial::empty(scan),
             stats: Stats::default(),
-            bar: i64::MAX,
-            group_limit: GroupLimit::ENDLESS,
+            threshold: i64::MAX,
+            group_limit: GroupLimit::UNLIMITED,
             worst_nanos: 0,
             budget,
             memory_bytes,
@@ -241,7 +243,7 @@ impl<'a> Aggregator<'a> {
     }
 
     /// Makes the keys that have a vocabulary group by its numbers and not by strings. The partial then holds numbers,
-    /// until [`spell`] turns them back into strings.
+    /// until [`restore_strings`] turns them back into strings.
     pub fn numbered(self, vocabularies: &'a [Option<Arc<Vocabulary>>]) -> Self {
         let numberings = vocabularies.iter().map(|it| it.as_deref().map(Numbering::new)).collect();
         let mut aggregator = Self { numberings, ..self };
@@ -250,19 +252,19 @@ impl<'a> Aggregator<'a> {
     }
 
     /// Binds the scan to an input.
-    pub fn open(&self, input: &'a Input) -> Result<Reading<'a>> {
+    pub fn open(&self, input: &'a Input) -> Result<BoundScan<'a>> {
         let scan = input.scan(self.scan)?;
         let selector = Selector::new(input, &scan.filter, self.budget)?;
         selector.cost.check(self.memory_bytes)?;
         let bounds = if self.partitioner.is_none() { Bounds::of(scan, &selector)? } else { None };
         let step = if bounds.is_some() { selector.section.rows().next_power_of_two() } else { selector.step() };
         let output_cost = RowCost::within(self.budget);
-        Ok(Reading { selector, scan, outputs: None, output_cost, step, sifted: None, bounds, bar: i64::MAX })
+        Ok(BoundScan { selector, scan, outputs: None, output_cost, step, sifted: None, bounds, threshold: i64::MAX })
     }
 
     /// What reading an input holds between steps, beside the aggregator's own memory.
-    pub fn bytes_to_read(&self, reading: &Reading) -> usize {
-        reading.selector.cost.held_bytes(self.budget) + reading.output_cost.held_bytes(self.budget)
+    pub fn bytes_to_read(&self, bound_scan: &BoundScan) -> usize {
+        bound_scan.selector.cost.held_bytes(self.budget) + bound_scan.output_cost.held_bytes(self.budget)
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -292,25 +294,25 @@ impl<'a> Aggregator<'a> {
     ///
     /// If so many rows are selected that they could exceed a step's budget, it adds none, shortens the step and returns
     /// false. The caller must then offer those rows again.
-    pub fn fold(&mut self, reading: &mut Reading<'a>, rows: Range<usize>) -> Result<bool> {
-        if self.bar < reading.bar {
-            reading.bar = self.bar;
-            self.apply_bar(&mut reading.selector)?;
+    pub fn fold(&mut self, bound_scan: &mut BoundScan<'a>, rows: Range<usize>) -> Result<bool> {
+        if self.threshold < bound_scan.threshold {
+            bound_scan.threshold = self.threshold;
+            self.apply_threshold(&mut bound_scan.selector)?;
         }
-        if reading.selector.is_hopeless() || self.is_satisfied() {
+        if bound_scan.selector.selects_nothing() || self.is_satisfied() {
             return Ok(true);
         }
-        if let Some(bounds) = &reading.bounds {
+        if let Some(bounds) = &bound_scan.bounds {
             self.add_bounds(bounds, rows.len());
             return Ok(true);
         }
-        let (section, asked) = (reading.selector.section, rows.len());
-        let Effort { blocks, rows, indexed } = reading.selector.select(rows, &mut self.batch)?;
-        self.worst_nanos += rows as usize * reading.selector.cost.nanos;
-        if !self.can_afford(reading, asked)? {
+        let (section, asked) = (bound_scan.selector.section, rows.len());
+        let SelectionStats { blocks, rows, indexed } = bound_scan.selector.select(rows, &mut self.batch)?;
+        self.worst_nanos += rows as usize * bound_scan.selector.cost.nanos;
+        if !self.can_afford(bound_scan, asked)? {
             return Ok(false);
         }
-        let Reading { outputs, sifted, scan, output_cost, .. } = reading;
+        let BoundScan { outputs, sifted, scan, output_cost, .. } = bound_scan;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, ..Stats::default() };
         if let Some(sifter) = &mut self.sifter {
@@ -329,35 +331,35 @@ impl<'a> Aggregator<'a> {
 
     /// Whether the rows that were selected, out of `asked`, fit a step's budget. Also binds the outputs when the first
     /// row is selected, and sets the length of the next step.
-    fn can_afford(&mut self, reading: &mut Reading<'a>, asked: usize) -> Result<bool> {
-        let (selected, section) = (self.batch.selected(), reading.selector.section);
-        let is_new = selected > 0 && reading.outputs.is_none();
+    fn can_afford(&mut self, bound_scan: &mut BoundScan<'a>, asked: usize) -> Result<bool> {
+        let (selected, section) = (self.batch.selected(), bound_scan.selector.section);
+        let is_new = selected > 0 && bound_scan.outputs.is_none();
         if is_new {
-            let outputs = reading.outputs.insert(Outputs::bind(reading.scan, Columns::Section(section))?);
+            let outputs = bound_scan.outputs.insert(Outputs::bind(bound_scan.scan, Columns::Section(section))?);
             self.prepare_table(outputs, section.rows())?;
             self.expect_keys(outputs);
-            outputs.add_cost(reading.scan, Columns::Section(section), &mut reading.output_cost)?;
-            reading.output_cost.check(self.memory_bytes)?;
+            outputs.add_cost(bound_scan.scan, Columns::Section(section), &mut bound_scan.output_cost)?;
+            bound_scan.output_cost.check(self.memory_bytes)?;
         }
-        let affordable = reading.output_cost.rows_within(self.budget);
+        let affordable = bound_scan.output_cost.rows_within(self.budget);
         // Even a single row is put off once if it is too costly for a step, so that its memory is counted first.
         if selected > affordable || is_new && affordable == 1 {
-            reading.step = 1 << (asked * affordable / selected).ilog2();
+            bound_scan.step = 1 << (asked * affordable / selected).ilog2();
             return Ok(false);
         }
         if selected <= affordable / 2 {
-            reading.step = reading.selector.step().min(2 * reading.step);
+            bound_scan.step = bound_scan.selector.step().min(2 * bound_scan.step);
         }
-        self.worst_nanos += selected * reading.output_cost.nanos;
+        self.worst_nanos += selected * bound_scan.output_cost.nanos;
         Ok(true)
     }
 
     /// Adds the top-N threshold to the selector's predicate, so that rows that cannot win are pruned.
-    fn apply_bar(&self, selector: &mut Selector<'a>) -> Result<()> {
+    fn apply_threshold(&self, selector: &mut Selector<'a>) -> Result<()> {
         let Some((name, order)) = leading_column(self.scan) else { return Ok(()) };
         match find_column(selector.section, name, Kind::Long)? {
             Some(column) if !(order.nulls_first && column.has_nulls()) => {
-                let keys = if order.descending { !self.bar..=i64::MAX } else { i64::MIN..=self.bar };
+                let keys = if order.descending { !self.threshold..=i64::MAX } else { i64::MIN..=self.threshold };
                 selector.restrict(Predicate::between(column, keys))
             }
             _ => Ok(()),
@@ -376,7 +378,7 @@ impl<'a> Aggregator<'a> {
                     && let Some((_, order)) = leading_column(scan)
                 {
                     let last = rows.len.checked_sub(1).map_or(Cell::Null, |last| rows.columns[order.column].get(last));
-                    self.bar = self.bar.min(top::rank(last, order));
+                    self.threshold = self.threshold.min(top::rank(last, order));
                 }
             }
             _ => unreachable!("both were made for this scan"),
@@ -388,8 +390,8 @@ impl<'a> Aggregator<'a> {
 }
 
 /// Replaces vocabulary numbers with their strings, in a partial from [`Aggregator::numbered`].
-pub(crate) fn spell(partial: &mut Partial, vocabularies: &[Option<Arc<Vocabulary>>]) {
-    replace_dictionaries(partial, vocabularies, Vocabulary::spell);
+pub(crate) fn restore_strings(partial: &mut Partial, vocabularies: &[Option<Arc<Vocabulary>>]) {
+    replace_dictionaries(partial, vocabularies, Vocabulary::restore_strings);
 }
 
 fn replace_dictionaries(
@@ -429,7 +431,7 @@ fn add_to_groups(
         batch.keys(column, &mut scratch.weights);
         scratch.weights.as_slice()
     });
-    let rows = Grouped { batch, targets, weights, groups: partial.grow(), hashes, only_gains: false };
+    let rows = Grouped { batch, targets, weights, groups: partial.grow(), hashes, ignores_negatives: false };
     partial.rows.add_rows(rows.groups, targets, weights);
     let mut fed = feeds.iter_mut().zip(&mut partial.states).filter(|(_, state)| state.owner().is_none());
     fed.try_for_each(|(feed, state)| feed.feed(state, rows, &mut scratch.feed))

@@ -3,7 +3,7 @@
 use crate::{
     error::Result,
     partial::{Rows, top},
-    select::{batch::Batch, term::Term},
+    select::{batch::Batch, term::BoundExpr},
     vector::{Cell, Vector},
 };
 use baton_segment::{BLOCK, Mask, vectorized};
@@ -28,7 +28,7 @@ pub(super) struct RowScratch {
 pub(super) fn add_rows(
     partial: &mut Rows,
     scan: &Scan,
-    terms: &mut [Term],
+    terms: &mut [BoundExpr],
     batch: &Batch,
     scratch: &mut RowScratch,
 ) -> Result<bool> {
@@ -50,7 +50,13 @@ pub(super) fn add_rows(
 
 /// Finds the batch's positions that do not sort after the last row of the result so far. Each column of the order is
 /// computed only for the rows that tie in the columns before it.
-fn contenders(partial: &Rows, top: &Top, terms: &mut [Term], batch: &Batch, scratch: &mut RowScratch) -> Result<Mask> {
+fn contenders(
+    partial: &Rows,
+    top: &Top,
+    terms: &mut [BoundExpr],
+    batch: &Batch,
+    scratch: &mut RowScratch,
+) -> Result<Mask> {
     let (mut ahead, mut tied) = (Mask::NONE, Mask::first(batch.len()));
     for (nth, &order) in top.order.iter().enumerate() {
         let last = partial.columns[order.column].get(top::limit(top) - 1);
@@ -74,35 +80,47 @@ fn contenders(partial: &Rows, top: &Top, terms: &mut [Term], batch: &Batch, scra
 }
 
 /// As [`compare`], for a term's values in a batch. Those of a column of strings are compared by their codes.
-fn compare_term(term: &mut Term, batch: &Batch, bar: Cell, order: Order, values: &mut Vector) -> Result<(Mask, Mask)> {
-    if let (Term::Column(column), Cell::Text(text), MANY_STRINGS..) = (&*term, bar, batch.len())
+fn compare_term(
+    term: &mut BoundExpr,
+    batch: &Batch,
+    threshold: Cell,
+    order: Order,
+    values: &mut Vector,
+) -> Result<(Mask, Mask)> {
+    if let (BoundExpr::Column(column), Cell::Text(text), MANY_STRINGS..) = (&*term, threshold, batch.len())
         && let Ok(text) = str::from_utf8(text)
     {
-        let bar = Value::String(text.into());
-        let (low, high) = if order.descending { (Excluded(&bar), Unbounded) } else { (Unbounded, Excluded(&bar)) };
+        let threshold = Value::String(text.into());
+        let (low, high) =
+            if order.descending { (Excluded(&threshold), Unbounded) } else { (Unbounded, Excluded(&threshold)) };
         let mut before = batch.between(column, &column.keys_between(low, high));
         if order.nulls_first {
             before |= &Mask::first(batch.len()).without(&batch.valid(column));
         }
-        let equal = column.key_of(&bar).map_or(Mask::NONE, |code| batch.between(column, &(code..=code)));
+        let equal = column.key_of(&threshold).map_or(Mask::NONE, |code| batch.between(column, &(code..=code)));
         return Ok((before, equal));
     }
     term.eval(batch, values)?;
-    Ok(compare(values, bar, order))
+    Ok(compare(values, threshold, order))
 }
 
-/// The values that come before `bar` in this order, and those that equal it.
-fn compare(values: &Vector, bar: Cell, order: Order) -> (Mask, Mask) {
-    if let (Cell::Word(bar), true) = (bar, values.nulls.is_empty()) {
+/// The values that come before `threshold` in this order, and those that equal it.
+fn compare(values: &Vector, threshold: Cell, order: Order) -> (Mask, Mask) {
+    if let (Cell::Word(threshold), true) = (threshold, values.nulls.is_empty()) {
         let flip = if order.descending { !0 } else { 0 };
         return vectorized(
             #[inline(always)]
-            || (Mask::of(&values.words, |word| word ^ flip < bar ^ flip), Mask::of(&values.words, |word| word == bar)),
+            || {
+                (
+                    Mask::of(&values.words, |word| word ^ flip < threshold ^ flip),
+                    Mask::of(&values.words, |word| word == threshold),
+                )
+            },
         );
     }
     let (mut before, mut equal) = (Mask::NONE, Mask::NONE);
     for row in 0..values.len() {
-        match values.get(row).compare(bar, order.descending, order.nulls_first) {
+        match values.get(row).compare(threshold, order.descending, order.nulls_first) {
             std::cmp::Ordering::Less => before.insert(row),
             std::cmp::Ordering::Equal => equal.insert(row),
             std::cmp::Ordering::Greater => {}

@@ -10,7 +10,7 @@ use crate::{
     partial::{
         ceilings::Ceilings,
         dictionary::look_up,
-        state::State,
+        state::AggregateState,
         totals::{Counts, Targets},
     },
     select::{
@@ -19,7 +19,7 @@ use crate::{
         cost::RowCost,
         full_column,
         memo::{Inputs, Memo},
-        term::Term,
+        term::BoundExpr,
     },
     sieve::Ranking,
     sketch::{hash_text, hash_word},
@@ -41,7 +41,7 @@ pub(super) struct Sifter<'a> {
     /// A bitmap of the open buckets. Like `rows` and `state`, it is empty until the first row comes.
     open_bits: Vec<u32>,
     rows: Counts,
-    state: State,
+    state: AggregateState,
     buckets: Vec<u32>,
     scratch: Scratch,
 }
@@ -63,7 +63,7 @@ pub(super) struct Sifted<'a> {
 }
 
 struct Hashed<'a> {
-    term: Term<'a>,
+    term: BoundExpr<'a>,
     by_code: Option<Arc<[u32]>>,
     /// For a computed key with a single input: the hash for each value of that input.
     memo: Option<Box<Memo<'a>>>,
@@ -97,7 +97,7 @@ fn combine(before: u32, key: u32) -> u32 {
 
 impl<'a> Hashed<'a> {
     fn bind(key: &'a Expr, columns: Columns<'a>, cost: &mut RowCost) -> Result<Self> {
-        let mut term = Term::bind(key, columns)?;
+        let mut term = BoundExpr::bind(key, columns)?;
         let mut memo = if matches!(key, Expr::Column(_)) { None } else { Memo::of(Inputs::of([key]), columns)? };
         match &mut memo {
             Some(memo) => memo.add_cost(0, cost, |cost| term.add_cost(cost)),
@@ -108,13 +108,13 @@ impl<'a> Hashed<'a> {
 
     fn read(&mut self, batch: &Batch, tables: &CodeHashes, scratch: &mut Scratch) -> Result<()> {
         self.rows_seen += batch.len();
-        if let Term::Column(column) = self.term
+        if let BoundExpr::Column(column) = self.term
             && column.kind().is_coded()
         {
             if self.by_code.is_none() {
-                let pays = column.dictionary().len() <= self.rows_seen * STRINGS_PER_ROW;
+                let is_worthwhile = column.dictionary().len() <= self.rows_seen * STRINGS_PER_ROW;
                 let make = || hash_of_each_code(column);
-                self.by_code = if pays {
+                self.by_code = if is_worthwhile {
                     Some(tables.for_sieves.get_or_make(column, make))
                 } else {
                     tables.for_sieves.get(column)
@@ -138,7 +138,7 @@ impl<'a> Hashed<'a> {
 impl<'a> Sifter<'a> {
     pub fn new(sieve: &'a Sieve, ranking: Ranking<'a>, hashes: &'a CodeHashes) -> Self {
         let (open_bits, rows, buckets, scratch) = Default::default();
-        Self { sieve, ranking, hashes, open_bits, rows, state: State::new(ranking.function), buckets, scratch }
+        Self { sieve, ranking, hashes, open_bits, rows, state: AggregateState::new(ranking.function), buckets, scratch }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -198,7 +198,7 @@ impl<'a> Sifter<'a> {
         }
         feed.feed(
             &mut self.state,
-            Grouped { batch, targets, weights, groups, hashes: self.hashes, only_gains: true },
+            Grouped { batch, targets, weights, groups, hashes: self.hashes, ignores_negatives: true },
             &mut scratch.feed,
         )?;
         let Scratch { codes: places, hashes: words, .. } = scratch;

@@ -10,7 +10,7 @@ use baton_segment::BLOCK;
 use std::ops::Range;
 
 /// A stage bound to a frame, and how far it has got.
-pub(crate) struct FrameReading<'a> {
+pub(crate) struct BoundStage<'a> {
     predicate: Predicate<'a>,
     outputs: Outputs<'a>,
     rest: Range<usize>,
@@ -23,14 +23,14 @@ pub(crate) struct FrameReading<'a> {
     pub may_overrun: bool,
 }
 
-impl FrameReading<'_> {
+impl BoundStage<'_> {
     pub fn is_done(&self) -> bool {
         self.rest.is_empty()
     }
 }
 
 impl<'a> Aggregator<'a> {
-    pub fn open_frame<'f>(&mut self, frame: &'f Frame) -> Result<FrameReading<'f>>
+    pub fn open_frame<'f>(&mut self, frame: &'f Frame) -> Result<BoundStage<'f>>
     where
         'a: 'f,
     {
@@ -42,7 +42,7 @@ impl<'a> Aggregator<'a> {
         predicate.add_cost(&mut cost);
         outputs.add_cost(self.scan, columns, &mut cost)?;
         cost.check(self.memory_bytes)?;
-        Ok(FrameReading {
+        Ok(BoundStage {
             predicate,
             outputs,
             rest: 0..frame.rows(),
@@ -54,19 +54,19 @@ impl<'a> Aggregator<'a> {
     }
 
     /// Takes one step.
-    pub fn fold_frame(&mut self, reading: &mut FrameReading) -> Result<()> {
-        let rows = reading.rest.start..reading.rest.end.min(reading.rest.start + reading.step);
-        reading.rest.start = rows.end;
+    pub fn fold_frame(&mut self, bound_stage: &mut BoundStage) -> Result<()> {
+        let rows = bound_stage.rest.start..bound_stage.rest.end.min(bound_stage.rest.start + bound_stage.step);
+        bound_stage.rest.start = rows.end;
         let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
         let mut picked: Vec<_> = blocks.map(|block| Picked::among(block, &rows)).collect();
-        reading.predicate.narrow(&mut picked)?;
+        bound_stage.predicate.narrow(&mut picked)?;
         self.batch.select(&picked);
         while !self.is_satisfied() && self.batch.advance() {
-            self.add_batch(&mut reading.outputs)?;
+            self.add_batch(&mut bound_stage.outputs)?;
         }
         if self.is_table_full() {
             self.write_run()?;
-            reading.outputs.forget_ids();
+            bound_stage.outputs.forget_ids();
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use super::{feed::Grouped, tables::CodeHashes};
 use crate::{
-    partial::{state::State, totals::Targets},
+    partial::{state::AggregateState, totals::Targets},
     select::{batch::values_of_keys, cost::RowCost},
     sketch::{hash_text, sparse_entry},
     vector::Vector,
@@ -52,7 +52,7 @@ impl<'a> ExtremeCodes<'a> {
     }
 
     /// `codes` are those of `rows`, and none is that of null.
-    pub fn feed(&mut self, state: &mut State, rows: Grouped, codes: &[u32], values: &mut Vector) {
+    pub fn feed(&mut self, state: &mut AggregateState, rows: Grouped, codes: &[u32], values: &mut Vector) {
         self.rows_seen += codes.len();
         if rows.groups > self.rows_seen * ENTRIES_PER_ROW {
             values_of_keys(self.column, codes.iter().map(|&code| code.into()), values);
@@ -107,8 +107,9 @@ impl<'a> HashedCodes<'a> {
     pub fn hash(&mut self, codes: &mut [u32], shared: &CodeHashes, values: &mut Vector) {
         self.rows_seen += codes.len();
         if self.table.is_none() {
-            let pays = self.has_room && self.column.dictionary().len() <= self.rows_seen * ENTRIES_PER_ROW;
-            self.table = if pays { Some(shared.entries_for(self.column)) } else { shared.entries.get(self.column) };
+            let is_worthwhile = self.has_room && self.column.dictionary().len() <= self.rows_seen * ENTRIES_PER_ROW;
+            self.table =
+                if is_worthwhile { Some(shared.entries_for(self.column)) } else { shared.entries.get(self.column) };
         }
         let entry = |values: &Vector, row: usize| sparse_entry(hash_text(values.text(row)));
         let Some(table) = &self.table else {

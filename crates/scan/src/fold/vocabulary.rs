@@ -76,18 +76,18 @@ pub(crate) struct Numbering<'a> {
 
 impl Vocabulary {
     /// Turns a dictionary of numbers into that of their strings.
-    pub fn spell(&self, numbers: &Dictionary) -> Dictionary {
+    pub fn restore_strings(&self, numbers: &Dictionary) -> Dictionary {
         const AT_ONCE: usize = 4_096;
-        let mut spelled = Vector::new(ColumnType::String);
-        spelled.reserve(numbers.len());
+        let mut restored = Vector::new(ColumnType::String);
+        restored.reserve(numbers.len());
         for numbers in numbers.values().words.chunks(AT_ONCE) {
             let guard = self.strings.lock();
             let strings = guard.values();
             numbers.iter().for_each(|&number| prefetch(&strings.words, number as usize));
             numbers.iter().for_each(|&number| prefetch(strings.text(number as usize), 0));
-            numbers.iter().for_each(|&number| spelled.push(strings.get(number as usize)));
+            numbers.iter().for_each(|&number| restored.push(strings.get(number as usize)));
         }
-        Dictionary::of(spelled)
+        Dictionary::of(restored)
     }
 }
 

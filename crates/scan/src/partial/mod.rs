@@ -23,7 +23,7 @@ use baton_types::{
 use bytes::Bytes;
 use ceilings::Ceilings;
 use keys::Keys;
-use state::State;
+use state::AggregateState;
 use std::sync::Arc;
 use totals::Counts;
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,7 +55,7 @@ pub(crate) enum Body {
 pub(crate) struct Groups {
     pub keys: Keys,
     pub rows: Counts,
-    pub states: Vec<State>,
+    pub states: Vec<AggregateState>,
     pub ceilings: Option<Ceilings>,
 }
 
@@ -73,7 +73,7 @@ impl Partial {
     pub fn empty(scan: &Scan) -> Self {
         Self(match &scan.output {
             Output::Groups { keys, aggregates } => {
-                let states = State::for_all(aggregates);
+                let states = AggregateState::for_all(aggregates);
                 let mut groups = Groups { keys: Keys::new(keys), rows: Counts::default(), states, ceilings: None };
                 groups.grow();
                 Body::Groups(groups)
@@ -107,7 +107,10 @@ impl Partial {
         match &self.0 {
             Body::Groups(Groups { keys, rows, states, ceilings }) => {
                 let ceilings = ceilings.as_ref().map_or(0, |it| size_of_val(&it.totals[..]));
-                keys.heap_bytes() + rows.heap_bytes() + ceilings + states.iter().map(State::heap_bytes).sum::<usize>()
+                keys.heap_bytes()
+                    + rows.heap_bytes()
+                    + ceilings
+                    + states.iter().map(AggregateState::heap_bytes).sum::<usize>()
             }
             Body::Rows(rows) => rows.columns.iter().map(Vector::heap_bytes).sum(),
             // Runs count in their own storage.
@@ -194,7 +197,7 @@ impl Partial {
             Output::Groups { keys, aggregates } => {
                 let keys = Keys::read(keys, &mut from)?;
                 let rows = Counts::read(keys.len(), &mut from)?;
-                let states = State::for_all(aggregates).into_iter().zip(aggregates);
+                let states = AggregateState::for_all(aggregates).into_iter().zip(aggregates);
                 let states = states.map(|(empty, it)| empty.read(&it.function, keys.len(), &mut from));
                 let states = states.collect::<Result<_, _>>()?;
                 Body::Groups(Groups { keys, rows, states, ceilings: Ceilings::read(&mut from)? })
@@ -266,13 +269,13 @@ impl Groups {
     }
 
     /// The state for the aggregate at `position`. Several aggregates may share one.
-    pub fn state(&self, position: usize) -> &State {
+    pub fn state(&self, position: usize) -> &AggregateState {
         &self.states[self.states[position].owner().unwrap_or(position)]
     }
 
     /// The number of values in all the sets that `COUNT(DISTINCT)` keeps.
     pub fn set_members(&self) -> usize {
-        self.states.iter().map(State::set_members).sum()
+        self.states.iter().map(AggregateState::set_members).sum()
     }
 
     /// What [`Partial::encode`] writes between the keys and the checksum, for a partial of only these groups.

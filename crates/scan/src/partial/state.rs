@@ -27,16 +27,16 @@ pub(crate) fn operand(function: &Function) -> Option<&Expr> {
 
 /// One aggregate's accumulator for every group of a partial.
 #[derive(Clone, Debug)]
-pub(crate) struct State {
+pub(crate) struct AggregateState {
     /// How many values each group has had. If the aggregate has no filter of its own, this is relative to the group's
     /// count of rows: it is minus the number of nulls, and stays empty if there are none.
     pub counted: Counts,
-    kept: Kept,
+    accumulator: Accumulator,
 }
 
 /// What an aggregate accumulates, besides its count of values.
 #[derive(Clone, Debug)]
-enum Kept {
+enum Accumulator {
     Nothing,
     LongSum(Sums),
     DoubleSum(Vec<f64>),
@@ -59,13 +59,13 @@ enum Kept {
 }
 
 /// Evaluates `$then` with the sketches of any variant that has some, and matches the other arms as usual.
-macro_rules! match_kept {
-    ($kept:expr, $sketches:ident => $then:expr, $($arms:tt)*) => {
-        match $kept {
-            Kept::LeastText($sketches) => $then,
-            Kept::GreatestText($sketches) => $then,
-            Kept::Distinct($sketches) => $then,
-            Kept::Quantiles { sketches: $sketches, .. } => $then,
+macro_rules! match_accumulator {
+    ($accumulator:expr, $sketches:ident => $then:expr, $($arms:tt)*) => {
+        match $accumulator {
+            Accumulator::LeastText($sketches) => $then,
+            Accumulator::GreatestText($sketches) => $then,
+            Accumulator::Distinct($sketches) => $then,
+            Accumulator::Quantiles { sketches: $sketches, .. } => $then,
             $($arms)*
         }
     };
@@ -125,54 +125,57 @@ pub(crate) fn share_a_sketch(first: &Aggregate, second: &Aggregate) -> bool {
     }
 }
 
-impl State {
+impl AggregateState {
     /// An empty state for each aggregate. Neighbours share one if they can.
     pub fn for_all(aggregates: &[Aggregate]) -> Vec<Self> {
         let mut states = Vec::with_capacity(aggregates.len());
         for sharing in aggregates.chunk_by(share_a_sketch) {
             let owner = states.len();
             states.push(Self::new(&sharing[0].function));
-            states.resize(owner + sharing.len(), Self { counted: Counts::default(), kept: Kept::SameAs(owner) });
+            states.resize(
+                owner + sharing.len(),
+                Self { counted: Counts::default(), accumulator: Accumulator::SameAs(owner) },
+            );
         }
         states
     }
 
     /// If this aggregate shares another's state, the position of that state. This one is then never fed.
     pub fn owner(&self) -> Option<usize> {
-        if let Kept::SameAs(owner) = self.kept { Some(owner) } else { None }
+        if let Accumulator::SameAs(owner) = self.accumulator { Some(owner) } else { None }
     }
 
     pub fn new(function: &Function) -> Self {
         let kind = operand(function).map_or(ColumnType::Long, Expr::kind);
-        let kept = match (function, kind) {
-            (Function::Rows | Function::Count(_), _) => Kept::Nothing,
-            (Function::Sum(_) | Function::Avg(_), ColumnType::Double) => Kept::DoubleSum(Vec::new()),
-            (Function::Sum(_) | Function::Avg(_), _) => Kept::LongSum(Sums::default()),
-            (Function::Min(_), ColumnType::String) => Kept::LeastText(Sketches::default()),
-            (Function::Max(_), ColumnType::String) => Kept::GreatestText(Sketches::default()),
-            (Function::Min(_), _) => Kept::Extreme { words: Vec::new(), flip: !0 },
-            (Function::Max(_), _) => Kept::Extreme { words: Vec::new(), flip: 0 },
-            (Function::CountDistinct(_), _) => Kept::Values(Box::new((Dictionary::new(kind), Pairs::default()))),
-            (Function::ApproxDistinct(_), _) => Kept::Distinct(Sketches::default()),
+        let accumulator = match (function, kind) {
+            (Function::Rows | Function::Count(_), _) => Accumulator::Nothing,
+            (Function::Sum(_) | Function::Avg(_), ColumnType::Double) => Accumulator::DoubleSum(Vec::new()),
+            (Function::Sum(_) | Function::Avg(_), _) => Accumulator::LongSum(Sums::default()),
+            (Function::Min(_), ColumnType::String) => Accumulator::LeastText(Sketches::default()),
+            (Function::Max(_), ColumnType::String) => Accumulator::GreatestText(Sketches::default()),
+            (Function::Min(_), _) => Accumulator::Extreme { words: Vec::new(), flip: !0 },
+            (Function::Max(_), _) => Accumulator::Extreme { words: Vec::new(), flip: 0 },
+            (Function::CountDistinct(_), _) => Accumulator::Values(Box::new((Dictionary::new(kind), Pairs::default()))),
+            (Function::ApproxDistinct(_), _) => Accumulator::Distinct(Sketches::default()),
             (Function::ApproxQuantile(..), _) => {
-                Kept::Quantiles { sketches: Sketches::default(), of_doubles: kind == ColumnType::Double }
+                Accumulator::Quantiles { sketches: Sketches::default(), of_doubles: kind == ColumnType::Double }
             }
         };
-        Self { counted: Counts::default(), kept }
+        Self { counted: Counts::default(), accumulator }
     }
 
     pub fn grow(&mut self, groups: usize) {
-        match_kept!(&mut self.kept, sketches => sketches.grow(groups),
-            Kept::Nothing | Kept::SameAs(_) | Kept::LongSum(_) | Kept::Values(_) => {}
-            Kept::DoubleSum(sums) => sums.resize(groups, 0.0),
-            Kept::Extreme { words, .. } => words.resize(groups, i64::MIN),
+        match_accumulator!(&mut self.accumulator, sketches => sketches.grow(groups),
+            Accumulator::Nothing | Accumulator::SameAs(_) | Accumulator::LongSum(_) | Accumulator::Values(_) => {}
+            Accumulator::DoubleSum(sums) => sums.resize(groups, 0.0),
+            Accumulator::Extreme { words, .. } => words.resize(groups, i64::MIN),
         );
     }
 
     /// For `MIN` or `MAX`: returns a function that says whether words within some bounds could change any of these
     /// groups.
     pub fn may_change(&self, targets: Targets) -> impl Fn((i64, i64)) -> bool + use<> {
-        let Kept::Extreme { words, flip } = &self.kept else { unreachable!("it keeps an extreme") };
+        let Accumulator::Extreme { words, flip } = &self.accumulator else { unreachable!("it keeps an extreme") };
         let (lowest, flip) = (lowest(words, targets), *flip);
         move |(min, max)| (min ^ flip).max(max ^ flip) > lowest
     }
@@ -181,36 +184,38 @@ impl State {
     pub fn add(&mut self, groups: usize, targets: Targets, values: &Vector, weights: Option<&[i64]>) {
         let words = values.words.as_slice();
         let weight = |row: usize| weights.map_or(1, |weights| weights[row]);
-        match &mut self.kept {
-            Kept::Nothing | Kept::SameAs(_) => {}
-            Kept::LongSum(sums) if weights.is_none() => sums.add_rows(groups, targets, words),
-            Kept::LongSum(sums) => {
+        match &mut self.accumulator {
+            Accumulator::Nothing | Accumulator::SameAs(_) => {}
+            Accumulator::LongSum(sums) if weights.is_none() => sums.add_rows(groups, targets, words),
+            Accumulator::LongSum(sums) => {
                 targets.for_each(|row, group| sums.add(group, i128::from(words[row]) * i128::from(weight(row))));
             }
-            Kept::DoubleSum(sums) if weights.is_none() => add_doubles(sums, targets, words),
-            Kept::DoubleSum(sums) => {
+            Accumulator::DoubleSum(sums) if weights.is_none() => add_doubles(sums, targets, words),
+            Accumulator::DoubleSum(sums) => {
                 targets.for_each(|row, group| sums[group as usize] += to_double(words[row]) * weight(row) as f64);
             }
-            Kept::Extreme { words: best, flip } => raise(best, targets, words, *flip),
-            Kept::LeastText(each) => targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row)))),
-            Kept::GreatestText(each) => {
+            Accumulator::Extreme { words: best, flip } => raise(best, targets, words, *flip),
+            Accumulator::LeastText(each) => {
                 targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row))))
             }
-            Kept::Values(kept) => {
+            Accumulator::GreatestText(each) => {
+                targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row))))
+            }
+            Accumulator::Values(accumulator) => {
                 let (mut owners, mut ids) = (Vec::with_capacity(values.len()), Vec::new());
                 targets.for_each(|_, group| owners.push(group));
-                kept.0.intern(values, &mut ids);
-                kept.1.intern(&mut owners, &ids, [groups, kept.0.len()]);
+                accumulator.0.intern(values, &mut ids);
+                accumulator.1.intern(&mut owners, &ids, [groups, accumulator.0.len()]);
             }
-            Kept::Distinct(each) if values.is_text => {
+            Accumulator::Distinct(each) if values.is_text => {
                 let hashes: Vec<_> = (0..values.len()).map(|row| hash_text(values.text(row))).collect();
                 add_hashes(each, targets, &hashes, |hash| hash);
             }
-            Kept::Distinct(each) => add_hashes(each, targets, words, hash_word),
-            Kept::Quantiles { sketches, of_doubles: true } => {
+            Accumulator::Distinct(each) => add_hashes(each, targets, words, hash_word),
+            Accumulator::Quantiles { sketches, of_doubles: true } => {
                 add_to_quantiles(sketches, targets, (words, to_double), weights);
             }
-            Kept::Quantiles { sketches, of_doubles: false } => {
+            Accumulator::Quantiles { sketches, of_doubles: false } => {
                 add_to_quantiles(sketches, targets, (words, |word| word as f64), weights);
             }
         }
@@ -218,19 +223,23 @@ impl State {
 
     /// As [`Self::add`] for a sum of longs, given the total of some values in one group.
     pub fn add_to_sum(&mut self, group: u32, total: i128) {
-        let Kept::LongSum(sums) = &mut self.kept else { unreachable!("it keeps a sum of longs") };
+        let Accumulator::LongSum(sums) = &mut self.accumulator else { unreachable!("it keeps a sum of longs") };
         sums.add(group, total);
     }
 
     /// As [`Self::add`] for `ApproxDistinct`, given the values' [`sparse_entry`](crate::sketch::sparse_entry).
     pub fn add_sparse_entries(&mut self, targets: Targets, entries: &[u32]) {
-        let Kept::Distinct(each) = &mut self.kept else { unreachable!("it keeps a sketch of distinct values") };
+        let Accumulator::Distinct(each) = &mut self.accumulator else {
+            unreachable!("it keeps a sketch of distinct values")
+        };
         add_hashes(each, targets, entries, hash_of_entry);
     }
 
     /// Takes these entries, which are sorted, out of the sketches of distinct values of some groups, where they are sparse.
     pub fn remove_sparse_entries(&mut self, groups: impl Iterator<Item = u32>, removed: &[u32]) {
-        let Kept::Distinct(each) = &mut self.kept else { unreachable!("it keeps a sketch of distinct values") };
+        let Accumulator::Distinct(each) = &mut self.accumulator else {
+            unreachable!("it keeps a sketch of distinct values")
+        };
         for group in groups {
             each.change(group, |sketch| {
                 if let Distinct::Sparse(entries) = sketch {
@@ -243,11 +252,11 @@ impl State {
     /// Merges states that [`Self::stored`] made, none of which is null. The caller updates `counted`.
     pub fn add_stored(&mut self, groups: usize, targets: Targets, stored: &Vector) -> Result<(), Malformed> {
         let mut outcome = Ok(());
-        match &mut self.kept {
-            Kept::Distinct(each) => {
+        match &mut self.accumulator {
+            Accumulator::Distinct(each) => {
                 targets.for_each(|row, group| outcome = outcome.and(each.merge_stored(group, stored.text(row))));
             }
-            Kept::Quantiles { sketches, .. } => {
+            Accumulator::Quantiles { sketches, .. } => {
                 targets.for_each(|row, group| outcome = outcome.and(sketches.merge_stored(group, stored.text(row))));
             }
             _ => self.add(groups, targets, stored, None),
@@ -265,9 +274,9 @@ impl State {
             }
             Vector { bytes: to.0, ..vector }
         }
-        match &self.kept {
-            Kept::Distinct(each) => Ok(encoded(each, groups)),
-            Kept::Quantiles { sketches, .. } => Ok(encoded(sketches, groups)),
+        match &self.accumulator {
+            Accumulator::Distinct(each) => Ok(encoded(each, groups)),
+            Accumulator::Quantiles { sketches, .. } => Ok(encoded(sketches, groups)),
             _ => self.finish(aggregate, rows, groups.iter().copied()),
         }
     }
@@ -276,20 +285,22 @@ impl State {
     /// `groups` groups.
     pub fn merge(&mut self, groups: usize, other: &Self, targets: &[u32]) {
         self.counted.merge(groups, &other.counted, targets);
-        match (&mut self.kept, &other.kept) {
-            (Kept::Nothing, Kept::Nothing) | (Kept::SameAs(_), Kept::SameAs(_)) => {}
-            (Kept::LongSum(mine), Kept::LongSum(theirs)) => mine.merge(groups, theirs, targets),
-            (Kept::DoubleSum(mine), Kept::DoubleSum(theirs)) => {
+        match (&mut self.accumulator, &other.accumulator) {
+            (Accumulator::Nothing, Accumulator::Nothing) | (Accumulator::SameAs(_), Accumulator::SameAs(_)) => {}
+            (Accumulator::LongSum(mine), Accumulator::LongSum(theirs)) => mine.merge(groups, theirs, targets),
+            (Accumulator::DoubleSum(mine), Accumulator::DoubleSum(theirs)) => {
                 Targets::Each(targets).fold(mine, (theirs, |it| it), (0.0, f64::add));
             }
-            (Kept::Extreme { words: mine, .. }, Kept::Extreme { words: theirs, .. }) => {
+            (Accumulator::Extreme { words: mine, .. }, Accumulator::Extreme { words: theirs, .. }) => {
                 Targets::Each(targets).fold(mine, (theirs, |it| it), (i64::MIN, i64::max));
             }
-            (Kept::LeastText(mine), Kept::LeastText(theirs)) => mine.merge(theirs, targets),
-            (Kept::GreatestText(mine), Kept::GreatestText(theirs)) => mine.merge(theirs, targets),
-            (Kept::Distinct(mine), Kept::Distinct(theirs)) => mine.merge(theirs, targets),
-            (Kept::Quantiles { sketches: mine, .. }, Kept::Quantiles { sketches, .. }) => mine.merge(sketches, targets),
-            (Kept::Values(mine), Kept::Values(theirs)) => {
+            (Accumulator::LeastText(mine), Accumulator::LeastText(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::GreatestText(mine), Accumulator::GreatestText(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::Distinct(mine), Accumulator::Distinct(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::Quantiles { sketches: mine, .. }, Accumulator::Quantiles { sketches, .. }) => {
+                mine.merge(sketches, targets)
+            }
+            (Accumulator::Values(mine), Accumulator::Values(theirs)) => {
                 let mut ids = Vec::new();
                 mine.0.intern(theirs.0.values(), &mut ids);
                 mine.1.merge(&theirs.1, targets, &ids, [groups, mine.0.len()]);
@@ -301,15 +312,15 @@ impl State {
     /// Undoes [`Self::merge`]. Returns false if it cannot, and the state must then be dropped.
     pub fn subtract(&mut self, groups: usize, other: &Self, targets: &[u32]) -> bool {
         self.counted.subtract(groups, &other.counted, targets);
-        match (&mut self.kept, &other.kept) {
-            (Kept::Nothing, Kept::Nothing) => true,
-            (Kept::LongSum(mine), Kept::LongSum(theirs)) => {
+        match (&mut self.accumulator, &other.accumulator) {
+            (Accumulator::Nothing, Accumulator::Nothing) => true,
+            (Accumulator::LongSum(mine), Accumulator::LongSum(theirs)) => {
                 (0..).zip(targets).for_each(|(group, &target)| mine.add(target, theirs.get(group).wrapping_neg()));
                 true
             }
             // An extreme is unchanged if the rows taken out did not reach it. `i64::MIN` also stands for a group
             // without values.
-            (Kept::Extreme { words: mine, .. }, Kept::Extreme { words: theirs, .. }) => {
+            (Accumulator::Extreme { words: mine, .. }, Accumulator::Extreme { words: theirs, .. }) => {
                 theirs.iter().zip(targets).all(|(&word, &target)| word == i64::MIN || word < mine[target as usize])
             }
             _ => false,
@@ -333,33 +344,35 @@ impl State {
         };
         let mut out = Vector::new(function.kind());
         out.words.reserve(groups.len());
-        match &self.kept {
-            Kept::Nothing => out.words.extend(groups.map(count)),
-            Kept::SameAs(_) => unreachable!("`Groups::state` gives the state that is shared"),
-            Kept::LongSum(sums) if function.kind() == ColumnType::Double => {
+        match &self.accumulator {
+            Accumulator::Nothing => out.words.extend(groups.map(count)),
+            Accumulator::SameAs(_) => unreachable!("`Groups::state` gives the state that is shared"),
+            Accumulator::LongSum(sums) if function.kind() == ColumnType::Double => {
                 groups.for_each(|group| out.push(double(group, sums.get(group) as f64)));
             }
-            Kept::LongSum(sums) if !sums.all_fit_a_long() => {
+            Accumulator::LongSum(sums) if !sums.all_fit_a_long() => {
                 return Err(QueryError::Invalid("a SUM overflows 64 bits; cast its argument to DOUBLE".into()));
             }
-            Kept::LongSum(sums) if base.is_some() && self.counted.is_zero() && rows.get(0) != 0 => {
+            Accumulator::LongSum(sums) if base.is_some() && self.counted.is_zero() && rows.get(0) != 0 => {
                 out.words.extend(groups.map(|group| sums.get(group) as i64));
             }
-            Kept::LongSum(sums) => groups.for_each(|group| out.push(or_null(group, sums.get(group) as i64))),
-            Kept::DoubleSum(sums) => groups.for_each(|group| out.push(double(group, sums[group as usize]))),
-            Kept::Extreme { words, flip } => groups.for_each(|it| out.push(or_null(it, words[it as usize] ^ flip))),
-            Kept::LeastText(each) => {
+            Accumulator::LongSum(sums) => groups.for_each(|group| out.push(or_null(group, sums.get(group) as i64))),
+            Accumulator::DoubleSum(sums) => groups.for_each(|group| out.push(double(group, sums[group as usize]))),
+            Accumulator::Extreme { words, flip } => {
+                groups.for_each(|it| out.push(or_null(it, words[it as usize] ^ flip)))
+            }
+            Accumulator::LeastText(each) => {
                 groups.for_each(|it| out.push(each.get(it).0.as_deref().map_or(Cell::Null, Cell::Text)))
             }
-            Kept::GreatestText(each) => {
+            Accumulator::GreatestText(each) => {
                 groups.for_each(|it| out.push(each.get(it).0.as_deref().map_or(Cell::Null, Cell::Text)));
             }
-            Kept::Values(kept) => {
-                let distinct = set_sizes(&kept.1);
+            Accumulator::Values(accumulator) => {
+                let distinct = set_sizes(&accumulator.1);
                 out.words.extend(groups.map(|group| distinct.get(group)));
             }
-            Kept::Distinct(each) => out.words.extend(groups.map(|group| each.get(group).estimate())),
-            Kept::Quantiles { sketches, .. } => {
+            Accumulator::Distinct(each) => out.words.extend(groups.map(|group| each.get(group).estimate())),
+            Accumulator::Quantiles { sketches, .. } => {
                 let &Function::ApproxQuantile(_, fraction) = function else { panic!("finished with another scan") };
                 let estimate = |group| sketches.get(group).estimate(fraction).map(to_word);
                 groups.for_each(|group| out.push(estimate(group).map_or(Cell::Null, Cell::Word)));
@@ -371,41 +384,41 @@ impl State {
     /// A group's sum, if it keeps sums.
     #[inline]
     pub fn sum(&self, group: u32) -> f64 {
-        match &self.kept {
-            Kept::LongSum(sums) => {
+        match &self.accumulator {
+            Accumulator::LongSum(sums) => {
                 i64::try_from(sums.get(group)).map_or_else(|_| sums.get(group) as f64, |it| it as f64)
             }
-            Kept::DoubleSum(sums) => sums[group as usize],
+            Accumulator::DoubleSum(sums) => sums[group as usize],
             _ => f64::NAN,
         }
     }
 
     /// How many values its sets have, in all groups together.
     pub fn set_members(&self) -> usize {
-        if let Kept::Values(kept) = &self.kept { kept.1.as_slice().len() } else { 0 }
+        if let Accumulator::Values(accumulator) = &self.accumulator { accumulator.1.as_slice().len() } else { 0 }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let kept = match_kept!(&self.kept, sketches => sketches.heap_bytes(),
-            Kept::Nothing | Kept::SameAs(_) => 0,
-            Kept::LongSum(sums) => sums.heap_bytes(),
-            Kept::DoubleSum(sums) => sums.capacity() * 8,
-            Kept::Extreme { words, .. } => words.capacity() * 8,
-            Kept::Values(kept) => kept.0.heap_bytes() + kept.1.heap_bytes(),
+        let accumulator = match_accumulator!(&self.accumulator, sketches => sketches.heap_bytes(),
+            Accumulator::Nothing | Accumulator::SameAs(_) => 0,
+            Accumulator::LongSum(sums) => sums.heap_bytes(),
+            Accumulator::DoubleSum(sums) => sums.capacity() * 8,
+            Accumulator::Extreme { words, .. } => words.capacity() * 8,
+            Accumulator::Values(accumulator) => accumulator.0.heap_bytes() + accumulator.1.heap_bytes(),
         );
-        size_of::<Self>() + self.counted.heap_bytes() + kept
+        size_of::<Self>() + self.counted.heap_bytes() + accumulator
     }
 
     pub fn write(&self, to: &mut Writer) {
         self.counted.write(to);
-        match_kept!(&self.kept, sketches => sketches.write(to),
-            Kept::Nothing | Kept::SameAs(_) => {}
-            Kept::LongSum(sums) => sums.write(to),
-            Kept::DoubleSum(sums) => to.words(sums.iter().map(|&sum| to_word(sum))),
-            Kept::Extreme { words, .. } => to.words(words.iter().copied()),
-            Kept::Values(kept) => {
-                kept.0.values().write(to);
-                kept.1.write(to);
+        match_accumulator!(&self.accumulator, sketches => sketches.write(to),
+            Accumulator::Nothing | Accumulator::SameAs(_) => {}
+            Accumulator::LongSum(sums) => sums.write(to),
+            Accumulator::DoubleSum(sums) => to.words(sums.iter().map(|&sum| to_word(sum))),
+            Accumulator::Extreme { words, .. } => to.words(words.iter().copied()),
+            Accumulator::Values(accumulator) => {
+                accumulator.0.values().write(to);
+                accumulator.1.write(to);
             }
         );
     }
@@ -413,12 +426,12 @@ impl State {
     /// What [`Self::write`] gives for the state of only these groups. It must not keep sets.
     pub fn write_groups(&self, groups: &[u32], to: &mut Writer) {
         self.counted.write_groups(groups, to);
-        match_kept!(&self.kept, sketches => groups.iter().for_each(|&group| sketches.get(group).write(to)),
-            Kept::Nothing | Kept::SameAs(_) => {}
-            Kept::LongSum(sums) => sums.write_groups(groups, to),
-            Kept::DoubleSum(sums) => to.words_at(groups, |group| to_word(sums[group as usize])),
-            Kept::Extreme { words, .. } => to.words_at(groups, |group| words[group as usize]),
-            Kept::Values(_) => unreachable!("a partitioned scan has no distinct counts"),
+        match_accumulator!(&self.accumulator, sketches => groups.iter().for_each(|&group| sketches.get(group).write(to)),
+            Accumulator::Nothing | Accumulator::SameAs(_) => {}
+            Accumulator::LongSum(sums) => sums.write_groups(groups, to),
+            Accumulator::DoubleSum(sums) => to.words_at(groups, |group| to_word(sums[group as usize])),
+            Accumulator::Extreme { words, .. } => to.words_at(groups, |group| words[group as usize]),
+            Accumulator::Values(_) => unreachable!("a partitioned scan has no distinct counts"),
         );
     }
 
@@ -426,14 +439,14 @@ impl State {
     pub fn read(self, function: &Function, groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
         let mut state = Self { counted: Counts::read(groups, from)?, ..self };
         let one_each = |from: &mut Reader| from.words().ok().filter(|words| words.len() == groups).ok_or(Malformed);
-        match_kept!(&mut state.kept, sketches => *sketches = Sketches::read(groups, from)?,
-            Kept::Nothing | Kept::SameAs(_) => {}
-            Kept::LongSum(sums) => *sums = Sums::read(groups, from)?,
-            Kept::DoubleSum(sums) => *sums = one_each(from)?.into_iter().map(to_double).collect(),
-            Kept::Extreme { words, .. } => *words = one_each(from)?,
-            Kept::Values(kept) => {
-                kept.0 = Dictionary::of(Vector::read(operand(function).ok_or(Malformed)?.kind(), from)?);
-                kept.1 = Pairs::read([groups, kept.0.len()], from)?;
+        match_accumulator!(&mut state.accumulator, sketches => *sketches = Sketches::read(groups, from)?,
+            Accumulator::Nothing | Accumulator::SameAs(_) => {}
+            Accumulator::LongSum(sums) => *sums = Sums::read(groups, from)?,
+            Accumulator::DoubleSum(sums) => *sums = one_each(from)?.into_iter().map(to_double).collect(),
+            Accumulator::Extreme { words, .. } => *words = one_each(from)?,
+            Accumulator::Values(accumulator) => {
+                accumulator.0 = Dictionary::of(Vector::read(operand(function).ok_or(Malformed)?.kind(), from)?);
+                accumulator.1 = Pairs::read([groups, accumulator.0.len()], from)?;
             }
         );
         Ok(state)

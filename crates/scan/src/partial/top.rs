@@ -38,17 +38,18 @@ pub(crate) fn candidates<E>(
             break;
         }
         let cells = column(order.column, tied.as_deref())?;
-        let (passed, bar) = match cells.is_text || !cells.nulls.is_empty() {
+        let (passed, threshold) = match cells.is_text || !cells.nulls.is_empty() {
             true => least((0..cells.len()).map(|row| rank(cells.get(row), order)), wanted),
             false => least(cells.words.iter().map(|&word| rank(Cell::Word(word), order)), wanted),
         };
         let mut next = Vec::new();
         for (rank, row) in passed {
-            if rank < bar { &mut sure } else { &mut next }.push(tied.as_ref().map_or(row, |tied| tied[row as usize]));
+            if rank < threshold { &mut sure } else { &mut next }
+                .push(tied.as_ref().map_or(row, |tied| tied[row as usize]));
         }
         tied = Some(next);
         // Equal ranks of strings, or ranks that null shares, need not be equal values.
-        if cells.is_text || bar == i64::MIN || bar == i64::MAX {
+        if cells.is_text || threshold == i64::MIN || threshold == i64::MAX {
             break;
         }
     }
@@ -60,21 +61,21 @@ pub(crate) fn candidates<E>(
 /// do not exceed.
 fn least(ranks: impl Iterator<Item = i64>, limit: usize) -> (Vec<(i64, u32)>, i64) {
     let (mut best, mut passed) = (BinaryHeap::new(), Vec::new());
-    let mut bar = i64::MAX;
+    let mut threshold = i64::MAX;
     for (rank, row) in ranks.zip(0..) {
-        if rank <= bar {
+        if rank <= threshold {
             passed.push((rank, row));
         }
-        if rank < bar {
+        if rank < threshold {
             best.push(rank);
             if best.len() > limit {
                 best.pop();
-                bar = best.peek().copied().unwrap_or(i64::MIN);
+                threshold = best.peek().copied().unwrap_or(i64::MIN);
             }
         }
     }
-    passed.retain(|it| it.0 <= bar);
-    (passed, bar)
+    passed.retain(|it| it.0 <= threshold);
+    (passed, threshold)
 }
 
 /// Sorts the rows and applies the limit. The other columns break ties, so that the result does not depend on the order

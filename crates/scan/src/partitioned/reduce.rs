@@ -7,7 +7,7 @@ use crate::{
     fold::Aggregator,
     frame::Frame,
     partial::{Body, Groups},
-    pool::Pace,
+    pool::LaneMonitor,
 };
 use baton_types::scan::Scan;
 use std::sync::Arc;
@@ -42,13 +42,13 @@ impl<'a> Reducer<'a> {
         Self { groups, packed: keys::packed_scan(groups), storage, table_bytes, expected_groups: 0, next }
     }
 
-    pub async fn reduce(&mut self, runs: &Runs, partition: usize, pace: &mut Pace<'_>) -> Result<()> {
+    pub async fn reduce(&mut self, runs: &Runs, partition: usize, monitor: &mut LaneMonitor<'_>) -> Result<()> {
         let mut pending = vec![Pending { runs: runs.clone(), partition, depth: 0 }];
         while let Some(partition) = pending.pop() {
-            match self.merge(&partition, pace).await? {
+            match self.merge(&partition, monitor).await? {
                 // Without keys there is one group even if there were no rows, and it belongs to the first partition.
                 Merged::Whole(whole) if whole.is_empty() && partition.partition > 0 => {}
-                Merged::Whole(whole) => self.feed(whole, pace).await?,
+                Merged::Whole(whole) => self.feed(whole, monitor).await?,
                 Merged::Split(runs) => {
                     let depth = partition.depth + 1;
                     let parts = 0..super::PARTITIONS;
@@ -59,7 +59,11 @@ impl<'a> Reducer<'a> {
         Ok(())
     }
 
-    async fn merge(&mut self, Pending { runs, partition, depth }: &Pending, pace: &mut Pace<'_>) -> Result<Merged> {
+    async fn merge(
+        &mut self,
+        Pending { runs, partition, depth }: &Pending,
+        monitor: &mut LaneMonitor<'_>,
+    ) -> Result<Merged> {
         let (mut table, mut finer) = (Partial::empty(&self.packed), None::<RunWriter>);
         groups_of(&mut table).keys.reserve(std::mem::take(&mut self.expected_groups));
         let reserved = table.heap_bytes();
@@ -75,7 +79,7 @@ impl<'a> Reducer<'a> {
                 let finer = finer.get_or_insert_with(|| RunWriter::new(self.storage.clone(), depth + 1));
                 write(finer, std::mem::replace(&mut table, Partial::empty(&self.packed)))?;
             }
-            pace.step(bytes + self.next.heap_bytes()).await?;
+            monitor.step(bytes + self.next.heap_bytes()).await?;
         }
         let Some(mut finer) = finer else {
             self.expected_groups = table.len();
@@ -85,14 +89,14 @@ impl<'a> Reducer<'a> {
         Ok(Merged::Split(finer.finish()))
     }
 
-    async fn feed(&mut self, whole: Partial, pace: &mut Pace<'_>) -> Result<()> {
+    async fn feed(&mut self, whole: Partial, monitor: &mut LaneMonitor<'_>) -> Result<()> {
         let Body::Groups(groups) = whole.0 else { unreachable!("only group-bys are partitioned") };
         let frame = Frame::of_packed_groups(self.groups, groups)?;
-        let mut reading = self.next.open_frame(&frame)?;
+        let mut bound_stage = self.next.open_frame(&frame)?;
         let frame_bytes = frame.heap_bytes();
-        while !reading.is_done() {
-            pace.step(frame_bytes + reading.held_bytes + self.next.heap_bytes()).await?;
-            self.next.fold_frame(&mut reading)?;
+        while !bound_stage.is_done() {
+            monitor.step(frame_bytes + bound_stage.held_bytes + self.next.heap_bytes()).await?;
+            self.next.fold_frame(&mut bound_stage)?;
         }
         Ok(())
     }

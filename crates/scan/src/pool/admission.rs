@@ -4,7 +4,7 @@
 //! processes. So a class that stays behind may hold only as much work as it has lately finished within its target
 //! latency. Both amounts are counted in estimated cost, so the error of the estimates cancels out.
 
-use super::class::{CHEAP, Class, Kind};
+use super::class::{CHEAP, Class, WorkKind};
 use crate::ScanError;
 use baton_types::scan::Priority;
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ const CHEAP_WAIT: Duration = Duration::from_millis(250);
 /// The same limit for every other class.
 const EXPENSIVE_WAIT: Duration = Duration::from_secs(2);
 /// With fewer scans than this, a class is slow because they are long, and not because they queue.
-const FEW: usize = 8;
+const FEWEST_QUEUED_SCANS: usize = 8;
 /// A class may always hold the work that one in this many threads would do within the class's target latency.
 const LEAST_SHARE: u32 = 16;
 /// Scans are refused for being behind only once their class has been behind for this long, with no break of as long, or
@@ -29,7 +29,7 @@ const BURST: usize = 128;
 
 /// The scans of one class that are under way.
 #[derive(Default)]
-struct Line {
+struct ClassBacklog {
     /// Each scan's time of arrival and serial number, oldest first.
     scans: BTreeSet<(Instant, u64)>,
     /// How many scans have been admitted so far. It gives them their serial numbers.
@@ -50,20 +50,21 @@ struct Ticket {
     cost: Duration,
 }
 
-impl Line {
-    fn done(&self, aim: Duration, now: Instant) -> Duration {
-        let faded = |(at, done): (Instant, Duration)| done.mul_f64((-(now - at).div_duration_f64(aim)).exp());
+impl ClassBacklog {
+    fn done(&self, target_latency: Duration, now: Instant) -> Duration {
+        let faded =
+            |(at, done): (Instant, Duration)| done.mul_f64((-(now - at).div_duration_f64(target_latency)).exp());
         self.done.map_or(Duration::ZERO, faded)
     }
 
-    fn is_behind(&self, aim: Duration, threads: u32, now: Instant) -> bool {
-        self.scans.len() >= FEW
-            && self.scans.first().is_some_and(|(oldest, _)| now > *oldest + aim / 2)
-            && self.cost > self.done(aim, now).max(aim * threads / LEAST_SHARE)
+    fn is_behind(&self, target_latency: Duration, threads: u32, now: Instant) -> bool {
+        self.scans.len() >= FEWEST_QUEUED_SCANS
+            && self.scans.first().is_some_and(|(oldest, _)| now > *oldest + target_latency / 2)
+            && self.cost > self.done(target_latency, now).max(target_latency * threads / LEAST_SHARE)
     }
 
-    fn stays_behind(&mut self, aim: Duration, threads: u32, now: Instant) -> bool {
-        if !self.is_behind(aim, threads, now) {
+    fn stays_behind(&mut self, target_latency: Duration, threads: u32, now: Instant) -> bool {
+        if !self.is_behind(target_latency, threads, now) {
             return false;
         }
         let since = self.behind.filter(|(_, last)| now - *last < GRACE).map_or(now, |(since, _)| since);
@@ -72,10 +73,11 @@ impl Line {
     }
 
     /// Admits a scan, or returns `None` if the class has too much work already.
-    fn enter(&mut self, kind: Kind, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
+    fn enter(&mut self, kind: WorkKind, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
         let class = Class::of(kind, cost);
-        let most = if class.terms().most_cost > CHEAP { EXPENSIVE_WAIT } else { CHEAP_WAIT };
-        let is_behind = kind.priority != Priority::Continued && self.stays_behind(class.terms().aim, threads, now);
+        let most = if class.policy().most_cost > CHEAP { EXPENSIVE_WAIT } else { CHEAP_WAIT };
+        let is_behind =
+            kind.priority != Priority::Continued && self.stays_behind(class.policy().target_latency, threads, now);
         if is_behind || self.cost > most * threads {
             return None;
         }
@@ -91,29 +93,29 @@ impl Line {
         self.scans.remove(&ticket.key);
         self.cost -= ticket.cost;
         if has_ended {
-            self.done = Some((now, self.done(ticket.class.terms().aim, now) + ticket.cost));
+            self.done = Some((now, self.done(ticket.class.policy().target_latency, now) + ticket.cost));
         }
     }
 }
 
 /// The admitted scans of every class.
 #[derive(Default)]
-pub(super) struct Backlog([Mutex<Line>; Class::COUNT]);
+pub(super) struct Backlog([Mutex<ClassBacklog>; Class::COUNT]);
 
 /// A guard for an admitted scan, which counts in the backlog until the guard is dropped.
 pub(super) struct Admitted<'a> {
-    line: &'a Mutex<Line>,
+    backlog: &'a Mutex<ClassBacklog>,
     ticket: Ticket,
     has_ended: bool,
 }
 
 impl Backlog {
-    pub fn admit(&self, kind: impl Into<Kind>, cost: Duration, threads: usize) -> Result<Admitted<'_>, ScanError> {
+    pub fn admit(&self, kind: impl Into<WorkKind>, cost: Duration, threads: usize) -> Result<Admitted<'_>, ScanError> {
         let kind = kind.into();
-        let line = &self.0[Class::of(kind, cost).0];
-        let ticket = line.lock().enter(kind, cost, threads as u32, Instant::now());
+        let backlog = &self.0[Class::of(kind, cost).0];
+        let ticket = backlog.lock().enter(kind, cost, threads as u32, Instant::now());
         let refusal = || ScanError::Overloaded("a node is behind with scans of this size; try again".into());
-        Ok(Admitted { line, ticket: ticket.ok_or_else(refusal)?, has_ended: false })
+        Ok(Admitted { backlog, ticket: ticket.ok_or_else(refusal)?, has_ended: false })
     }
 }
 
@@ -128,7 +130,7 @@ impl Admitted<'_> {
 
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
-        self.line.lock().leave(&self.ticket, self.has_ended, Instant::now());
+        self.backlog.lock().leave(&self.ticket, self.has_ended, Instant::now());
     }
 }
 
@@ -167,20 +169,20 @@ mod tests {
     /// Scans of 100 ms arrive evenly, so many in each second, and 50 a second are served. For each second: how many
     /// were refused, how many ended, and the longest that one of those took.
     fn flood(rates: &[u32], priority: Priority) -> Vec<(u32, u32, Duration)> {
-        let (start, mut line, mut queue) = (Instant::now(), Line::default(), VecDeque::new());
+        let (start, mut backlog, mut queue) = (Instant::now(), ClassBacklog::default(), VecDeque::new());
         let second = |(second, rate): (u32, &u32)| {
             let (mut refused, mut ended, mut longest) = (0, 0, Duration::ZERO);
             for milli in 0..1_000 {
                 let now = start + (second * 1_000 + milli) * MS;
                 if (milli + 1) * rate / 1_000 > milli * rate / 1_000 {
                     // By the estimates alone, 64 threads would have room for 25 s of these.
-                    match line.enter(priority.into(), 100 * MS, 64, now) {
+                    match backlog.enter(priority.into(), 100 * MS, 64, now) {
                         Some(ticket) => queue.push_back(ticket),
                         None => refused += 1,
                     }
                 }
                 if let Some(ticket) = queue.pop_front_if(|_| milli % 20 == 0) {
-                    line.leave(&ticket, true, now);
+                    backlog.leave(&ticket, true, now);
                     (ended, longest) = (ended + 1, longest.max(now - ticket.key.0));
                 }
             }

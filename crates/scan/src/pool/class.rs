@@ -36,35 +36,41 @@ impl Tier {
 
 /// What decides the class of some work, besides its cost.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Kind {
+pub(super) struct WorkKind {
     pub priority: Priority,
     /// See [`Tier::Overrunning`].
     pub may_overrun: bool,
 }
 
-impl From<Priority> for Kind {
+impl From<Priority> for WorkKind {
     fn from(priority: Priority) -> Self {
         Self { priority, may_overrun: false }
     }
 }
 
 /// Which scans belong to a class, and how the class is scheduled.
-pub(super) struct Terms {
+pub(super) struct ClassPolicy {
     only_for: Option<Priority>,
     pub most_cost: Duration,
     pub tier: Tier,
     /// The class's share of its tier's threads, relative to the other classes that have work.
     pub weight: u32,
     /// The target latency. Under overload, scans are admitted as long as they can be expected to end within it.
-    pub aim: Duration,
+    pub target_latency: Duration,
 }
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-const fn terms(only_for: Option<Priority>, most_cost: Duration, tier: Tier, weight: u32, aim: Duration) -> Terms {
-    Terms { only_for, most_cost, tier, weight, aim }
+const fn policy(
+    only_for: Option<Priority>,
+    most_cost: Duration,
+    tier: Tier,
+    weight: u32,
+    target_latency: Duration,
+) -> ClassPolicy {
+    ClassPolicy { only_for, most_cost, tier, weight, target_latency }
 }
 
 /// The weight of a protected class. It is at least twice the weights of a tier's unprotected classes together, so that
@@ -73,30 +79,30 @@ const PROTECTED_WEIGHT: u32 = 16;
 
 /// All classes. A scan belongs to the first that fits it. A protected scan never shares a class with unprotected ones,
 /// whatever it costs.
-const CLASSES: [Terms; 20] = [
-    terms(Some(Refresh), ms(32), Tier::Refresh, 1, ms(1_000)),
-    terms(Some(Refresh), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(1_000)),
-    terms(Some(Refresh), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
-    terms(Some(Dashboard), ms(32), Tier::Cheap, PROTECTED_WEIGHT, ms(1_000)),
-    terms(Some(Dashboard), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(2_000)),
-    terms(Some(Dashboard), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
-    terms(Some(Foreseen), ms(32), Tier::Cheap, 2, ms(1_000)),
-    terms(Some(Foreseen), ms(2_000), Tier::Expensive, 2, ms(1_000)),
+const CLASSES: [ClassPolicy; 20] = [
+    policy(Some(Refresh), ms(32), Tier::Refresh, 1, ms(1_000)),
+    policy(Some(Refresh), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(1_000)),
+    policy(Some(Refresh), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
+    policy(Some(Dashboard), ms(32), Tier::Cheap, PROTECTED_WEIGHT, ms(1_000)),
+    policy(Some(Dashboard), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(2_000)),
+    policy(Some(Dashboard), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
+    policy(Some(Foreseen), ms(32), Tier::Cheap, 2, ms(1_000)),
+    policy(Some(Foreseen), ms(2_000), Tier::Expensive, 2, ms(1_000)),
     // The first, short part of every new scan, which estimates its cost, runs in this class too. So a refusal is
     // prompt.
-    terms(None, ms(1), Tier::Cheap, 2, ms(250)),
-    terms(None, CHEAP, Tier::Cheap, 1, ms(500)),
-    terms(None, ms(32), Tier::Expensive, 2, ms(500)),
-    terms(None, ms(256), Tier::Expensive, 1, ms(1_000)),
-    terms(None, ms(2_000), Tier::Expensive, 1, ms(2_000)),
-    terms(None, ms(16_000), Tier::Expensive, 1, ms(2_000)),
-    terms(None, Duration::MAX, Tier::Expensive, 1, ms(2_000)),
+    policy(None, ms(1), Tier::Cheap, 2, ms(250)),
+    policy(None, CHEAP, Tier::Cheap, 1, ms(500)),
+    policy(None, ms(32), Tier::Expensive, 2, ms(500)),
+    policy(None, ms(256), Tier::Expensive, 1, ms(1_000)),
+    policy(None, ms(2_000), Tier::Expensive, 1, ms(2_000)),
+    policy(None, ms(16_000), Tier::Expensive, 1, ms(2_000)),
+    policy(None, Duration::MAX, Tier::Expensive, 1, ms(2_000)),
     // Scans that may overrun are only ever in these.
-    terms(Some(Refresh), Duration::MAX, Tier::Overrunning, PROTECTED_WEIGHT, ms(1_000)),
-    terms(Some(Dashboard), Duration::MAX, Tier::Overrunning, PROTECTED_WEIGHT, ms(2_000)),
-    terms(None, ms(32), Tier::Overrunning, 2, ms(500)),
-    terms(None, ms(2_000), Tier::Overrunning, 1, ms(2_000)),
-    terms(None, Duration::MAX, Tier::Overrunning, 1, ms(2_000)),
+    policy(Some(Refresh), Duration::MAX, Tier::Overrunning, PROTECTED_WEIGHT, ms(1_000)),
+    policy(Some(Dashboard), Duration::MAX, Tier::Overrunning, PROTECTED_WEIGHT, ms(2_000)),
+    policy(None, ms(32), Tier::Overrunning, 2, ms(500)),
+    policy(None, ms(2_000), Tier::Overrunning, 1, ms(2_000)),
+    policy(None, Duration::MAX, Tier::Overrunning, 1, ms(2_000)),
 ];
 
 /// A class of scans, as a position in [`CLASSES`].
@@ -106,9 +112,9 @@ pub(super) struct Class(pub usize);
 impl Class {
     pub const COUNT: usize = CLASSES.len();
 
-    pub fn of(kind: impl Into<Kind>, cost: Duration) -> Self {
-        let Kind { priority, may_overrun } = kind.into();
-        let fits = |it: &Terms| {
+    pub fn of(kind: impl Into<WorkKind>, cost: Duration) -> Self {
+        let WorkKind { priority, may_overrun } = kind.into();
+        let fits = |it: &ClassPolicy| {
             cost <= it.most_cost
                 && it.only_for.is_none_or(|only| only == priority)
                 && may_overrun == (it.tier == Tier::Overrunning)
@@ -116,7 +122,7 @@ impl Class {
         Self(CLASSES.iter().position(fits).expect("each kind has a class for any cost"))
     }
 
-    pub fn terms(self) -> &'static Terms {
+    pub fn policy(self) -> &'static ClassPolicy {
         &CLASSES[self.0]
     }
 }

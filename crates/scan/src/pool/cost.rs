@@ -1,11 +1,11 @@
 //! The cost model: estimates what a scan will cost, from its inputs' bounds and a small sample of their rows. Estimates
 //! steer admission, scheduling and the choice of strategy, so a wrong one never makes an answer wrong.
 
-use super::class::Kind;
+use super::class::WorkKind;
 use crate::{
     Input, Stats,
     error::Result,
-    fold::Reading,
+    fold::BoundScan,
     select::{STEP_ROWS, Selector, batch::Batch, cost::StepBudget},
 };
 use baton_segment::{BLOCK, Column, Section, ZONE};
@@ -135,8 +135,8 @@ impl<'a> CostModel<'a> {
         inputs as f64 * self.per_input + blocks * self.per_block + selected * self.per_row
     }
 
-    pub fn kind(&self, priority: Priority) -> Kind {
-        Kind { priority, may_overrun: self.may_overrun }
+    pub fn kind(&self, priority: Priority) -> WorkKind {
+        WorkKind { priority, may_overrun: self.may_overrun }
     }
 
     /// The modelled cost of the work that `stats` counts.
@@ -161,11 +161,11 @@ impl<'a> CostModel<'a> {
 
     /// Whether reading the input costs at most `budget`, even if every row that pruning leaves is selected, and whether
     /// selecting those rows fits in one `step`.
-    pub fn fits(&self, reading: &Reading, budget: Duration, step: StepBudget) -> bool {
-        if !reading.needs_rows() {
+    pub fn fits(&self, bound_scan: &BoundScan, budget: Duration, step: StepBudget) -> bool {
+        if !bound_scan.needs_rows() {
             return true;
         }
-        let selector = &reading.selector;
+        let selector = &bound_scan.selector;
         let rows = selector.indexed_share().unwrap_or(1.0) * BLOCK as f64;
         let most = (budget.as_nanos() as f64 / self.price(0, rows.min(1.0), rows)) as usize;
         let tested = selector.cost.rows_within(step);

@@ -21,20 +21,20 @@ const FEWEST_FAULTS: u64 = 20;
 /// An SSD takes longer for a fault only if it has a queue.
 const SLOW_FAULT: Duration = Duration::from_micros(700);
 /// A limit on the threads expires this long after it was last set.
-const MEMORY: Duration = Duration::from_secs(5);
+const VERDICT_LIFETIME: Duration = Duration::from_secs(5);
 /// A scan counts as long if it is estimated to take more than this. Estimates do not know which pages are in memory, so
 /// it also counts as long once it has run for more than this.
-pub(super) const LONG: Duration = Duration::from_millis(250);
+pub(super) const LONG_SCAN_TIME: Duration = Duration::from_millis(250);
 /// How many long scans may run for each thread that may read the disk. With more they would all miss their deadlines,
 /// and short scans would wait behind them.
 const LONG_SCANS: usize = 2;
 
 /// A permit that each long scan holds. The reference count says how many there are.
-pub(super) type Turn = Arc<()>;
+pub(super) type LongScanPermit = Arc<()>;
 
 /// Limits the expensive threads and the long scans while the disk is slow.
-pub(super) struct Disk {
-    turns: Turn,
+pub(super) struct DiskThrottle {
+    permits: LongScanPermit,
     threads: usize,
     /// Whether there is a verdict. Reading this avoids the lock while all data is in memory.
     judged: AtomicBool,
@@ -50,10 +50,10 @@ struct State {
     verdict: Option<(Instant, usize)>,
 }
 
-impl Disk {
+impl DiskThrottle {
     pub fn new(threads: usize) -> Self {
         let state = State { since: Instant::now(), used: ThreadUsage::default(), took: Duration::ZERO, verdict: None };
-        Self { turns: Turn::default(), threads, judged: AtomicBool::new(false), state: Mutex::new(state) }
+        Self { permits: LongScanPermit::default(), threads, judged: AtomicBool::new(false), state: Mutex::new(state) }
     }
 
     /// Records one time slice. The limit on threads is halved after a period of slow faults, and grows by one after a
@@ -62,7 +62,7 @@ impl Disk {
         if used.major_faults == 0 {
             return;
         }
-        let before = self.room(now);
+        let before = self.thread_limit(now);
         let mut state = self.state.lock();
         state.used =
             ThreadUsage { cpu: state.used.cpu + used.cpu, major_faults: state.used.major_faults + used.major_faults };
@@ -84,22 +84,25 @@ impl Disk {
 
     /// Whether a limit is in force. This reads no clock while all data is in memory.
     pub fn is_slow(&self) -> bool {
-        self.judged.load(Relaxed) && self.room(Instant::now()).is_some()
+        self.judged.load(Relaxed) && self.thread_limit(Instant::now()).is_some()
     }
 
     /// Gives a permit to a long scan, unless the disk is slow and has enough of them.
-    pub fn turn(&self) -> Result<Turn, ScanError> {
-        if self.room(Instant::now()).is_some_and(|threads| Arc::strong_count(&self.turns) > threads * LONG_SCANS) {
+    pub fn permit(&self) -> Result<LongScanPermit, ScanError> {
+        if self
+            .thread_limit(Instant::now())
+            .is_some_and(|threads| Arc::strong_count(&self.permits) > threads * LONG_SCANS)
+        {
             return Err(ScanError::Overloaded("a node reads its disk as fast as it can; try again".into()));
         }
-        Ok(self.turns.clone())
+        Ok(self.permits.clone())
     }
 
     /// How many expensive threads may run. Returns `None`, for no limit, unless the disk has been slow and scans have
     /// gone on reading it since.
-    pub fn room(&self, now: Instant) -> Option<usize> {
+    pub fn thread_limit(&self, now: Instant) -> Option<usize> {
         let mut state = self.judged.load(Relaxed).then(|| self.state.lock())?;
-        state.verdict.take_if(|(at, _)| now > *at + MEMORY);
+        state.verdict.take_if(|(at, _)| now > *at + VERDICT_LIFETIME);
         self.judged.store(state.verdict.is_some(), Relaxed);
         state.verdict.map(|(_, threads)| threads)
     }
@@ -111,16 +114,16 @@ mod tests {
 
     #[test]
     fn slow_faults_take_threads_away_and_quick_ones_or_none_bring_them_back() {
-        let (disk, mut now) = (Disk::new(8), Instant::now());
+        let (disk, mut now) = (DiskThrottle::new(8), Instant::now());
         let mut after = |major_faults| {
             now += 2 * PERIOD;
             disk.note(ThreadUsage { cpu: PERIOD / 10, major_faults }, PERIOD, now);
-            disk.room(now)
+            disk.thread_limit(now)
         };
         assert_eq!([5, 1_000].map(&mut after), [None, None]);
         assert_eq!([30, 30, 30, 30, 1_000].map(&mut after), [4, 2, 1, 1, 2].map(Some));
-        let turns: Vec<_> = std::iter::from_fn(|| disk.turn().ok()).collect();
-        assert_eq!(turns.len(), 2 * LONG_SCANS);
-        assert_eq!(disk.room(now + 2 * MEMORY), None);
+        let permits: Vec<_> = std::iter::from_fn(|| disk.permit().ok()).collect();
+        assert_eq!(permits.len(), 2 * LONG_SCANS);
+        assert_eq!(disk.thread_limit(now + 2 * VERDICT_LIFETIME), None);
     }
 }

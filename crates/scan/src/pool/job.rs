@@ -6,14 +6,15 @@
 
 use super::{
     Limits, Memory, conclude, contained_lane,
-    disk::{Disk, LONG, Turn},
-    queue::Slice,
+    disk::{DiskThrottle, LONG_SCAN_TIME, LongScanPermit},
+    queue::TimeSlice,
 };
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{
-        Aggregator, Reading, group_limit::GroupLimit, leading_column, spell, tables::CodeHashes, vocabulary::Vocabulary,
+        Aggregator, BoundScan, group_limit::GroupLimit, leading_column, restore_strings, tables::CodeHashes,
+        vocabulary::Vocabulary,
     },
     partitioned::Storage,
     select::{STEP_ROWS, cost::StepBudget},
@@ -40,7 +41,7 @@ const UNREPORTED_BYTES: usize = 1 << 20;
 /// limit the other lanes have left.
 const LEAST_SHARE: usize = 8;
 
-pub(super) type Outcome = Result<(Partial, Stats)>;
+pub(super) type JobResult = Result<(Partial, Stats)>;
 
 /// A range of rows of one input, which is the unit of work that a lane takes.
 #[derive(Clone)]
@@ -73,12 +74,12 @@ impl Claim {
     pub fn step<'a>(
         &mut self,
         aggregator: &mut Aggregator<'a>,
-        reading: &mut Reading<'a>,
+        bound_scan: &mut BoundScan<'a>,
         backwards: bool,
     ) -> Result<()> {
         let mut rest = self.clone();
-        let Self { input, rows } = rest.cut(reading.step, reading.step, backwards);
-        if aggregator.fold(reading, rows).map_err(|error| error.at(input))? {
+        let Self { input, rows } = rest.cut(bound_scan.step, bound_scan.step, backwards);
+        if aggregator.fold(bound_scan, rows).map_err(|error| error.at(input))? {
             *self = rest;
         }
         Ok(())
@@ -114,7 +115,7 @@ pub(super) struct JobPlan {
 pub(super) struct Job {
     plan: JobPlan,
     memory: Arc<Memory>,
-    disk: Arc<Disk>,
+    disk: Arc<DiskThrottle>,
     shared: Mutex<Shared>,
 }
 
@@ -126,23 +127,23 @@ struct Shared {
     claims: VecDeque<Claim>,
     unclaimed_rows: usize,
     /// The lanes that have joined and not yet left.
-    seated: usize,
+    active_lanes: usize,
     /// How many of the active lanes will ask for another claim.
     claiming: usize,
     /// A partial that a lane has left for the next one to merge, with the bytes that it counts for.
-    spare: Option<(Partial, usize)>,
+    unmerged: Option<(Partial, usize)>,
     stats: Stats,
     /// The lowest top-N threshold that any lane has found.
-    bar: i64,
+    threshold: i64,
     /// The memory of the lanes and of the partials that wait to be merged. It counts in the pool's memory too.
     bytes: usize,
     /// Once memory is short, lanes leave but none joins.
-    crowded: bool,
+    memory_is_short: bool,
     /// The time that all lanes together have run.
     served: Duration,
-    turn: Option<Turn>,
+    permit: Option<LongScanPermit>,
     /// Taken when the scan ends.
-    reply: Option<oneshot::Sender<Outcome>>,
+    reply: Option<oneshot::Sender<JobResult>>,
 }
 
 impl Shared {
@@ -153,7 +154,7 @@ impl Shared {
 
 /// A lane that has joined its job. If it is dropped without [`Self::leave`], its rows are lost, so the job must fail
 /// and never complete.
-struct Seat<'a> {
+struct ActiveLane<'a> {
     job: &'a Job,
     bytes: usize,
     left: bool,
@@ -166,9 +167,9 @@ impl Job {
         plan: JobPlan,
         stats: Stats,
         memory: Arc<Memory>,
-        disk: Arc<Disk>,
-        turn: Option<Turn>,
-    ) -> (Arc<Self>, oneshot::Receiver<Outcome>) {
+        disk: Arc<DiskThrottle>,
+        permit: Option<LongScanPermit>,
+    ) -> (Arc<Self>, oneshot::Receiver<JobResult>) {
         let claims = Claim::all(&plan.inputs, plan.first, goes_backwards(&plan.scan));
         let (reply, outcome) = oneshot::channel();
         let bytes = plan.done.heap_bytes();
@@ -176,15 +177,15 @@ impl Job {
         let shared = Shared {
             unclaimed_rows: claims.iter().map(|claim| claim.rows.len()).sum(),
             claims,
-            seated: 0,
+            active_lanes: 0,
             claiming: 0,
-            spare: None,
+            unmerged: None,
             stats,
-            bar: i64::MAX,
+            threshold: i64::MAX,
             bytes,
-            crowded: false,
+            memory_is_short: false,
             served: Duration::ZERO,
-            turn,
+            permit,
             reply: Some(reply),
         };
         (Arc::new(Self { plan, memory, disk, shared: Mutex::new(shared) }), outcome)
@@ -198,23 +199,23 @@ impl Job {
     }
 
     async fn work(&self) -> Result<()> {
-        let Some(mut seat) = self.join() else { return Ok(()) };
+        let Some(mut lane) = self.join() else { return Ok(()) };
         let JobPlan { scan, hashes, step, table_bytes, storage, limits, vocabularies, .. } = &self.plan;
-        while !seat.left {
+        while !lane.left {
             let mut aggregator = limits.aggregator(scan, hashes, *step, *table_bytes, storage).numbered(vocabularies);
             aggregator.group_limit = self.plan.group_limit;
-            seat.work(&mut aggregator).await?;
-            seat.leave(aggregator.end()?)?;
+            lane.work(&mut aggregator).await?;
+            lane.leave(aggregator.end()?)?;
         }
         Ok(())
     }
 
-    fn join(&self) -> Option<Seat<'_>> {
+    fn join(&self) -> Option<ActiveLane<'_>> {
         let mut shared = self.shared.lock();
-        (shared.is_wanted() && !shared.claims.is_empty() && !shared.crowded).then(|| {
-            shared.seated += 1;
+        (shared.is_wanted() && !shared.claims.is_empty() && !shared.memory_is_short).then(|| {
+            shared.active_lanes += 1;
             shared.claiming += 1;
-            Seat { job: self, bytes: 0, left: false, cpu_mark: ThreadUsage::cpu_time() }
+            ActiveLane { job: self, bytes: 0, left: false, cpu_mark: ThreadUsage::cpu_time() }
         })
     }
 
@@ -239,13 +240,13 @@ impl Job {
     fn charge(&self, slice: Duration) -> Result<()> {
         let mut shared = self.shared.lock();
         shared.served += slice;
-        if shared.served > LONG && shared.turn.is_none() {
-            shared.turn = Some(self.disk.turn()?);
+        if shared.served > LONG_SCAN_TIME && shared.permit.is_none() {
+            shared.permit = Some(self.disk.permit()?);
         }
         Ok(())
     }
 
-    fn end(&self, outcome: Outcome) {
+    fn end(&self, outcome: JobResult) {
         if let Some(reply) = self.shared.lock().reply.take() {
             let _ = reply.send(outcome);
         }
@@ -258,23 +259,23 @@ impl Drop for Job {
     }
 }
 
-impl<'a> Seat<'a> {
+impl<'a> ActiveLane<'a> {
     /// Claims and aggregates rows. Returns when there is nothing left to claim, or when this lane should merge its
     /// partial to free memory.
     async fn work(&mut self, aggregator: &mut Aggregator<'a>) -> Result<()> {
         let JobPlan { scan, inputs, .. } = &self.job.plan;
         let backwards = goes_backwards(scan);
-        let mut slice = Slice::start();
-        let mut current: Option<(usize, Reading)> = None;
+        let mut slice = TimeSlice::start();
+        let mut current: Option<(usize, BoundScan)> = None;
         while let Some(mut claim) = self.job.claim(backwards) {
             let input = claim.input;
-            let mut reading = match current.take() {
-                Some((same, reading)) if same == input => reading,
+            let mut bound_scan = match current.take() {
+                Some((same, bound_scan)) if same == input => bound_scan,
                 _ => aggregator.open(&inputs[input]).map_err(|error| error.at(input))?,
             };
             loop {
                 let lasted = slice.over();
-                let bytes = aggregator.heap_bytes() + aggregator.bytes_to_read(&reading);
+                let bytes = aggregator.heap_bytes() + aggregator.bytes_to_read(&bound_scan);
                 if let Some(lasted) = lasted {
                     self.job.charge(lasted)?;
                 }
@@ -283,17 +284,17 @@ impl<'a> Seat<'a> {
                     return Ok(());
                 }
                 if let Some(lasted) = lasted {
-                    reading.shorten_step_after(lasted);
+                    bound_scan.shorten_step_after(lasted);
                     aggregator.stats.cpu += self.take_cpu();
                     slice.renew().await;
                     self.cpu_mark = ThreadUsage::cpu_time();
                 }
-                if claim.rows.is_empty() || reading.selector.is_hopeless() || aggregator.is_satisfied() {
+                if claim.rows.is_empty() || bound_scan.selector.selects_nothing() || aggregator.is_satisfied() {
                     break;
                 }
-                claim.step(aggregator, &mut reading, backwards)?;
+                claim.step(aggregator, &mut bound_scan, backwards)?;
             }
-            current = Some((input, reading));
+            current = Some((input, bound_scan));
         }
         Ok(())
     }
@@ -317,8 +318,8 @@ impl<'a> Seat<'a> {
         let mut shared = self.job.shared.lock();
         let grew = bytes > self.bytes;
         self.hold(&mut shared, bytes);
-        shared.bar = shared.bar.min(aggregator.bar);
-        aggregator.bar = shared.bar;
+        shared.threshold = shared.threshold.min(aggregator.threshold);
+        aggregator.threshold = shared.threshold;
         if !shared.is_wanted() {
             return Err(ScanError::Internal("nobody is waiting".into()));
         }
@@ -337,7 +338,7 @@ impl<'a> Seat<'a> {
             return Ok(true);
         }
         // Lanes mostly hold the same groups, so fewer of them need less. Only merging shows how much less.
-        shared.crowded = true;
+        shared.memory_is_short = true;
         let is_over = shared.bytes > limits.memory_bytes;
         let others = shared.bytes - bytes - done.heap_bytes();
         let is_worth_merging = others > 0 && aggregator.heap_bytes() >= limits.memory_bytes / LEAST_SHARE;
@@ -365,35 +366,35 @@ impl<'a> Seat<'a> {
         stats.cpu += self.take_cpu();
         let mut shared = job.shared.lock();
         shared.stats += stats;
-        while let Some((spare, bytes)) = shared.spare.take().filter(|_| shared.is_wanted()) {
+        while let Some((unmerged, bytes)) = shared.unmerged.take().filter(|_| shared.is_wanted()) {
             self.bytes += bytes;
-            MutexGuard::unlocked(&mut shared, || partial.absorb(&job.plan.scan, spare));
+            MutexGuard::unlocked(&mut shared, || partial.absorb(&job.plan.scan, unmerged));
             shared.stats.cpu += self.take_cpu();
             self.hold(&mut shared, partial.heap_bytes());
             job.plan.limits.check(self.bytes)?;
         }
-        if shared.seated == 1 && shared.is_wanted() && !shared.claims.is_empty() {
+        if shared.active_lanes == 1 && shared.is_wanted() && !shared.claims.is_empty() {
             shared.claiming += 1;
-            shared.spare = Some((partial, std::mem::take(&mut self.bytes)));
+            shared.unmerged = Some((partial, std::mem::take(&mut self.bytes)));
             return Ok(());
         }
         self.left = true;
-        shared.seated -= 1;
-        if shared.seated > 0 || !shared.is_wanted() {
-            shared.spare = Some((partial, self.bytes));
+        shared.active_lanes -= 1;
+        if shared.active_lanes > 0 || !shared.is_wanted() {
+            shared.unmerged = Some((partial, self.bytes));
             return Ok(());
         }
         self.hold(&mut shared, 0);
         let stats = shared.stats;
         drop(shared);
-        spell(&mut partial, &job.plan.vocabularies);
+        restore_strings(&mut partial, &job.plan.vocabularies);
         partial.absorb(&job.plan.scan, job.plan.done.clone());
         job.end(conclude(&job.plan.scan, (partial, stats), job.plan.limits));
         Ok(())
     }
 }
 
-impl Drop for Seat<'_> {
+impl Drop for ActiveLane<'_> {
     fn drop(&mut self) {
         if !self.left {
             self.hold(&mut self.job.shared.lock(), 0);

@@ -13,7 +13,7 @@ mod order;
 mod queue;
 mod reduce;
 
-pub(crate) use reduce::Pace;
+pub(crate) use reduce::LaneMonitor;
 pub use reduce::Reduction;
 
 use crate::{
@@ -38,7 +38,7 @@ use baton_types::{
     work_budget,
 };
 use cost::CostModel;
-use disk::Disk;
+use disk::DiskThrottle;
 use job::{Claim, Job, JobPlan, goes_backwards};
 use queue::Queue;
 use reduce::ReduceJob;
@@ -177,7 +177,7 @@ struct Threads {
     count: usize,
     queue: Queue,
     backlog: Backlog,
-    disk: Arc<Disk>,
+    disk: Arc<DiskThrottle>,
     memory: Arc<Memory>,
     vocabularies: Vocabularies,
     storage: Arc<Storage>,
@@ -198,7 +198,7 @@ impl Pool {
         let storage = Storage::new((memory_bytes / RUNS_IN_POOL) as u64, spill);
         let count = threads.max(1);
         let memory = Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) });
-        let disk = Arc::new(Disk::new(count));
+        let disk = Arc::new(DiskThrottle::new(count));
         let queue = Queue::new(count, &disk);
         let vocabularies = Vocabularies::new(memory_bytes / VOCABULARIES_IN_POOL);
         Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), disk, memory, vocabularies, storage })))
@@ -298,7 +298,7 @@ impl Pool {
 
     /// Runs a little work, on the caller's thread if that is safe. That thread answers other requests too, so the work
     /// goes to the pool while the disk is slow, and for unexpected queries, of which there can be a flood.
-    async fn briefly<T: Send + 'static>(
+    async fn run_short_work<T: Send + 'static>(
         &self,
         priority: Priority,
         work: impl FnOnce() -> Result<T> + Send + 'static,
@@ -351,7 +351,7 @@ impl Pool {
                 ))
             }
         };
-        let (first, done, estimate, kind) = self.briefly(limits.priority, begin).await?;
+        let (first, done, estimate, kind) = self.run_short_work(limits.priority, begin).await?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
@@ -361,7 +361,7 @@ impl Pool {
         // With so few rows, two more passes would cost more than the groups.
         limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
-        let turn = (cost > disk::LONG).then(|| disk.turn()).transpose()?;
+        let permit = (cost > disk::LONG_SCAN_TIME).then(|| disk.permit()).transpose()?;
         let lanes = estimate.lanes().min(threads.count);
         let (done, stats) = done;
         let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned();
@@ -385,7 +385,7 @@ impl Pool {
             storage: threads.storage.clone(),
             lanes,
         };
-        let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, turn);
+        let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, permit);
         threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
@@ -437,8 +437,8 @@ impl Threads {
         let of = |key: &Expr| {
             let Expr::Column(key) = key else { return None };
             let column = largest.filter(|it| it.is_open(&key.name))?.column(&key.name).ok()??;
-            let pays = (NUMBERED_STRINGS..=column.rows() / 3).contains(&column.dictionary().len());
-            pays.then(|| self.vocabularies.of(&key.name))
+            let is_worthwhile = (NUMBERED_STRINGS..=column.rows() / 3).contains(&column.dictionary().len());
+            is_worthwhile.then(|| self.vocabularies.of(&key.name))
         };
         keys.iter().map(of).collect()
     }
@@ -457,9 +457,9 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     let backwards = goes_backwards(scan);
     aggregator.group_limit = GroupLimit::new(limits.trial, limits.grouping, 0, 0);
     for mut claim in Claim::all(inputs, 0, backwards) {
-        let mut reading = aggregator.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
+        let mut bound_scan = aggregator.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
         while !claim.rows.is_empty() {
-            claim.step(&mut aggregator, &mut reading, backwards)?;
+            claim.step(&mut aggregator, &mut bound_scan, backwards)?;
             limits.check(aggregator.partial_bytes())?;
         }
     }
@@ -483,12 +483,12 @@ fn start(
             !limits.is_partitioned() && aggregator.worst_nanos < step.nanos && aggregator.partial_bytes() < step.bytes;
         let left = ON_CALLER.checked_sub(cost_model.spent(done + 1, &aggregator.stats));
         let Some(left) = left.filter(|_| is_light && cost_model.is_ready(input)) else { break };
-        let mut reading = aggregator.open(input).map_err(|error| error.at(done))?;
-        if !cost_model.fits(&reading, left, step) {
+        let mut bound_scan = aggregator.open(input).map_err(|error| error.at(done))?;
+        if !cost_model.fits(&bound_scan, left, step) {
             break;
         }
-        let rows = 0..reading.selector.section.rows();
-        if !aggregator.fold(&mut reading, rows).map_err(|error| error.at(done))? {
+        let rows = 0..bound_scan.selector.section.rows();
+        if !aggregator.fold(&mut bound_scan, rows).map_err(|error| error.at(done))? {
             break;
         }
         done += 1;

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub(super) struct Order<T> {
+pub(super) struct FairQueue<T> {
     /// Each class's work, ordered by when it is due and then by when it was pushed.
     waiting: [BTreeMap<(Instant, u64), T>; Class::COUNT],
     /// The time that each class has had, divided by its weight.
@@ -20,13 +20,13 @@ pub(super) struct Order<T> {
     turns: u64,
 }
 
-impl<T> Default for Order<T> {
+impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         Self { waiting: Default::default(), served: Default::default(), level: Duration::ZERO, turns: 0 }
     }
 }
 
-impl<T> Order<T> {
+impl<T> FairQueue<T> {
     pub fn push(&mut self, class: Class, due: Instant, work: T) {
         self.served[class.0] = self.served[class.0].max(self.level);
         self.turns += 1;
@@ -40,7 +40,7 @@ impl<T> Order<T> {
     }
 
     pub fn charge(&mut self, class: Class, slice: Duration) {
-        self.served[class.0] += slice / class.terms().weight;
+        self.served[class.0] += slice / class.policy().weight;
     }
 }
 
@@ -51,9 +51,9 @@ mod tests {
 
     #[test]
     fn classes_share_by_weight_whatever_their_backlogs_and_save_nothing_up() {
-        let (ms, start, mut order) = (Duration::from_millis, Instant::now(), Order::default());
+        let (ms, start, mut order) = (Duration::from_millis, Instant::now(), FairQueue::default());
         let [small, medium, large] = [20, 100, 1_000].map(|cost| Class::of(Priority::New, ms(cost)));
-        let slices = |order: &mut Order<u64>| {
+        let slices = |order: &mut FairQueue<u64>| {
             let mut slices = [0; Class::COUNT];
             for _ in 0..400 {
                 let (class, due) = order.pop().unwrap();

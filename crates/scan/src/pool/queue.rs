@@ -1,13 +1,13 @@
-//! The pool's threads. Each takes work from the [`Order`] of its tier, and runs it for one time slice.
+//! The pool's threads. Each takes work from the [`FairQueue`] of its tier, and runs it for one time slice.
 //!
 //! Work is due at its arrival plus a multiple of its cost. So cheap work overtakes costlier work of its class that
 //! arrived shortly before it, and nothing waits for ever. Work that outgrows its estimate moves to the class that fits
 //! its real cost.
 
 use super::{
-    class::{CHEAP, Class, Kind, Tier},
-    disk::{Disk, LONG},
-    order::Order,
+    class::{CHEAP, Class, Tier, WorkKind},
+    disk::{DiskThrottle, LONG_SCAN_TIME},
+    order::FairQueue,
 };
 use baton_types::{ThreadUsage, cpu_usage, lower_priority};
 use parking_lot::{Condvar, Mutex};
@@ -23,18 +23,18 @@ use std::{
 /// How long work runs before the queue is looked at again.
 const SLICE: Duration = Duration::from_millis(1);
 /// Work is due this many times its cost after it arrives.
-const GROUP_LIMIT: u32 = 4;
+const DUE_COST_FACTOR: u32 = 4;
 /// How long a thread that is paused for a slow disk sleeps before it checks again.
-const BENCHED: Duration = Duration::from_millis(20);
+const PAUSED_THREAD_SLEEP: Duration = Duration::from_millis(20);
 
-/// A future that never waits for anything: it is pending only because it has used up a [`Slice`]. It is dropped if it
+/// A future that never waits for anything: it is pending only because it has used up a [`TimeSlice`]. It is dropped if it
 /// panics.
 pub(super) type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The time for which work may keep its thread. It holds the time at which it started.
-pub(super) struct Slice(Instant);
+pub(super) struct TimeSlice(Instant);
 
-impl Slice {
+impl TimeSlice {
     pub fn start() -> Self {
         Self(Instant::now())
     }
@@ -54,7 +54,7 @@ impl Slice {
 
 struct Task {
     work: Work,
-    kind: Kind,
+    kind: WorkKind,
     arrived: Instant,
     estimate: Duration,
     served: Duration,
@@ -68,46 +68,46 @@ impl Task {
 
 #[derive(Default)]
 struct Waiting {
-    tasks: Order<Task>,
+    tasks: FairQueue<Task>,
     closed: bool,
 }
 
 /// The tasks that wait for the threads of one tier.
 #[derive(Default)]
-struct Crew {
+struct TierQueue {
     waiting: Mutex<Waiting>,
     filled: Condvar,
 }
 
 /// The queue of each tier, and the disk throttle that their threads obey.
-struct Tiers([Crew; Tier::ALL.len()], Arc<Disk>);
+struct Tiers([TierQueue; Tier::ALL.len()], Arc<DiskThrottle>);
 
 impl Tiers {
-    fn crew(&self, tier: Tier) -> &Crew {
+    fn tier_queue(&self, tier: Tier) -> &TierQueue {
         &self.0[tier as usize]
     }
 
     /// Queues a task in the class that fits its cost so far, and returns that class's tier.
-    fn push(&self, task: Task, group_limit: u32) -> Tier {
+    fn push(&self, task: Task, cost_factor: u32) -> Tier {
         // While the disk is slow, few expensive threads run, and even a dashboard's few pages take longer than `CHEAP`.
         // Such work still counts as cheap.
-        let is_excused = (CHEAP..=LONG).contains(&task.cost()) && self.1.is_slow();
+        let is_excused = (CHEAP..=LONG_SCAN_TIME).contains(&task.cost()) && self.1.is_slow();
         let class = Class::of(task.kind, if is_excused { CHEAP } else { task.cost() });
-        let (tier, due) = (class.terms().tier, task.arrived + task.cost() * group_limit);
-        self.crew(tier).waiting.lock().tasks.push(class, due, task);
+        let (tier, due) = (class.policy().tier, task.arrived + task.cost() * cost_factor);
+        self.tier_queue(tier).waiting.lock().tasks.push(class, due, task);
         tier
     }
 
     /// Charges the caller's `last` time slice to its class, and then waits for a task. Returns `None` once the queue is
     /// closed.
     fn pop(&self, tier: Tier, last: Option<(Class, Duration)>) -> Option<(Class, Task)> {
-        let mut waiting = self.crew(tier).waiting.lock();
+        let mut waiting = self.tier_queue(tier).waiting.lock();
         if let Some((class, slice)) = last {
             waiting.tasks.charge(class, slice);
         }
         while !waiting.closed {
             match waiting.tasks.pop() {
-                None => self.crew(tier).filled.wait(&mut waiting),
+                None => self.tier_queue(tier).filled.wait(&mut waiting),
                 next => return next,
             }
         }
@@ -132,14 +132,14 @@ impl Tiers {
             last = Some((class, cost));
             if is_pending {
                 task.served += cost;
-                let next = self.push(task, GROUP_LIMIT);
+                let next = self.push(task, DUE_COST_FACTOR);
                 if next != tier {
-                    self.crew(next).filled.notify_one();
+                    self.tier_queue(next).filled.notify_one();
                 }
             }
-            while tier.yields_to_disk() && disk.room(Instant::now()).is_some_and(|threads| nth >= threads) {
-                self.crew(tier).filled.notify_one();
-                std::thread::sleep(BENCHED);
+            while tier.yields_to_disk() && disk.thread_limit(Instant::now()).is_some_and(|threads| nth >= threads) {
+                self.tier_queue(tier).filled.notify_one();
+                std::thread::sleep(PAUSED_THREAD_SLEEP);
             }
         }
     }
@@ -149,7 +149,7 @@ impl Tiers {
 pub(super) struct Queue(Arc<Tiers>);
 
 impl Queue {
-    pub fn new(threads: usize, disk: &Arc<Disk>) -> Self {
+    pub fn new(threads: usize, disk: &Arc<DiskThrottle>) -> Self {
         let tiers = Arc::new(Tiers(Default::default(), disk.clone()));
         for (tier, name, niceness) in Tier::ALL {
             for nth in 0..threads {
@@ -166,21 +166,22 @@ impl Queue {
 
     /// Queues the lanes of one scan. Each lane is due later than the one before: a further lane shortens the wait but
     /// adds work, which is worthwhile only while threads are idle.
-    pub fn submit(&self, kind: Kind, estimate: Duration, lanes: impl Iterator<Item = Work>) {
+    pub fn submit(&self, kind: WorkKind, estimate: Duration, lanes: impl Iterator<Item = Work>) {
         let arrived = Instant::now();
         for (work, nth) in lanes.zip(1..) {
             let work = if cpu_usage::current_account().is_some() { Box::pin(cpu_usage::inherited(work)) } else { work };
-            let tier = self.0.push(Task { work, kind, arrived, estimate, served: Duration::ZERO }, GROUP_LIMIT * nth);
-            self.0.crew(tier).filled.notify_one();
+            let tier =
+                self.0.push(Task { work, kind, arrived, estimate, served: Duration::ZERO }, DUE_COST_FACTOR * nth);
+            self.0.tier_queue(tier).filled.notify_one();
         }
     }
 }
 
 impl Drop for Queue {
     fn drop(&mut self) {
-        for crew in &self.0.0 {
-            crew.waiting.lock().closed = true;
-            crew.filled.notify_all();
+        for tier_queue in &self.0.0 {
+            tier_queue.waiting.lock().closed = true;
+            tier_queue.filled.notify_all();
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Merges the partitions of a partitioned group-by, on the pool's threads. Each lane takes one partition after another.
 
-use super::{Limits, Memory, conclude, queue::Slice};
+use super::{Limits, Memory, conclude, queue::TimeSlice};
 use crate::{
     Partial, ScanError, Stats,
     error::Result,
@@ -51,13 +51,13 @@ struct Shared {
 
 /// What a lane calls between its steps. It accounts for the lane's memory, yields to other work, and stops the lane
 /// when nobody waits for the result.
-pub(crate) struct Pace<'a> {
+pub(crate) struct LaneMonitor<'a> {
     job: &'a ReduceJob,
-    slice: Option<Slice>,
+    slice: Option<TimeSlice>,
     bytes: usize,
 }
 
-impl Pace<'_> {
+impl LaneMonitor<'_> {
     /// Ends a step, after which the lane holds `bytes` in all.
     pub async fn step(&mut self, bytes: usize) -> Result<()> {
         let (Some(memory), Some(slice)) = (&self.job.memory, &mut self.slice) else { return Ok(()) };
@@ -80,7 +80,7 @@ impl Pace<'_> {
     }
 }
 
-impl Drop for Pace<'_> {
+impl Drop for LaneMonitor<'_> {
     fn drop(&mut self) {
         if let Some(memory) = &self.job.memory {
             memory.used.fetch_sub(self.bytes, Relaxed);
@@ -144,10 +144,10 @@ impl ReduceJob {
         let hashes = CodeHashes::default();
         let aggregator = self.limits.aggregator(next, &hashes, self.step, self.table_bytes, &self.storage);
         let mut reducer = Reducer::new(groups, aggregator, &self.storage, self.table_bytes);
-        let mut pace = Pace { job: self, slice: self.memory.as_ref().map(|_| Slice::start()), bytes: 0 };
+        let mut monitor = LaneMonitor { job: self, slice: self.memory.as_ref().map(|_| TimeSlice::start()), bytes: 0 };
         let mut partition = Some(first);
         while let Some(claimed) = partition {
-            reducer.reduce(runs, claimed, &mut pace).await?;
+            reducer.reduce(runs, claimed, &mut monitor).await?;
             if !self.limits.is_partitioned() {
                 self.limits.check(reducer.next.partial_bytes())?;
             }

@@ -1,6 +1,6 @@
 //! A call of a scalar function, evaluated a batch at a time by the kernel that the process has installed.
 
-use super::{Columns, batch::Batch, cost::RowCost, term::Term};
+use super::{Columns, batch::Batch, cost::RowCost, term::BoundExpr};
 use crate::{error::Result, vector::Vector};
 use baton_types::{
     ColumnType,
@@ -11,7 +11,7 @@ use baton_types::{
 pub(crate) struct BoundCall<'a> {
     kernel: Box<dyn Kernel>,
     /// The arguments that are not literals.
-    columns: Vec<(Term<'a>, ColumnType)>,
+    columns: Vec<(BoundExpr<'a>, ColumnType)>,
     kind: ColumnType,
     worst: WorstCase,
 }
@@ -20,7 +20,7 @@ impl<'a> BoundCall<'a> {
     pub fn bind(call: &'a Call, input: Columns<'a>) -> Result<Self> {
         let kernel = functions::kernel(call)?;
         let computed = call.arguments.iter().filter(|argument| !matches!(argument, Expr::Literal(..)));
-        let columns = computed.map(|it| Ok((Term::bind(it, input)?, it.kind()))).collect::<Result<Vec<_>>>()?;
+        let columns = computed.map(|it| Ok((BoundExpr::bind(it, input)?, it.kind()))).collect::<Result<Vec<_>>>()?;
         let longest: Vec<_> = columns.iter().map(|(term, _)| term.longest()).collect();
         Ok(Self { worst: kernel.worst_case(&longest), kernel, columns, kind: call.kind })
     }

@@ -9,7 +9,7 @@ use super::{
     batch::Batch,
     cost::RowCost,
     slots::{SLOTS_PER_ROW, Slots, look_up_or_find},
-    term::Term,
+    term::BoundExpr,
 };
 use crate::{error::Result, partial::dictionary::UNKNOWN, vector::Vector};
 use baton_types::scan::Expr;
@@ -59,7 +59,7 @@ impl<'a> Memo<'a> {
     /// `None` unless there is exactly one input, and it has few enough values.
     pub fn of(inputs: Inputs<'a>, columns: Columns<'a>) -> Result<Option<Box<Self>>> {
         let Some(input) = inputs.first.filter(|_| !inputs.has_others) else { return Ok(None) };
-        let Some((slots, count)) = Slots::of(&Term::bind(input, columns)?) else { return Ok(None) };
+        let Some((slots, count)) = Slots::of(&BoundExpr::bind(input, columns)?) else { return Ok(None) };
         if count > MAX_CHEAP_SLOTS && !inputs.has_call && !slots.are_strings() {
             return Ok(None);
         }
@@ -80,7 +80,7 @@ impl<'a> Memo<'a> {
     }
 
     /// Counts a batch's rows, and returns whether it is now worthwhile to [`Self::look_up`] them.
-    pub fn pays_for(&mut self, batch: &Batch) -> bool {
+    pub fn is_worthwhile_for(&mut self, batch: &Batch) -> bool {
         self.rows_seen += batch.len();
         self.has_room && self.rows_seen >= self.count / SLOTS_PER_ROW && batch.len() > 0
     }
@@ -93,7 +93,7 @@ impl<'a> Memo<'a> {
         compute: impl FnOnce(&Batch, &mut Vec<u32>) -> Result<()>,
     ) -> Result<()> {
         if let Some(memo) = memo
-            && memo.pays_for(batch)
+            && memo.is_worthwhile_for(batch)
         {
             return memo.look_up(batch, numbers, compute);
         }
@@ -123,7 +123,7 @@ impl<'a> Memo<'a> {
 
 /// An expression with a cache of the values that it has given so far.
 pub(crate) struct Memoized<'a> {
-    term: Term<'a>,
+    term: BoundExpr<'a>,
     /// For each slot, its place in `known`.
     memo: Box<Memo<'a>>,
     known: Vector,
@@ -135,10 +135,10 @@ impl<'a> Memoized<'a> {
     const MAX_KNOWN_BYTES: usize = 2 << 20;
 
     /// Gives `term` as it is if `expr`, to which it is bound, cannot be memoized.
-    pub fn wrap(term: Term<'a>, expr: &'a Expr, columns: Columns<'a>) -> Result<Term<'a>> {
+    pub fn wrap(term: BoundExpr<'a>, expr: &'a Expr, columns: Columns<'a>) -> Result<BoundExpr<'a>> {
         Ok(match Memo::of(Inputs::of([expr]), columns)? {
             Some(memo) => {
-                Term::Memoized(Box::new(Self { term, memo, known: Vector::new(expr.kind()), places: Vec::new() }))
+                BoundExpr::Memoized(Box::new(Self { term, memo, known: Vector::new(expr.kind()), places: Vec::new() }))
             }
             None => term,
         })
@@ -158,7 +158,7 @@ impl<'a> Memoized<'a> {
 
     pub fn eval(&mut self, batch: &Batch, to: &mut Vector) -> Result<()> {
         let Self { term, memo, known, places } = self;
-        if !memo.pays_for(batch) {
+        if !memo.is_worthwhile_for(batch) {
             return term.eval(batch, to);
         }
         if known.len() * size_of::<i64>() + known.bytes.len() > Self::MAX_KNOWN_BYTES {

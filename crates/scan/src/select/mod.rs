@@ -150,7 +150,7 @@ fn is_hidden<'a>(hidden: &'a HiddenRows, section: &'a Section) -> Result<Predica
 
 /// How many blocks and rows a selector has examined, after pruning.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Effort {
+pub(crate) struct SelectionStats {
     pub blocks: u64,
     pub rows: u64,
     /// Of those rows, the ones that an index led to.
@@ -246,7 +246,7 @@ impl<'a> Selector<'a> {
         matches!(self.predicate, Predicate::Always(true)) && self.listings.is_empty()
     }
 
-    pub fn is_hopeless(&self) -> bool {
+    pub fn selects_nothing(&self) -> bool {
         matches!(self.predicate, Predicate::Always(false))
     }
 
@@ -284,12 +284,12 @@ impl<'a> Selector<'a> {
     }
 
     /// Selects among `rows`, and replaces the contents of `batch` with the rows that pass.
-    pub fn select(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<Effort> {
+    pub fn select(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
         let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
         if !self.listings.is_empty() {
             return self.look_up(rows, blocks, batch);
         }
-        let (mut picked, mut effort) = (std::mem::take(&mut self.picked), Effort::default());
+        let (mut picked, mut effort) = (std::mem::take(&mut self.picked), SelectionStats::default());
         picked.clear();
         picked.reserve(blocks.len().min(ZONE));
         self.candidates(blocks).for_each(|block| {
@@ -305,7 +305,7 @@ impl<'a> Selector<'a> {
 
     /// Selects through the index. The listed rows are tested a batch at a time, because most blocks have too few of
     /// them to be worth comparing whole.
-    fn look_up(&mut self, rows: Range<usize>, blocks: Range<usize>, batch: &mut Batch) -> Result<Effort> {
+    fn look_up(&mut self, rows: Range<usize>, blocks: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
         let mut candidates = self.candidates(blocks);
         let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
         drop(candidates);
@@ -321,8 +321,11 @@ impl<'a> Selector<'a> {
             listed.dedup();
         }
         batch.select_listed(listed);
-        let effort =
-            Effort { blocks: batch.selected_blocks() as u64, rows: listed.len() as u64, indexed: listed.len() as u64 };
+        let effort = SelectionStats {
+            blocks: batch.selected_blocks() as u64,
+            rows: listed.len() as u64,
+            indexed: listed.len() as u64,
+        };
         if !matches!(predicate, Predicate::Always(true)) {
             batch.retain(|batch| predicate.passing(batch, Mask::first(batch.len())))?;
         }

@@ -9,7 +9,7 @@ use super::{
     like_codes::LikeCodes,
     memo::{Inputs, Memo},
     sample,
-    term::{Term, can_fail, same_kind},
+    term::{BoundExpr, can_fail, same_kind},
 };
 use crate::{
     error::Result,
@@ -54,7 +54,7 @@ pub(crate) enum Predicate<'a> {
 
 /// A predicate that evaluates an expression and checks its value.
 pub(crate) struct Computed<'a> {
-    left: Term<'a>,
+    left: BoundExpr<'a>,
     check: Check<'a>,
     can_fail: bool,
     /// If the predicate reads a single input: 1 for each value of that input for which it holds, and 0 for the others.
@@ -71,7 +71,7 @@ enum Check<'a> {
     In(&'a [Value], Vec<u64>),
     Range(Bound<Cell<'a>>, Bound<Cell<'a>>),
     Like(Box<Pattern>),
-    Compare(Ordering, Term<'a>),
+    Compare(Ordering, BoundExpr<'a>),
 }
 
 /// A cache of whether each code of a dictionary passes. It is filled in as codes are met.
@@ -108,13 +108,13 @@ impl<'a> Predicate<'a> {
             Filter::IsNull(value) => (value, Check::IsNull),
             Filter::In(value, values) => (value, Check::In(values, Vec::new())),
             Filter::Range(value, low, high) => {
-                if let Term::Column(column) = Term::bind(value, columns)? {
+                if let BoundExpr::Column(column) = BoundExpr::bind(value, columns)? {
                     return Ok(Self::between(column, column.keys_between(low.as_ref(), high.as_ref())));
                 }
                 (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
             }
             Filter::Like { value, pattern, ignore_case } => {
-                if let Term::Column(column) = Term::bind(value, columns)?
+                if let BoundExpr::Column(column) = BoundExpr::bind(value, columns)?
                     && column.kind().is_coded()
                 {
                     return Self::like(column, pattern, *ignore_case);
@@ -124,15 +124,15 @@ impl<'a> Predicate<'a> {
             Filter::Equal(left, right) | Filter::Less(left, right) => {
                 same_kind(left, right)?;
                 let wanted = if matches!(filter, Filter::Less(..)) { Ordering::Less } else { Ordering::Equal };
-                (left, Check::Compare(wanted, Term::bind(right, columns)?))
+                (left, Check::Compare(wanted, BoundExpr::bind(right, columns)?))
             }
         };
-        Ok(match (Term::bind(value, columns)?, check) {
-            (Term::Constant(Cell::Null, _), check) => Self::Always(matches!(check, Check::IsNull)),
-            (Term::Column(column), Check::IsNull) => {
+        Ok(match (BoundExpr::bind(value, columns)?, check) {
+            (BoundExpr::Constant(Cell::Null, _), check) => Self::Always(matches!(check, Check::IsNull)),
+            (BoundExpr::Column(column), Check::IsNull) => {
                 Self::between(column, column.keys_between(Bound::Unbounded, Bound::Unbounded)).not()
             }
-            (Term::Column(column), Check::In(values, _)) if are_quickly_found(column, values) => {
+            (BoundExpr::Column(column), Check::In(values, _)) if are_quickly_found(column, values) => {
                 Self::any_of(column, values)?
             }
             (left, check) => {
@@ -220,7 +220,7 @@ impl<'a> Predicate<'a> {
         if kept.len() < 2 {
             return Ok(kept.pop().unwrap_or(Self::Always(neutral)));
         }
-        kept.sort_by(|a, b| a.turn().total_cmp(&b.turn()));
+        kept.sort_by(|a, b| a.evaluation_order().total_cmp(&b.evaluation_order()));
         Ok(if neutral { Self::All(kept.into_vec()) } else { Self::Any(kept.into_vec()) })
     }
 
@@ -228,14 +228,14 @@ impl<'a> Predicate<'a> {
     ///
     /// Those that match the smallest share of a column's keys come first. Those that can fail come last, in the order
     /// in which they were written. So a predicate never sees a row that an earlier one was meant to keep from it.
-    fn turn(&self) -> f64 {
+    fn evaluation_order(&self) -> f64 {
         let share = |column: &Column, keys: f64| keys / (column.max().abs_diff(column.min()) as f64 + 1.0);
         match self {
             Self::Always(_) => 0.0,
             Self::Between(column, keys) => share(column, keys.end().abs_diff(*keys.start()) as f64 + 1.0),
             Self::AnyOf(column, keys, _) => share(column, keys.len() as f64).min(1.0),
-            Self::Not(inner) => inner.turn().max(1.0),
-            Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::turn).fold(0.0, f64::max),
+            Self::Not(inner) => inner.evaluation_order().max(1.0),
+            Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::evaluation_order).fold(0.0, f64::max),
             Self::Like(..) => 2.0,
             Self::Computed(computed) => 3.0 + f64::from(computed.can_fail),
         }
@@ -271,19 +271,19 @@ impl<'a> Predicate<'a> {
             Self::Always(false) => 0,
             Self::All(parts) => parts.iter().fold(among, |left, part| part.may_hold(left, bounds)),
             Self::Any(parts) => parts.iter().fold(0, |found, part| found | part.may_hold(among & !found, bounds)),
-            Self::Between(column, keys) => those(among, |i| {
+            Self::Between(column, keys) => passing_bits(among, |i| {
                 let (min, max) = bounds(column, i);
                 min.max(*keys.start()) <= max.min(*keys.end())
             }),
-            Self::AnyOf(column, keys, _) => those(among, |i| !within(keys, bounds(column, i)).is_empty()),
+            Self::AnyOf(column, keys, _) => passing_bits(among, |i| !within(keys, bounds(column, i)).is_empty()),
             Self::Not(inner) => match &**inner {
-                Self::Between(column, keys) if !column.has_nulls() => those(among, |i| {
+                Self::Between(column, keys) if !column.has_nulls() => passing_bits(among, |i| {
                     let (min, max) = bounds(column, i);
                     min < *keys.start() || *keys.end() < max
                 }),
                 _ => among,
             },
-            Self::Like(like) => those(among, |i| like.may_match(bounds(like.column(), i))),
+            Self::Like(like) => passing_bits(among, |i| like.may_match(bounds(like.column(), i))),
             Self::Always(true) | Self::Computed(_) => among,
         }
     }
@@ -390,7 +390,7 @@ fn are_quickly_found(column: &Column, values: &[Value]) -> bool {
 
 /// The bits of `among` that pass.
 #[inline(always)]
-fn those(mut among: u32, passes: impl Fn(usize) -> bool) -> u32 {
+fn passing_bits(mut among: u32, passes: impl Fn(usize) -> bool) -> u32 {
     let mut passed = 0;
     while among != 0 {
         passed |= u32::from(passes(among.trailing_zeros() as usize)) << among.trailing_zeros();
@@ -487,7 +487,7 @@ impl Computed<'_> {
                 batch
             }
         };
-        let passed = match memo.as_mut().and_then(|memo| memo.pays_for(batch).then_some(memo)) {
+        let passed = match memo.as_mut().and_then(|memo| memo.is_worthwhile_for(batch).then_some(memo)) {
             Some(memo) => {
                 memo.look_up(batch, verdicts, |firsts, verdicts| {
                     let passed = check.passing(left, firsts, values)?;
@@ -508,7 +508,7 @@ impl Computed<'_> {
 
 impl Check<'_> {
     /// Adds the most that one row can cost, with the value that is checked.
-    fn add_cost(&mut self, value: &mut Term, cost: &mut RowCost) {
+    fn add_cost(&mut self, value: &mut BoundExpr, cost: &mut RowCost) {
         value.add_cost(cost);
         match self {
             Self::IsNull | Self::Range(..) => {}
@@ -519,7 +519,7 @@ impl Check<'_> {
     }
 
     /// The batch's positions at which `value` passes.
-    fn passing(&mut self, value: &mut Term, batch: &Batch, [left, right]: &mut [Vector; 2]) -> Result<Mask> {
+    fn passing(&mut self, value: &mut BoundExpr, batch: &Batch, [left, right]: &mut [Vector; 2]) -> Result<Mask> {
         value.eval(batch, left)?;
         if let Self::Compare(_, term) = self {
             term.eval(batch, right)?;
@@ -527,7 +527,7 @@ impl Check<'_> {
         if let Some(passed) = self.passing_words(left, right) {
             return Ok(passed);
         }
-        let likely = if left.is_text { None } else { self.sift(&left.words) };
+        let likely = if left.is_text { None } else { self.maybe_in_list(&left.words) };
         let mut passed = likely.unwrap_or_else(|| Mask::first(batch.len()));
         keep(&mut passed, |_, position| self.passes(left, right, position));
         Ok(passed)
@@ -575,18 +575,18 @@ impl Check<'_> {
     }
 
     /// For an `IN`, returns the positions of the words that may be in its list. There may be false positives.
-    fn sift(&mut self, words: &[i64]) -> Option<Mask> {
-        let Self::In(values, sieve) = self else { return None };
+    fn maybe_in_list(&mut self, words: &[i64]) -> Option<Mask> {
+        let Self::In(values, bitmap) = self else { return None };
         let place = |word: i64| (word as u16 as usize / 64, word as u16 % 64);
-        if sieve.is_empty() {
-            sieve.resize(1 << 10, 0);
+        if bitmap.is_empty() {
+            bitmap.resize(1 << 10, 0);
             for value in values.iter() {
                 if let Cell::Word(word) = value.into() {
-                    sieve[place(word).0] |= 1 << place(word).1;
+                    bitmap[place(word).0] |= 1 << place(word).1;
                 }
             }
         }
-        Some(Mask::of(words, |word| sieve[place(word).0] >> place(word).1 & 1 == 1))
+        Some(Mask::of(words, |word| bitmap[place(word).0] >> place(word).1 & 1 == 1))
     }
 
     fn passes(&mut self, left: &Vector, right: &Vector, position: usize) -> bool {

@@ -1,6 +1,6 @@
 //! The functions that define samples, over vectors. [`baton_types::sample`] has their formulas.
 
-use super::{Columns, batch::Batch, cost::RowCost, draw_column, find_column, predicate::Predicate, term::Term};
+use super::{Columns, batch::Batch, cost::RowCost, draw_column, find_column, predicate::Predicate, term::BoundExpr};
 use crate::{
     ScanError,
     error::Result,
@@ -49,7 +49,7 @@ pub(super) fn with_shortcut<'a>(exact: Predicate<'a>, filter: &Filter, columns: 
 
 pub(crate) struct BoundSampleCall<'a> {
     call: &'a SampleCall,
-    arguments: Vec<Term<'a>>,
+    arguments: Vec<BoundExpr<'a>>,
     /// A hash of the call, under which a batch remembers its result.
     identity: u64,
     values: Vector,
@@ -72,7 +72,7 @@ impl<'a> BoundSampleCall<'a> {
         if call.arguments.len() != expected || call.arguments.iter().any(is_nested) {
             return Err(ScanError::Internal("a function of a sample has the wrong arguments".into()));
         }
-        let arguments = call.arguments.iter().map(|it| Term::bind(it, columns)).collect::<Result<_>>()?;
+        let arguments = call.arguments.iter().map(|it| BoundExpr::bind(it, columns)).collect::<Result<_>>()?;
         let mut identity = DefaultHasher::new();
         call.hash(&mut identity);
         Ok(Self { call, arguments, identity: identity.finish(), values: Vector::default(), weights: Vec::new() })

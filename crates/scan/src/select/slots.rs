@@ -3,7 +3,7 @@
 
 use super::{
     batch::{Batch, values_of_keys},
-    term::Term,
+    term::BoundExpr,
 };
 use crate::{
     error::Result,
@@ -35,14 +35,18 @@ pub(crate) enum Slots<'a> {
 
 impl<'a> Slots<'a> {
     /// Returns the slots of an expression and how many there are, if it can have any.
-    pub fn of(term: &Term<'a>) -> Option<(Self, usize)> {
+    pub fn of(term: &BoundExpr<'a>) -> Option<(Self, usize)> {
         let (slots, last) = match *term {
-            Term::Column(column) if column.kind().is_coded() => {
+            BoundExpr::Column(column) if column.kind().is_coded() => {
                 return Some((Self::Keys(column), (column.max() - column.min()) as usize + 1));
             }
-            Term::Column(column) if !column.has_nulls() => (Self::Keys(column), column.max().abs_diff(column.min())),
-            Term::Column(column) => (Self::NullableKeys(column), column.max().abs_diff(column.min()).saturating_add(1)),
-            Term::TimeFloor(time, grain) => {
+            BoundExpr::Column(column) if !column.has_nulls() => {
+                (Self::Keys(column), column.max().abs_diff(column.min()))
+            }
+            BoundExpr::Column(column) => {
+                (Self::NullableKeys(column), column.max().abs_diff(column.min()).saturating_add(1))
+            }
+            BoundExpr::TimeFloor(time, grain) => {
                 let window = Interval::new(time.min(), time.max() + 1);
                 let fits = |&(level, unit): &(Level, Millis)| {
                     window.length() / unit < MAX_SLOTS as i64 && grain.is_made_of(level, window)

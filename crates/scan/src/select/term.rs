@@ -32,7 +32,7 @@ const TIME_NANOS: usize = 30;
 const ZONED_TIME_NANOS: usize = 200;
 
 /// An [`Expr`] whose column names have been resolved, so that it can be evaluated.
-pub(crate) enum Term<'a> {
+pub(crate) enum BoundExpr<'a> {
     Constant(Cell<'a>, ColumnType),
     Column(&'a Column),
     /// A column of the stage before, by its position.
@@ -71,7 +71,7 @@ pub(crate) fn same_kind(left: &Expr, right: &Expr) -> Result<()> {
     Ok(())
 }
 
-impl<'a> Term<'a> {
+impl<'a> BoundExpr<'a> {
     pub fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
         Ok(match expr {
             Expr::Column(column) if column.name == TIME && columns.summary().is_some() => {
@@ -213,7 +213,7 @@ impl<'a> Term<'a> {
 }
 
 /// Evaluates a `CASE`. Each branch is evaluated only in the rows that take it, so it cannot fail on the others.
-fn choose(branches: &mut [(Predicate, Term)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
+fn choose(branches: &mut [(Predicate, BoundExpr)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
     let mut rest = Mask::first(batch.len());
     let mut taken = Batch::default();
     let room = &mut [0; BLOCK];
@@ -226,7 +226,7 @@ fn choose(branches: &mut [(Predicate, Term)], kind: ColumnType, batch: &Batch, t
         if positions.is_empty() {
             continue;
         }
-        if let Term::Constant(cell, _) = then {
+        if let BoundExpr::Constant(cell, _) = then {
             positions.iter().for_each(|&row| places[usize::from(row)] = all.len() as u32);
             all.push(*cell);
             continue;

@@ -198,7 +198,7 @@ fn columns(key_names: &[String], scan: &Scan, partial: &Partial) -> Result<Vec<(
         let column = value_column(position, aggregate);
         let nulls = named("NULLS", &column.name);
         if columns.iter().all(|(name, _)| *name != nulls) {
-            // See `State::counted`.
+            // See `AggregateState::counted`.
             let uncounted = |group| if aggregate.filter.is_true() { 0 } else { groups.rows.get(group) };
             columns.push((nulls, longs(&|group| uncounted(group) - state.counted.get(group))?));
         }

@@ -156,7 +156,7 @@ impl Ids {
                     codes.iter().for_each(|&code| self.prefetch((code as usize).saturating_sub(1)));
                     for code in codes {
                         if *code != 0 {
-                            self.spell(*code as usize - 1, &mut to[end..]);
+                            self.decode_id(*code as usize - 1, &mut to[end..]);
                             end += self.value_bytes;
                         }
                         *code = end as i64;
@@ -184,7 +184,7 @@ impl Ids {
     }
 
     #[inline(always)]
-    fn spell(&self, index: usize, to: &mut [u8]) {
+    fn decode_id(&self, index: usize, to: &mut [u8]) {
         let ([base, step, place], i) = (self.line(index), index % GROUP);
         let distances = self.bytes.get((place >> 8) as usize..).and_then(|it| Packed::new(it, i + 1, place as u8));
         let leading = base.wrapping_add(step.wrapping_mul(i as u64)).wrapping_add(distances.map_or(0, |it| it.get(i)));

@@ -49,7 +49,7 @@ fn forge(sample: &[u8], random: &mut StdRng) -> Option<Segment> {
         let bytes = body.get(extent.at as usize..extent.at.saturating_add(extent.bytes) as usize);
         extent.checksum = bytes.map_or(0, format::checksum);
     }
-    Segment::from_bytes(crate::write::seal(body, &footer)).ok()
+    Segment::from_bytes(crate::write::append_footer(body, &footer)).ok()
 }
 
 /// Does all that a query can, and checks what a query relies on.
@@ -81,7 +81,7 @@ fn a_bloom_filter_that_hides_a_key_is_refused() {
     body[at as usize..][..8].fill(0);
     let checksum = format::checksum(&body[at as usize..][..bytes as usize]);
     extents(&mut footer).filter(|extent| extent.at == at).for_each(|extent| extent.checksum = checksum);
-    assert!(Segment::from_bytes(crate::write::seal(body, &footer)).unwrap().verify().is_err());
+    assert!(Segment::from_bytes(crate::write::append_footer(body, &footer)).unwrap().verify().is_err());
 }
 
 #[test]

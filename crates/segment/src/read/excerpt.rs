@@ -13,7 +13,7 @@ use crate::{
     Error, Result, check,
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent, Footer, PAGE_BLOCKS, SectionEntry},
     pack::SLACK,
-    write::{File, paths},
+    write::{SegmentBuilder, paths},
 };
 use baton_types::{FileRef, json::path_column};
 use bytes::Bytes;
@@ -162,7 +162,7 @@ impl Excerpt {
         let rows_of = |page: &usize| (section.rows as usize - page * BLOCK * PAGE_BLOCKS).min(BLOCK * PAGE_BLOCKS);
         let rows = self.pages.iter().map(rows_of).sum::<usize>() as u32;
         let bytes = fetched.values().map(Bytes::len).sum::<usize>() + section.metadata_bytes() as usize;
-        let (mut file, mut columns) = (File::with_capacity(bytes), Vec::new());
+        let (mut file, mut columns) = (SegmentBuilder::with_capacity(bytes), Vec::new());
         for (position, entry) in section.columns.iter().enumerate() {
             if self.columns.binary_search(&position).is_ok() {
                 // If an all-null path column were simply left out, a scan would fall back to the JSON values, which
@@ -181,7 +181,12 @@ impl Excerpt {
 
     /// Appends a column's chosen pages to `file`. Returns `None` if they are all null, since segments leave such
     /// columns out.
-    fn copy_column(&self, entry: &ColumnEntry, fetched: &Fetched, file: &mut File) -> Result<Option<ColumnEntry>> {
+    fn copy_column(
+        &self,
+        entry: &ColumnEntry,
+        fetched: &Fetched,
+        file: &mut SegmentBuilder,
+    ) -> Result<Option<ColumnEntry>> {
         let (mut entries, mut pages) = (Vec::new(), Vec::new());
         if let Some(directory) = self.directory(entry, fetched)? {
             let blocks_of = |page: usize| format::blocks_of_page(page, self.blocks());

@@ -200,8 +200,8 @@ impl fmt::Debug for Segment {
 pub struct Section {
     body: Body,
     entry: Arc<SectionEntry>,
-    /// The [`head`] of each column's name.
-    heads: Box<[u128]>,
+    /// The [`name_prefix`] of each column's name.
+    name_prefixes: Box<[u128]>,
     states: Box<[ColumnState]>,
 }
 
@@ -214,8 +214,8 @@ struct ColumnState {
 
 impl Section {
     fn unchecked(entry: Arc<SectionEntry>, body: Body) -> Self {
-        let heads = entry.columns.iter().map(|it| head(&it.name)).collect();
-        Self { body, heads, states: entry.columns.iter().map(|_| ColumnState::default()).collect(), entry }
+        let name_prefixes = entry.columns.iter().map(|it| name_prefix(&it.name)).collect();
+        Self { body, name_prefixes, states: entry.columns.iter().map(|_| ColumnState::default()).collect(), entry }
     }
 
     #[inline]
@@ -296,7 +296,7 @@ impl Section {
     /// names are found in one compact array, without following a pointer to each name.
     pub(crate) fn position(&self, name: &str) -> Option<usize> {
         match name.len() {
-            ..16 => self.heads.binary_search(&head(name)).ok(),
+            ..16 => self.name_prefixes.binary_search(&name_prefix(name)).ok(),
             _ => self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name)).ok(),
         }
     }
@@ -312,11 +312,11 @@ impl Section {
 
 /// Packs a name's first 15 bytes and its length, capped at 16, into one number. These numbers sort as the names do, and
 /// are unique for names of less than 16 bytes.
-fn head(name: &str) -> u128 {
-    let mut head = [0; 16];
-    head[..15].iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte);
-    head[15] = name.len().min(16) as u8;
-    u128::from_be_bytes(head)
+fn name_prefix(name: &str) -> u128 {
+    let mut name_prefix = [0; 16];
+    name_prefix[..15].iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte);
+    name_prefix[15] = name.len().min(16) as u8;
+    u128::from_be_bytes(name_prefix)
 }
 
 /// The bytes of a segment before its footer.

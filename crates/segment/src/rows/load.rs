@@ -1,6 +1,6 @@
 //! Brings one column of all the rows into memory, with one sorted dictionary.
 
-use super::{Borrowed, Cells, LABEL, Rows, Words};
+use super::{Cells, LABEL, Rows, SourceSection, Words};
 use crate::{BLOCK, Block, Column, Error, Kind, Result, double};
 use baton_types::{Interval, TIME};
 use std::borrow::Cow;
@@ -78,8 +78,8 @@ impl Rows {
     /// Whether no row has a value for the field. It saves loading the thousands of unused columns of a wide table.
     pub(crate) fn lacks(&self, field: usize) -> bool {
         let name = &self.fields[field].name;
-        let has_it = |part: &Borrowed| part.segment.sections()[part.section].position(name).is_some();
-        name != LABEL && self.cells[field].len() == 0 && !self.borrowed.iter().any(has_it)
+        let has_it = |source: &SourceSection| source.segment.sections()[source.section].position(name).is_some();
+        name != LABEL && self.cells[field].len() == 0 && !self.source_sections.iter().any(has_it)
     }
 
     pub(crate) fn load_times(&self) -> Result<Vec<i64>> {
@@ -92,13 +92,13 @@ impl Rows {
     fn load_numbers(&self, field: usize, own_keys: &[i64], own_valid: &[bool]) -> Result<Keys> {
         let (mut keys, mut valid) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
         let mut buffer = [0; BLOCK];
-        for (label, part) in (0..).zip(&self.borrowed) {
-            let (start, end) = (keys.len(), keys.len() + part.rows());
+        for (label, source) in (0..).zip(&self.source_sections) {
+            let (start, end) = (keys.len(), keys.len() + source.rows());
             if self.fields[field].name == LABEL {
                 keys.resize(end, label);
                 valid.resize(end, true);
-            } else if let Some(column) = self.source(part, field)? {
-                part.for_each_block(&column, |block, rows| {
+            } else if let Some(column) = self.source_column(source, field)? {
+                source.for_each_block(&column, |block, rows| {
                     block.unpack(&mut buffer);
                     extend(&mut keys, &buffer[..block.rows()], rows);
                     if block.has_nulls() {
@@ -124,21 +124,21 @@ impl Rows {
     fn load_codes<'a>(&self, field: usize, own_codes: &[u32], own_words: &'a Words) -> Result<Loaded<'a>> {
         let (mut codes, mut words) = (Vec::with_capacity(self.len()), Cow::Borrowed(own_words));
         let (mut buffer, mut numbers) = ([0; BLOCK], Vec::new());
-        for part in &self.borrowed {
+        for source in &self.source_sections {
             let start = codes.len();
-            if let Some(column) = self.source(part, field)? {
-                part.for_each_block(&column, |block, rows| {
+            if let Some(column) = self.source_column(source, field)? {
+                source.for_each_block(&column, |block, rows| {
                     block.unpack_u32(0, &mut buffer);
                     extend(&mut codes, &buffer[..block.rows()], rows);
                 });
                 let (dictionary, words) = (column.dictionary(), words.to_mut());
-                let mut used = vec![part.selection.is_none(); dictionary.len() + 1];
-                if part.selection.is_some() {
+                let mut used = vec![source.selection.is_none(); dictionary.len() + 1];
+                if source.selection.is_some() {
                     codes[start..].iter().for_each(|&code| used[code as usize] = true);
                 }
                 numbers.clear();
                 numbers.push(0);
-                words.reserve(dictionary.len().min(part.rows()));
+                words.reserve(dictionary.len().min(source.rows()));
                 dictionary.try_for_each_chunk(dictionary.codes(), |first, ends, bytes| {
                     let start = |i: usize| i.checked_sub(1).map_or(0, |previous| ends[previous] as usize);
                     let range = |i: usize| used[first as usize + i].then(|| start(i)..ends[i] as usize);
@@ -147,7 +147,7 @@ impl Rows {
                 })?;
                 codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
             }
-            codes.resize(start + part.rows(), 0);
+            codes.resize(start + source.rows(), 0);
         }
         self.gaps[field].spread(own_codes, &mut codes);
         codes.resize(self.len(), 0);
@@ -156,9 +156,9 @@ impl Rows {
 
     /// Copies a column of another segment and checks the copy, so that damage never gets a valid checksum in a new
     /// segment.
-    fn source(&self, part: &Borrowed, field: usize) -> Result<Option<Column>> {
+    fn source_column(&self, source: &SourceSection, field: usize) -> Result<Option<Column>> {
         let super::Field { name, kind } = &self.fields[field];
-        match part.segment.sections()[part.section].copy_column(name)? {
+        match source.segment.sections()[source.section].copy_column(name)? {
             Some(column) if column.kind() != *kind => {
                 Err(Error::Input(format!("{name}: a file has {:?} where {kind:?} is expected", column.kind())))
             }
@@ -167,7 +167,7 @@ impl Rows {
     }
 }
 
-impl Borrowed {
+impl SourceSection {
     fn rows(&self) -> usize {
         self.selection.as_ref().map_or(self.segment.sections()[self.section].rows(), Vec::len)
     }

@@ -42,8 +42,8 @@ pub struct Rows {
     gaps: Vec<Gaps>,
     own_rows: usize,
     /// The rows of other files, which are read only when they are written, a column at a time.
-    borrowed: Vec<Borrowed>,
-    borrowed_rows: usize,
+    source_sections: Vec<SourceSection>,
+    source_rows: usize,
     /// The position of `__offset`, if there is one.
     offset_field: Option<usize>,
     /// The position of `__draw`, if rows that are added one at a time get draws.
@@ -52,7 +52,7 @@ pub struct Rows {
 }
 
 /// Rows of another segment: all those of a section, or those in `selection`.
-struct Borrowed {
+struct SourceSection {
     segment: Segment,
     section: usize,
     selection: Option<Vec<u32>>,
@@ -147,8 +147,8 @@ impl Rows {
             json_fields: Vec::new(),
             compression: Compression::Full,
             own_rows: 0,
-            borrowed: Vec::new(),
-            borrowed_rows: 0,
+            source_sections: Vec::new(),
+            source_rows: 0,
         }
     }
 
@@ -158,7 +158,7 @@ impl Rows {
 
     #[inline]
     pub fn len(&self) -> usize {
-        self.own_rows + self.borrowed_rows
+        self.own_rows + self.source_rows
     }
 
     pub fn is_empty(&self) -> bool {
@@ -205,8 +205,8 @@ impl Rows {
             }
         }
         self.gaps.fill(Gaps::default());
-        self.borrowed.clear();
-        (self.own_rows, self.borrowed_rows) = (0, 0);
+        self.source_sections.clear();
+        (self.own_rows, self.source_rows) = (0, 0);
     }
 
     /// Adds a section's rows: all, or those in `selection`, which must ascend. Its columns are checked on writing.
@@ -218,8 +218,8 @@ impl Rows {
         }
         let rows = selection.as_ref().map_or(rows, Vec::len);
         self.make_room(rows)?;
-        self.borrowed_rows += rows;
-        self.borrowed.push(Borrowed { segment: segment.clone(), section, selection });
+        self.source_rows += rows;
+        self.source_sections.push(SourceSection { segment: segment.clone(), section, selection });
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! Encodes one column of one section.
 
-use super::{File, block::BlockWriter, index};
+use super::{SegmentBuilder, block::BlockWriter, index};
 use crate::{
     Compression, Field, Kind, Mask, bloom, dictionary, double,
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent},
@@ -15,7 +15,7 @@ pub fn column(
     rows: &[u32],
     indexed: bool,
     compression: Compression,
-    file: &mut File,
+    file: &mut SegmentBuilder,
 ) -> Option<ColumnEntry> {
     let (mut decimals, mut dictionary, mut expanded_bytes) = (None, None, 0);
     let (keys, valid) = match &loaded.keys {
@@ -74,7 +74,7 @@ pub fn column(
 
 /// Appends a column of draws for `rows` rows to the file. It holds only one block of them at a time, since a tiny
 /// segment can have millions of rows.
-pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut File) -> ColumnEntry {
+pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut SegmentBuilder) -> ColumnEntry {
     let block = |first: usize| Vec::from_iter((first..rows.min(first + BLOCK)).map(|row| drawer.draw(row as u64)));
     let (writer, mut head_checksum) = (BlockWriter::new(Compression::Full, false), None);
     let blocks = file.extent(|to| head_checksum = write_blocks(writer, (0..rows).step_by(BLOCK).map(block), None, to));
@@ -92,7 +92,7 @@ pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut File) -> ColumnEntry
     }
 }
 
-fn write_bloom_filter(mut keys: Vec<i64>, valid: Option<&[bool]>, file: &mut File) -> Option<Extent> {
+fn write_bloom_filter(mut keys: Vec<i64>, valid: Option<&[bool]>, file: &mut SegmentBuilder) -> Option<Extent> {
     if let Some(valid) = valid {
         keys = keys.into_iter().zip(valid).filter_map(|(key, &valid)| valid.then_some(key)).collect();
     }

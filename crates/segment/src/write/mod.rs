@@ -45,7 +45,7 @@ impl Rows {
         }
         sorter.refine(|row| times[row]);
         drop(times);
-        let mut files: Vec<_> = cuts.iter().map(|_| File::default()).collect();
+        let mut files: Vec<_> = cuts.iter().map(|_| SegmentBuilder::default()).collect();
         self.encode(&sorter.finish(), &cuts, None, &mut files)?;
         let layout = Layout { sort_by: self.sort_by.clone(), indexes: self.indexes.clone() };
         files.into_iter().map(|file| file.finish(Holds::Rows(layout.clone()))).collect()
@@ -57,7 +57,7 @@ impl Rows {
         order: &[u32],
         cuts: &[Range<usize>],
         summary: Option<(u64, Level, Arc<Summary>)>,
-        files: &mut [File],
+        files: &mut [SegmentBuilder],
     ) -> Result<()> {
         let mut fields: Vec<_> = self.fields().iter().enumerate().filter(|(i, _)| !self.lacks(*i)).collect();
         fields.sort_by_key(|(_, field)| &field.name);
@@ -77,7 +77,7 @@ impl Rows {
                     file,
                 ));
             }
-            self.check_output(files.iter().map(File::decoded_bytes).sum::<u64>() as usize)?;
+            self.check_output(files.iter().map(SegmentBuilder::decoded_bytes).sum::<u64>() as usize)?;
         }
         self.encode_paths(order, cuts, files, &mut sections)?;
         sections.iter_mut().for_each(|section| section.columns.sort_by(|a, b| a.name.cmp(&b.name)));
@@ -99,7 +99,7 @@ impl Segment {
         };
         let rows = section.rows as usize;
         // A draw takes less than two bits.
-        let mut file = File::with_capacity(self.bytes().len() + rows / 4);
+        let mut file = SegmentBuilder::with_capacity(self.bytes().len() + rows / 4);
         file.bytes.extend_from_slice(body);
         section.columns.insert(position, encode::draws(drawer, rows, &mut file));
         file.sections.push(section);
@@ -109,7 +109,7 @@ impl Segment {
 
 /// Writes a segment of summaries, a section at a time.
 #[derive(Default)]
-pub struct SummaryWriter(File);
+pub struct SummaryWriter(SegmentBuilder);
 
 impl SummaryWriter {
     /// Adds a section sorted by the columns in `order`, nulls first, unless there are no rows.
@@ -150,7 +150,7 @@ impl SummaryWriter {
     pub fn push_section(&mut self, section: &Section) -> Result<()> {
         let (entry, bytes) = section.copy_out()?;
         let expanded_bytes = entry.columns.iter().map(|column| column.expanded_bytes).sum();
-        self.append(&Self(File { bytes, sections: vec![entry], expanded_bytes }));
+        self.append(&Self(SegmentBuilder { bytes, sections: vec![entry], expanded_bytes }));
         Ok(())
     }
 
@@ -162,14 +162,14 @@ impl SummaryWriter {
 
 /// A file being written.
 #[derive(Default)]
-pub(crate) struct File {
+pub(crate) struct SegmentBuilder {
     bytes: Vec<u8>,
     pub sections: Vec<SectionEntry>,
     /// The sum of its columns' [`ColumnEntry::expanded_bytes`].
     expanded_bytes: u64,
 }
 
-impl File {
+impl SegmentBuilder {
     pub fn with_capacity(bytes: usize) -> Self {
         Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
     }
@@ -187,12 +187,12 @@ impl File {
     }
 
     pub fn finish(self, holds: Holds) -> Result<Segment> {
-        Segment::from_bytes(seal(self.bytes, &Footer { holds, sections: self.sections }))
+        Segment::from_bytes(append_footer(self.bytes, &Footer { holds, sections: self.sections }))
     }
 }
 
 /// Appends the padding, the footer and the trailer.
-pub(crate) fn seal(mut bytes: Vec<u8>, footer: &Footer) -> Bytes {
+pub(crate) fn append_footer(mut bytes: Vec<u8>, footer: &Footer) -> Bytes {
     let encoded = baton_types::format::encode(footer);
     let (version, footer) = (u32::from(encoded[0]), &encoded[1..]);
     bytes.reserve_exact(SLACK + footer.len() + format::TRAILER_BYTES);

@@ -2,7 +2,7 @@
 //!
 //! Each distinct JSON value is read once, however many rows have it.
 
-use super::{File, encode};
+use super::{SegmentBuilder, encode};
 use crate::{
     Error, Field, Kind, Result, Rows, Segment, check, double,
     format::{ColumnEntry, SectionEntry},
@@ -146,7 +146,7 @@ impl Rows {
         &self,
         order: &[u32],
         cuts: &[Range<usize>],
-        files: &mut [File],
+        files: &mut [SegmentBuilder],
         sections: &mut [SectionEntry],
     ) -> Result<()> {
         let mut room = max_columns(cuts.iter().map(Range::len).max().unwrap_or(0));
@@ -174,7 +174,9 @@ impl Rows {
                     }
                 }
                 let metadata: u64 = sections.iter().map(SectionEntry::metadata_bytes).sum();
-                if self.check_output((files.iter().map(File::decoded_bytes).sum::<u64>() + metadata) as usize).is_err()
+                if self
+                    .check_output((files.iter().map(SegmentBuilder::decoded_bytes).sum::<u64>() + metadata) as usize)
+                    .is_err()
                 {
                     for (file, (bytes, expanded_bytes)) in files.iter_mut().zip(lengths) {
                         file.bytes.truncate(bytes);
@@ -241,7 +243,7 @@ pub fn marker(name: String) -> ColumnEntry {
         kind: Kind::Boolean,
         decimals: None,
         constant: Some(1),
-        blocks: File::default().extent(|_| {}),
+        blocks: SegmentBuilder::default().extent(|_| {}),
         head_checksum: None,
         dictionary: None,
         index: None,
