@@ -1,7 +1,7 @@
-//! Numbers values, and pairs of numbers, in the order in which they first appear.
+//! Hash tables that give dense ids to values, and to pairs of ids, in the order in which they first appear.
 //!
 //! Both tables build their index only once something is looked up in them, so a partial that is decoded, merged into
-//! another and dropped never hashes its own keys. Hashes decide nothing that can be seen from outside.
+//! another and dropped never hashes its own keys. The hash function has no effect on any result.
 
 use crate::{
     codec::{Malformed, Reader, Writer},
@@ -12,13 +12,15 @@ use baton_types::ColumnType;
 use foldhash::fast::RandomState;
 use std::hash::{BuildHasher, Hasher};
 
-/// How many lookups have their cache misses under way together.
+/// How many lookups are prefetched together, so that their cache misses overlap.
 const AHEAD: usize = 32;
+/// The same for values that are not strings.
 const WORDS_AHEAD: usize = 128;
 
-/// Smaller tables are likely to be in the processor's cache.
+/// A table with no more entries than this is likely to be in the processor's cache, and is not prefetched.
 const CACHED: usize = 1 << 13;
 
+/// Marks an entry of a lookup table that has no id yet.
 pub(crate) const UNKNOWN: u32 = u32::MAX;
 
 /// Writes the entries at `places`, which are within the table, to `ids`. Returns whether none is [`UNKNOWN`].
@@ -48,12 +50,13 @@ pub(crate) fn look_up(table: &[u32], places: &[u32], ids: &mut [u32]) -> bool {
     )
 }
 
-/// An open-addressed index from hashes to ids. Ours rather than hashbrown's, because that one cannot prefetch.
+/// An open-addressed hash index from hashes to ids. It is used in place of hashbrown's, which cannot prefetch.
 #[derive(Clone, Debug, Default)]
 struct Slots {
-    /// 0, or a hash above an id plus 1. At most half are taken.
+    /// Each slot is 0 if it is free. Otherwise its upper half is a hash, and its lower half an id plus 1. At most half
+    /// of the slots are taken.
     slots: Vec<u64>,
-    /// How many ids it has. Unless they were given by [`Self::find_or_add_as`], they are those below this.
+    /// How many ids the index has. They are `0..len`, unless they were given by [`Self::find_or_add_as`].
     len: u32,
 }
 
@@ -73,7 +76,7 @@ impl Slots {
         }
     }
 
-    /// The place of the id that `is_it`, or else the free one where it belongs.
+    /// Finds the slot of the id for which `is_it` holds, or else the free slot where that id belongs.
     #[inline]
     fn probe(&self, hash: u32, is_it: impl Fn(usize) -> bool) -> usize {
         let mut place = self.home(hash);
@@ -86,7 +89,8 @@ impl Slots {
         }
     }
 
-    /// The id that has this hash if it is in one of its first two places, else any. Does not branch.
+    /// A guess at the id with this hash, for prefetching. It is right if the id is in one of its first two slots. The
+    /// function does not branch.
     #[inline]
     fn likely(&self, hash: u32) -> usize {
         let [first, second] = [0, 1].map(|step| self.slots[(self.home(hash) + step) & (self.slots.len() - 1)]);
@@ -94,13 +98,13 @@ impl Slots {
         (slot as u32).saturating_sub(1) as usize
     }
 
-    /// Gives the next id to what it does not find. Room must have been reserved.
+    /// Finds an id, or adds the next unused one. Room must have been reserved.
     #[inline]
     fn find_or_add(&mut self, hash: u32, is_it: impl Fn(usize) -> bool) -> u32 {
         self.find_or_add_as(self.len, hash, is_it)
     }
 
-    /// Gives `new_id` to what it does not find. Room must have been reserved.
+    /// Finds an id, or adds `new_id`. Room must have been reserved.
     #[inline]
     fn find_or_add_as(&mut self, new_id: u32, hash: u32, is_it: impl Fn(usize) -> bool) -> u32 {
         let place = self.probe(hash, is_it);
@@ -198,14 +202,14 @@ impl Dictionary {
         self.index.slots.capacity() * 8
     }
 
-    /// Gives an id to a word that it is known not to have.
+    /// Gives an id to a word that the caller knows is not in the dictionary yet.
     #[inline]
     pub fn add_new(&mut self, word: i64) -> u32 {
         self.values.words.push(word);
         self.len() as u32 - 1
     }
 
-    /// Replaces `ids` with the id of each of `incoming`.
+    /// Replaces `ids` with the id of each of `incoming`, and adds the values that are new.
     pub fn intern(&mut self, incoming: &Vector, ids: &mut Vec<u32>) {
         if incoming.is_text || !incoming.nulls.is_empty() {
             return self.intern_cells(incoming.len(), |row| incoming.get(row), ids);
@@ -253,8 +257,10 @@ impl Dictionary {
         ids.extend(places[..words.len()].iter().map(|&place| found[usize::from(place) % WORDS_AHEAD]));
     }
 
-    /// A string is five dependent loads from its id: two to read it, then its slot, and two to compare it. So each load
-    /// is started for several strings before the next is needed.
+    /// Like [`Self::intern`], for `count` cells of any kind.
+    ///
+    /// Finding a string's id takes five dependent loads: two to read it, one for its slot, and two to compare it. So
+    /// each load is prefetched for several strings before the next is needed.
     #[inline]
     pub fn intern_cells<'a>(&mut self, count: usize, incoming: impl Fn(usize) -> Cell<'a>, ids: &mut Vec<u32>) {
         self.prepare_for(count, ids);
@@ -291,7 +297,7 @@ impl Dictionary {
 pub(crate) struct Pairs {
     pairs: Vec<[u32; 2]>,
     index: PairIndex,
-    /// How many rows it has been given, merges aside.
+    /// How many rows have been interned, not counting merges.
     rows: usize,
 }
 
@@ -299,7 +305,7 @@ pub(crate) struct Pairs {
 enum PairIndex {
     #[default]
     Unbuilt,
-    /// The pair's id, or [`UNKNOWN`], at `left << shift | right`.
+    /// A dense array, which has each pair's id, or [`UNKNOWN`], at `left << shift | right`.
     Grid {
         cells: Vec<u32>,
         shift: u32,
@@ -379,10 +385,11 @@ fn hash_pair(seed: &RandomState, [left, right]: [u32; 2]) -> u32 {
 }
 
 impl Pairs {
+    /// A grid may always have this many cells, and more as the next three constants allow.
     const FREE_CELLS: usize = 1 << 14;
-    /// As much memory as a hashed index takes.
+    /// With this many cells for each pair, a grid takes as much memory as a hashed index.
     const CELLS_PER_PAIR: usize = 8;
-    /// Clearing this many costs less than a grid saves on one row.
+    /// Clearing this many cells costs less than a grid saves on one row.
     const CELLS_PER_ROW: usize = 16;
     const MAX_CELLS_FOR_ROWS: usize = 1 << 24;
 
@@ -402,7 +409,8 @@ impl Pairs {
         }
     }
 
-    /// Replaces each of `left` with the id of its pair with `right`. All ids ever given are below `counts`.
+    /// Replaces each of `left` with the id of its pair with `right`. `counts` must exceed every left and right id that
+    /// has ever been given.
     pub fn intern(&mut self, left: &mut [u32], right: &[u32], counts: [usize; 2]) {
         self.rows += left.len();
         self.find_or_add(left, right, counts);
@@ -444,7 +452,8 @@ impl Pairs {
         }
     }
 
-    /// A grid is chosen once it is affordable, and kept until it is twice as large as that. Its places fit 32 bits.
+    /// Chooses between a grid and a hashed index. A grid is chosen once its size is affordable, and kept until it is
+    /// twice that size. Its positions always fit 32 bits.
     fn choose_index(&mut self, counts @ [lefts, rights]: [usize; 2]) {
         let needed_shift = rights.next_power_of_two().trailing_zeros();
         let size = lefts << needed_shift;

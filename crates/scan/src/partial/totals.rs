@@ -9,23 +9,18 @@ use baton_segment::{BLOCK, Mask, vectorized};
 
 /// Up to this many neighbouring groups are [`Targets::Few`].
 const FEW: usize = 64;
+/// How many copies of the totals [`Targets::Few`] uses.
 const COPIES: usize = 4;
 
 /// The groups that some rows belong to.
 #[derive(Clone, Copy)]
 pub(crate) enum Targets<'a> {
-    /// All in one group, so that they can be reduced in registers first.
-    Same {
-        group: u32,
-        rows: usize,
-    },
-    /// All among `count` groups from `first`. Rows that follow each other then often share a group, and each addition
-    /// would wait for the one before; so they are added to several copies of the totals in turn.
-    Few {
-        each: &'a [u32],
-        first: u32,
-        count: usize,
-    },
+    /// All rows are in one group, so their values can be reduced in registers first.
+    Same { group: u32, rows: usize },
+    /// All rows are among the `count` groups from `first`. Neighbouring rows then often share a group, and each
+    /// addition would wait for the one before. So they are added to several copies of the totals in turn.
+    Few { each: &'a [u32], first: u32, count: usize },
+    /// Any groups: one for each row.
     Each(&'a [u32]),
 }
 
@@ -149,7 +144,7 @@ fn visit_if_few(each: &[u32], values: &[i64], matters: impl Fn(i64) -> bool, mut
 
 /// Adds the doubles that `words` stand for to their groups' sums.
 pub(crate) fn add_doubles(sums: &mut [f64], targets: Targets, words: &[i64]) {
-    // The compiler keeps the order of additions of doubles, so it uses vectors only for sums that are apart.
+    // The compiler must keep the order of additions of doubles, so it vectorizes only sums that are independent.
     const LANES: usize = 16;
     let Targets::Same { group, .. } = targets else {
         return targets.fold(sums, (words, to_double), (0.0, |sum, value| sum + value));
@@ -166,7 +161,7 @@ pub(crate) fn add_doubles(sums: &mut [f64], targets: Targets, words: &[i64]) {
     );
 }
 
-/// No group among the targets has a lower `best`.
+/// A lower bound on `best` for all the groups among the targets.
 pub(crate) fn lowest(best: &[i64], targets: Targets) -> i64 {
     let among = match targets {
         Targets::Same { group, .. } => &best[group as usize..][..1],
@@ -189,7 +184,8 @@ pub(crate) fn raise(best: &mut [i64], targets: Targets, words: &[i64], flip: i64
     targets.fold(best, (words, |word| word ^ flip), (i64::MIN, i64::max));
 }
 
-/// A count for each group. It may stop short, and the rest are 0: so a count that stays 0 costs nothing.
+/// A count for each group. The array may be shorter than the number of groups, and the missing counts are 0. So a count
+/// that stays 0 costs nothing.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Counts(Vec<i64>);
 
@@ -271,7 +267,7 @@ impl Counts {
     }
 }
 
-/// A bound on their absolute values, at most twice too high.
+/// An upper bound on the words' absolute values, which is at most twice too high.
 fn magnitude(words: &[i64]) -> u128 {
     vectorized(
         #[inline(always)]
@@ -280,7 +276,8 @@ fn magnitude(words: &[i64]) -> u128 {
         + 1
 }
 
-/// Adds the upper and the lower halves apart. Neither sum can overflow with fewer than 2^31 values.
+/// Sums longs without overflow, by adding their upper and lower halves separately. There must be fewer than 2^31
+/// values.
 pub(crate) fn exact_sum(values: &[i64]) -> i128 {
     let add = |(upper, lower): (i64, i64), value: &i64| (upper + (value >> 32), lower + (value & 0xffff_ffff));
     let (upper, lower) = vectorized(

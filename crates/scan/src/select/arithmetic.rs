@@ -33,7 +33,8 @@ impl<'a> Linear<'a> {
         })
     }
 
-    /// Several terms of one column unpack it only once.
+    /// Replaces `to` with each row's value. The batch caches the keys, so several expressions of one column unpack it
+    /// only once.
     pub fn eval(&self, batch: &Batch, to: &mut Vector) {
         let (keys, factor, offset) = (batch.cached_keys(self.column), self.factor, self.offset);
         to.clear_text(false);
@@ -108,7 +109,7 @@ pub(super) fn of_longs(left: &mut Vector, operator: Operator, right: &Vector) ->
     Ok(())
 }
 
-/// No number's magnitude is above two to this power.
+/// A power of two, as its exponent, that no number's magnitude exceeds.
 fn magnitude_bits(numbers: &[i64]) -> u32 {
     let all = vectorized(
         #[inline(always)]

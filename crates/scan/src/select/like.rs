@@ -1,7 +1,7 @@
-//! SQL's LIKE.
+//! Matches strings against a pattern of SQL's `LIKE`.
 //!
-//! A pattern is the parts between its `%`s. Taking the first match of each part in turn never needs to be undone, so a
-//! pattern without `_` takes time that follows the length of the text alone.
+//! A pattern is split into the parts between its `%`s. Taking the first match of each part in turn never needs
+//! backtracking, so a pattern without `_` takes time linear in the length of the text.
 
 use memchr::memmem::Finder;
 
@@ -19,14 +19,14 @@ pub(crate) struct Pattern {
     folded: String,
 }
 
-/// A stretch of a pattern that has no `%`.
+/// A run of a pattern's characters between two `%`s, or between one and an end of the pattern.
 enum Part {
     Literal(Box<Finder<'static>>),
     /// `None` stands for `_`.
     WithWildcards(Vec<Option<char>>),
 }
 
-/// One character for all its cases. Mappings to several characters are left out.
+/// Maps all cases of a character to one. Mappings to several characters are left out.
 fn fold(c: char) -> char {
     fn single(mut mapped: impl ExactSizeIterator<Item = char>) -> Option<char> {
         (mapped.len() == 1).then(|| mapped.next()).flatten()
@@ -106,7 +106,7 @@ impl Pattern {
         Self { head, middle: parts, tail, ignore_case, folded: String::new() }
     }
 
-    /// What every match starts with, and whether all that starts so is a match.
+    /// Returns the prefix that every match has, and whether every text with that prefix matches.
     pub fn prefix(&self) -> (String, bool) {
         let is_open_ended = self.middle.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
         match &self.head {
@@ -155,7 +155,8 @@ impl Pattern {
         }
     }
 
-    /// Bytes that every match has somewhere. The head is of no use here: a dictionary finds that by its order.
+    /// A literal that every match contains. The head is not used for this, since a sorted dictionary finds a prefix by
+    /// binary search.
     fn required_literal(&self) -> Option<&Finder<'static>> {
         match self.middle.first().or(self.tail.as_ref())? {
             Part::Literal(finder) if !self.ignore_case && !finder.needle().is_empty() => Some(finder),

@@ -25,7 +25,7 @@ const VALUES_PER_ROW_BEFORE_SWEEP: usize = 8;
 const SWEPT_PER_ROW: usize = 4;
 /// A smaller dictionary is tested so quickly that each thread does it for itself.
 const LEAST_SHARED_VALUES: usize = 4_096;
-/// More ranges of matching codes are not listed, since hardly a block would be without one.
+/// If the matching codes form more ranges than this, they are not listed, since the list would prune hardly any block.
 const MOST_RANGES: usize = 1_024;
 /// Up to this many ranges are each compared with the packed block. With more, each row's code is looked up.
 const FEW_RANGES: usize = 8;
@@ -50,7 +50,8 @@ struct Verdicts {
 /// A column's serial, a pattern's text, and whether it ignores case.
 type VerdictsKey = (u64, String, bool);
 
-/// The tables that running scans hold. Each of those counts its table as its own memory, and nothing outlives them.
+/// The verdicts that running scans hold. Each scan counts them as its own memory, and they are freed when the last such
+/// scan ends.
 static IN_USE: Mutex<BTreeMap<VerdictsKey, Weak<Verdicts>>> = Mutex::new(BTreeMap::new());
 
 impl Verdicts {
@@ -64,8 +65,9 @@ impl Verdicts {
         if let Some(known) = IN_USE.lock().get(&key).and_then(Weak::upgrade) {
             return known;
         }
-        // It is made outside the lock, so two threads may each make one. Then the first is kept.
-        let (made, mut in_use) = (Arc::new(Self::new(column)), IN_USE.lock());
+        // The table is made outside the lock, so two threads may each make one. Then the first is kept.
+        let made = Arc::new(Self::new(column));
+        let mut in_use = IN_USE.lock();
         in_use.retain(|_, verdicts| verdicts.strong_count() > 0);
         in_use.entry(key).or_insert_with(|| Arc::downgrade(&made)).upgrade().unwrap_or(made)
     }
@@ -90,6 +92,7 @@ impl Verdicts {
     }
 }
 
+/// A `LIKE` predicate that is bound to one coded column.
 pub(crate) struct LikeCodes<'a> {
     column: &'a Column,
     pattern: Box<Pattern>,
@@ -257,7 +260,8 @@ impl<'a> LikeCodes<'a> {
         }
     }
 
-    /// Each verdict is stored once it is final, since other threads may read it at any time.
+    /// Tests some codes and stores their verdicts. Only final verdicts are stored, since other threads may read them at
+    /// any time.
     fn decide(&mut self, verdicts: &Verdicts, codes: &[u32]) {
         let mut found = vec![FAILS; codes.len()];
         self.test(codes, |i| found[i] = MATCHES);

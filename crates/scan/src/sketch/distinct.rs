@@ -13,8 +13,9 @@ const SPARSE_BITS: u32 = 26;
 const MAX_SPARSE: usize = 512;
 /// Up to this many entries are inserted one by one. More are appended, and sorted in.
 const FEW_ENTRIES: usize = 8;
-/// Looking for the lowest register pays with at least this many hashes. From this rank on, it rules out most of them.
+/// Finding the lowest register is worthwhile only for a batch of at least this many hashes.
 const MANY_HASHES: usize = 256;
+/// Once the lowest register has this rank, it rules out most hashes.
 const HIGH_RANK: u8 = 2;
 
 /// The finalizer of SplitMix64.
@@ -42,6 +43,7 @@ pub(crate) fn sparse_entry(hash: u64) -> u32 {
     ((hash >> (64 - SPARSE_BITS)) as u32) << 6 | u32::from(rank(hash, SPARSE_BITS))
 }
 
+/// A HyperLogLog sketch. It lists its entries while they are few, and then turns into registers.
 #[derive(Clone, Debug)]
 pub(crate) enum Distinct {
     /// Sorted and distinct; at most [`MAX_SPARSE`].
@@ -60,7 +62,7 @@ impl Distinct {
         self.add_entry(sparse_entry(hash));
     }
 
-    /// Adds a hash if the sketch is dense, which takes no memory. Returns whether it is.
+    /// Adds a hash if the sketch is dense, which allocates nothing. Returns whether the sketch is dense.
     #[inline(always)]
     pub fn add_if_dense(&mut self, hash: u64) -> bool {
         let Self::Dense(registers) = self else { return false };
@@ -114,7 +116,7 @@ impl Distinct {
         }
     }
 
-    /// Makes it dense.
+    /// Makes the sketch dense if it is not yet, and returns its registers.
     fn registers(&mut self) -> &mut [u8; REGISTERS] {
         if let Self::Sparse(entries) = self {
             let mut registers = Box::new([0; REGISTERS]);

@@ -3,6 +3,7 @@
 use super::Sketch;
 use crate::codec::{Malformed, Reader, Writer};
 
+/// The greatest string so far if `GREATEST`, and otherwise the least.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ExtremeText<const GREATEST: bool>(pub Option<Box<[u8]>>);
 

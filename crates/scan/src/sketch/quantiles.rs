@@ -32,7 +32,7 @@ pub(crate) struct Quantiles {
 struct Window {
     first: i32,
     counts: Box<[u64]>,
-    /// It is placed anew when the list has grown to this length.
+    /// The window is placed anew when the list has grown to this length.
     max_listed: usize,
 }
 
@@ -49,7 +49,7 @@ fn value(bucket: i32) -> f64 {
 }
 
 impl Quantiles {
-    /// Counts a bucket if it is within the window, which takes no memory. Returns whether it is.
+    /// Counts a bucket if it is within the window, which allocates nothing. Returns whether it was.
     #[inline(always)]
     pub fn count_in_window(&mut self, bucket: i32, times: u64) -> bool {
         let Some(window) = &mut self.window else { return false };
@@ -104,7 +104,7 @@ impl Quantiles {
         below.iter().copied().chain(within).chain(above.iter().copied())
     }
 
-    /// The first value that at least this fraction of all do not exceed, as SQL's `PERCENTILE_DISC`.
+    /// The least value that at least `millionths` of all values do not exceed, as in SQL's `PERCENTILE_DISC`.
     pub fn estimate(&self, millionths: u32) -> Option<f64> {
         let total: u128 = self.buckets().map(|it| u128::from(it.1)).sum();
         let rank = (total * u128::from(millionths.min(1_000_000))).div_ceil(1_000_000);

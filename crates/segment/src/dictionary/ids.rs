@@ -105,6 +105,7 @@ pub fn write(values: &[&[u8]], template: &Template, to: &mut Vec<u8>) {
     }
 }
 
+/// A dictionary of ids that are stored as numbers.
 pub struct Ids {
     bytes: Bytes,
     value_bytes: usize,

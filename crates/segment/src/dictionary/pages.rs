@@ -1,6 +1,7 @@
 //! Long values in small pages that are compressed with zstd, each against one shared *history* of sampled values.
 //!
-//! What long values repeat is far longer than a symbol, so this is much smaller. But reading one takes microseconds.
+//! Long values repeat sequences that are far longer than a symbol, so this encoding is much smaller than symbols for
+//! them. But reading one value takes microseconds.
 
 use super::half_word;
 use crate::{format::word, pack::SLACK};
@@ -69,6 +70,7 @@ pub fn write(values: &[&[u8]], to: &mut Vec<u8>) {
     }
 }
 
+/// A dictionary that is compressed in pages.
 pub struct Pages {
     bytes: Bytes,
     history: Range<usize>,
@@ -83,7 +85,8 @@ impl Pages {
         (directory.end + SLACK <= bytes.len()).then_some(Self { bytes, history, directory })
     }
 
-    /// Decodes the codes in ascending order, so that each page is decompressed once, and then puts them in theirs.
+    /// Decodes the codes in ascending order, so that each page is decompressed once, and then puts the values back in
+    /// the order of `codes`.
     pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {
         let mut reader = Reader::new(self, longest);
         if codes.is_sorted() {

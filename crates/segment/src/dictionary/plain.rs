@@ -12,12 +12,13 @@ pub const TAG: u8 = 0;
 /// Values that take less than this are likely to be in the processor's cache.
 const CACHED_BYTES: usize = 256 << 10;
 
+/// A dictionary that is not compressed.
 pub struct Plain {
     count: usize,
     width: u8,
     /// Packed: where the value of each code starts, from code 0, and where the last ends.
     starts: Bytes,
-    /// They go on for [`SLACK`].
+    /// The values end to end, followed by [`SLACK`] more bytes.
     values: Bytes,
 }
 

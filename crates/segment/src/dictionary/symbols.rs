@@ -74,6 +74,8 @@ fn append_symbols(compressor: &Compressor, text: &[u8], to: &mut Vec<u8>) {
     }
 }
 
+/// A dictionary that is compressed with symbols.
+///
 /// Invariant: no symbol is longer than [`SYMBOL_BYTES`], and [`ESCAPE`] is empty.
 pub struct Symbols {
     bytes: Bytes,

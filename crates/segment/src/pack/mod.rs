@@ -22,7 +22,8 @@ pub const SLACK: usize = 64;
 /// Up to this width every value lies within four bytes.
 const NARROW: u8 = 25;
 
-/// The width that holds `0..=most`. Those are avoided at which one value (two, up to 32) could straddle nine bytes.
+/// The width in bits for values in `0..=most`. It rounds up past the widths at which one value could straddle nine
+/// bytes, or at which a pair of values below 32 bits could.
 pub fn width_for(most: u64) -> u8 {
     match 64 - most.leading_zeros() {
         31 => 32,
@@ -31,10 +32,12 @@ pub fn width_for(most: u64) -> u8 {
     }
 }
 
+/// The bytes that `count` packed values take.
 pub fn bytes_for(count: usize, width: u8) -> usize {
     (count * usize::from(width)).div_ceil(8)
 }
 
+/// Appends `values`, with `width` bits for each.
 pub fn pack(values: impl ExactSizeIterator<Item = u64>, width: u8, to: &mut Vec<u8>) {
     let (mut at, end) = (to.len(), to.len() + bytes_for(values.len(), width));
     to.resize(end + 8, 0);

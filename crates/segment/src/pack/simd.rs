@@ -14,7 +14,7 @@ pub enum Level {
 pub struct Simd(Level);
 
 impl Simd {
-    /// The best there is, unless `BATON_SIMD` is `portable` or `avx2`.
+    /// The best level that the processor has, capped by `BATON_SIMD` if that is `portable` or `avx2`.
     #[inline]
     pub fn best() -> Self {
         static BEST: LazyLock<Simd> = LazyLock::new(|| {
@@ -51,7 +51,7 @@ fn detect() -> Level {
     Level::Portable
 }
 
-/// Returns what a kernel does, if `simd` is at exactly its level.
+/// Returns from the calling function with the kernel's result, if `simd` is at exactly the kernel's level.
 macro_rules! on {
     ($simd:expr, $level:ident => $kernel:expr) => {
         if $simd.level() == $crate::pack::simd::Level::$level {
@@ -63,7 +63,8 @@ macro_rules! on {
 }
 pub(super) use on;
 
-/// Runs plain code compiled for the best instructions there are, as far as it is inlined here.
+/// Runs `work` compiled for the best vector instructions that the processor has. That applies only to code that is
+/// inlined into this call, which is why callers mark their closures `#[inline(always)]`.
 #[inline]
 pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     let simd = Simd::best();
@@ -72,7 +73,7 @@ pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     work()
 }
 
-/// Starts loading `items[index]` into the cache. Any index will do.
+/// Starts loading `items[index]` into the cache. The index may be out of bounds.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T], index: usize) {
     let _address = items.as_ptr().wrapping_add(index);

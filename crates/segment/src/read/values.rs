@@ -7,10 +7,10 @@ use crate::{
     pack::{self, Lane, Packed, Simd},
 };
 
-/// All methods speak of *offsets*: keys less the block's least.
+/// The stored values of one block. All methods work on *offsets*, which are keys less the block's least key.
 #[derive(Clone, Copy)]
 pub(super) struct Values<'a> {
-    /// What these are, and what follows them, depends on the coding.
+    /// The packed numbers. Their meaning, and the bytes that follow them, depend on the coding.
     packed: Packed<'a>,
     coding: Coding,
     min: i64,
@@ -138,7 +138,7 @@ impl<'a> Values<'a> {
     }
 }
 
-/// `most` must fit the width.
+/// Whether no packed value exceeds `most`, which must fit the width.
 fn is_at_most(packed: Packed, most: u64) -> bool {
     most.count_ones() == u32::from(packed.width()) || packed.between(Simd::best(), 0, most) == Mask::first(packed.len())
 }
@@ -207,12 +207,13 @@ impl<'a> Table<'a> {
 
 /// A block whose keys are mostly close together packs those as narrow numbers, and lists the others as exceptions.
 struct Exceptions<'a> {
-    /// Each is `base` less than the key, or than the double times ten to the `decimals`. All ones mark an exception.
+    /// Each number is the key less `base` or, with `decimals`, the scaled double less `base`. All ones mark an
+    /// exception.
     narrow: Packed<'a>,
     base: i64,
     decimals: Option<u8>,
     min: i64,
-    /// Of the exceptions, ascending.
+    /// The positions of the exceptions, ascending.
     positions: &'a [[u8; 2]],
     offsets: Packed<'a>,
 }

@@ -79,7 +79,8 @@ impl Cells {
         words.intern_all(array.value_data(), array.len(), range, codes);
     }
 
-    /// Copying the values end to end first costs far less than looking them up one at a time, where they lie.
+    /// Appends string views. Copying the values end to end first costs far less than looking them up one at a time
+    /// where they lie.
     fn extend_views(&mut self, array: &StringViewArray) {
         let Self::Coded { codes, words } = self else { unreachable!("its kind was checked") };
         let (mut buffer, mut starts) = (Vec::new(), vec![0]);

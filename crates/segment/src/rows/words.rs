@@ -7,7 +7,7 @@ use std::{
     ops::Range,
 };
 
-/// They take 512 KiB.
+/// A table of this many slots takes 512 KiB.
 const SMALL_TABLE_SLOTS: usize = 1 << 16;
 
 /// The first 32 bytes of a value, padded with zeros. Most values are hashed and compared by it alone, with no branch
@@ -18,7 +18,7 @@ pub struct Head([u128; 2]);
 impl Head {
     pub const BYTES: usize = 32;
 
-    /// Of the `len` bytes at the start of `bytes`. Faster if `bytes` goes on after them.
+    /// The head of the value that is the first `len` of `bytes`. This is faster if `bytes` goes on after the value.
     #[inline(always)]
     pub fn of(bytes: &[u8], len: usize) -> Self {
         static MASKS: [[u8; Head::BYTES]; 2] = [[0xff; Head::BYTES], [0; Head::BYTES]];
@@ -42,14 +42,15 @@ impl Head {
     }
 }
 
-/// Empty if `code` is 0.
+/// An entry of the hash table. It is empty if `code` is 0.
 #[derive(Clone, Copy, Default)]
 struct Slot {
     hash: u32,
     code: u32,
 }
 
-/// A hash table of its own, so that many look-ups can wait for memory at once: see [`Self::intern_all`].
+/// The dictionary of a column that is being gathered. It has its own hash table, so that the cache misses of many
+/// lookups can overlap: see [`Self::intern_all`].
 #[derive(Clone)]
 pub struct Words {
     /// The values, and then [`Head::BYTES`] zeros.

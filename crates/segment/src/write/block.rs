@@ -25,18 +25,18 @@ impl Threshold {
     }
 }
 
-/// A mask takes one bit for each row, so this is what one bit for each row saves.
+/// The bytes that one bit for each row of a block takes. The thresholds count their savings in this unit.
 const BIT_A_ROW: usize = MASK_BYTES;
 /// For the sparse blocks of short-lived files, which use no other form.
 const LIGHT_MASK: Threshold = Threshold { least_saved_bytes: 2 * BIT_A_ROW, most_percent: 50 };
 /// Sparse blocks and runs take about three times as long to unpack.
 const MASK: Threshold = Threshold { least_saved_bytes: 3 * BIT_A_ROW / 2, most_percent: 75 };
-/// A table takes up to seven times as long.
+/// A block with a table takes up to seven times as long to unpack.
 const TABLE: Threshold = Threshold { least_saved_bytes: 2 * BIT_A_ROW, most_percent: 50 };
 const LINE: Threshold = Threshold { least_saved_bytes: 4 * BIT_A_ROW, most_percent: 75 };
 /// Exceptions add little to unpacking, but single rows are slower to find.
 const EXCEPTIONS: Threshold = Threshold { least_saved_bytes: 3 * BIT_A_ROW, most_percent: 90 };
-/// The keys that decide where a block's usual ones lie.
+/// How many keys are sampled to find the range in which most of a block's keys lie.
 const SAMPLES: usize = 16;
 
 /// Holds the buffers that one column's blocks share.
@@ -53,7 +53,7 @@ impl BlockWriter {
         Self { compression, are_doubles, stored: Vec::new(), table: TableBuilder::default() }
     }
 
-    /// `valid` is absent if no row is null. The entry lacks its place.
+    /// Appends one block, and returns its entry, whose `at` the caller must set. `valid` is `None` if no row is null.
     pub fn write(&mut self, keys: &[i64], valid: Option<&Mask>, to: &mut Vec<u8>) -> BlockEntry {
         let Some(valid) = valid else { return self.write_filled(keys, None, to) };
         if valid.is_empty() {
@@ -105,7 +105,8 @@ impl BlockWriter {
         entry
     }
 
-    /// The rows whose keys are stored and the flags that say so, unless all are.
+    /// Chooses a sparse or run-length form. Returns its flags and the rows whose keys are stored, or `None` to store
+    /// all rows.
     fn choose_rows(&self, keys: &[i64], valid: Option<&Mask>, entry: BlockEntry) -> Option<(u8, Mask)> {
         let threshold = if self.compression == Compression::Full { MASK } else { LIGHT_MASK };
         let limit = threshold.limit(bytes_for(keys.len(), entry.width));
@@ -116,7 +117,7 @@ impl BlockWriter {
             #[inline(always)]
             || Mask::of(keys, |key| key != entry.min),
         );
-        // Each with the bytes that its mask adds.
+        // Each candidate has its flags, its stored rows, and the bytes that its mask adds.
         let candidates = [
             valid.map(|valid| (BlockEntry::SPARSE | BlockEntry::ABSENT_ARE_NULL, *valid, 0)),
             Some((BlockEntry::SPARSE, above_min, MASK_BYTES)),
@@ -176,15 +177,15 @@ struct TableBuilder {
     distinct: Vec<(i64, u16)>,
     /// For each key, its position in `distinct`.
     arrivals: Vec<u16>,
-    /// The blocks to let pass without trying, and how many that were the last time.
+    /// How many blocks to skip before trying a table again. `last_pause` is the length of the next such pause.
     pause: u32,
     last_pause: u32,
 }
 
 impl TableBuilder {
     const SLOT_BITS: u32 = 12;
-    /// Trying costs as much as packing a block several times, and neighbouring blocks are usually alike. So each failure
-    /// in a row lets more blocks pass, up to this many.
+    /// Trying a table costs as much as packing a block several times, and neighbouring blocks are usually alike. So
+    /// each consecutive failure skips more blocks, up to this many.
     const LONGEST_PAUSE: u32 = 15;
 
     fn bytes(keys: usize, distinct: usize, width: u8) -> usize {
@@ -251,7 +252,7 @@ struct Narrowing {
 }
 
 impl Narrowing {
-    /// The smallest that it finds, if that takes at most `limit` bytes.
+    /// The smallest encoding with exceptions that a sample suggests, if it takes at most `limit` bytes.
     fn best(keys: &[i64], entry: BlockEntry, are_doubles: bool, limit: usize) -> Option<Self> {
         if keys.len() < SAMPLES || limit == 0 {
             return None;

@@ -1,4 +1,4 @@
-//! Lists the rows of each key of a column.
+//! Writes a column's inverted index, which lists the rows that have each key.
 
 use super::sort::Sorter;
 use crate::{

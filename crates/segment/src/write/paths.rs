@@ -16,9 +16,9 @@ use std::{borrow::Cow, cmp::Reverse, ops::Range};
 
 /// Reading the JSON of fewer rows takes a scan less than a millisecond, so their paths get no columns.
 const LEAST_ROWS: usize = 1_024;
-/// Of one `json` column. If it has no more, all its paths get columns.
+/// The most paths of one `json` column that get columns. If it has no more than this, all of them do.
 const MAX_PATHS: usize = 128;
-/// If it has more, a path needs a value in one of so many rows.
+/// If a `json` column has more than [`MAX_PATHS`] paths, only those with a value in one of so many rows get columns.
 const RAREST_ONE_IN: usize = 100;
 /// The most path columns of a section, and the most values in them. These bound the work of writing and checking a file.
 const MAX_COLUMNS: usize = 512;
@@ -96,7 +96,7 @@ impl<'a> Census<'a> {
         Some(place)
     }
 
-    /// Those that deserve columns, the commonest first, and whether they are all that there are.
+    /// Chooses the paths that get columns, the most common first. Also returns whether every path was chosen.
     fn choose(self, rows: usize) -> (Vec<(String, Found<'a>)>, bool) {
         let mut found: Vec<_> = self.found.into_iter().filter(|it| it.rows > 0).collect();
         let all = found.len();
@@ -236,7 +236,7 @@ pub fn verify(segment: &Segment, json_column: &str, names: &[&str]) -> Result<()
     Ok(())
 }
 
-/// A column whose name is all that it says.
+/// A constant column that carries no data. Its name alone tells readers something about the path columns.
 pub fn marker(name: String) -> ColumnEntry {
     ColumnEntry {
         name,

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 const DIGIT_BITS: u32 = 11;
 
+/// Computes the sorted order of some rows, given one sort column after another.
 pub struct Sorter {
     rows: usize,
     state: State,
@@ -34,7 +35,7 @@ impl Sorter {
         Self { rows, state: State::Packing { words: vec![0; rows], bits: 0 } }
     }
 
-    /// Nulls come first.
+    /// Adds a sort column, with nulls first.
     pub fn by(&mut self, keys: &Keys) {
         match keys {
             Keys::Codes(codes) => self.by_codes(codes),
@@ -108,7 +109,9 @@ impl Sorter {
 fn find_ties<T>(sorted: &[T], mut at: u32, tie: impl Fn(&T, &T) -> bool, ties: &mut Vec<Range<u32>>) {
     for run in sorted.chunk_by(tie) {
         let end = at + run.len() as u32;
-        ties.extend((run.len() > 1).then_some(at..end));
+        if run.len() > 1 {
+            ties.push(at..end);
+        }
         at = end;
     }
 }
