@@ -7,10 +7,10 @@ use crate::{
     select::{
         Columns,
         batch::Batch,
+        bound_expr::{BoundExpr, same_kind},
         cost::RowCost,
         memo::{Inputs, Memo},
         predicate::Predicate,
-        term::{BoundExpr, same_kind},
     },
     vector::{Cell, Vector},
 };
@@ -23,7 +23,7 @@ pub(super) enum ComputedKey<'a> {
     /// A `CASE` or `COALESCE` of several inputs. Each branch is a key of its own, so a column's codes lead straight to ids.
     Branches { branches: Vec<(Predicate<'a>, Key<'a>)>, taken: Box<Batch>, taken_ids: Vec<u32> },
     /// Any other expression. If it has a single input, the memo has the id for each value of that input.
-    Values { term: BoundExpr<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },
+    Values { bound_expr: BoundExpr<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },
 }
 
 impl<'a> ComputedKey<'a> {
@@ -40,7 +40,7 @@ impl<'a> ComputedKey<'a> {
         }
         Ok(match BoundExpr::bind(expr, columns)? {
             BoundExpr::Constant(cell, _) => Self::Constant(cell, None),
-            term => Self::Values { term, memo, recent: RecentWords::default() },
+            bound_expr => Self::Values { bound_expr, memo, recent: RecentWords::default() },
         })
     }
 
@@ -49,7 +49,7 @@ impl<'a> ComputedKey<'a> {
             Self::Constant(Cell::Text(text), _) => text.len(),
             Self::Constant(..) => 0,
             Self::Branches { branches, .. } => branches.iter().map(|(_, key)| key.longest()).max().unwrap_or(0),
-            Self::Values { term, .. } => term.longest(),
+            Self::Values { bound_expr, .. } => bound_expr.longest(),
         }
     }
 
@@ -73,11 +73,11 @@ impl<'a> ComputedKey<'a> {
                     key.add_cost(cost);
                 }
             }
-            Self::Values { term, memo, .. } => {
+            Self::Values { bound_expr, memo, .. } => {
                 cost.add_fixed(RecentWords::BYTES);
                 match memo {
-                    Some(memo) => memo.add_cost(0, cost, |cost| term.add_cost(cost)),
-                    None => term.add_cost(cost),
+                    Some(memo) => memo.add_cost(0, cost, |cost| bound_expr.add_cost(cost)),
+                    None => bound_expr.add_cost(cost),
                 }
             }
         }
@@ -120,9 +120,9 @@ impl<'a> ComputedKey<'a> {
                     }
                 }
             }
-            Self::Values { term, memo, recent } => {
+            Self::Values { bound_expr, memo, recent } => {
                 let compute = |rows: &Batch, ids: &mut Vec<u32>| {
-                    term.eval(rows, &mut scratch.values)?;
+                    bound_expr.eval(rows, &mut scratch.values)?;
                     recent.intern(&scratch.values, dictionary, ids);
                     Ok(())
                 };

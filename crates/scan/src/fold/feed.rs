@@ -15,10 +15,10 @@ use crate::{
     select::{
         Columns,
         batch::{Batch, compress, nonzero_positions},
+        bound_expr::BoundExpr,
         cost::RowCost,
         find_column, full_column,
         predicate::Predicate,
-        term::BoundExpr,
     },
     summary,
     vector::Vector,
@@ -174,7 +174,7 @@ impl<'a> Feed<'a> {
             (Some(_), None) if read_already && columns.summary().is_none() => AggregateInput::SameAsPrevious,
             (Some(value), None) => match BoundExpr::bind(value, columns)? {
                 BoundExpr::Column(column) if counts(function) => AggregateInput::Presence(column),
-                term => AggregateInput::shortcut(function, columns).unwrap_or(AggregateInput::Values(term)),
+                bound_expr => AggregateInput::shortcut(function, columns).unwrap_or(AggregateInput::Values(bound_expr)),
             },
         };
         Ok(Self { filter: (!filter.is_true()).then(|| Predicate::bind(filter, columns)).transpose()?, source })
@@ -190,9 +190,9 @@ impl<'a> Feed<'a> {
             filter.add_cost(cost);
         }
         match (&mut self.source, operand(function)) {
-            (AggregateInput::Values(term), _) => {
-                term.add_cost(cost);
-                cost.add_text(term.longest());
+            (AggregateInput::Values(bound_expr), _) => {
+                bound_expr.add_cost(cost);
+                cost.add_text(bound_expr.longest());
             }
             (AggregateInput::ExtremeText(codes), _) => {
                 cost.add_value_of(codes.column);
@@ -289,8 +289,8 @@ impl<'a> AggregateInput<'a> {
                 scratch.present = Some(batch.present_values(column, values));
                 feed_values(state, rows, scratch);
             }
-            Self::Values(term) => {
-                term.eval(batch, values)?;
+            Self::Values(bound_expr) => {
+                bound_expr.eval(batch, values)?;
                 scratch.present = Some(values.drop_nulls(spare));
                 feed_values(state, rows, scratch);
             }

@@ -7,9 +7,9 @@ use crate::{
     select::{
         Columns,
         batch::Batch,
+        bound_expr::BoundExpr,
         cost::RowCost,
         slots::{SLOTS_PER_ROW, Slots, look_up_or_find},
-        term::BoundExpr,
     },
     vector::{Cell, Vector},
 };
@@ -32,7 +32,7 @@ pub(super) enum Key<'a> {
 
 /// A key that is a column or a time bucket.
 pub(super) struct StoredKey<'a> {
-    term: BoundExpr<'a>,
+    bound_expr: BoundExpr<'a>,
     slots: Option<(Slots<'a>, usize)>,
     /// Each slot's id. The table stays empty until enough rows have come to make it worthwhile.
     ids: Vec<u32>,
@@ -71,7 +71,7 @@ impl<'a> Key<'a> {
 
     pub fn longest(&self) -> usize {
         match self {
-            Self::Stored(key) => key.term.longest(),
+            Self::Stored(key) => key.bound_expr.longest(),
             Self::Computed(key) => key.longest(),
         }
     }
@@ -89,13 +89,13 @@ impl<'a> Key<'a> {
         cost.add(KEY_NANOS, KEY_BYTES);
         cost.add_text(self.longest());
         match self {
-            Self::Stored(StoredKey { slots: Some((_, count)), has_room_for_ids, term, .. }) => {
+            Self::Stored(StoredKey { slots: Some((_, count)), has_room_for_ids, bound_expr, .. }) => {
                 *has_room_for_ids = cost.grant_table(*count * size_of::<u32>());
-                if let BoundExpr::Column(column) = term {
+                if let BoundExpr::Column(column) = bound_expr {
                     cost.add(column.dictionary().decoding_nanos(), 0);
                 }
             }
-            Self::Stored(key) => key.term.add_cost(cost),
+            Self::Stored(key) => key.bound_expr.add_cost(cost),
             Self::Computed(key) => key.add_cost(cost),
         }
     }
@@ -118,10 +118,10 @@ impl<'a> Key<'a> {
 
 impl<'a> StoredKey<'a> {
     fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
-        let term = BoundExpr::bind(expr, columns)?;
+        let bound_expr = BoundExpr::bind(expr, columns)?;
         Ok(Self {
-            slots: Slots::of(&term),
-            term,
+            slots: Slots::of(&bound_expr),
+            bound_expr,
             ids: Vec::new(),
             has_room_for_ids: true,
             gives_codes: false,
@@ -130,7 +130,11 @@ impl<'a> StoredKey<'a> {
     }
 
     fn coded_column(&self) -> Option<&'a Column> {
-        if let BoundExpr::Column(column) = self.term { Some(column).filter(|it| it.kind().is_coded()) } else { None }
+        if let BoundExpr::Column(column) = self.bound_expr {
+            Some(column).filter(|it| it.kind().is_coded())
+        } else {
+            None
+        }
     }
 
     fn ids(
@@ -143,7 +147,7 @@ impl<'a> StoredKey<'a> {
         self.rows_seen += batch.len();
         let KeyScratch { slots: wanted, values } = scratch;
         let Some((slots, count)) = &self.slots else {
-            self.term.eval(batch, values)?;
+            self.bound_expr.eval(batch, values)?;
             match numbering {
                 Some(numbering) => numbering.ids_of_values(values, dictionary, ids),
                 None => dictionary.intern(values, ids),

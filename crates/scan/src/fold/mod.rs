@@ -24,10 +24,10 @@ use crate::{
     select::{
         Columns, SelectionStats, Selector,
         batch::Batch,
+        bound_expr::BoundExpr,
         cost::{RowCost, StepBudget},
         find_column, full_column,
         predicate::Predicate,
-        term::BoundExpr,
     },
     sieve::Ranking,
     summary,
@@ -133,11 +133,11 @@ impl<'a> Outputs<'a> {
                     feed.add_cost(&aggregate.function, columns, cost)?;
                 }
             }
-            (Self::Rows(terms), _) => {
-                for term in terms {
-                    term.add_cost(cost);
+            (Self::Rows(bound_exprs), _) => {
+                for bound_expr in bound_exprs {
+                    bound_expr.add_cost(cost);
                     // The partial keeps a copy, and makes another when it prunes.
-                    cost.add_text(2 * (term.longest() + size_of::<i64>()));
+                    cost.add_text(2 * (bound_expr.longest() + size_of::<i64>()));
                 }
             }
             _ => unreachable!("they were bound for this scan"),
@@ -373,8 +373,8 @@ impl<'a> Aggregator<'a> {
                 add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, hashes, scratch)?;
                 self.group_limit.check(groups, self.stats.selected)?;
             }
-            (Outputs::Rows(terms), Body::Rows(rows)) => {
-                if rows::add_rows(rows, scan, terms, batch, &mut scratch.rows)?
+            (Outputs::Rows(bound_exprs), Body::Rows(rows)) => {
+                if rows::add_rows(rows, scan, bound_exprs, batch, &mut scratch.rows)?
                     && let Some((_, order)) = leading_column(scan)
                 {
                     let last = rows.len.checked_sub(1).map_or(Cell::Null, |last| rows.columns[order.column].get(last));

@@ -3,7 +3,7 @@
 use crate::{
     error::Result,
     partial::{Rows, top},
-    select::{batch::Batch, term::BoundExpr},
+    select::{batch::Batch, bound_expr::BoundExpr},
     vector::{Cell, Vector},
 };
 use baton_segment::{BLOCK, Mask, vectorized};
@@ -28,21 +28,21 @@ pub(super) struct RowScratch {
 pub(super) fn add_rows(
     partial: &mut Rows,
     scan: &Scan,
-    terms: &mut [BoundExpr],
+    bound_exprs: &mut [BoundExpr],
     batch: &Batch,
     scratch: &mut RowScratch,
 ) -> Result<bool> {
-    scratch.columns.resize_with(terms.len(), Vector::default);
+    scratch.columns.resize_with(bound_exprs.len(), Vector::default);
     let mut batch = batch;
     if let Some(top) = scan.top.as_ref().filter(|top| scratch.is_pruned && top::limit(top) > 0) {
-        let contenders = contenders(partial, top, terms, batch, scratch)?;
+        let contenders = contenders(partial, top, bound_exprs, batch, scratch)?;
         if contenders.is_empty() {
             return Ok(false);
         }
         batch.subset(contenders.list(&mut [0; BLOCK]), &mut scratch.subset);
         batch = &scratch.subset;
     }
-    terms.iter_mut().zip(&mut scratch.columns).try_for_each(|(term, to)| term.eval(batch, to))?;
+    bound_exprs.iter_mut().zip(&mut scratch.columns).try_for_each(|(bound_expr, to)| bound_expr.eval(batch, to))?;
     let was_pruned = partial.append(scan, &scratch.columns, batch.len());
     scratch.is_pruned |= was_pruned;
     Ok(was_pruned)
@@ -53,7 +53,7 @@ pub(super) fn add_rows(
 fn contenders(
     partial: &Rows,
     top: &Top,
-    terms: &mut [BoundExpr],
+    bound_exprs: &mut [BoundExpr],
     batch: &Batch,
     scratch: &mut RowScratch,
 ) -> Result<Mask> {
@@ -62,12 +62,12 @@ fn contenders(
         let last = partial.columns[order.column].get(top::limit(top) - 1);
         let values = &mut scratch.columns[order.column];
         if nth == 0 {
-            (ahead, tied) = compare_term(&mut terms[order.column], batch, last, order, values)?;
+            (ahead, tied) = compare_expr(&mut bound_exprs[order.column], batch, last, order, values)?;
         } else {
             let room = &mut [0; BLOCK];
             let positions = std::mem::replace(&mut tied, Mask::NONE).list(room);
             batch.subset(positions, &mut scratch.subset);
-            let (before, equal) = compare_term(&mut terms[order.column], &scratch.subset, last, order, values)?;
+            let (before, equal) = compare_expr(&mut bound_exprs[order.column], &scratch.subset, last, order, values)?;
             before.for_each(|row| ahead.insert(positions[row].into()));
             equal.for_each(|row| tied.insert(positions[row].into()));
         }
@@ -79,15 +79,15 @@ fn contenders(
     Ok(ahead)
 }
 
-/// As [`compare`], for a term's values in a batch. Those of a column of strings are compared by their codes.
-fn compare_term(
-    term: &mut BoundExpr,
+/// As [`compare`], for an expression's values in a batch. Those of a column of strings are compared by their codes.
+fn compare_expr(
+    bound_expr: &mut BoundExpr,
     batch: &Batch,
     threshold: Cell,
     order: Order,
     values: &mut Vector,
 ) -> Result<(Mask, Mask)> {
-    if let (BoundExpr::Column(column), Cell::Text(text), MANY_STRINGS..) = (&*term, threshold, batch.len())
+    if let (BoundExpr::Column(column), Cell::Text(text), MANY_STRINGS..) = (&*bound_expr, threshold, batch.len())
         && let Ok(text) = str::from_utf8(text)
     {
         let threshold = Value::String(text.into());
@@ -100,7 +100,7 @@ fn compare_term(
         let equal = column.key_of(&threshold).map_or(Mask::NONE, |code| batch.between(column, &(code..=code)));
         return Ok((before, equal));
     }
-    term.eval(batch, values)?;
+    bound_expr.eval(batch, values)?;
     Ok(compare(values, threshold, order))
 }
 

@@ -16,10 +16,10 @@ use crate::{
     select::{
         Columns,
         batch::Batch,
+        bound_expr::BoundExpr,
         cost::RowCost,
         full_column,
         memo::{Inputs, Memo},
-        term::BoundExpr,
     },
     sieve::Ranking,
     sketch::{hash_text, hash_word},
@@ -63,7 +63,7 @@ pub(super) struct Sifted<'a> {
 }
 
 struct Hashed<'a> {
-    term: BoundExpr<'a>,
+    bound_expr: BoundExpr<'a>,
     by_code: Option<Arc<[u32]>>,
     /// For a computed key with a single input: the hash for each value of that input.
     memo: Option<Box<Memo<'a>>>,
@@ -97,18 +97,18 @@ fn combine(before: u32, key: u32) -> u32 {
 
 impl<'a> Hashed<'a> {
     fn bind(key: &'a Expr, columns: Columns<'a>, cost: &mut RowCost) -> Result<Self> {
-        let mut term = BoundExpr::bind(key, columns)?;
+        let mut bound_expr = BoundExpr::bind(key, columns)?;
         let mut memo = if matches!(key, Expr::Column(_)) { None } else { Memo::of(Inputs::of([key]), columns)? };
         match &mut memo {
-            Some(memo) => memo.add_cost(0, cost, |cost| term.add_cost(cost)),
-            None => term.add_cost(cost),
+            Some(memo) => memo.add_cost(0, cost, |cost| bound_expr.add_cost(cost)),
+            None => bound_expr.add_cost(cost),
         }
-        Ok(Self { term, by_code: None, memo, rows_seen: 0 })
+        Ok(Self { bound_expr, by_code: None, memo, rows_seen: 0 })
     }
 
     fn read(&mut self, batch: &Batch, tables: &CodeHashes, scratch: &mut Scratch) -> Result<()> {
         self.rows_seen += batch.len();
-        if let BoundExpr::Column(column) = self.term
+        if let BoundExpr::Column(column) = self.bound_expr
             && column.kind().is_coded()
         {
             if self.by_code.is_none() {
@@ -128,7 +128,7 @@ impl<'a> Hashed<'a> {
             }
         }
         Memo::look_up_or_compute(&mut self.memo, batch, &mut scratch.hashes, |rows, hashes| {
-            self.term.eval(rows, &mut scratch.values)?;
+            self.bound_expr.eval(rows, &mut scratch.values)?;
             hashes.extend((0..rows.len()).map(|row| hash(scratch.values.get(row))));
             Ok(())
         })

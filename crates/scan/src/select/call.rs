@@ -1,6 +1,6 @@
 //! A call of a scalar function, evaluated a batch at a time by the kernel that the process has installed.
 
-use super::{Columns, batch::Batch, cost::RowCost, term::BoundExpr};
+use super::{Columns, batch::Batch, bound_expr::BoundExpr, cost::RowCost};
 use crate::{error::Result, vector::Vector};
 use baton_types::{
     ColumnType,
@@ -21,7 +21,7 @@ impl<'a> BoundCall<'a> {
         let kernel = functions::kernel(call)?;
         let computed = call.arguments.iter().filter(|argument| !matches!(argument, Expr::Literal(..)));
         let columns = computed.map(|it| Ok((BoundExpr::bind(it, input)?, it.kind()))).collect::<Result<Vec<_>>>()?;
-        let longest: Vec<_> = columns.iter().map(|(term, _)| term.longest()).collect();
+        let longest: Vec<_> = columns.iter().map(|(bound_expr, _)| bound_expr.longest()).collect();
         Ok(Self { worst: kernel.worst_case(&longest), kernel, columns, kind: call.kind })
     }
 
@@ -30,7 +30,7 @@ impl<'a> BoundCall<'a> {
     }
 
     pub fn add_cost(&mut self, cost: &mut RowCost) {
-        self.columns.iter_mut().for_each(|(term, _)| term.add_cost(cost));
+        self.columns.iter_mut().for_each(|(bound_expr, _)| bound_expr.add_cost(cost));
         // The result is made as an array, with room to grow, and then copied.
         cost.add(self.worst.nanos, 3 * (self.worst.longest + size_of::<i64>()));
         cost.may_overrun |= self.kernel.may_overrun();
@@ -42,8 +42,8 @@ impl<'a> BoundCall<'a> {
             return Ok(());
         }
         let mut arrays = Vec::with_capacity(self.columns.len());
-        for (term, kind) in &mut self.columns {
-            term.eval(batch, to)?;
+        for (bound_expr, kind) in &mut self.columns {
+            bound_expr.eval(batch, to)?;
             arrays.push(std::mem::take(to).into_arrow(*kind)?);
         }
         *to = Vector::from_arrow(&self.kernel.apply(arrays, batch.len())?, self.kind);

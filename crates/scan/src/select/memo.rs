@@ -7,9 +7,9 @@
 use super::{
     Columns,
     batch::Batch,
+    bound_expr::BoundExpr,
     cost::RowCost,
     slots::{SLOTS_PER_ROW, Slots, look_up_or_find},
-    term::BoundExpr,
 };
 use crate::{error::Result, partial::dictionary::UNKNOWN, vector::Vector};
 use baton_types::scan::Expr;
@@ -123,7 +123,7 @@ impl<'a> Memo<'a> {
 
 /// An expression with a cache of the values that it has given so far.
 pub(crate) struct Memoized<'a> {
-    term: BoundExpr<'a>,
+    bound_expr: BoundExpr<'a>,
     /// For each slot, its place in `known`.
     memo: Box<Memo<'a>>,
     known: Vector,
@@ -134,32 +134,35 @@ impl<'a> Memoized<'a> {
     /// The cache is emptied when its values outgrow this. The common ones are soon computed again.
     const MAX_KNOWN_BYTES: usize = 2 << 20;
 
-    /// Gives `term` as it is if `expr`, to which it is bound, cannot be memoized.
-    pub fn wrap(term: BoundExpr<'a>, expr: &'a Expr, columns: Columns<'a>) -> Result<BoundExpr<'a>> {
+    /// Gives `bound_expr` as it is if `expr`, to which it is bound, cannot be memoized.
+    pub fn wrap(bound_expr: BoundExpr<'a>, expr: &'a Expr, columns: Columns<'a>) -> Result<BoundExpr<'a>> {
         Ok(match Memo::of(Inputs::of([expr]), columns)? {
-            Some(memo) => {
-                BoundExpr::Memoized(Box::new(Self { term, memo, known: Vector::new(expr.kind()), places: Vec::new() }))
-            }
-            None => term,
+            Some(memo) => BoundExpr::Memoized(Box::new(Self {
+                bound_expr,
+                memo,
+                known: Vector::new(expr.kind()),
+                places: Vec::new(),
+            })),
+            None => bound_expr,
         })
     }
 
     pub fn longest(&self) -> usize {
-        self.term.longest()
+        self.bound_expr.longest()
     }
 
     pub fn add_cost(&mut self, cost: &mut RowCost) {
         let longest = self.longest();
         let all_bytes = self.memo.slots().saturating_mul(size_of::<i64>() + size_of::<bool>() + longest);
         // A vector has up to twice the capacity that it needs.
-        self.memo.add_cost(2 * all_bytes.min(Self::MAX_KNOWN_BYTES), cost, |cost| self.term.add_cost(cost));
+        self.memo.add_cost(2 * all_bytes.min(Self::MAX_KNOWN_BYTES), cost, |cost| self.bound_expr.add_cost(cost));
         cost.add_text(2 * longest);
     }
 
     pub fn eval(&mut self, batch: &Batch, to: &mut Vector) -> Result<()> {
-        let Self { term, memo, known, places } = self;
+        let Self { bound_expr, memo, known, places } = self;
         if !memo.is_worthwhile_for(batch) {
-            return term.eval(batch, to);
+            return bound_expr.eval(batch, to);
         }
         if known.len() * size_of::<i64>() + known.bytes.len() > Self::MAX_KNOWN_BYTES {
             memo.forget();
@@ -167,7 +170,7 @@ impl<'a> Memoized<'a> {
             known.words.clear();
         }
         memo.look_up(batch, places, |firsts, places| {
-            term.eval(firsts, to)?;
+            bound_expr.eval(firsts, to)?;
             places.extend((known.len() as u32..).take(firsts.len()));
             known.append(to);
             Ok(())

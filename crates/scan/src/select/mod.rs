@@ -6,6 +6,7 @@
 
 mod arithmetic;
 pub(crate) mod batch;
+pub(crate) mod bound_expr;
 mod call;
 pub(crate) mod cost;
 mod like;
@@ -14,7 +15,6 @@ pub(crate) mod memo;
 pub(crate) mod predicate;
 mod sample;
 pub(crate) mod slots;
-pub(crate) mod term;
 
 use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};

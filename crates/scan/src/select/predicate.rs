@@ -4,12 +4,12 @@
 use super::{
     Columns,
     batch::{Batch, Picked, is_cached},
+    bound_expr::{BoundExpr, can_fail, same_kind},
     cost::RowCost,
     like::Pattern,
     like_codes::LikeCodes,
     memo::{Inputs, Memo},
     sample,
-    term::{BoundExpr, can_fail, same_kind},
 };
 use crate::{
     error::Result,
@@ -521,8 +521,8 @@ impl Check<'_> {
     /// The batch's positions at which `value` passes.
     fn passing(&mut self, value: &mut BoundExpr, batch: &Batch, [left, right]: &mut [Vector; 2]) -> Result<Mask> {
         value.eval(batch, left)?;
-        if let Self::Compare(_, term) = self {
-            term.eval(batch, right)?;
+        if let Self::Compare(_, bound_expr) = self {
+            bound_expr.eval(batch, right)?;
         }
         if let Some(passed) = self.passing_words(left, right) {
             return Ok(passed);

@@ -1,6 +1,8 @@
 //! The functions that define samples, over vectors. [`baton_types::sample`] has their formulas.
 
-use super::{Columns, batch::Batch, cost::RowCost, draw_column, find_column, predicate::Predicate, term::BoundExpr};
+use super::{
+    Columns, batch::Batch, bound_expr::BoundExpr, cost::RowCost, draw_column, find_column, predicate::Predicate,
+};
 use crate::{
     ScanError,
     error::Result,
@@ -135,8 +137,8 @@ impl<'a> BoundSampleCall<'a> {
         let Self { call, arguments, values, weights, .. } = self;
         weights.clear();
         weights.resize(batch.len(), 0);
-        for ((term, argument), &scale_log2) in arguments.iter_mut().zip(&call.arguments).zip(scales_log2) {
-            term.eval(batch, values)?;
+        for ((bound_expr, argument), &scale_log2) in arguments.iter_mut().zip(&call.arguments).zip(scales_log2) {
+            bound_expr.eval(batch, values)?;
             let is_double = argument.kind() == ColumnType::Double;
             vectorized(
                 #[inline(always)]

@@ -3,7 +3,7 @@
 
 use super::{
     batch::{Batch, values_of_keys},
-    term::BoundExpr,
+    bound_expr::BoundExpr,
 };
 use crate::{
     error::Result,
@@ -35,8 +35,8 @@ pub(crate) enum Slots<'a> {
 
 impl<'a> Slots<'a> {
     /// Returns the slots of an expression and how many there are, if it can have any.
-    pub fn of(term: &BoundExpr<'a>) -> Option<(Self, usize)> {
-        let (slots, last) = match *term {
+    pub fn of(bound_expr: &BoundExpr<'a>) -> Option<(Self, usize)> {
+        let (slots, last) = match *bound_expr {
             BoundExpr::Column(column) if column.kind().is_coded() => {
                 return Some((Self::Keys(column), (column.max() - column.min()) as usize + 1));
             }

@@ -92,10 +92,10 @@ impl<'a> BoundExpr<'a> {
             }
             Expr::Call(call) => Memoized::wrap(Self::Call(Box::new(BoundCall::bind(call, columns)?)), expr, columns)?,
             Expr::Sample(call) => {
-                let term = Self::Sample(Box::new(BoundSampleCall::bind(call, columns)?));
+                let bound_expr = Self::Sample(Box::new(BoundSampleCall::bind(call, columns)?));
                 // Hashing a string costs more than looking its result up, but no function of numbers does.
                 let has_text = call.arguments.iter().any(|it| it.kind() == ColumnType::String);
-                if has_text { Memoized::wrap(term, expr, columns)? } else { term }
+                if has_text { Memoized::wrap(bound_expr, expr, columns)? } else { bound_expr }
             }
             Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, columns)?)),
             Expr::Arithmetic(left, operator, right) => {
