@@ -1,5 +1,5 @@
-//! A function that keeps its thread delays no scan that calls none such. A process has one library of functions, so this
-//! test has a process of its own.
+//! A function that keeps its thread delays no scan that calls none such. A process has one library of functions, so
+//! this test has a process of its own.
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch};
 use baton_scan::{Input, Limits, Pool};

@@ -10,7 +10,8 @@ use bytes::Bytes;
 const BITS_PER_KEY: usize = 10;
 /// A smaller section is searched in a few microseconds anyway.
 const LEAST_ROWS: usize = 32 * BLOCK;
-/// Keys that are less widely spread are more likely amounts than ids, and a filter would add a third or more to their size.
+/// Keys that are less widely spread are more likely amounts than ids, and a filter would add a third or more to their
+/// size.
 const LEAST_SPREAD: u64 = 1 << 32;
 const SAMPLES: usize = 256;
 

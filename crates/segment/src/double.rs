@@ -47,8 +47,8 @@ pub fn usual_decimals(sample: &[i64]) -> Option<u8> {
     counts.iter().position(|&count| count >= enough).map(|decimals| decimals as u8)
 }
 
-/// Whether a few of these unscaled keys need many more decimals than the others. Scaling them all alike would then widen
-/// every block, so it is better to leave those few as their blocks' exceptions.
+/// Whether a few of these unscaled keys need many more decimals than the others. Scaling them all alike would then
+/// widen every block, so it is better to leave those few as their blocks' exceptions.
 pub fn has_rare_digits(keys: &[i64]) -> bool {
     const SAMPLES: usize = 64;
     const SPARE_DECIMALS: u8 = 2;

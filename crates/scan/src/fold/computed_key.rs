@@ -20,7 +20,8 @@ use baton_types::scan::Expr;
 pub(super) enum ComputedKey<'a> {
     /// A constant, with its id once a row has had it.
     Constant(Cell<'a>, Option<u32>),
-    /// A `CASE` or `COALESCE` of several inputs. Each branch is a key of its own, so a column's codes lead straight to ids.
+    /// A `CASE` or `COALESCE` of several inputs. Each branch is a key of its own, so a column's codes lead straight to
+    /// ids.
     Branches { branches: Vec<(Predicate<'a>, Key<'a>)>, taken: Box<Batch>, taken_ids: Vec<u32> },
     /// Any other expression. If it has a single input, the memo has the id for each value of that input.
     Values { bound_expr: BoundExpr<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },

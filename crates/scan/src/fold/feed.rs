@@ -349,7 +349,8 @@ fn feed_values(state: &mut AggregateState, rows: Grouped, scratch: &mut InputScr
     }
 }
 
-/// Replaces `present_codes` with the codes that are not null, takes the nulls off the count, and returns the other rows.
+/// Replaces `present_codes` with the codes that are not null, takes the nulls off the count, and returns the other
+/// rows.
 fn read_codes<'r>(
     column: &Column,
     state: &mut AggregateState,

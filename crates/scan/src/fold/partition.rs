@@ -1,4 +1,5 @@
-//! An aggregator whose groups are [partitioned](crate::partitioned): its table is small, and is written out as a run whenever it is full.
+//! An aggregator whose groups are [partitioned](crate::partitioned): its table is small, and is written out as a run
+//! whenever it is full.
 //!
 //! In a large input, the table holds the codes of strings in place of the strings. So a string is read from its
 //! dictionary once for each run that has it, and is not hashed before then.

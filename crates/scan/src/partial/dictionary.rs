@@ -313,8 +313,8 @@ enum PairIndex {
     Sparse(SparsePairs),
 }
 
-/// For pairs that are too spread out for a grid. One key often decides the other, as a city does its country. So the first
-/// pair of each id on the side that has more of them is found directly, and only further pairs are hashed.
+/// For pairs that are too spread out for a grid. One key often decides the other, as a city does its country. So the
+/// first pair of each id on the side that has more of them is found directly, and only further pairs are hashed.
 #[derive(Clone, Debug)]
 struct SparsePairs {
     /// 0 for the left, 1 for the right.
@@ -342,7 +342,8 @@ impl SparsePairs {
         index
     }
 
-    /// Replaces each of `left`, at most a block of them, with the id of its pair, which is added to `pairs` if it is new.
+    /// Replaces each of `left`, at most a block of them, with the id of its pair, which is added to `pairs` if it is
+    /// new.
     fn find_or_add(&mut self, pairs: &mut Vec<[u32; 2]>, left: &mut [u32], right: &[u32]) {
         let Self { side, firsts, others, seed } = self;
         if firsts.len() > CACHED {

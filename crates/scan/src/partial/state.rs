@@ -235,7 +235,8 @@ impl AggregateState {
         add_hashes(each, targets, entries, hash_of_entry);
     }
 
-    /// Takes these entries, which are sorted, out of the sketches of distinct values of some groups, where they are sparse.
+    /// Takes these entries, which are sorted, out of the sketches of distinct values of some groups, where they are
+    /// sparse.
     pub fn remove_sparse_entries(&mut self, groups: impl Iterator<Item = u32>, removed: &[u32]) {
         let Accumulator::Distinct(each) = &mut self.accumulator else {
             unreachable!("it keeps a sketch of distinct values")

@@ -1,7 +1,8 @@
 //! A group's keys as one value, so that a partition finds a group with one lookup however many keys it has.
 //!
 //! A single key stays as it is. Several are packed into one string of bytes. Each starts with a number that is 0 for
-//! null, and otherwise one more than the count of the bytes that follow: a text's own, or a word's less its leading zeros.
+//! null, and otherwise one more than the count of the bytes that follow: a text's own, or a word's less its leading
+//! zeros.
 
 use crate::{
     codec::{Malformed, Reader, Writer},

@@ -1,7 +1,7 @@
 //! Runs: what a thread's table held when it was full, in order of partition.
 //!
-//! A run has a chunk for each partition. A chunk is an encoded partial with [packed keys](super::keys) and a checksum, so
-//! it is the same in memory, on disk and on the wire.
+//! A run has a chunk for each partition. A chunk is an encoded partial with [packed keys](super::keys) and a checksum,
+//! so it is the same in memory, on disk and on the wire.
 
 use super::{
     PARTITION_BITS, PARTITIONS, keys,

@@ -193,7 +193,8 @@ impl Pool {
         Self::with_spill(threads, memory_bytes, None)
     }
 
-    /// Like [`Self::new`]. Without a place to spill to, a partitioned scan whose runs do not fit in memory is too large.
+    /// Like [`Self::new`]. Without a place to spill to, a partitioned scan whose runs do not fit in memory is too
+    /// large.
     pub fn with_spill(threads: usize, memory_bytes: usize, spill: Option<Spill>) -> Self {
         let storage = Storage::new((memory_bytes / RUNS_IN_POOL) as u64, spill);
         let count = threads.max(1);

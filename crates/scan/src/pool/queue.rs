@@ -27,8 +27,8 @@ const DUE_COST_FACTOR: u32 = 4;
 /// How long a thread that is paused for a slow disk sleeps before it checks again.
 const PAUSED_THREAD_SLEEP: Duration = Duration::from_millis(20);
 
-/// A future that never waits for anything: it is pending only because it has used up a [`TimeSlice`]. It is dropped if it
-/// panics.
+/// A future that never waits for anything: it is pending only because it has used up a [`TimeSlice`]. It is dropped if
+/// it panics.
 pub(super) type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The time for which work may keep its thread. It holds the time at which it started.

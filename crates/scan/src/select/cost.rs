@@ -1,7 +1,7 @@
 //! The most that one row can cost, so that a step of a scan is bounded in time and in memory before it is taken.
 //!
-//! A scan looks at its deadline and at its memory only between steps. An ordinary step has 65,536 rows, but a single row
-//! can take megabytes, or a long time, if its strings are long or the query is large. So each bound filter and
+//! A scan looks at its deadline and at its memory only between steps. An ordinary step has 65,536 rows, but a single
+//! row can take megabytes, or a long time, if its strings are long or the query is large. So each bound filter and
 //! expression says what it can cost at worst, and steps get as few rows as it takes. See journal/scan-bounds.md.
 
 use crate::{ScanError, error::Result};

@@ -1,8 +1,8 @@
 //! LIKE on a column of strings, decided once for each code of its dictionary.
 //!
 //! At first only the values that selected rows have are tested, a batch at a time. Once many rows have come, the whole
-//! dictionary is *swept* in order, which is cheaper for each value. The sweep advances with the rows, so that no step of
-//! the scan gets long. After it, blocks and whole files that have no matching code are skipped.
+//! dictionary is *swept* in order, which is cheaper for each value. The sweep advances with the rows, so that no step
+//! of the scan gets long. After it, blocks and whole files that have no matching code are skipped.
 
 use super::{batch::Batch, cost::RowCost, like::Pattern};
 use baton_segment::{BLOCK, Column, Mask};

@@ -61,7 +61,8 @@ fn matching_cells(HiddenRows { interval: Interval { from, to }, filter, .. }: &H
 }
 
 /// Takes forgotten values out of the sketches of distinct values in a partial of [`super::scan`]. A small sketch keeps
-/// enough of each value's hash to recognise it. A large one has only registers, which hold no value, and stays as it is.
+/// enough of each value's hash to recognise it. A large one has only registers, which hold no value, and stays as it
+/// is.
 pub fn forget_distinct_values<'a>(
     partial: &mut Partial,
     summary: &Summary,

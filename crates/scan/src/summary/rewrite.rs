@@ -1,7 +1,8 @@
 //! Turns a scan of raw rows into a scan of a summary's columns that gives the same partial.
 //!
-//! Expressions match by their structure. Whatever the scan reads must become a key, a stored aggregate or a time bucket.
-//! What the summary computed from raw rows is preferred to computing it again, which would see only the buckets' times.
+//! Expressions match by their structure. Whatever the scan reads must become a key, a stored aggregate or a time
+//! bucket. What the summary computed from raw rows is preferred to computing it again, which would see only the
+//! buckets' times.
 
 use super::value_column;
 use crate::partial::state::operand;

@@ -1,5 +1,5 @@
-//! Generated scans over generated files must agree with a row-by-row reference, however they are split, merged and sent.
-//! `SEEDS=1000` runs more of them.
+//! Generated scans over generated files must agree with a row-by-row reference, however they are split, merged and
+//! sent. `SEEDS=1000` runs more of them.
 
 mod draw;
 mod partitioned;

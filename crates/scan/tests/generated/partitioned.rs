@@ -21,7 +21,8 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-/// Whether a result depends on the order in which doubles were added, so that it can be neither grouped by nor compared exactly.
+/// Whether a result depends on the order in which doubles were added, so that it can be neither grouped by nor compared
+/// exactly.
 fn adds_doubles(scan: &Scan) -> bool {
     let Output::Groups { aggregates, .. } = &scan.output else { return false };
     let adds = |it: &Aggregate| matches!(&it.function, Function::Sum(value) | Function::Avg(value) if value.kind() == baton_types::ColumnType::Double);

@@ -1,4 +1,5 @@
-//! Ids as numbers: values of one length that differ only in hexadecimal or decimal digits, such as UUIDs or `u-00c0ffee`.
+//! Ids as numbers: values of one length that differ only in hexadecimal or decimal digits, such as UUIDs or
+//! `u-00c0ffee`.
 //!
 //! A digit takes four bits. The first 16 digits of each value are its *leading number*. Those ascend, so each group of
 //! them is stored as a straight line and their distances from it. Later digits are stored as they are.

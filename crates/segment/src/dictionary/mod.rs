@@ -284,8 +284,8 @@ fn half_word(bytes: &[u8], at: usize) -> u32 {
     u32::from_le_bytes(*bytes[at..].first_chunk().expect("four bytes"))
 }
 
-/// Appends the first `len` bytes of `source`. Short values are copied at a fixed size, which needs no call and no branch
-/// on their length.
+/// Appends the first `len` bytes of `source`. Short values are copied at a fixed size, which needs no call and no
+/// branch on their length.
 #[inline(always)]
 fn append_start(source: &[u8], len: usize, to: &mut Vec<u8>) {
     match source.first_chunk::<SLACK>() {

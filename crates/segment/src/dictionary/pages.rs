@@ -10,7 +10,8 @@ use std::{cell::RefCell, ops::Range};
 use zstd::zstd_safe::DCtx;
 
 pub const TAG: u8 = 3;
-/// A page ends with the value that makes it this long. Larger pages are hardly smaller, and slower to read one value from.
+/// A page ends with the value that makes it this long. Larger pages are hardly smaller, and slower to read one value
+/// from.
 const PAGE_BYTES: usize = 4 << 10;
 const MOST_HISTORY_BYTES: usize = 64 << 10;
 /// The history has at most this share of the values' bytes, so that it does not outweigh a small dictionary.

@@ -214,7 +214,8 @@ pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
         }
         let mut first = _mm_set1_epi16(first);
         for byte in word.to_le_bytes() {
-            // SAFETY: an entry has 16 bytes. Each earlier step has added at most 8 to `count`, and this one stores 8 rows.
+            // SAFETY: an entry has 16 bytes. Each earlier step has added at most 8 to `count`, and this one stores 8
+            // rows.
             unsafe {
                 let rows = _mm_add_epi16(_mm_loadu_si128(ONES[usize::from(byte)].as_ptr().cast()), first);
                 _mm_storeu_si128(to.as_mut_ptr().add(count).cast(), rows);

@@ -111,7 +111,8 @@ pub fn compress<T: Lane>(items: &[T], mask: &Mask, to: &mut [T]) {
     for i in 0..items.len().div_ceil(lanes) {
         let bits = mask.0[i * lanes / 64] >> (i * lanes % 64) & ((1 << lanes) - 1);
         let taken = (1u32 << bits.count_ones()) - 1;
-        // SAFETY: by the assertion, the loads touch only items, and the stores only as many places as the mask has rows.
+        // SAFETY: by the assertion, the loads touch only items, and the stores only as many places as the mask has
+        // rows.
         unsafe {
             let (from, to) = (items.as_ptr().add(i * lanes), to.as_mut_ptr().add(written));
             if size_of::<T>() == 4 {

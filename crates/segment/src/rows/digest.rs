@@ -7,8 +7,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 impl Rows {
-    /// The sum of a hash of each value with its column's name, over the rows that were pushed as events or batches. So it
-    /// ignores their order, and columns that are all null.
+    /// The sum of a hash of each value with its column's name, over the rows that were pushed as events or batches. So
+    /// it ignores their order, and columns that are all null.
     pub fn digest(&self) -> u64 {
         let columns = self.fields.iter().zip(&self.cells);
         columns.map(|(field, cells)| cells.digest(xxh3_64(field.name.as_bytes()))).fold(0, u64::wrapping_add)

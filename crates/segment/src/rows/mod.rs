@@ -175,8 +175,8 @@ impl Rows {
         gaps + self.cells.iter().map(bytes).sum::<usize>()
     }
 
-    /// Makes writing fail with [`Error::TooLarge`] once the files pass so many decoded bytes together. Their size cannot
-    /// be told beforehand: rows that packed well apart may pack badly when they are sorted together.
+    /// Makes writing fail with [`Error::TooLarge`] once the files pass so many decoded bytes together. Their size
+    /// cannot be told beforehand: rows that packed well apart may pack badly when they are sorted together.
     pub fn limit_output(&mut self, bytes: u64) {
         self.output_limit = usize::try_from(bytes).unwrap_or(usize::MAX);
     }

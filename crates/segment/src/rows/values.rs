@@ -45,7 +45,8 @@ impl RowBuffer {
     }
 
     /// Gives the row that is being added a value, in the place of any that it has. `field` is a position in
-    /// [`Rows::fields`]. The row must get a `__time` in [`Interval::ALL`](baton_types::Interval::ALL), and then be ended.
+    /// [`Rows::fields`]. The row must get a `__time` in [`Interval::ALL`](baton_types::Interval::ALL), and then be
+    /// ended.
     #[inline(always)]
     pub fn set(&mut self, field: usize, value: RowValue) {
         let (row, column) = (self.origins.len() as u32, &mut self.columns[field]);
@@ -109,7 +110,8 @@ impl Rows {
         &mut self.cells[field]
     }
 
-    /// Each row's values in these columns, as they would be stored and in a file's order. It is slow, and meant for previews.
+    /// Each row's values in these columns, as they would be stored and in a file's order. It is slow, and meant for
+    /// previews.
     pub fn read_back(&self, columns: &[Column]) -> Result<Vec<Vec<Value>>> {
         let mut rows = Vec::new();
         for file in self.write(&Split::default())? {

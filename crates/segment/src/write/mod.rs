@@ -23,7 +23,8 @@ use std::{ops::Range, sync::Arc};
 /// How hard a writer tries to make a file small.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compression {
-    /// Plain dictionaries, and dense or sparse blocks: the fastest to write and to read. For files that are soon replaced.
+    /// Plain dictionaries, and dense or sparse blocks: the fastest to write and to read. For files that are soon
+    /// replaced.
     Light,
     Full,
 }

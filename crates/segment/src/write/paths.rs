@@ -20,7 +20,8 @@ const LEAST_ROWS: usize = 1_024;
 const MAX_PATHS: usize = 128;
 /// If a `json` column has more than [`MAX_PATHS`] paths, only those with a value in one of so many rows get columns.
 const RAREST_ONE_IN: usize = 100;
-/// The most path columns of a section, and the most values in them. These bound the work of writing and checking a file.
+/// The most path columns of a section, and the most values in them. These bound the work of writing and checking a
+/// file.
 const MAX_COLUMNS: usize = 512;
 const MAX_VALUES: usize = 1 << 30;
 /// Paths that are first seen after so many others are not counted. Names that are really ids can make millions.
