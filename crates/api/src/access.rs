@@ -1,4 +1,4 @@
-//! Who is asking, and what they may do. Pure: it looks at one version of the catalog.
+//! Authentication and authorization. This module does no I/O: it decides from one version of the catalog.
 //!
 //! A token is `NAME.SECRET`. Rights are looked up anew for each request, in a version no older than the head was when
 //! it arrived, so none outlives its revocation.
@@ -15,22 +15,24 @@ use std::sync::Arc;
 /// The user whose token is in the brokers' `--admin-token-file`, and not in the catalog.
 pub const ADMIN: &str = "admin";
 
-/// What a client presents, without the secret itself. The default is nothing.
+/// The user name and the token's SHA-256 hash that a client presented. The default value means that it presented none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Credential(Option<(Arc<str>, [u8; 32])>);
 
 impl Credential {
-    /// `name` is for protocols that send one beside the token.
+    /// Hashes `token`. `name` is for protocols that send a user name beside the token. Without it, the name is the
+    /// token's prefix, or [`ADMIN`] if the token has none.
     pub fn new(name: Option<&str>, token: &str) -> Self {
         let name = name.or_else(|| Some(token.rsplit_once('.')?.0)).unwrap_or(ADMIN);
         Self(Some((name.into(), hash(token))))
     }
 
-    /// What stands for it in the query log.
+    /// The number that identifies this credential in the query log.
     pub fn log_tag(&self) -> u64 {
         self.0.as_ref().map_or(0, |(_, token_hash)| baton_broker::user_tag(token_hash))
     }
 
+    /// Whether `owners` covers the queries that were started with this credential.
     pub fn is_among(&self, owners: &Owners) -> bool {
         match owners {
             Owners::All => true,
@@ -38,7 +40,7 @@ impl Credential {
         }
     }
 
-    /// Whom it claims to be.
+    /// The user name that the client claims. It is not verified here.
     pub fn name(&self) -> Option<&Arc<str>> {
         self.0.as_ref().map(|(name, _)| name)
     }
@@ -48,13 +50,14 @@ pub fn hash(bytes: impl AsRef<[u8]>) -> [u8; 32] {
     digest::digest(&digest::SHA256, bytes.as_ref()).as_ref().try_into().expect("32 bytes")
 }
 
+/// Generates a token of the form `NAME.SECRET`, with a random secret of 256 bits.
 pub fn new_token(name: &str) -> String {
     let mut secret = [0; 32];
     aws_lc_rs::rand::fill(&mut secret).expect("the system gives random bytes");
     secret.iter().fold(format!("{name}."), |token, byte| token + &format!("{byte:02x}"))
 }
 
-/// Lets everyone in only while there is neither an admin's token nor any user.
+/// Checks credentials. While there is neither an admin's token nor any user, it accepts everyone as an admin.
 #[derive(Default)]
 pub struct Authenticator {
     admin: Option<[u8; 32]>,
@@ -89,10 +92,10 @@ impl Authenticator {
     }
 }
 
-/// Somebody who has been let in.
+/// An authenticated client, with the catalog version that its rights were read from.
 #[derive(Clone)]
 pub struct Caller {
-    /// `None` may do everything.
+    /// The user's name and rights. `None` stands for an admin of the cluster, who may do everything.
     user: Option<(Arc<str>, Arc<User>)>,
     pub catalog: Arc<Catalog>,
 }
@@ -106,17 +109,17 @@ impl Caller {
         self.is_admin().then_some(()).ok_or_else(|| Code::Forbidden.because("only an admin of the cluster may do this"))
     }
 
-    /// Whose queries it may see and cancel.
+    /// The owners whose queries this caller may see and cancel.
     pub fn oversees(&self) -> Owners {
         self.user.as_ref().map_or(Owners::All, |(_, user)| Owners::Token(user.token_hash))
     }
 
-    /// An admin of the cluster has no limits.
+    /// The caller's resource limits. An admin of the cluster has none.
     pub fn quota(&self) -> Option<Quota> {
         self.user.as_ref().and_then(|(name, user)| Quota::of(name, user.limits))
     }
 
-    /// Changes whenever its rights do.
+    /// A hash of the caller's user record without its limits, which changes whenever the caller's rights do.
     pub fn rights_tag(&self) -> u64 {
         let Some((_, user)) = &self.user else { return 0 };
         let rights = User { limits: Default::default(), ..User::clone(user) };
@@ -128,19 +131,21 @@ impl Caller {
         user.wildcard.iter().chain(user.tables.values()).any(|grant| grant.rows.is_some())
     }
 
-    /// Whether it may read every row of `table`, and so may know how they are stored and how many a query read.
+    /// Whether the caller may read every row of `table`, and so may know how the rows are stored and how many a query
+    /// read.
     pub fn reads_whole(&self, table: &str) -> bool {
         matches!(self.rows(table, Right::Read), Ok(None))
     }
 
-    /// Whether no table is hidden from it, in whole or in part.
+    /// Whether the caller may read every row of every table.
     pub fn reads_everything(&self) -> bool {
         let Some((_, user)) = &self.user else { return true };
         let is_whole = |grant: &Grant| grant.allows(Right::Read) && grant.rows.is_none();
         user.wildcard.as_ref().is_some_and(is_whole) && user.tables.values().all(is_whole)
     }
 
-    /// The rows of `table` that `right` extends to: `None` for all. It does not tell whether the table exists.
+    /// The row filter under which the caller has `right` on `table`, or `None` for all rows. A missing table and a
+    /// missing right give the same error, so that the error does not reveal which tables exist.
     pub fn rows(&self, table: &str, right: Right) -> Result<Option<&Filter>, QueryError> {
         let Some((name, user)) = &self.user else { return Ok(None) };
         let grant = self.catalog.table(table).and(user.grant(table));
@@ -151,7 +156,7 @@ impl Caller {
         Ok(grant.filter(|grant| grant.allows(right)).ok_or_else(refusal)?.rows.as_ref().map(|(_, filter)| filter))
     }
 
-    /// Whether it has any right on `table`, and so may know its definition and its offsets.
+    /// Whether the caller has any right on `table`, and so may know the table's definition and offsets.
     pub fn knows(&self, table: &str) -> bool {
         [Right::Read, Right::Write].into_iter().any(|right| self.rows(table, right).is_ok())
     }

@@ -10,14 +10,16 @@ use std::{
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-/// A reply is built whole before its status is sent, so that a 200 is never followed by a failure.
+/// The size limit of a reply. A reply is built in memory before its status is sent, so that a 200 is never followed by
+/// a failure.
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Work on fewer bytes than this takes well under a millisecond, and stays on the threads that take requests.
 pub const INLINE_BYTES: usize = 256 << 10;
-/// A large message waits unread for this long for room in the broker's memory, and looks for it this often.
+/// How long a large message stays unread while it waits for room in the broker's memory.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
 const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
-/// A body or a reply of fewer bytes is not counted. A connection has one at a time, and its own buffers are larger.
+/// A body or a reply of fewer bytes is not counted against the broker's memory. A connection has only one at a time,
+/// and the connection's own buffers are larger.
 pub const UNCOUNTED_BYTES: usize = 4 << 10;
 
 struct Counted<T> {
@@ -36,7 +38,7 @@ pub fn counted(bytes: impl AsRef<[u8]> + Send + 'static, held: Reservation) -> B
     Bytes::from_owner(Counted { bytes, _held: held })
 }
 
-/// For a message whose length is announced, and which can stay unread meanwhile.
+/// Reserves memory for a message of known length that has not been read yet, waiting up to [`ROOM_TIMEOUT`] for it.
 pub async fn wait_for_room(bytes: usize) -> Result<Reservation, QueryError> {
     let give_up = Instant::now() + ROOM_TIMEOUT;
     loop {
@@ -53,7 +55,8 @@ pub fn off_network_thread<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     if bytes <= INLINE_BYTES { work() } else { tokio::task::block_in_place(work) }
 }
 
-/// A reply that is being written. Whoever writes much calls [`Self::check`] on the way.
+/// A reply that is being written. Code that writes a lot must call [`Self::check`] regularly, which reserves the
+/// memory.
 #[derive(Default)]
 pub struct ReplyBuffer {
     bytes: Vec<u8>,
@@ -110,7 +113,7 @@ impl DerefMut for ReplyBuffer {
     }
 }
 
-/// For writers that cannot call [`ReplyBuffer::check`] themselves. They are told only that it failed.
+/// For writers that cannot call [`ReplyBuffer::check`] themselves. A failed check reaches them as an I/O error.
 impl std::io::Write for ReplyBuffer {
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
         self.bytes.extend_from_slice(bytes);

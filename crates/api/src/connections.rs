@@ -1,4 +1,4 @@
-//! Takes clients' connections, for any protocol.
+//! The loop that accepts clients' TCP connections, shared by all protocols.
 
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -8,10 +8,11 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client that takes nothing of a reply for this long is cut off.
+/// A connection is closed if its client accepts no bytes of a reply for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Accepts until `stop`, and returns when every conversation has ended. Beyond `most`, clients wait in the kernel's backlog.
+/// Accepts connections until `stop`, and returns when all of them have ended. While `max_connections` are open, further
+/// clients wait in the kernel's backlog.
 pub async fn accept<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     most: u32,

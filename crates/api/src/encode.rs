@@ -18,7 +18,7 @@ use chrono_tz::Tz;
 use std::{fmt, io::Write};
 use tokio_util::sync::CancellationToken;
 
-/// A guess at what a value takes, written out.
+/// An estimate of one encoded value's size, used to size buffers.
 const VALUE_BYTES: usize = 16;
 
 /// How one row is written.
@@ -29,9 +29,10 @@ pub enum Shape {
     Csv,
 }
 
+/// How rows are encoded: their shape, their separator, and the time zone of their timestamps.
 pub struct Layout {
     pub shape: Shape,
-    /// Goes after every row.
+    /// The byte that is written after every row.
     pub separator: u8,
     pub zone: Option<Tz>,
 }
@@ -45,13 +46,14 @@ pub async fn reply(
     write_reply(expected_bytes, move |out| write(&rows, out).map(|()| drop(held))).await
 }
 
-/// About what the rows take written out, if each value comes with its column's name.
+/// Estimates the encoded size of `rows`, assuming that each value comes with its column's name.
 pub fn expected_bytes(rows: &Rows) -> usize {
     let row_bytes: usize = rows.schema.fields().iter().map(|field| field.name().len() + VALUE_BYTES).sum();
     rows.bytes() + row_bytes * rows.count()
 }
 
-/// Dropping the future stops `write` at its next check of the buffer.
+/// Builds a reply with `write`, on a blocking thread if it is expected to be large. Dropping the future stops `write`
+/// at its next check of the buffer.
 pub async fn write_reply(
     expected_bytes: usize,
     write: impl FnOnce(&mut ReplyBuffer) -> Result<(), ApiError> + Send + 'static,
@@ -70,7 +72,7 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), A
     rows_with_strings(rows, layout, |_| false, out)
 }
 
-/// The arrays or JSON values whose type `is_stringified` are written as strings that hold their text.
+/// Like [`rows`], but arrays and JSON values whose type `is_stringified` are written as strings that hold their text.
 pub fn rows_with_strings(
     rows: &Rows,
     layout: &Layout,
@@ -116,7 +118,7 @@ pub fn rows_with_strings(
     Ok(())
 }
 
-/// A JSON list in the shape of the rows, with `[low, high]` for each estimated value and null for the others.
+/// Writes a JSON list in the shape of the rows, with `[low, high]` for each estimated value and null for the others.
 pub fn bounds(rows: &Rows, estimate: &Estimate, out: &mut ReplyBuffer) -> Result<(), ApiError> {
     let layout = Layout { shape: Shape::Array, separator: b',', zone: None };
     let column = |place| {
@@ -203,7 +205,7 @@ impl<'a> Values<'a> {
     }
 }
 
-/// Like `2027-01-31`, given that day's midnight in UTC.
+/// Formats a day like `2027-01-31`, given that day's midnight in UTC.
 pub fn date(midnight: Millis) -> String {
     let mut text = time::format(midnight);
     text.truncate(text.find('T').unwrap_or(text.len()));
@@ -220,7 +222,7 @@ pub fn json_time(at: Millis, out: &mut Vec<u8>) {
     out.push(b'"');
 }
 
-/// What [`time::format`] gives, without allocating: a time series has one in every row.
+/// Writes the same text as [`time::format`] without allocating, since a time series has a timestamp in every row.
 fn utc(at: Millis, out: &mut Vec<u8>) {
     let Some(it) = DateTime::from_timestamp_millis(at).filter(|_| Interval::ALL.contains(at)) else {
         return out.extend_from_slice(time::format(at).as_bytes());
@@ -236,7 +238,8 @@ fn utc(at: Millis, out: &mut Vec<u8>) {
     out.extend_from_slice(&text);
 }
 
-/// A backslash is written as `\u005c`, because pydruid drops the rows from a string that ends in `\\` on.
+/// Writes a JSON string. A backslash is written as `\u005c`, because pydruid drops all rows from the first string that
+/// ends in `\\`.
 pub fn json_string(text: &str, out: &mut Vec<u8>) {
     out.push(b'"');
     let mut rest = text.as_bytes();
@@ -254,7 +257,7 @@ pub fn json_string(text: &str, out: &mut Vec<u8>) {
     out.push(b'"');
 }
 
-/// The empty string is quoted, which tells it from null.
+/// Writes a CSV field. The empty string is quoted, to distinguish it from null.
 pub fn csv_string(text: &str, out: &mut Vec<u8>) {
     if text.is_empty() || text.contains([',', '"', '\n', '\r']) {
         out.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());

@@ -5,6 +5,7 @@ use baton_log::LogError;
 use baton_types::{Missing, QueryError, SpecError};
 use baton_wire::CallError;
 
+/// An error as a client sees it: a stable code, a message for people, and the intervals that are missing, if any.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
@@ -63,6 +64,7 @@ codes! {
 }
 
 impl Code {
+    /// Makes an error with this code and `message`.
     pub fn because(self, message: impl ToString) -> ApiError {
         ApiError { code: self, message: message.to_string(), missing: Vec::new() }
     }
@@ -93,7 +95,8 @@ impl From<QueryError> for ApiError {
 /// Ends the message of a change whose outcome is unknown.
 pub const MAY_YET_HAPPEN: &str = "; the change may yet take effect, so repeat it only with the same Idempotency-Key";
 
-/// For calls that change the catalog: only a refusal says that nothing happened.
+/// Converts the error of a call that changes the catalog. If the call failed without a clear answer, the change may
+/// still have been committed, so the client is told that the outcome is unknown.
 impl From<CallError> for ApiError {
     fn from(error: CallError) -> Self {
         match error {

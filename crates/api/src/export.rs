@@ -17,6 +17,7 @@ use serde_json::Value;
 
 const HEADER_BYTES: usize = 5;
 
+/// One frame of an export's body.
 pub enum Frame {
     /// An Arrow IPC stream of one batch. At least one comes before [`Self::End`].
     Rows(RecordBatch),
@@ -72,7 +73,7 @@ impl Frame {
     }
 }
 
-/// A line for each row, with values written as in every other reply.
+/// Encodes `rows` as CSV, one line for each row, with values written as in every other reply.
 pub fn csv_lines(rows: RecordBatch) -> Result<Bytes, ApiError> {
     lines(rows, Shape::Csv)
 }

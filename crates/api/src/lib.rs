@@ -1,6 +1,7 @@
-//! What clients talk to.
+//! A broker's client-facing protocols: HTTP, Druid's query APIs, and PostgreSQL's wire protocol.
 //!
-//! [`Service`] runs queries and knows no protocol; `access` says who is asking, and `view` what they see.
+//! [`Service`] runs queries and knows no protocol. `access` authenticates callers and looks up their rights, and `view`
+//! restricts a query to the tables and rows that its caller may read.
 //! Each protocol is a module beside it: `http` has `/v1` and Druid's routes, `native` turns Druid's JSON queries into
 //! SQL, `encode` writes their results, and `postgres` is PostgreSQL's protocol.
 

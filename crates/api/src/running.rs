@@ -20,29 +20,32 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// How many finished queries each broker keeps for `sys.queries`.
 const ENDED_KEPT: usize = 1_000;
+/// A query's text and label are truncated to this many bytes, which bounds the registry's memory.
 const TEXT_KEPT: usize = 2_000;
 /// What a row of `sys.queries` takes beside its texts, in bytes.
 const ROW_BYTES: usize = 200;
 /// The `state` of the one row that stands for all queries of a broker that gave no answer.
 const UNREACHABLE: &str = "broker_unreachable";
 
+/// What the registry knows about one query.
 pub struct Record {
     pub id: QueryId,
-    /// The client's own name for it.
+    /// The client's own name for the query.
     pub label: Option<Arc<str>>,
     pub user: Credential,
     pub text: Arc<str>,
     pub at: Millis,
     pub started: Instant,
-    /// `None` while it runs.
+    /// How the query ended, or `None` while it runs.
     pub end: Option<End>,
 }
 
 #[derive(Clone, Copy)]
 pub struct End {
     pub took: Duration,
-    /// The rows that it read, unless a row filter hides their number.
+    /// The error's code, or the number of rows that the query read. The number is `None` if a row filter hides it.
     pub outcome: Result<Option<u64>, Code>,
 }
 
@@ -65,7 +68,7 @@ impl Record {
     }
 }
 
-/// Bounded by the broker's limit on running queries.
+/// One broker's running and recently finished queries. The broker's limit on running queries bounds its size.
 pub struct Registry {
     broker: Arc<Broker>,
     queries: Mutex<Queries>,
@@ -99,7 +102,7 @@ impl Registry {
         self.queries.lock().running.contains_key(&id)
     }
 
-    /// Says whether this broker had any such query.
+    /// Cancels the matching queries on this broker, and returns whether there were any.
     pub fn cancel_here(&self, CancelQueries { name, owners }: &CancelQueries) -> bool {
         let (id, queries) = (name.parse().ok().map(QueryId), self.queries.lock());
         let named = |record: &Record| Some(record.id) == id || record.label.as_deref() == Some(name);
@@ -135,7 +138,7 @@ impl Registry {
         all.filter(|record| record.user.is_among(owners)).map(Record::listed).collect()
     }
 
-    /// The table `sys.queries`.
+    /// Builds the table `sys.queries` by asking every broker.
     pub async fn list_everywhere(&self, catalog: &Catalog, owners: Owners) -> Result<RecordBatch, QueryError> {
         let request = ListQueries { owners };
         let mut lists = vec![(self.broker.name(), Ok(self.list_here(&request)))];
@@ -143,7 +146,7 @@ impl Registry {
         let mut memory = Reservation::default();
         while let Some((broker, reply)) = replies.next().await {
             let bytes = |query: &ListedQuery| ROW_BYTES + query.text.len() + query.label.as_deref().map_or(0, str::len);
-            // Once for the reply, and once for the table.
+            // The bytes count twice: once for the reply, and once for the table that is built from it.
             memory.grow(2 * reply.iter().flatten().map(bytes).sum::<usize>())?;
             lists.push((broker, reply));
         }

@@ -1,4 +1,5 @@
-//! Runs a query of any protocol: on one pinned version, listed, measured and cancellable.
+//! Runs the queries of every protocol. Each query reads one pinned catalog version, is listed in `sys.queries`, is
+//! counted in the metrics, and can be cancelled.
 
 use crate::{
     ApiError, Authenticator, Caller, Code, Credential,
@@ -24,7 +25,7 @@ use std::{
 };
 use tokio::sync::mpsc::Sender;
 
-/// A query that takes longer is logged.
+/// A query that takes at least this long is logged as slow.
 const SLOW: Duration = Duration::from_secs(2);
 /// How long a scrape of the metrics waits to learn the caller's current rights. Prometheus allows 10 s for all of it.
 const SCRAPE_CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,22 +39,24 @@ tokio::task_local! {
     pub(crate) static CLIENT_SPAN: Option<TraceContext>;
 }
 
+/// The state that all protocols of one broker share, and the entry point for running a query.
 pub struct Service {
     pub broker: Arc<Broker>,
     pub engine: Engine,
     pub log: Arc<dyn Log>,
     pub(crate) authenticator: Authenticator,
     registry: Arc<Registry>,
-    /// Looked up once: every query records here.
+    /// The handles of the two metrics that most queries update, kept so that no query has to look them up.
     seconds: metrics::Histogram,
     complete: metrics::Counter,
 }
 
+/// A client's query and its options, independent of the protocol that it arrived by.
 pub struct Query<'a> {
     pub by: &'a Credential,
-    /// What `sys.queries` shows.
+    /// The query's text, as `sys.queries` shows it.
     pub text: &'a str,
-    /// The client's own name for it, by which it can be cancelled.
+    /// The client's own name for the query, by which the query can be cancelled.
     pub label: Option<&'a str>,
     pub time_zone: Option<Tz>,
     /// See [`baton_sql::Options`] for these two.
@@ -115,12 +118,13 @@ impl Service {
         Arc::new(Self { broker, engine, log, authenticator, registry, seconds, complete })
     }
 
-    /// As of the catalog's head.
+    /// Authenticates `credential` against the catalog's head, so that every committed revocation is seen.
     pub async fn identify(&self, credential: &Credential) -> Result<Caller, ApiError> {
         self.authenticator.identify(credential, self.broker.head().await?)
     }
 
-    /// Turns strangers away early and cheaply. It may let in a user who has just been dropped; [`Self::run`] does not.
+    /// Rejects an unknown credential early. A credential that the broker's newest version accepts costs no read of the
+    /// catalog's head, so this may accept a user who has just been dropped. [`Self::run`] checks again.
     pub async fn recognise(&self, credential: &Credential) -> Result<(), ApiError> {
         match self.authenticator.identify(credential, self.broker.newest()) {
             Ok(_) => Ok(()),
@@ -128,8 +132,11 @@ impl Service {
         }
     }
 
-    /// Metrics name every table, and some count what queries found in files. While the catalog is out of reach,
-    /// the newest version that the broker has decides, since that is when metrics are needed most.
+    /// Fails unless the caller may read all of every table, because metrics name every table, and some count what
+    /// queries found in segments.
+    ///
+    /// While the catalog is unreachable, rights come from the newest version that the broker has, since an outage is
+    /// when metrics are needed most.
     pub(crate) async fn require_metrics_right(&self, credential: &Credential) -> Result<(), ApiError> {
         let catalog = match tokio::time::timeout(SCRAPE_CATALOG_TIMEOUT, self.broker.head()).await {
             Ok(Ok(head)) => head,
@@ -141,11 +148,13 @@ impl Service {
         Err(Code::Forbidden.because("a broker's metrics are for users who may read all of every table"))
     }
 
+    /// Runs a SQL query and returns its whole result.
     pub async fn sql(&self, query: &Query<'_>, parameters: &[Parameter]) -> Result<Answer<Rows>, ApiError> {
         self.run(query, |snapshot| self.engine.run(query.text, parameters, query.sql_options(), snapshot)).await
     }
 
-    /// Sends the result of a query that has a lease. After an error, what was sent is no answer.
+    /// Streams the result of a query that has a lease into `to`. After an error, the batches already sent must be
+    /// discarded.
     pub async fn stream_sql(
         &self,
         query: &Query<'_>,
@@ -156,6 +165,9 @@ impl Service {
         self.run(query, stream).await.map(drop)
     }
 
+    /// Runs `work` on a snapshot that shows only what the caller may read, and records the query in the registry, the
+    /// metrics, the trace and the log.
+    ///
     /// `work` may be called again, for a partial answer. Dropping the future cancels the query on every node.
     pub async fn run<T, F: Future<Output = Result<T, QueryError>>>(
         &self,
@@ -182,7 +194,7 @@ impl Service {
         span.set("db.system.name", || "baton");
         span.set("db.query.text", || text.clone());
         span.set("baton.query_id", || id.to_string());
-        // Limits decide only who is served, so they need not wait for the catalog's head.
+        // A quota only decides whether the query is admitted, not what it sees, so a slightly stale one is harmless.
         let quota = query.by.name().and_then(|_| identify(self.broker.newest()).ok()?.quota());
         let options = QueryOptions { user: query.by.log_tag(), quota, trace: span.context(), ..query.options };
         let answer =
@@ -225,12 +237,13 @@ impl Service {
         self.registry.is_running(id)
     }
 
-    /// By its id or its label, on whichever broker it runs.
+    /// Cancels the query whose id or label is `name`, on whichever broker it runs, if `by` may cancel it.
     pub async fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
         self.registry.cancel_everywhere(name, by.oversees()).await
     }
 
-    /// For a label that cannot be guessed, so that knowing it is the right to cancel.
+    /// Cancels the queries with this label, whoever owns them. The label must be unguessable, since knowing it is the
+    /// only authorization.
     pub(crate) async fn cancel_by_secret(&self, label: &str) {
         _ = self.registry.cancel_everywhere(label, Owners::All).await;
     }

@@ -1,4 +1,4 @@
-//! A pinned version as one caller sees it.
+//! Applies one caller's table rights and row filters to a pinned catalog version.
 //!
 //! Every query of every protocol reads through this. A row filter becomes part of the [`Scan`] itself, which is what
 //! caches are keyed by and what summaries are matched against, so neither can give a row that the filter leaves out.
@@ -28,6 +28,7 @@ use std::{
 };
 use tokio::sync::mpsc::Sender;
 
+/// A [`Snapshot`] that shows only the tables and rows that `caller` may read.
 pub struct View {
     pub pinned: Arc<dyn Snapshot>,
     pub caller: Caller,
@@ -41,10 +42,12 @@ impl View {
         self.caller.rows(table, Right::Read).is_ok()
     }
 
+    /// Adds the caller's row filter to a scan, or fails if the caller may not read the table.
     fn restrict<'a>(&self, asked: &'a TableScan) -> Result<Cow<'a, TableScan>, QueryError> {
         let Some(rows) = self.caller.rows(&asked.table, Right::Read)? else { return Ok(Cow::Borrowed(asked)) };
         self.filtered.store(true, Ordering::Relaxed);
-        // First, so that arithmetic in the query's own filter cannot fail on a hidden row, and so tell of it.
+        // The row filter comes first. Otherwise arithmetic in the query's own filter could fail on a hidden row, and
+        // the error would reveal that row.
         let filter = Filter::All([rows, &asked.scan.filter].iter().flat_map(|it| it.conjuncts()).cloned().collect());
         Ok(Cow::Owned(TableScan { scan: Arc::new(Scan { filter, ..Scan::clone(&asked.scan) }), ..asked.clone() }))
     }
@@ -89,7 +92,8 @@ impl Snapshot for View {
         }
     }
 
-    /// A sample's level follows from the number of all rows, and its bounds from their greatest values.
+    /// Withheld under a row filter, because a sample's level reveals the number of all rows, and its bounds reveal
+    /// their greatest values.
     fn estimate_basis(&self, table: &str) -> Option<EstimateBasis> {
         if self.caller.reads_whole(table) { self.pinned.estimate_basis(table) } else { None }
     }
@@ -107,7 +111,7 @@ impl Snapshot for View {
         self.pinned.system_tables().into_iter().chain([("queries", QUERIES.clone())]).collect()
     }
 
-    /// Others than admins see their own queries, and the rows about tables that they may read whole.
+    /// A caller who is not an admin sees only their own queries, and the rows about tables that they may read in full.
     async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
         if name == "queries" {
             return self.registry.list_everywhere(&self.caller.catalog, self.caller.oversees()).await;

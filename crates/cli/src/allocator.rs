@@ -1,4 +1,4 @@
-//! Large blocks are mappings of their own. The rest is mimalloc's.
+//! The global allocator. Each large block is a memory mapping of its own, and all other blocks come from mimalloc.
 //!
 //! A table that doubles its way to 512 MiB leaves as much again behind in mimalloc, in pieces too small for the next
 //! step. A mapping grows without a copy, and any freed one can be resized for the next use. See journal/top-n.md.
@@ -18,7 +18,7 @@ use std::{
 const PAGE: usize = 4 << 10;
 const HUGE_PAGE: usize = 2 << 20;
 const LARGE: usize = 2 * HUGE_PAGE;
-/// Freed mappings are kept up to this, since fresh pages must be faulted in and cleared.
+/// Freed mappings are kept for reuse up to this total, since fresh pages must be faulted in and cleared.
 const SPARE_BYTES: usize = 512 << 20;
 
 #[global_allocator]
@@ -88,7 +88,7 @@ fn or_null(mapped: *mut libc::c_void) -> *mut u8 {
 impl Mapping {
     const NONE: Self = Self { start: null_mut(), bytes: 0 };
 
-    /// All zeros, or null.
+    /// Maps `bytes` of zeroed memory. Returns null on failure.
     fn fresh(bytes: usize) -> *mut u8 {
         let (access, kind) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
         // SAFETY: the kernel picks the address, and the advice changes no content.
@@ -99,7 +99,7 @@ impl Mapping {
         }
     }
 
-    /// After null it is as it was.
+    /// Resizes the mapping, which may move it. On failure this returns null, and the mapping is unchanged.
     fn resize(self, bytes: usize) -> *mut u8 {
         if bytes == self.bytes {
             return self.start;
@@ -120,7 +120,8 @@ impl Allocator {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Also returns how many of its first bytes may not be zero.
+    /// Returns a mapping of at least `bytes`, reusing a freed one if possible, and the number of its leading bytes that
+    /// may not be zero.
     fn map(&self, bytes: usize) -> (*mut u8, usize) {
         let (bytes, mut spares) = (whole_pages(bytes), self.spares());
         let nearest = spares.iter_mut().filter(|it| it.bytes > 0).min_by_key(|it| it.bytes.abs_diff(bytes));

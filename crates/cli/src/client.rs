@@ -1,4 +1,4 @@
-//! The commands' way to a broker.
+//! The HTTP client with which commands call a broker: authentication, classification of errors, and retries.
 
 use crate::security;
 use anyhow::Context;
@@ -34,7 +34,7 @@ pub enum Failure {
     /// Nothing happened; ask again.
     #[error("{0}")]
     Busy(String),
-    /// It may have been carried out.
+    /// The request may or may not have been carried out.
     #[error("{0}")]
     Unknown(String),
 }
@@ -42,7 +42,7 @@ pub enum Failure {
 /// Ends the message of a change whose outcome stayed unknown. The command would draw a new key if it were run again.
 pub const LOOK_FIRST: &str = "; the change may yet take effect, so look before you repeat it";
 
-/// Longer than any broker takes to give up by itself.
+/// The timeout of one request. It is longer than a broker's own timeouts, so that the broker's error arrives first.
 const TIMEOUT: Duration = Duration::from_secs(900);
 
 /// How long a change is sent again after its reply was lost. That is enough for a broker or a coordinator to restart.
@@ -90,7 +90,8 @@ impl Client {
         self.change(self.request(Method::POST, path).json(body)).await
     }
 
-    /// Sends a request that changes something. It gets a key, so that it can be repeated while its outcome is unknown.
+    /// Sends a request that changes something. The request gets an idempotency key, so that it can be repeated safely
+    /// while its outcome is unknown.
     pub async fn change(&self, request: RequestBuilder) -> Result<Value, Failure> {
         let request = request.header(baton_api::http::IDEMPOTENCY_KEY, format!("{:032x}", rand::random::<u128>()));
         let copy = || request.try_clone().expect("its body is in memory");

@@ -1,15 +1,15 @@
-//! What this process may use of its machine.
+//! Operating-system helpers: cores, memory, the limit on open files, directory locks, signals, and sizes in bytes.
 
 use anyhow::Context;
 use std::{fmt, fs, path::Path, str::FromStr};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Heeds the affinity mask and the cgroup's quota.
+/// The number of cores that this process may use, given its affinity mask and its cgroup's quota.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Heeds the cgroup's limit.
+/// The machine's physical memory, or the cgroup's limit if that is lower.
 pub fn memory() -> Size {
     // SAFETY: takes plain integers.
     let physical = unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) as usize * libc::sysconf(libc::_SC_PAGESIZE) as usize };
@@ -17,7 +17,8 @@ pub fn memory() -> Size {
     Size(limits.iter().filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).fold(physical, usize::min))
 }
 
-/// Clients' connections and mapped files need more than the usual 1,024. Call it before any thread is started.
+/// Raises the limit on open files, since clients' connections and mapped files need more than the usual 1,024. Call
+/// this before any thread is started.
 pub fn allow_many_files() {
     /// Each time that Linux doubles the table of a process with threads, they all wait, for tens of milliseconds. A
     /// burst of new connections would meet several doublings, so the table is grown now.

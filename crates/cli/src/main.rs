@@ -1,4 +1,5 @@
-//! The `baton` binary: `node` assembles one role, `up` runs a cluster of those, and the rest are a broker's clients.
+//! The `baton` binary. `baton node` runs one role, `baton up` runs a local cluster of such nodes, and most other
+//! commands are clients of a broker.
 
 #[cfg(target_os = "linux")]
 mod allocator;
@@ -33,8 +34,8 @@ use std::process::ExitCode;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Tokio wakes its blocking threads in turn, so with its default of 10 s all that one stall has started stay for ever,
-/// each with megabytes of heap.
+/// How long an idle blocking thread is kept. Tokio wakes these threads in turn, so with its default of 10 s the threads
+/// that one stall has started would never exit, and each holds megabytes of heap.
 const IDLE_THREAD_LIFE: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// The exit status when a change may or may not have been made. Other failures give 1, and bad usage 2.

@@ -13,7 +13,7 @@ pub fn print(text: &str) {
     }
 }
 
-/// A value as one cell, with nothing in it that a terminal would obey.
+/// Formats a value as one cell of a table, with control characters escaped.
 pub fn cell(value: &Value) -> String {
     let visible = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
     match value {
@@ -23,7 +23,7 @@ pub fn cell(value: &Value) -> String {
     }
 }
 
-/// Columns of numbers are set flush right.
+/// Formats an aligned table. Columns of numbers are aligned to the right.
 pub fn table(header: &[&str], rows: &[Vec<String>]) -> String {
     let is_number = |cell: &str| cell.trim_start_matches('-').starts_with(|c: char| c.is_ascii_digit());
     let measure = |(i, name): (usize, &&str)| {
@@ -44,7 +44,7 @@ pub fn table(header: &[&str], rows: &[Vec<String>]) -> String {
     [line(header.to_vec())].into_iter().chain(body).collect()
 }
 
-/// As `1,234 rows`.
+/// Formats a count with its noun, like `1,234 rows`.
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
 }
@@ -52,7 +52,7 @@ pub fn count(number: u64, noun: &str) -> String {
 /// The steps of a [`progress_bar`].
 const BAR_STEPS: f64 = 1e3;
 
-/// For a long query. It is drawn only on a terminal, and cleared when it is dropped.
+/// Makes a progress bar for a long query. It is drawn only on a terminal, and cleared when it is dropped.
 pub fn progress_bar() -> ProgressBar {
     let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}").expect("a valid template");
     ProgressBar::new(BAR_STEPS as u64).with_style(style)

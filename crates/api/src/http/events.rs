@@ -1,4 +1,4 @@
-//! Appends to the built-in log. Events are not looked at here: the ingester rejects the bad ones, by offset.
+//! Appends events to the built-in log. Events are not validated here: the ingester rejects the bad ones, by offset.
 
 use super::{
     guard::TableWriter,
@@ -38,7 +38,8 @@ pub async fn append(
     let once = match (target.producer, target.sequence, target.partition) {
         (None, None, partition) => match (request_key(&headers, &by)?, partition) {
             (None, _) => None,
-            // To the log, a key is a producer that appends once.
+            // The log deduplicates by producer and sequence, so an idempotency key becomes a producer that appends
+            // once.
             (Some(key), Some(_)) => Some((format!("key-{:032x}", u128::from_le_bytes(key.0)), 0)),
             (Some(_), None) => {
                 return refuse("give a partition with an Idempotency-Key, since each has its own keys".into());

@@ -1,4 +1,5 @@
-//! What a request must show before its handler runs. A handler gets the [`Service`] only from one of these.
+//! The extractors that authenticate and authorize a request before its handler runs. A handler gets the [`Service`]
+//! only from one of these, so it cannot skip the check.
 
 use super::{
     idempotency::KeyedRequest,
@@ -14,8 +15,8 @@ use baton_catalog::{Op, Right, Table, TableOp};
 use serde_json::{Value, json};
 use std::{marker::PhantomData, net::IpAddr, ops::Deref, sync::Arc};
 
-/// Keeps the pages of other sites out. A browser names such a page in `Origin`; if the page has pointed its own name
-/// at this machine instead, that name is in `Host`.
+/// Rejects cross-site requests and DNS rebinding. A browser names another site's page in `Origin`. If that page has
+/// pointed its own name at this machine instead, the name is in `Host`.
 pub fn same_site(headers: &HeaderMap, only_local_names: bool) -> Result<(), ApiError> {
     let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
     let host = text(header::HOST);
@@ -56,7 +57,8 @@ pub fn credential(headers: &HeaderMap) -> Option<Credential> {
     login(headers).map(|login| Credential::new(login.name.as_deref(), &login.token))
 }
 
-/// Any user, about to query. The [`Service`] decides what it sees.
+/// Any user who is about to run a query. This check is only a cheap first one: [`Service::run`] authenticates again and
+/// decides what the query sees.
 pub struct Asker {
     pub service: Arc<Service>,
     pub credential: Credential,
@@ -72,7 +74,7 @@ impl FromRequestParts<Arc<Service>> for Asker {
     }
 }
 
-/// Any user, as of the catalog's head.
+/// Any user, authenticated against the catalog's head.
 pub struct Known {
     pub service: Arc<Service>,
     pub credential: Credential,

@@ -1,4 +1,4 @@
-//! HTTP connections: how slow they may be, and what a panic or a stop does to them.
+//! Serves HTTP connections: TLS, timeouts, recovery from a handler's panic, and graceful shutdown.
 
 use super::guard;
 use crate::{
@@ -26,11 +26,13 @@ const MAX_CONNECTIONS: u32 = 30_000;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_HEAD_BYTES: usize = 128 << 10;
 
+/// The routes that a listener serves, and how it secures its connections.
 #[derive(Clone)]
 pub struct Site {
     pub router: Router,
     pub tls: Option<TlsAcceptor>,
-    /// For a node that trusts whoever reaches it on loopback: it must not answer to a name that someone else controls.
+    /// Refuses any `Host` other than localhost or an IP address. A node that trusts whoever reaches it on loopback must
+    /// not answer to a name that someone else controls.
     pub only_local_names: bool,
 }
 
@@ -57,7 +59,8 @@ async fn respond(mut router: Router, only_local: bool, request: Request<Incoming
     response.unwrap_or_else(|_| Ok(Code::Internal.because("a bug; the node's log says where").into_response()))
 }
 
-/// When the client leaves, hyper drops the request's future, and that cancels its query.
+/// Serves the requests of one connection. When the client disconnects, hyper drops the request's future, which cancels
+/// its query.
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, stop: CancellationToken) {
     let answer = service_fn(move |request| respond(site.router.clone(), site.only_local_names, request));
     let mut http = http1::Builder::new();

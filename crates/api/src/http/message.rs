@@ -1,4 +1,5 @@
-//! Reads requests, within bounds and with our own errors, and writes replies.
+//! Reads request bodies within limits of size, time and memory, and writes replies. Failures are [`ApiError`]s, not
+//! axum's own rejections.
 
 use crate::{ApiError, Code, buffer};
 use axum::{
@@ -16,10 +17,10 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 pub const MAX_JSON_BYTES: usize = 2 << 20;
-/// A body may take this long, and a second more for each `SLOWEST_BYTES` that have come.
+/// A body may take this long to arrive, and one second more for each `MIN_BYTES_PER_SECOND` that have arrived.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES: usize = 256 << 10;
-/// What a request with a body takes in memory beside that: its connection's buffers and its task.
+/// The memory that a request takes in addition to its body: its connection's buffers and its task.
 const REQUEST_BYTES: u64 = 256 << 10;
 /// What a parsed JSON tree takes for each item, and more for each list or object, with their spare capacity.
 const JSON_ITEM_BYTES: usize = 160;
@@ -27,7 +28,7 @@ const JSON_CONTAINER_BYTES: usize = 480;
 
 pub type Reply = Result<axum::Json<Value>, ApiError>;
 
-/// The body counts against the broker's memory until it is dropped.
+/// Reads a body of at most `limit` bytes, which counts against the broker's memory until it is dropped.
 pub async fn read(body: Body, limit: usize) -> Result<Bytes, ApiError> {
     if body.size_hint().upper().is_some_and(|bytes| bytes < buffer::UNCOUNTED_BYTES as u64) {
         return receive(body, limit, |_| Ok(())).await;
@@ -39,7 +40,7 @@ pub async fn read(body: Body, limit: usize) -> Result<Bytes, ApiError> {
     Ok(buffer::counted(bytes, held))
 }
 
-/// Calls `make_room` with the body's length so far, before it keeps each piece.
+/// Collects a body. Before it keeps each chunk, it calls `make_room` with the body's length including that chunk.
 async fn receive(
     mut body: Body,
     limit: usize,
@@ -69,7 +70,7 @@ async fn receive(
     }
 }
 
-/// Leaves the body unread until `budget` has room for so many copies of it.
+/// Reads a body once `budget` has room for `copies` copies of it.
 pub async fn read_within(
     budget: &Budget,
     copies: u64,
@@ -83,7 +84,7 @@ pub async fn read_within(
     Ok((body, memory))
 }
 
-/// The most that `json` takes once it is parsed. A list of zeros is eighty times its text.
+/// An upper bound on the memory that `json` takes once it is parsed. A list of zeros takes eighty times its text.
 fn parsed_bytes(json: &[u8]) -> usize {
     let (mut bytes, mut in_string, mut is_escaped) = (json.len(), false, false);
     for &byte in json {
@@ -99,7 +100,8 @@ fn parsed_bytes(json: &[u8]) -> usize {
     bytes
 }
 
-/// The reservation is for `copies` of what was parsed, and is to be kept for as long as they are.
+/// Parses a JSON body, and reserves memory for `copies` copies of the result. The caller must keep the reservation for
+/// as long as those copies live.
 pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8], copies: usize) -> Result<(T, Reservation), ApiError> {
     buffer::off_network_thread(body.len(), || {
         let held = Reservation::new(parsed_bytes(body) * copies)?;
@@ -119,7 +121,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
     }
 }
 
-/// What follows the `?`.
+/// The parameters of the URL's query string.
 pub struct Options<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
@@ -170,7 +172,7 @@ pub fn respond(content_type: &'static str, body: bytes::Bytes) -> Response {
 }
 
 impl ApiError {
-    /// With `fields` beside its own.
+    /// Builds the error's HTTP response, with `fields` added to the error's own JSON fields.
     pub(super) fn respond_with(self, mut fields: Value) -> Response {
         (fields["code"], fields["message"]) = (self.code.name().into(), self.message.into());
         if !self.missing.is_empty() {

@@ -40,7 +40,8 @@ use std::sync::Arc;
 
 const START_QUERY: &str = "/v1/queries";
 
-/// `/health`, `/ready` and `/metrics`, and an error for all else. A broker gives its `service`, which guards its metrics.
+/// Adds `/health`, `/ready` and `/metrics` to `others`, and an error for unknown routes. A broker passes its `service`,
+/// which checks the right to read its metrics.
 pub fn probes<F: Future<Output = String> + Send + 'static>(
     ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
     metrics: impl Fn() -> F + Clone + Send + Sync + 'static,
@@ -67,7 +68,8 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
         })
 }
 
-/// Each handler names who may call it, by its first argument (`guard`). A test tries every one of them without rights.
+/// All routes of a broker. The type of each handler's first argument (see `guard`) says who may call it. A test calls
+/// every route without rights.
 fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
     let mut routes = vec![
         ("/v1/sql", post(sql::query)),
@@ -116,13 +118,15 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
     routes
 }
 
-/// Whether [`idempotency::replay`] stands before a route, as it does before any new one under `/v1`. Queries, exports,
-/// samples and inference change nothing. Appends and uploads have large bodies, and their handlers look at the key themselves.
+/// Whether the middleware [`idempotency::replay`] wraps a route, which is the default under `/v1`. Queries, exports,
+/// samples and inference are exempt because they change nothing. Appends and uploads have large bodies, and their
+/// handlers look at the key themselves.
 fn is_replayed(path: &str) -> bool {
     path.starts_with("/v1/")
         && !["/sql", "/export", "/sample", "/infer", "/events", "/files"].iter().any(|end| path.ends_with(end))
 }
 
+/// Builds the router of a broker's HTTP API.
 pub fn broker(service: Arc<Service>) -> Router {
     let mut router = Router::new();
     for (path, mut route) in routes() {
@@ -137,7 +141,7 @@ pub fn broker(service: Arc<Service>) -> Router {
     router.with_state(service)
 }
 
-/// Of [`broker`], with their variables in braces.
+/// The paths of [`broker`]'s routes, with their variables in braces.
 pub fn paths() -> Vec<&'static str> {
     routes().into_iter().map(|(path, _)| path).collect()
 }

@@ -26,7 +26,8 @@ use std::{borrow::Cow, num::NonZeroU64, sync::Arc, time::Duration};
 /// A query's text and parameters are copied for the engine, and again on the way to a worker process.
 pub const QUERY_COPIES: usize = 3;
 
-/// An unknown field is refused: a misspelt `allow_partial` or `cache` must not pass unnoticed.
+/// The body of a SQL request. An unknown field is refused, so that a misspelt `allow_partial` or `cache` does not pass
+/// unnoticed.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Request<'a> {
@@ -58,6 +59,7 @@ impl Request<'_> {
         query
     }
 
+    /// Builds an asynchronous query or an export, which takes its id from `lease` and has a longer default timeout.
     pub fn long_query<'a>(&'a self, by: &'a Credential, lease: Arc<Lease>) -> Query<'a> {
         let mut query = self.query(by);
         query.options.id = lease.id;
@@ -78,6 +80,7 @@ pub async fn query(Asker { service, credential }: Asker, body: Body) -> Result<R
     Ok(message::respond("application/json", write_answer(answer, query.options.id).await?))
 }
 
+/// Encodes the JSON reply of `/v1/sql`.
 pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, ApiError> {
     let Answer { value, missing, as_of, stats } = answer;
     let body = encode::reply(value, move |rows, out| {

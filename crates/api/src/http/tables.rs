@@ -1,4 +1,4 @@
-//! Tables as their owners declare them.
+//! The routes that create, show and update table definitions, and that show a table's offsets and tuning advice.
 
 use super::{
     backlog::wait_until_saved,
@@ -142,7 +142,7 @@ pub async fn advice(TableAdmin { by, table, .. }: TableAdmin, Options(Budget { b
     Ok(json!(by.service.broker.advise(&table.spec.name, budget).await?).into())
 }
 
-/// In the log's own offsets, as producers know them.
+/// Describes a partition's progress in the log's own offsets, which are the ones that producers know.
 pub fn progress(tail: &Tail) -> Value {
     let [cut, sealed, saved] = [tail.cut, tail.sealed, tail.saved].map(|offset| tail.log_offset(offset));
     json!({"cut": cut, "sealed": sealed, "saved": saved})

@@ -1,4 +1,4 @@
-//! Whether a node may run with its settings: before its role starts, and for as long as it lives.
+//! Checks that a node belongs to its cluster and is recent enough for it, at start-up and while the node runs.
 
 use super::{
     Args,
@@ -19,13 +19,15 @@ const LOG_START_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node that cannot start tries to tell the coordinators so.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The result of a node's successful check at start-up.
 pub enum Admitted {
     WithStorage(Joined),
-    /// A log node that has not seen deep storage, with what its folder remembers.
+    /// A log node that has not reached deep storage, with the cluster's identity if its folder records one.
     LogAlone(Option<Identity>),
 }
 
-/// Waits without a limit for a cluster to be founded. Coordinators hear of that wait and of a mismatch, for the status.
+/// Joins the cluster, waiting without a timeout for one to be founded. Each failure is reported to the coordinators, so
+/// that `baton status` can show it.
 pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<Admitted> {
     let transport = TcpTransport::new(Credentials { tls, membership: None });
     loop {
@@ -96,7 +98,7 @@ impl Admitted {
         }
     }
 
-    /// For every role but the log.
+    /// The storage that the node has joined. Only a log node may have none, and then this panics.
     pub fn storage(&self) -> &Joined {
         match self {
             Self::WithStorage(joined) => joined,
@@ -104,7 +106,7 @@ impl Admitted {
         }
     }
 
-    /// Returns why the node must stop, if that ever happens.
+    /// Returns, with the reason why the node must stop, only if its deep storage is taken over by another owner.
     pub async fn revoked(&self, storage: &Storage) -> anyhow::Error {
         match self {
             Self::WithStorage(joined) => joined.deep.taken_over().await.into(),

@@ -1,4 +1,4 @@
-//! Taking a node out of a running cluster.
+//! The commands `baton node drain`, `undrain` and `forget`, which take a node out of a running cluster or put it back.
 
 use crate::{
     client::{Client, Connection},

@@ -6,7 +6,8 @@
 use crate::settings::{self, Settings};
 use baton_catalog::Role;
 
-/// No budget counts threads' stacks, connections, or gaps in the heap. They get this much, and a part of the memory.
+/// No budget counts threads' stacks, connections, or heap fragmentation. They are allowed this many bytes, plus
+/// `UNCOUNTED_PERCENT` of the memory.
 const UNCOUNTED_BYTES: usize = 64 << 20;
 const UNCOUNTED_PERCENT: usize = 2;
 /// Defaults are never lowered to less than this part of their shares. The node then warns that it may not fit.
@@ -19,9 +20,11 @@ const SPARE_PERCENT: usize = 3;
 /// A broker holds its own sample of the query log, and up to four times as much while it reads the whole log.
 const QUERY_LOG_COPIES: usize = 5;
 
+/// The sizes of one node's memory budgets.
 pub struct MemoryPlan<'a> {
     settings: &'a Settings,
-    /// What the shares are taken of: `--memory`, or less if they would not fit together.
+    /// The amount that the budgets' shares are computed from: `--memory`, or less if the budgets would not fit
+    /// together.
     divided_bytes: usize,
 }
 
@@ -69,7 +72,8 @@ impl<'a> MemoryPlan<'a> {
         self.settings.ingester.apply(config, self.divided_bytes)
     }
 
-    /// Jobs keep their whole share, since it decides how large the cluster's files can be.
+    /// Sizes a server's budgets. The budget of jobs is never scaled down, since it decides how large the cluster's
+    /// segments can be.
     pub fn server(&self, config: baton_server::Config) -> baton_server::Config {
         let job_bytes = self.settings.server.apply(config.clone(), self.settings.memory()).job_bytes;
         baton_server::Config { job_bytes, ..self.settings.server.apply(config, self.divided_bytes) }
@@ -79,7 +83,8 @@ impl<'a> MemoryPlan<'a> {
         self.settings.broker.apply(config, self.divided_bytes)
     }
 
-    /// For the partials of scans. The other half of `--scan-memory` is for tables that double, and for merges.
+    /// The budget for scans' partial results. The other half of `--scan-memory` is for hash tables that double, and for
+    /// merges.
     pub fn pool_bytes(&self) -> usize {
         self.settings.scan_memory(self.divided_bytes) / 2
     }
@@ -92,7 +97,8 @@ impl<'a> MemoryPlan<'a> {
         self.divided_bytes / 100 * IN_FLIGHT_PERCENT
     }
 
-    /// Workers keep their whole share, which has room for a query of `--query-memory` beside four light ones.
+    /// The budget of SQL workers. It is never scaled down, so that it has room for a query of `--query-memory` beside
+    /// four light ones.
     pub fn sql_worker_bytes(&self) -> usize {
         self.settings.memory() / 100 * SQL_WORKERS_PERCENT
     }

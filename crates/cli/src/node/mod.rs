@@ -89,7 +89,7 @@ pub struct Args {
 }
 
 impl Command {
-    /// The threads that handle messages. Only a broker does its main work on them.
+    /// The number of Tokio worker threads, which handle messages. Only a broker does its main work on them.
     pub fn workers(&self) -> usize {
         match self {
             Self::Broker(args) => args.settings.threads(),
@@ -164,7 +164,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             reason = admitted.revoked(&args.storage) => Err(reason),
         }
     };
-    // Nothing needs saving on the way out: whatever was reported as saved is, and the rest is done again.
+    // A node saves nothing when it stops. What it has reported as saved is already durable, and the rest is redone.
     let stopped = async {
         stop_requested.await;
         tracing::info!("stopping");
@@ -179,7 +179,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// Without a chosen `port`, a real PostgreSQL or another broker may have the usual one, and that must not stop this node.
+/// Binds the port for PostgreSQL's protocol. If no `port` was chosen, failing to bind the default is only a warning,
+/// since a real PostgreSQL or another broker may be using it.
 pub fn bind_postgres(ip: IpAddr, port: Option<u16>) -> anyhow::Result<Option<TcpListener>> {
     match port {
         Some(0) => Ok(None),

@@ -1,4 +1,4 @@
-//! A node's log, metrics and traces.
+//! Sets up a node's logging, metrics and tracing.
 
 use crate::settings::{LogFormat, Settings};
 use anyhow::Context;
@@ -10,6 +10,7 @@ use opentelemetry_sdk::{Resource, trace::SdkTracerProvider};
 use std::{io::IsTerminal, time::Duration};
 use tracing_subscriber::EnvFilter;
 
+/// The upper bounds of every histogram's buckets, in seconds.
 const SECONDS: [f64; 14] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0];
 
 pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
@@ -21,7 +22,7 @@ pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
     }
     std::panic::set_hook(Box::new(|panic| {
         if baton_types::panics::hold(panic) {
-            // Its query may have ended already, and then nobody will judge it.
+            // The panic is logged here because its query may have ended already, and then nothing else would report it.
             metrics::counter!("baton_failed_checks_total").increment(1);
             let (at, what) = (panic.location().map(ToString::to_string), panic.payload_as_str());
             tracing::warn!(at, what, "reading a file failed a check: the file has changed, or else this is a bug");
@@ -49,13 +50,13 @@ pub fn start_tracing(settings: &Settings, node: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns what renders them for Prometheus.
+/// Installs the metrics recorder, and returns a function that renders the metrics for Prometheus.
 pub fn start_metrics(node: &Node) -> anyhow::Result<impl Fn() -> String + Clone + Send + Sync + use<>> {
     let recorder = PrometheusBuilder::new().set_buckets(&SECONDS)?.install_recorder()?;
     let (name, role) = (node.name.clone(), node.role.to_string());
     metrics::gauge!("baton_node_info", "node" => name, "role" => role, "version" => env!("CARGO_PKG_VERSION")).set(1);
     metrics::counter!("baton_panics_total").increment(0);
-    // A counter that first appears with a count has no rate for that first step.
+    // These counters start at zero, because Prometheus computes no rate for the step in which a counter first appears.
     if node.role == Role::Broker {
         metrics::counter!("baton_broker_second_tries_total").increment(0);
         for limit in ["cpu", "queries"] {
@@ -63,7 +64,8 @@ pub fn start_metrics(node: &Node) -> anyhow::Result<impl Fn() -> String + Clone 
         }
     }
     let keeper = recorder.clone();
-    // Samples are held until they are put in their buckets, which must not wait for someone to ask.
+    // The recorder buffers samples until its upkeep puts them in buckets. Without this task, the buffer would grow for
+    // as long as nobody scrapes the metrics.
     tokio::spawn(async move {
         loop {
             tokio::time::sleep(Duration::from_secs(2)).await;

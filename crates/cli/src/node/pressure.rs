@@ -8,7 +8,8 @@ use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_purge_delay, mi_optio
 use std::{thread, time::Duration};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// Of the node's memory: pressure begins above the first, and ends below the second.
+/// Memory pressure begins when resident memory exceeds `BEGIN_PERCENT` of the node's memory, and ends when it falls to
+/// `END_PERCENT`.
 const BEGIN_PERCENT: usize = 50;
 const END_PERCENT: usize = 40;
 /// A node with at least this much memory keeps freed pages for longer while there is no pressure. Under a steady load it

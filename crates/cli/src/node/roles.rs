@@ -1,4 +1,4 @@
-//! What each role is made of.
+//! Builds and starts each role from its configuration, storage, transport and thread pools.
 
 use super::{Args, admission::Admitted, memory::MemoryPlan};
 use baton_api::{Authenticator, Service};
@@ -26,13 +26,15 @@ const MEMORY_PER_SQL_THREAD: usize = 256 << 20;
 
 /// An ingester computes on this many threads, for encoding checkpoints, and on two more for each of its cores.
 const INGEST_COMPUTE_THREADS: usize = 16;
-/// In a bucket, each commit is two objects to pay for. Within this time a checkpoint's commit usually comes to share.
+/// How long a coordinator waits to batch commits when the catalog is in a bucket, where each commit costs two objects.
+/// A checkpoint's commit usually arrives within this time and shares the cost.
 const BUCKET_COMMIT_LINGER: Duration = Duration::from_secs(1);
 
+/// A running role: its handler for other nodes' requests, and its readiness check.
 pub struct Started {
     pub handler: Arc<dyn Handler>,
     pub ready: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// A broker's.
+    /// The service for clients, which only a broker has.
     pub service: Option<Arc<Service>>,
 }
 
@@ -127,10 +129,11 @@ fn catalog(env: &Arc<dyn Env>, args: &Args, admitted: &Admitted) -> (Arc<Replica
     (Replica::start_with(&NodeEnv { tasks, compute: None }, sequence, snapshots), joined.deep.clone())
 }
 
-/// A node that had lost one of its own tasks would look healthy and do nothing, so it stops, to be started again.
-/// Requests run in other tasks, where a panic fails only the request.
+/// The [`Env`] of a real node. If one of a role's own tasks panics, the process aborts so that it can be restarted,
+/// since the node would otherwise look healthy and do nothing. Requests run in other tasks, where a panic fails only
+/// the request.
 struct NodeEnv {
-    /// Where its tasks run.
+    /// The runtime on which the role's tasks run.
     tasks: Handle,
     /// Takes the place of the runtime's own blocking threads for computing.
     compute: Option<&'static Runtime>,

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often a node looks whether a coordinator has founded the cluster. All nodes of a new one start together.
 const FOUNDING_POLL: Duration = Duration::from_millis(100);
-/// How long it looks before it says that there is none.
+/// How long a node waits for the cluster to be founded before it reports that there is none.
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An attempt to join that takes longer is made again, since a request to a store may hang for minutes.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,7 +36,8 @@ pub struct Storage {
 pub enum CatalogUse<'a> {
     None,
     Read,
-    /// It founds the cluster if there is none, under this name.
+    /// The process writes the catalog. If no cluster exists yet, it founds one and is recorded as the founder under
+    /// this name.
     Write(&'a str),
 }
 
@@ -44,7 +45,7 @@ pub enum CatalogUse<'a> {
 pub struct Joined {
     pub identity: Identity,
     pub deep: Arc<GuardedStore>,
-    /// Unless the node does not use the catalog.
+    /// The catalog's sequence, or `None` if the node does not use the catalog.
     pub catalog: Option<Arc<dyn Sequence>>,
 }
 
@@ -57,7 +58,7 @@ impl Storage {
         self.etcd.is_empty() && matches!(self.deep_storage, Some(Location::Bucket { .. }))
     }
 
-    /// Without any check of whose it is.
+    /// Opens deep storage without checking which cluster owns it.
     pub async fn open_deep(&self, time_limit: Duration) -> anyhow::Result<Arc<dyn Store>> {
         let location = self.location()?;
         persist(time_limit, || location.open_store()).await.context("cannot use --deep-storage")
@@ -115,7 +116,8 @@ impl Storage {
         Ok(Joined { deep: GuardedStore::with_etcd(deep, identity.clone(), etcd), identity, catalog })
     }
 
-    /// For a node that has started on its folder's word: returns once deep storage is seen to have another owner.
+    /// Returns once deep storage is seen to have another owner. This is for a node that started with only the identity
+    /// in its own folder.
     pub async fn taken_over(&self, identity: Identity) -> anyhow::Result<Mismatch> {
         Ok(GuardedStore::new(self.open_deep(Duration::MAX).await?, identity).taken_over().await)
     }
@@ -138,7 +140,7 @@ async fn admit(applicant: &JoiningNode<'_>, time_limit: Duration) -> Result<Iden
     }
 }
 
-/// A node may well start during an outage of what it needs.
+/// Retries `open` until `time_limit` has passed, since a node may start during an outage of the storage that it needs.
 async fn persist<T, F>(time_limit: Duration, open: impl Fn() -> F) -> Result<T, StoreError>
 where
     F: Future<Output = Result<T, StoreError>>,

@@ -18,14 +18,15 @@ use std::{
 const FILE: &str = "layout.json";
 const DEFAULT_PORT: u16 = 8888;
 
+/// The content of `layout.json`, from which `baton up` resumes a cluster.
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
     deep_storage: String,
     etcd: Vec<String>,
     etcd_prefix: String,
-    /// Of the first broker. Zero for one from the blocks.
+    /// The first broker's HTTP port. Zero means a port from `port_blocks`.
     pub port: u16,
-    /// Of the first broker, if one was chosen. Zero for none.
+    /// The first broker's PostgreSQL port, if one was chosen. Zero turns the protocol off.
     #[serde(default)]
     pg_port: Option<u16>,
     port_blocks: Vec<u16>,
@@ -40,7 +41,7 @@ pub struct Layout {
 pub struct Member {
     pub name: String,
     pub role: Role,
-    /// Of its last process, even if that has ended.
+    /// The id of the node's latest process, even if that process has ended.
     pub pid: u32,
     pub running: bool,
     pub url: String,
@@ -56,7 +57,8 @@ impl Layout {
         dir.join(FILE).exists()
     }
 
-    /// `None` leaves it to the first broker. A cluster that is told to take any free ports does not take the usual one.
+    /// The first broker's `--pg-port`, or `None` for the broker's default. With `--port 0` the protocol is off unless a
+    /// port was chosen.
     pub fn pg_port(&self) -> Option<u16> {
         self.pg_port.or((self.port == 0).then_some(0))
     }
@@ -65,7 +67,7 @@ impl Layout {
         _ = fs::remove_file(dir.join(FILE));
     }
 
-    /// What the directory remembers, with the changes that the flags ask for.
+    /// Reads the directory's saved layout, or makes a new one, and applies the changes that the flags ask for.
     pub fn resume(dir: &Path, args: &Args) -> anyhow::Result<Self> {
         let deep = match args.storage.deep_storage.clone() {
             Some(Location::Dir(path)) => Some(std::path::absolute(path)?.display().to_string()),
@@ -142,7 +144,7 @@ impl Layout {
         self.counts.iter().find(|it| it.0 == role).map_or(0, |it| it.1)
     }
 
-    /// `settings` are the flags that every node gets.
+    /// Lists the nodes to run, each with its command line. `settings` are the flags that every node gets.
     pub fn members(&self, dir: &Path, ports: &Ports, args: &Args, settings: &[String]) -> anyhow::Result<Vec<Member>> {
         let program = std::env::current_exe()?.display().to_string();
         let nodes = || self.nodes.iter().copied().enumerate().filter(|(_, (role, i))| *i < self.count(*role));
@@ -201,7 +203,7 @@ impl Layout {
     }
 }
 
-/// A reader sees the old file or the new, also after a loss of power.
+/// Replaces a JSON file atomically: a reader sees the old file or the new one, even after a loss of power.
 pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let write = || {
         let draft = path.with_extension("tmp");

@@ -90,7 +90,7 @@ pub async fn run(
     fs::create_dir_all(dir.join("logs"))?;
     let is_new = !Layout::exists(&dir);
     let mut layout = Layout::resume(&dir, &args)?;
-    // Here a wrong address is told at once. The nodes would wait for it to come right.
+    // Storage is opened here so that a wrong address fails at once. The nodes themselves would keep retrying.
     let storage = layout.storage(&dir)?;
     storage.open_deep(Duration::ZERO).await?;
     storage.open_home(&args.settings.security, Duration::ZERO).await?;
@@ -98,7 +98,7 @@ pub async fn run(
     let postgres = node::bind_postgres([127, 0, 0, 1].into(), layout.pg_port())?;
     let postgres_address = postgres.as_ref().map(|it| it.local_addr()).transpose()?;
     let ports = layout.settle(&dir)?;
-    // After the layout is saved, so that a cluster is never founded under an etcd prefix that nobody remembers.
+    // The cluster is founded after the layout is saved, so that its random etcd prefix is never lost.
     if let Err(error) = storage.join(&dir, CatalogUse::Write("up"), &args.settings.security, Duration::ZERO).await {
         if is_new && matches!(error.downcast_ref(), Some(JoinError::Mismatch(_))) {
             // Otherwise the directory would insist on the flags that were wrong.
@@ -175,7 +175,7 @@ async fn until_ready(members: &[Member], security: &Security) -> anyhow::Result<
     Ok(brokers.swap_remove(0))
 }
 
-/// The cluster goes on if nobody listens.
+/// Writes a line to standard error. A failure is ignored, so that the cluster keeps running if that stream is closed.
 fn say(news: String) {
     _ = writeln!(std::io::stderr(), "{news}");
 }
@@ -188,7 +188,8 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Keeps the nodes running and `cluster.json` true. Until the cluster first answers, a node's failure is its own.
+    /// Keeps the nodes running and `cluster.json` up to date. Until the cluster first answers, a node that exits by
+    /// itself makes `baton up` fail.
     async fn supervise(&mut self, answering: &Cell<bool>) -> anyhow::Result<()> {
         let mut stale = true;
         for tick in 0_u64.. {
@@ -209,7 +210,7 @@ impl Cluster {
                     _ = process.trim_log();
                 }
             }
-            // On a full disk this fails, and is tried again.
+            // Publishing fails on a full disk, and is then tried again at the next tick.
             stale &= !(answering.get() && stale && self.publish().is_ok());
             sleep(TICK).await;
         }
@@ -222,7 +223,8 @@ impl Cluster {
         layout::write_json(&self.file, &cluster)
     }
 
-    /// Brokers first, so that the queries in flight find the other nodes there. Whoever is too slow is killed.
+    /// Stops the nodes, brokers first, so that queries in flight can still reach the other nodes. A node that does not
+    /// stop in time is killed.
     async fn stop(mut self) {
         _ = fs::remove_file(&self.file);
         let give_up = Instant::now() + node::STOP_TIMEOUT;

@@ -1,4 +1,4 @@
-//! One node's process.
+//! Starts, watches and stops the child process of one node.
 
 use super::layout::Member;
 use anyhow::Context;
@@ -10,17 +10,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// A node that dies sooner after its start waits twice as long for the next, up to `LONGEST_PAUSE`.
+/// If a node exits sooner than this after its start, the pause before its restart doubles, up to `LONGEST_PAUSE`.
 const STABLE: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// A longer log is moved aside, over the one before.
+/// A log file that exceeds this size is rotated, which replaces the previous rotated file.
 const LOG_BYTES: u64 = 128 << 20;
 
 pub struct Process {
     pub member: Member,
     child: Option<Child>,
-    /// When it last started or ended.
+    /// When the process last started or ended.
     since: Instant,
     pause: Duration,
 }
@@ -53,7 +53,7 @@ impl Process {
         Ok(())
     }
 
-    /// How it ended, if it has since the last call.
+    /// Returns the exit status if the process has ended since the last call, and sets the pause before its restart.
     pub fn reap(&mut self) -> Option<ExitStatus> {
         let status = self.child.as_mut()?.try_wait().ok()??;
         // A node that was killed did not fail to start, however young it was.
