@@ -15,20 +15,20 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// clients wait in the kernel's backlog.
 pub async fn accept<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
-    most: u32,
+    max_connections: u32,
     stop: CancellationToken,
-    converse: impl Fn(TcpStream, CancellationToken) -> F,
+    serve_connection: impl Fn(TcpStream, CancellationToken) -> F,
 ) {
-    let room = Arc::new(Semaphore::new(most as usize));
+    let room = Arc::new(Semaphore::new(max_connections as usize));
     let next = async || (room.clone().acquire_owned().await, listener.accept().await);
-    while let Some((place, accepted)) = stop.run_until_cancelled(next()).await {
+    while let Some((permit, accepted)) = stop.run_until_cancelled(next()).await {
         match accepted {
             Ok((stream, _)) => {
                 _ = stream.set_nodelay(true);
                 #[cfg(target_os = "linux")]
                 drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT)));
-                let conversation = converse(stream, stop.child_token());
-                tokio::spawn(async move { (conversation.await, drop(place)) });
+                let connection = serve_connection(stream, stop.child_token());
+                tokio::spawn(async move { (connection.await, drop(permit)) });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -37,5 +37,5 @@ pub async fn accept<F: Future<Output = ()> + Send + 'static>(
         }
     }
     drop(listener);
-    _ = room.acquire_many(most).await;
+    _ = room.acquire_many(max_connections).await;
 }

@@ -21,16 +21,16 @@ use std::{
 };
 
 /// How many finished queries each broker keeps for `sys.queries`.
-const ENDED_KEPT: usize = 1_000;
+const MAX_ENDED_QUERIES: usize = 1_000;
 /// A query's text and label are truncated to this many bytes, which bounds the registry's memory.
-const TEXT_KEPT: usize = 2_000;
+const MAX_TEXT_BYTES: usize = 2_000;
 /// What a row of `sys.queries` takes beside its texts, in bytes.
 const ROW_BYTES: usize = 200;
 /// The `state` of the one row that stands for all queries of a broker that gave no answer.
 const UNREACHABLE: &str = "broker_unreachable";
 
 /// What the registry knows about one query.
-pub struct Record {
+pub struct QueryRecord {
     pub id: QueryId,
     /// The client's own name for the query.
     pub label: Option<Arc<str>>,
@@ -49,9 +49,9 @@ pub struct End {
     pub outcome: Result<Option<u64>, Code>,
 }
 
-impl Record {
+impl QueryRecord {
     pub fn shorten(text: &str) -> Arc<str> {
-        text[..text.floor_char_boundary(TEXT_KEPT)].into()
+        text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into()
     }
 
     fn listed(&self) -> ListedQuery {
@@ -76,8 +76,8 @@ pub struct Registry {
 
 #[derive(Default)]
 struct Queries {
-    running: foldhash::HashMap<QueryId, (Record, AbortHandle)>,
-    ended: VecDeque<Record>,
+    running: foldhash::HashMap<QueryId, (QueryRecord, AbortHandle)>,
+    ended: VecDeque<QueryRecord>,
 }
 
 /// A query's place in the registry. Dropped without an outcome, it counts as cancelled.
@@ -92,7 +92,7 @@ impl Registry {
         Self { broker, queries: Mutex::default() }
     }
 
-    pub fn enter(&self, record: Record) -> (Entry<'_>, AbortRegistration) {
+    pub fn enter(&self, record: QueryRecord) -> (Entry<'_>, AbortRegistration) {
         let (id, (cancel, cancelled)) = (record.id, AbortHandle::new_pair());
         self.queries.lock().running.insert(id, (record, cancel));
         (Entry { registry: self, id, outcome: Err(Code::Cancelled) }, cancelled)
@@ -105,14 +105,14 @@ impl Registry {
     /// Cancels the matching queries on this broker, and returns whether there were any.
     pub fn cancel_here(&self, CancelQueries { name, owners }: &CancelQueries) -> bool {
         let (id, queries) = (name.parse().ok().map(QueryId), self.queries.lock());
-        let named = |record: &Record| Some(record.id) == id || record.label.as_deref() == Some(name);
+        let named = |record: &QueryRecord| Some(record.id) == id || record.label.as_deref() == Some(name);
         let found = queries.running.values().filter(|(record, _)| named(record) && record.user.is_among(owners));
         found.map(|(_, cancel)| cancel.abort()).count() > 0
     }
 
     /// Queries on several brokers can have one label, so all are asked even if this one had such a query.
     pub async fn cancel_everywhere(&self, name: &str, owners: Owners) -> Result<(), ApiError> {
-        let request = CancelQueries { name: Record::shorten(name).to_string(), owners };
+        let request = CancelQueries { name: QueryRecord::shorten(name).to_string(), owners };
         let mut was_found = self.cancel_here(&request);
         let mut silent = None;
         let catalog = self.broker.newest();
@@ -135,7 +135,7 @@ impl Registry {
     pub fn list_here(&self, ListQueries { owners }: &ListQueries) -> Vec<ListedQuery> {
         let queries = self.queries.lock();
         let all = queries.running.values().map(|(record, _)| record).chain(&queries.ended);
-        all.filter(|record| record.user.is_among(owners)).map(Record::listed).collect()
+        all.filter(|record| record.user.is_among(owners)).map(QueryRecord::listed).collect()
     }
 
     /// Builds the table `sys.queries` by asking every broker.
@@ -160,7 +160,7 @@ impl Drop for Entry<'_> {
         let Some((mut record, _)) = queries.running.remove(&self.id) else { return };
         record.end = Some(End { took: record.started.elapsed(), outcome: self.outcome });
         queries.ended.push_front(record);
-        queries.ended.truncate(ENDED_KEPT);
+        queries.ended.truncate(MAX_ENDED_QUERIES);
     }
 }
 

@@ -3,8 +3,8 @@
 
 use crate::{
     ApiError, Authenticator, Caller, Code, Credential,
-    running::{Record, Registry},
-    view::View,
+    running::{QueryRecord, Registry},
+    view::RestrictedSnapshot,
 };
 use arrow_array::RecordBatch;
 use baton_broker::{Answer, Broker, Lease, QueryOptions};
@@ -26,7 +26,7 @@ use std::{
 use tokio::sync::mpsc::Sender;
 
 /// A query that takes at least this long is logged as slow.
-const SLOW: Duration = Duration::from_secs(2);
+const SLOW_QUERY_THRESHOLD: Duration = Duration::from_secs(2);
 /// How long a scrape of the metrics waits to learn the caller's current rights. Prometheus allows 10 s for all of it.
 const SCRAPE_CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const ESTIMATE_ADVICE: &str =
@@ -174,15 +174,15 @@ impl Service {
         query: &Query<'_>,
         work: impl Fn(Arc<dyn Snapshot>) -> F,
     ) -> Result<Answer<T>, ApiError> {
-        let (id, started, text) = (query.options.id, Instant::now(), Record::shorten(query.text));
-        let (label, user, at) = (query.label.map(Record::shorten), query.by.clone(), SystemEnv.now());
+        let (id, started, text) = (query.options.id, Instant::now(), QueryRecord::shorten(query.text));
+        let (label, user, at) = (query.label.map(QueryRecord::shorten), query.by.clone(), SystemEnv.now());
         let (mut entry, cancelled) =
-            self.registry.enter(Record { id, label, user, text: text.clone(), at, started, end: None });
+            self.registry.enter(QueryRecord { id, label, user, text: text.clone(), at, started, end: None });
         // Rights come from the pinned version. In a newer one, a table's name may stand for another table.
         let identify = |catalog| self.authenticator.identify(query.by, catalog);
         let filtered = Arc::new(AtomicBool::new(false));
         let work = |pinned, catalog| match identify(catalog) {
-            Ok(caller) => Either::Left(work(Arc::new(View {
+            Ok(caller) => Either::Left(work(Arc::new(RestrictedSnapshot {
                 pinned,
                 caller,
                 registry: self.registry.clone(),
@@ -227,7 +227,7 @@ impl Service {
         let (query, ms) = (tracing::field::display(id), took.as_millis() as u64);
         match &answer {
             Err(error) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
-            _ if took >= SLOW => tracing::info!(query, ms, rows_read, text = &*text, "a slow query"),
+            _ if took >= SLOW_QUERY_THRESHOLD => tracing::info!(query, ms, rows_read, text = &*text, "a slow query"),
             _ => tracing::debug!(query, ms, rows_read, text = &*text, "a query"),
         }
         answer

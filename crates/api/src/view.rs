@@ -29,7 +29,7 @@ use std::{
 use tokio::sync::mpsc::Sender;
 
 /// A [`Snapshot`] that shows only the tables and rows that `caller` may read.
-pub struct View {
+pub struct RestrictedSnapshot {
     pub pinned: Arc<dyn Snapshot>,
     pub caller: Caller,
     pub registry: Arc<Registry>,
@@ -37,7 +37,7 @@ pub struct View {
     pub filtered: Arc<AtomicBool>,
 }
 
-impl View {
+impl RestrictedSnapshot {
     fn may_read(&self, table: &str) -> bool {
         self.caller.rows(table, Right::Read).is_ok()
     }
@@ -54,7 +54,7 @@ impl View {
 }
 
 #[async_trait]
-impl Snapshot for View {
+impl Snapshot for RestrictedSnapshot {
     fn now(&self) -> Millis {
         self.pinned.now()
     }

@@ -99,7 +99,7 @@ impl Client {
             Err(Failure::Unknown(_)) => eprintln!("note: a request got no clear reply, and is being sent again"),
             known => return known,
         }
-        self.insist(CHANGE_RETRY_TIMEOUT, copy).await.map_err(|failure| match failure {
+        self.send_with_retries(CHANGE_RETRY_TIMEOUT, copy).await.map_err(|failure| match failure {
             Failure::Refused(_) => failure,
             // Even if no repeat reached a broker, the first copy may have.
             Failure::Busy(why) | Failure::Unknown(why) => {
@@ -158,7 +158,11 @@ impl Client {
     }
 
     /// Sends a request that is safe to repeat, until it is answered or `time_limit` ends.
-    pub async fn insist(&self, time_limit: Duration, request: impl Fn() -> RequestBuilder) -> Result<Value, Failure> {
+    pub async fn send_with_retries(
+        &self,
+        time_limit: Duration,
+        request: impl Fn() -> RequestBuilder,
+    ) -> Result<Value, Failure> {
         let (started, mut pause) = (tokio::time::Instant::now(), Duration::from_millis(50));
         let mut uncertain = false;
         loop {

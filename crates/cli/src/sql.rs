@@ -183,7 +183,7 @@ async fn ask_asynchronously(client: &Client, body: &Value) -> anyhow::Result<Val
     let (path, bar) = (["queries", &id], terminal::progress_bar().with_message(format!("query {id}")));
     let follow = async {
         loop {
-            let status = client.insist(POLL_RETRY_TIMEOUT, || client.request(Method::GET, &path)).await?;
+            let status = client.send_with_retries(POLL_RETRY_TIMEOUT, || client.request(Method::GET, &path)).await?;
             match status["state"].as_str() {
                 Some("running") => terminal::show_progress(&bar, &status),
                 Some("done") => break,
@@ -191,7 +191,9 @@ async fn ask_asynchronously(client: &Client, body: &Value) -> anyhow::Result<Val
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        Ok(client.insist(POLL_RETRY_TIMEOUT, || client.request(Method::GET, &["queries", &id, "result"])).await?)
+        Ok(client
+            .send_with_retries(POLL_RETRY_TIMEOUT, || client.request(Method::GET, &["queries", &id, "result"]))
+            .await?)
     };
     let answer = tokio::select! {
         answer = follow => Ok(answer?),

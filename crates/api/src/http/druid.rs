@@ -1,7 +1,7 @@
 //! Druid's endpoints. Its clients cannot show that an answer is partial, so here missing data is always an error.
 
 use super::{
-    guard::Asker,
+    guard::QueryCaller,
     message::{self, MAX_JSON_BYTES},
     sql,
 };
@@ -219,12 +219,12 @@ impl Format {
     }
 }
 
-pub async fn query(asker: Result<Asker, ApiError>, body: Body) -> Response {
+pub async fn query(asker: Result<QueryCaller, ApiError>, body: Body) -> Response {
     answer(asker, body).await.unwrap_or_else(failure)
 }
 
-async fn answer(asker: Result<Asker, ApiError>, body: Body) -> Result<Response, ApiError> {
-    let Asker { service, credential } = asker?;
+async fn answer(asker: Result<QueryCaller, ApiError>, body: Body) -> Result<Response, ApiError> {
+    let QueryCaller { service, credential } = asker?;
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (request, _held) = message::parse::<Request>(&body, sql::QUERY_COPIES)?;
     let (format, mut query) = (Format::of(&request)?, Query::new(&credential, &request.query));
@@ -246,9 +246,9 @@ async fn answer(asker: Result<Asker, ApiError>, body: Body) -> Result<Response, 
     Ok(response)
 }
 
-pub async fn native(asker: Result<Asker, ApiError>, body: Body) -> Response {
+pub async fn native(asker: Result<QueryCaller, ApiError>, body: Body) -> Response {
     let answer = async {
-        let Asker { service, credential } = asker?;
+        let QueryCaller { service, credential } = asker?;
         let body = message::read(body, MAX_JSON_BYTES).await?;
         let (request, held) = message::parse::<Json>(&body, native::REQUEST_COPIES)?;
         let text = String::from_utf8_lossy(&body);
@@ -295,6 +295,6 @@ pub fn failure(error: ApiError) -> Response {
     response
 }
 
-pub async fn status(_: Asker) -> axum::Json<Json> {
+pub async fn status(_: QueryCaller) -> axum::Json<Json> {
     json!({"version": DRUID_VERSION, "modules": [], "baton": env!("CARGO_PKG_VERSION")}).into()
 }

@@ -59,12 +59,12 @@ pub fn credential(headers: &HeaderMap) -> Option<Credential> {
 
 /// Any user who is about to run a query. This check is only a cheap first one: [`Service::run`] authenticates again and
 /// decides what the query sees.
-pub struct Asker {
+pub struct QueryCaller {
     pub service: Arc<Service>,
     pub credential: Credential,
 }
 
-impl FromRequestParts<Arc<Service>> for Asker {
+impl FromRequestParts<Arc<Service>> for QueryCaller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {

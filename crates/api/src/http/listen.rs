@@ -38,13 +38,16 @@ pub struct Site {
 
 /// Serves until `stop`, and returns when the requests then in flight have been answered.
 pub async fn serve(listener: TcpListener, site: Site, stop: CancellationToken) {
-    connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| greet(stream, site.clone(), stop)).await;
+    connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| {
+        handshake_and_serve(stream, site.clone(), stop)
+    })
+    .await;
 }
 
-async fn greet(stream: TcpStream, site: Site, stop: CancellationToken) {
-    let Some(tls) = &site.tls else { return converse(stream, site, stop).await };
+async fn handshake_and_serve(stream: TcpStream, site: Site, stop: CancellationToken) {
+    let Some(tls) = &site.tls else { return serve_connection(stream, site, stop).await };
     if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-        Box::pin(converse(stream, site, stop)).await;
+        Box::pin(serve_connection(stream, site, stop)).await;
     }
 }
 
@@ -61,7 +64,7 @@ async fn respond(mut router: Router, only_local: bool, request: Request<Incoming
 
 /// Serves the requests of one connection. When the client disconnects, hyper drops the request's future, which cancels
 /// its query.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, stop: CancellationToken) {
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, stop: CancellationToken) {
     let answer = service_fn(move |request| respond(site.router.clone(), site.only_local_names, request));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);

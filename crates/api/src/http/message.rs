@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 pub const MAX_JSON_BYTES: usize = 2 << 20;
 /// A body may take this long to arrive, and one second more for each `MIN_BYTES_PER_SECOND` that have arrived.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
-const SLOWEST_BYTES: usize = 256 << 10;
+const MIN_BYTES_PER_SECOND: usize = 256 << 10;
 /// The memory that a request takes in addition to its body: its connection's buffers and its task.
 const REQUEST_BYTES: u64 = 256 << 10;
 /// What a parsed JSON tree takes for each item, and more for each list or object, with their spare capacity.
@@ -52,7 +52,7 @@ async fn receive(
     }
     let (started, mut all) = (Instant::now(), Vec::new());
     loop {
-        let deadline = started + BODY_TIMEOUT + Duration::from_secs((all.len() / SLOWEST_BYTES) as u64);
+        let deadline = started + BODY_TIMEOUT + Duration::from_secs((all.len() / MIN_BYTES_PER_SECOND) as u64);
         let frame = timeout_at(deadline, body.frame()).await;
         let Some(frame) = frame.map_err(|_| Code::BadRequest.because("the body came too slowly"))? else {
             return Ok(all.into());

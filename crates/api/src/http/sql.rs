@@ -1,7 +1,7 @@
 //! `/v1/sql`: an answer that says how complete and how fresh it is.
 
 use super::{
-    guard::{Asker, Known},
+    guard::{Known, QueryCaller},
     message::{self, MAX_JSON_BYTES, Name},
 };
 use crate::{
@@ -72,7 +72,7 @@ impl Request<'_> {
     }
 }
 
-pub async fn query(Asker { service, credential }: Asker, body: Body) -> Result<Response, ApiError> {
+pub async fn query(QueryCaller { service, credential }: QueryCaller, body: Body) -> Result<Response, ApiError> {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (request, _held) = message::parse::<Request>(&body, QUERY_COPIES)?;
     let query = request.query(&credential);

@@ -35,7 +35,8 @@ impl Target {
             return Ok(());
         }
         loop {
-            let status = client.insist(Duration::from_secs(60), || client.request(Method::GET, &["status"])).await?;
+            let status =
+                client.send_with_retries(Duration::from_secs(60), || client.request(Method::GET, &["status"])).await?;
             let node = items(&status["nodes"]).find(|node| node["name"] == *self.node).context("it was forgotten")?;
             if node["state"] == "drained" {
                 terminal::print(&format!("{} holds nothing, and can be stopped\n", self.node));

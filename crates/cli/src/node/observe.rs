@@ -11,7 +11,7 @@ use std::{io::IsTerminal, time::Duration};
 use tracing_subscriber::EnvFilter;
 
 /// The upper bounds of every histogram's buckets, in seconds.
-const SECONDS: [f64; 14] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0];
+const BUCKET_SECONDS: [f64; 14] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0];
 
 pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(&settings.log_level).context("--log-level: write it like info or debug")?;
@@ -52,7 +52,7 @@ pub fn start_tracing(settings: &Settings, node: &Node) -> anyhow::Result<()> {
 
 /// Installs the metrics recorder, and returns a function that renders the metrics for Prometheus.
 pub fn start_metrics(node: &Node) -> anyhow::Result<impl Fn() -> String + Clone + Send + Sync + use<>> {
-    let recorder = PrometheusBuilder::new().set_buckets(&SECONDS)?.install_recorder()?;
+    let recorder = PrometheusBuilder::new().set_buckets(&BUCKET_SECONDS)?.install_recorder()?;
     let (name, role) = (node.name.clone(), node.role.to_string());
     metrics::gauge!("baton_node_info", "node" => name, "role" => role, "version" => env!("CARGO_PKG_VERSION")).set(1);
     metrics::counter!("baton_panics_total").increment(0);

@@ -61,7 +61,7 @@ impl Storage {
     /// Opens deep storage without checking which cluster owns it.
     pub async fn open_deep(&self, time_limit: Duration) -> anyhow::Result<Arc<dyn Store>> {
         let location = self.location()?;
-        persist(time_limit, || location.open_store()).await.context("cannot use --deep-storage")
+        retry_open(time_limit, || location.open_store()).await.context("cannot use --deep-storage")
     }
 
     pub async fn open_home(&self, security: &Security, time_limit: Duration) -> anyhow::Result<CatalogHome> {
@@ -69,7 +69,7 @@ impl Storage {
             return Ok(CatalogHome::Files);
         }
         let (prefix, tls) = (self.etcd_prefix.as_deref().unwrap_or("baton"), security.etcd()?);
-        let etcd = persist(time_limit, || EtcdSequence::connect_with(&self.etcd, prefix, tls.clone())).await;
+        let etcd = retry_open(time_limit, || EtcdSequence::connect_with(&self.etcd, prefix, tls.clone())).await;
         Ok(CatalogHome::Etcd(Arc::new(etcd.context("cannot reach etcd; check --etcd")?)))
     }
 
@@ -78,7 +78,7 @@ impl Storage {
         match home {
             CatalogHome::Etcd(etcd) => Ok(etcd.clone()),
             CatalogHome::Files => {
-                let files = persist(time_limit, || location.open_sequence()).await;
+                let files = retry_open(time_limit, || location.open_sequence()).await;
                 files.context("cannot keep the catalog in --deep-storage")
             }
         }
@@ -141,7 +141,7 @@ async fn admit(applicant: &JoiningNode<'_>, time_limit: Duration) -> Result<Iden
 }
 
 /// Retries `open` until `time_limit` has passed, since a node may start during an outage of the storage that it needs.
-async fn persist<T, F>(time_limit: Duration, open: impl Fn() -> F) -> Result<T, StoreError>
+async fn retry_open<T, F>(time_limit: Duration, open: impl Fn() -> F) -> Result<T, StoreError>
 where
     F: Future<Output = Result<T, StoreError>>,
 {

@@ -197,7 +197,7 @@ impl Cluster {
                 if let Some(status) = process.reap() {
                     let Member { name, log, .. } = &process.member;
                     if !answering.get() && (status.code().is_some() || !self.restart) {
-                        bail!("{name} could not start: {}\nits log is {}", process.last_words(), log.display());
+                        bail!("{name} could not start: {}\nits log is {}", process.last_log_line(), log.display());
                     }
                     say(format!("{name} ended ({status}); its log is {}", log.display()));
                     stale = true;

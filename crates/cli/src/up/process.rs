@@ -74,7 +74,7 @@ impl Process {
         }
     }
 
-    pub fn last_words(&self) -> String {
+    pub fn last_log_line(&self) -> String {
         let mut text = Vec::new();
         if let Ok(mut log) = fs::File::open(&self.member.log) {
             _ = log.seek(SeekFrom::End(-2_000));
