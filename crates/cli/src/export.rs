@@ -60,7 +60,7 @@ enum Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    /// For batches with the columns of `first`.
+    /// Starts a file for batches that have the same columns as `first`.
     fn new(format: Format, mut file: &'a File, first: &RecordBatch) -> anyhow::Result<Self> {
         let names: Vec<_> = first.schema_ref().fields().iter().map(|field| field.name()).collect();
         ensure!(BTreeSet::from_iter(&names).len() == names.len(), "two columns have the same name; rename one with AS");
@@ -111,7 +111,8 @@ impl<'a> Writer<'a> {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (format, client) = (Format::of(&args.file)?, Client::new(&args.connection)?);
     let folder = args.file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    // It is removed when dropped. Even if this process is killed, what is left has another name.
+    // The temporary file is removed when dropped. Even if this process is killed, no partial export is left under the
+    // final name.
     let partial = tempfile::Builder::new()
         .prefix(".baton-export-")
         .suffix(".partial")

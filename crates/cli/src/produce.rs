@@ -31,7 +31,7 @@ pub struct Args {
     connection: Connection,
 }
 
-/// Numbers its batches, so that the log takes each once however often it is sent.
+/// An idempotent producer. It numbers its batches, so that the log appends each once however often it is sent.
 pub struct Producer {
     client: Client,
     table: String,

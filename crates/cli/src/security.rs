@@ -76,7 +76,8 @@ pub fn token(path: &Path) -> anyhow::Result<String> {
 }
 
 impl Security {
-    /// Other roles than the broker serve only probes over HTTP, but are held to the same rule as their other port.
+    /// Refuses to listen beyond loopback without protection. The port for nodes needs TLS. The HTTP port needs an
+    /// admin's token on a broker, and TLS on other roles, although they serve only probes there.
     pub fn check_exposure(&self, role: Role, listen: SocketAddr, http: SocketAddr) -> anyhow::Result<()> {
         let tls = (self.tls.is_some(), "--tls");
         let clients = if role == Role::Broker { (self.admin_token_file.is_some(), "--admin-token-file") } else { tls };
@@ -93,7 +94,7 @@ impl Security {
         Ok(())
     }
 
-    /// Whether being on this machine is all that a client has to show.
+    /// Whether any client on this machine is trusted without credentials.
     pub fn trusts_loopback(&self) -> bool {
         self.tls.is_none() && self.admin_token_file.is_none() && !self.allow_unauthenticated_network
     }
@@ -102,7 +103,8 @@ impl Security {
         self.tls.as_deref().map(mutual).transpose().context("--tls: give a directory that `baton certs` made")
     }
 
-    /// With `https.pem` and `https.key` if they are there, which lets clients see a public authority's certificate.
+    /// The TLS configuration for clients. It uses `https.pem` and `https.key` if they exist, so that clients can be
+    /// shown a public authority's certificate, and otherwise the node's own.
     pub fn for_clients(&self) -> anyhow::Result<Option<TlsAcceptor>> {
         let load = |dir: &PathBuf| {
             let (chain, key) = identity(dir, if dir.join("https.pem").exists() { "https" } else { "node" })?;

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// That of a broker, for a request that names none.
+/// A broker's timeout for a query that sets none.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the broker may be out of reach while an asynchronous query runs.
@@ -111,7 +111,8 @@ fn describe(table: &str) -> String {
     }
 }
 
-/// The statements that a `;` ends, and the unfinished one after them. Quotes and comments hide a `;`.
+/// Splits `text` into the statements that end in `;`, and the unfinished one after them. A `;` in quotes or in a
+/// comment does not count.
 fn split(text: &str) -> (Vec<&str>, Option<&str>) {
     let (mut statements, mut start, mut at) = (Vec::new(), None, 0);
     while let Some(next) = text[at..].chars().next() {
@@ -176,7 +177,8 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Follows the query until it ends. Ctrl-C cancels it, and a result is removed once it has been fetched.
+/// Starts an asynchronous query and polls it until it ends. Ctrl-C cancels it, and its result is removed once it has
+/// been fetched.
 async fn ask_asynchronously(client: &Client, body: &Value) -> anyhow::Result<Value> {
     let interrupted = machine::stop_requested()?;
     let id = terminal::cell(&client.post_change(&["queries"], body).await?["id"]);

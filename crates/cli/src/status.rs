@@ -79,7 +79,7 @@ fn describe(status: &Value) -> String {
     text + &section("Running and failed jobs", notable, "table kind interval node rows started error")
 }
 
-/// A table of the named fields, without those that are empty throughout.
+/// Formats `records` as a table of the space-separated `fields`, omitting the columns that are empty throughout.
 fn section<'a>(title: &str, records: impl Iterator<Item = &'a Value>, fields: &str) -> String {
     let records: Vec<_> = records.collect();
     let cell = |record: &Value, field: &str| match record.pointer(&format!("/{field}")).unwrap_or(&Value::Null) {

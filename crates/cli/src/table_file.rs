@@ -7,12 +7,12 @@ use std::path::Path;
 
 pub struct TableFile {
     pub spec: TableSpec,
-    /// What to send to a broker. `spec` would hide its credentials.
+    /// The JSON to send to a broker. Serializing `spec` instead would hide the credentials.
     pub body: Value,
 }
 
 impl TableFile {
-    /// `-` is standard input.
+    /// Reads and validates a table file. The name `-` means standard input.
     pub fn read(file: &Path) -> anyhow::Result<Self> {
         let is_stdin = file == Path::new("-");
         let text = if is_stdin { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };

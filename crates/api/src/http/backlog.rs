@@ -1,4 +1,5 @@
-//! Events that the log has acknowledged and that are not saved yet. They were written for the table as it is now.
+//! Waits for events that the log has acknowledged but that are not saved yet. Their producers wrote them for the
+//! table's current definition, so some changes of that definition must wait for them.
 
 use crate::{ApiError, Code, Service};
 use baton_catalog::{LogPartition, Table, Tail};
@@ -8,7 +9,7 @@ use futures::future::try_join_all;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// As long as events may take to become visible while ingestion is healthy.
+/// How long to wait for the backlog. This is as long as events may take to become visible while ingestion is healthy.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -41,7 +42,7 @@ pub async fn wait_until_saved(
     })
 }
 
-/// In our own offsets.
+/// Fetches the end of a partition's log, in our own offsets rather than the log's.
 async fn log_end(service: &Service, table: &Table, partition: Partition, tail: &Tail) -> Result<Offset, ApiError> {
     let (stream, number) = Stream::of_partition(table.id, &table.spec, partition, tail);
     let mut reader = service.log.reader(&stream, number, tail.log_offset(tail.saved), tail.log, tail.bookmarks.clone());

@@ -1,4 +1,4 @@
-//! The changes that destroy data. With `?dry_run=true` each says how much, and changes nothing.
+//! The routes that destroy or skip data. With `?dry_run=true`, each reports what it would affect and changes nothing.
 
 use super::{
     guard::TableAdmin,
@@ -53,6 +53,7 @@ pub struct OnePartition {
     partition: Partition,
 }
 
+/// Counts the stored rows in `time` that match `filter`, for a dry run.
 pub(super) async fn count(
     TableAdmin { by, table, .. }: &TableAdmin,
     time: impl Into<Intervals>,
@@ -72,7 +73,8 @@ pub async fn drop(access: TableAdmin, Options(mode): Options<Mode>) -> Reply {
         if let Ok(Ok(rows)) = timeout(DROP_COUNT_TIMEOUT, count(&access, Interval::ALL, Filter::TRUE)).await {
             return Ok(json!({"rows": rows}).into());
         }
-        // A table whose files are lost can still be dropped. The catalog's count includes the rows that are hidden.
+        // A table whose files are lost must still be droppable, so this falls back on the catalog's count, which
+        // includes hidden rows.
         return Ok(json!({"rows": access.table.stored_rows()}).into());
     }
     access.commit(&format!("the drop of table {}", access.table.spec.name), Op::DropTable(access.table.id)).await
@@ -97,7 +99,8 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
         return forget(access, mode, interval, filter, Forget { columns, may_drop_summaries: what.drop_summaries })
             .await;
     }
-    // The commit decides, but a dry run should say so too, and a refusal need not wait for a probe.
+    // The commit makes the final check. Checking here too lets a dry run report the refusal, and saves probing for a
+    // deletion that would be refused.
     access.table.require_applicable(interval, &filter).map_err(CallError::from)?;
     if mode.dry_run {
         check_stored_filter(&filter).map_err(CallError::from)?;
@@ -107,7 +110,8 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
     commit_deletion(&access, TableOp::Delete { interval, filter, probe }, json!({})).await
 }
 
-/// The client need not wait for the rest of the probe, which only saves work.
+/// Commits a deletion, and finishes its probe in the background. The client need not wait for that, since the probe
+/// only saves later work.
 async fn commit_deletion(access: &TableAdmin, deletion: TableOp, reply: Value) -> Reply {
     let reply = access.change_with_reply("a deletion", deletion, reply).await?;
     if let Some(version) = reply["version"].as_u64() {
@@ -117,7 +121,7 @@ async fn commit_deletion(access: &TableAdmin, deletion: TableOp, reply: Value) -
     Ok(reply)
 }
 
-/// A deletion that names columns to forget. Its reply says where rows go on counting.
+/// Handles a deletion that names columns to forget. The reply says in which interval rolled-up rows are still counted.
 async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filter, forget: Forget) -> Reply {
     let dropped = access.table.judge_forgetting(interval, &filter, &forget).map_err(CallError::from)?;
     let dropped: Vec<_> = dropped.iter().map(|summary| summary.definition.to_string()).collect();
@@ -177,7 +181,7 @@ pub async fn set_clock(
     Ok(json!({"rows": count(&access, expiring, Filter::TRUE).await?}).into())
 }
 
-/// What the partition's leader says of it, and its tail.
+/// Returns the leading coordinator's report on a partition, and the partition's tail.
 async fn partition(access: &TableAdmin, partition: Partition) -> Result<(PartitionReport, &Tail), ApiError> {
     let status = super::cluster::leader_status(&access.service).await?;
     let tables = status.tables.into_iter().filter(|table| table.id == access.table.id);

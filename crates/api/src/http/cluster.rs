@@ -1,4 +1,5 @@
-//! The state of the cluster, and its nodes.
+//! The routes for the cluster's status, draining and forgetting nodes, and finishing an upgrade, and the status as
+//! Prometheus gauges.
 
 use super::{
     guard::Admin,
@@ -18,6 +19,8 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A table is said to be rejecting for this long after it rejected an event, which outlasts the pauses of a slow stream.
 const REJECTING_WINDOW: Millis = 5 * time::MINUTE;
 
+/// Asks the leading coordinator for the status. If that fails, the error includes the problems that the broker knows
+/// of.
 pub async fn leader_status(service: &Service) -> Result<Status, ApiError> {
     let error = match service.broker.status().await {
         Ok(status) => return Ok(status),
@@ -85,7 +88,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
             "unverified_at": tail.unverified_at.map(time::format),
         })
     });
-    // Unknown if that of any partition is, or if the topic's partitions have not been found yet.
+    // The table's lag is unknown if any partition's is, or if the topic's partitions have not been found yet.
     let lag = reports.iter().map(|report| report.lag).sum::<Option<u64>>().filter(|_| !reports.is_empty());
     json!({
         "name": table.spec.name,
@@ -116,7 +119,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
     })
 }
 
-/// The time that has only a sample of its rows.
+/// Lists the retained intervals for which the table has only a sample of the rows.
 fn sampled_times(table: &Table) -> Vec<Value> {
     let mut listed = Vec::new();
     for (sampled, time) in table.sampled_times() {
@@ -126,7 +129,7 @@ fn sampled_times(table: &Table) -> Vec<Value> {
     listed
 }
 
-/// A time up to which rows have aged, unless none have.
+/// Formats the time before which rows have expired, gone cold or been rolled up, or gives `None` if none have.
 fn horizon(before: Millis) -> Option<String> {
     (before > Interval::ALL.from).then(|| time::format(before))
 }
@@ -151,7 +154,7 @@ async fn find(service: &Service, Name(name): &Name) -> Result<NodeStatus, ApiErr
     found.ok_or_else(|| Code::NotFound.because(format!("there is no node {name:?}; `baton status` lists them")))
 }
 
-/// POST starts it, and DELETE ends it.
+/// POST starts draining a node, and DELETE lets the node take work again.
 pub async fn drain(Admin(by): Admin, method: Method, name: Name) -> Reply {
     let node = find(&by.service, &name).await?.id;
     by.commit(&format!("{method} of the drain of {}", name.0), Op::Drain { node, draining: method == Method::POST })
@@ -170,7 +173,8 @@ pub async fn finish_upgrade(Admin(by): Admin) -> Reply {
     by.commit("finishing the upgrade", Op::FinishUpgrade(newest)).await
 }
 
-/// The status as Prometheus gauges. They are made for each scrape, so none outlives its table or node.
+/// Renders the status as Prometheus gauges. They are made anew for each scrape, so that no gauge outlives its table or
+/// node.
 pub async fn gauges(service: Arc<Service>) -> String {
     let status = timeout(SCRAPE_TIMEOUT, describe(&service)).await.ok().and_then(Result::ok).map(|status| status.0);
     let mut text = String::new();

@@ -1,11 +1,12 @@
-//! The console's files, as built from `console/`. They hold no data, so they ask for no token.
+//! Serves the web console's files, which are built from `console/` and embedded in the binary. They hold no data, so
+//! they need no token.
 
 use axum::{
     http::header,
     routing::{MethodRouter, get},
 };
 
-/// The page runs only these files, talks only to this broker, and cannot be framed.
+/// The content security policy: the page runs only these files, talks only to this broker, and cannot be framed.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
                       base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
@@ -29,7 +30,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> impl Iterator<Item = (&'sta
             (header::CONTENT_TYPE, kind),
             (header::CONTENT_SECURITY_POLICY, POLICY),
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-            // The names stay the same from one release to the next.
+            // The files' names stay the same from one release to the next, so browsers must not reuse a cached copy.
             (header::CACHE_CONTROL, "no-cache"),
         ];
         (path, get(async move || (headers, bytes)))

@@ -27,11 +27,11 @@ use std::{borrow::Cow, time::Duration};
 const DRUID_VERSION: &str = "33.0.0";
 const QUERY_ID: HeaderName = HeaderName::from_static("x-druid-sql-query-id");
 const NATIVE_QUERY_ID: HeaderName = HeaderName::from_static("x-druid-query-id");
-/// Druid's replies have no place to say that they are estimates.
+/// The header that says whether an answer is exact, since Druid's reply bodies have no place for that.
 const EXACT: HeaderName = HeaderName::from_static("x-baton-exact");
 const HEADER_INCLUDED: HeaderName = HeaderName::from_static("x-druid-sql-header-included");
 
-/// Unknown fields are ignored, as Druid ignores them: clients send some.
+/// The body of a Druid SQL request. Unknown fields are ignored, as in Druid, because some clients send them.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Request<'a> {
@@ -57,7 +57,7 @@ struct Typed {
     value: Json,
 }
 
-/// Druid takes each of these as a string too.
+/// A query's `context`. Numbers and booleans are kept as JSON values, because Druid also accepts them as strings.
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Context {
@@ -125,7 +125,7 @@ fn parameter(i: usize, typed: &Option<Typed>, zone: Option<Tz>) -> Result<Parame
 #[derive(Clone, Copy)]
 struct Format {
     shape: Shape,
-    /// A row on each line, and an empty line at the end.
+    /// Whether each row is on a line of its own, with an empty line at the end.
     lines: bool,
     header: bool,
     types: bool,
@@ -268,7 +268,7 @@ fn with_headers(mut response: Response, id_header: HeaderName, query: &Query, is
     response
 }
 
-/// Clients decide by these exact words whether to try again.
+/// Builds an error response in Druid's shape. Clients match these exact words to decide whether to retry.
 pub fn failure(error: ApiError) -> Response {
     let (words, class, category) = match error.code {
         Code::Syntax => ("SQL parse failed", "sql.SqlPlanningException", "INVALID_INPUT"),

@@ -26,14 +26,15 @@ use tokio::{
 };
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
-/// A client that takes nothing for this long loses its export, and with it the lease and the memory that it held.
+/// An export is cancelled if its client reads nothing for this long, which frees its lease and its memory.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (to_client, mut frames) = mpsc::channel(1);
     let (to_handler, started) = oneshot::channel();
-    // A task of its own, so that the lease is renewed while the client is slow, and given back when it leaves.
+    // The export runs in a task of its own, so that its lease is renewed while the client is slow, and released when
+    // the client disconnects.
     tokio::spawn(async move {
         let prepare = async {
             let (request, held) = message::parse::<Request>(&body, QUERY_COPIES)?;
@@ -63,7 +64,7 @@ pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
 
 type ToClient = mpsc::Sender<Result<Bytes, Infallible>>;
 
-/// Returns how many rows it sent.
+/// Runs the query and sends its rows and progress as frames. Returns how many rows it sent.
 async fn send_rows(
     by: &Known,
     request: &Request<'_>,

@@ -34,7 +34,7 @@ pub struct KeyedRequest {
     secret: [u8; 32],
 }
 
-/// Each part is preceded by its length, so that no two lists give the same input.
+/// Hashes a list of byte strings. Each is preceded by its length, so that no two lists give the same input.
 fn hash(parts: &[&[u8]]) -> [u8; 32] {
     let mut context = digest::Context::new(&digest::SHA256);
     for part in parts {
@@ -44,7 +44,7 @@ fn hash(parts: &[&[u8]]) -> [u8; 32] {
     context.finish().as_ref().try_into().expect("32 bytes")
 }
 
-/// The request's key, if it has one. Each user's keys are its own.
+/// The request's idempotency key, if it has one. It is hashed with the user's name, so that users' keys cannot collide.
 pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>, ApiError> {
     let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
     if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
@@ -60,7 +60,7 @@ impl KeyedRequest {
         RandomizedNonceKey::new(&AES_256_GCM, &self.secret).expect("the secret has 256 bits")
     }
 
-    /// `reply` is what the client is told beside the version.
+    /// Encrypts `reply`, which is what the client is told beside the version, into the receipt that the commit records.
     pub fn receipt(&self, reply: &Value) -> Receipt {
         let mut reply = reply.to_string().into_bytes();
         let nonce = self.cipher().seal_in_place_append_tag(Aad::empty(), &mut reply).expect("a reply is short");
@@ -75,7 +75,7 @@ impl KeyedRequest {
         serde_json::from_slice(plain).ok()
     }
 
-    /// `None` if no change with this key has been committed.
+    /// The response to a repeated request, or `None` if the catalog has no receipt for this key.
     fn earlier_reply(&self, catalog: &Catalog) -> Option<Response> {
         let (version, stored) = catalog.receipt(self.key)?;
         let Some(mut reply) = self.decrypt(stored) else {
@@ -90,8 +90,8 @@ impl KeyedRequest {
     }
 }
 
-/// Runs around the handlers that commit. It comes before their checks, since the first copy of a request may have
-/// removed what they look for.
+/// The middleware that answers a repeated request with its first reply. It runs before the handlers' own checks, since
+/// the first copy of a request may have removed what they look for.
 pub async fn replay(State(service): State<Arc<Service>>, request: Request, next: Next) -> Result<Response, ApiError> {
     if request.method() == Method::GET || !request.headers().contains_key(IDEMPOTENCY_KEY) {
         return Ok(next.run(request).await);

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
-/// It holds 16 MiB of a file, in base64.
+/// The size limit of a request, which is enough for 16 MiB of a file in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
 /// The body, its base64 text, the file, and the copies of that on their way to a worker.
 const BODY_COPIES: u64 = 4;
@@ -36,7 +36,7 @@ struct Request {
     file: Option<File>,
     #[serde(default)]
     hints: Hints,
-    /// It is previewed as it is, and nothing is inferred.
+    /// A table definition to preview as it is. If it is given, nothing is inferred.
     table: Option<Value>,
 }
 
@@ -45,12 +45,12 @@ struct Request {
 struct File {
     name: String,
     base64: String,
-    /// These are only its first bytes.
+    /// Whether `base64` holds only the first bytes of the file.
     #[serde(default)]
     cut: bool,
 }
 
-/// A file to be read. Nothing bounds the memory, the time or the stack that a crafted one takes, so a worker process reads it.
+/// An uploaded file. A crafted file could take any amount of memory, time or stack, so a worker process reads it.
 #[derive(Serialize, Deserialize)]
 struct Upload {
     name: String,
@@ -58,7 +58,7 @@ struct Upload {
     cut: bool,
 }
 
-/// What is asked about some records.
+/// What to do with a sample of records: propose a table for them, or preview a given one.
 #[derive(Serialize, Deserialize)]
 enum Question {
     Propose { name: String, hints: Hints },
@@ -71,7 +71,7 @@ enum Records {
 }
 
 impl Question {
-    /// The members that the reply gets, and the rows of a preview.
+    /// Returns the JSON fields for the reply, and the rows if this is a preview.
     fn answer(&self, sample: &Sample) -> anyhow::Result<(Value, Option<Rows>)> {
         Ok(match self {
             Self::Propose { name, hints } => {
@@ -86,7 +86,8 @@ impl Question {
     }
 }
 
-/// The readers of files and schemas are other people's, so a panic in them is the input's fault.
+/// Runs `work`, and reports a panic as damaged input. Files and schemas are read by third-party libraries, which may
+/// panic on such input.
 fn contained<T>(work: impl FnOnce() -> anyhow::Result<T>) -> Result<T, QueryError> {
     let done = panics::contain(work).map_err(|_| QueryError::Invalid(DAMAGED.into()))?;
     done.map_err(|error| QueryError::Invalid(format!("{error:#}")))
@@ -135,7 +136,7 @@ impl Upload {
     }
 }
 
-/// For admins only, as a sample of a topic is.
+/// `POST /v1/infer`. Only admins may call it, because it can make the broker connect to any Kafka address.
 pub async fn infer(Admin(by): Admin, body: Body) -> Result<Response, ApiError> {
     let (body, _memory) = message::read_within(&by.service.broker.uploads, BODY_COPIES, body, MAX_BODY_BYTES).await?;
     let (Request { source, file, hints, table }, _held) = message::parse(&body, 1)?;
@@ -161,7 +162,7 @@ pub async fn infer(Admin(by): Admin, body: Body) -> Result<Response, ApiError> {
         }
     };
     let mut spec: TableSpec = serde_json::from_value(table).map_err(|error| Code::BadRequest.because(error))?;
-    // The sample has been read, so they are not needed. An inferred table has them hidden.
+    // The sample has been read, so the credentials are no longer needed. In an inferred table they are hidden anyway.
     spec.source.credentials = Default::default();
     let spec = table_file::compile(&by.service, spec, None).await?;
     let (tried, rows) = records.ask(&by.service, Question::Preview(spec.into())).await?;

@@ -1,4 +1,4 @@
-//! A load: begun, sent as segment files, and then finished in one commit or abandoned.
+//! The routes of a bulk load. A client begins it, uploads segments, and then finishes it in one commit or aborts it.
 
 use super::{
     guard::TableWriter,
@@ -13,7 +13,8 @@ use baton_types::{Env, LoadId, SystemEnv};
 use serde::Deserialize;
 use serde_json::json;
 
-/// However small files are meant to be, one that holds a single event of the largest size must get in.
+/// The lowest size limit of an upload. However small segments are configured to be, one that holds a single event of
+/// the largest size must be accepted.
 const LEAST_BODY_LIMIT: u64 = 4 << 20;
 
 #[derive(Deserialize)]
@@ -36,8 +37,8 @@ pub struct Finish {
     files: u64,
 }
 
-/// A replacement destroys rows, and a sampled load ends exact answers for its time. So each of their steps takes more
-/// than the right to write.
+/// Requires the admin right for each step of a replacement, which destroys rows, or of a sampled load, which ends exact
+/// answers for its interval. Other loads need only the write right.
 fn check_right(access: &TableWriter, replaces_or_is_sampled: bool) -> Result<(), ApiError> {
     access.caller.rows(&access.table.spec.name, if replaces_or_is_sampled { Right::Admin } else { Right::Write })?;
     Ok(())

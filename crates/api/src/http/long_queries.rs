@@ -1,5 +1,5 @@
-//! `/v1/queries`: queries that run on without their client. The catalog has their state, and deep storage their
-//! results, so any broker can answer for them.
+//! `/v1/queries`: asynchronous queries, which keep running without their client. Their state is in the catalog and
+//! their results are in deep storage, so any broker can answer for them.
 
 use super::{
     guard::Known,
@@ -27,14 +27,15 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-/// A result is read whole by the broker that serves it. Larger ones are for exports.
+/// The size limit of a stored result, which the broker that serves it reads whole. Larger results need an export.
 const MAX_RESULT_BYTES: usize = 64 << 20;
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
 /// For how long a broker tries to store and commit a query's outcome. Its lease lapses after about as long.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Pins the version that `by` was identified in. The reply is for the client of an asynchronous query.
+/// Records a long query in the catalog, and pins the version that `by` was authenticated in. Returns the query's lease,
+/// and the reply for the client of an asynchronous query.
 pub async fn begin(by: &Known) -> Result<(Arc<Lease>, axum::Json<Value>), ApiError> {
     let (id, catalog) = (QueryId(SystemEnv.random()), by.caller.catalog.clone());
     let owner = QueryOwner { token: by.credential.log_tag(), rights: by.caller.rights_tag() };
@@ -50,7 +51,7 @@ pub async fn begin(by: &Known) -> Result<(Arc<Lease>, axum::Json<Value>), ApiErr
 pub async fn start(by: Known, body: Body) -> Reply {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (to_client, started) = oneshot::channel();
-    // A task of its own, so that a query that has been committed runs even if its client has left by then.
+    // The query runs in a task of its own, so that once it is committed it runs even if its client has disconnected.
     tokio::spawn(async move {
         let prepare = async {
             let (request, held) = message::parse::<Request>(&body, QUERY_COPIES)?;
@@ -72,7 +73,8 @@ pub async fn start(by: Known, body: Body) -> Reply {
     started.await.map_err(|_| Code::Internal.because("a bug; the node's log says where"))?
 }
 
-/// Also for the reply to a repeated request, which does not come from [`start`].
+/// Turns a 200 into a 202. This is a middleware so that it also covers the reply to a repeated request, which does not
+/// come from [`start`].
 pub async fn mark_accepted(mut response: Response) -> Response {
     if response.status() == StatusCode::OK {
         *response.status_mut() = StatusCode::ACCEPTED;
@@ -129,7 +131,8 @@ pub(super) async fn fetch(service: &Service, path: &str, stored: &StoredObject) 
     Ok(buffer::counted(object, held))
 }
 
-/// Tries for a while. If a query's end cannot be committed, its lease lapses, and it counts as failed.
+/// Commits `op`, retrying for up to [`OUTCOME_TIMEOUT`]. If a query's end cannot be committed, its lease lapses, and
+/// the query counts as failed.
 pub(super) async fn commit(service: &Service, id: QueryId, op: QueryOp) {
     let give_up = Instant::now() + OUTCOME_TIMEOUT;
     while Instant::now() < give_up {
@@ -140,7 +143,8 @@ pub(super) async fn commit(service: &Service, id: QueryId, op: QueryOp) {
     }
 }
 
-/// Another user's query is not told from one that does not exist.
+/// Finds an asynchronous query that the caller may see. Another user's query gives the same error as one that does not
+/// exist.
 fn find<'a>(by: &'a Known, name: &str) -> Result<(QueryId, &'a LongQuery), ApiError> {
     let id = name.parse().ok().map(QueryId);
     let found = id.and_then(|id| Some((id, &**by.caller.catalog.long_queries.get(&id)?)));

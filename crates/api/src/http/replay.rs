@@ -14,7 +14,8 @@ use serde_json::json;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Batch {
-    /// From the reply for the first batch. Events that were rejected after this version, or rejected again, are left.
+    /// The version from the first batch's reply. Events that were rejected after it, or rejected again, are not
+    /// replayed.
     up_to: Option<Version>,
 }
 

@@ -1,4 +1,4 @@
-//! A look at a Kafka topic's latest records, for whoever is about to declare a table on it.
+//! Samples a Kafka topic's latest records, to help an admin who is about to declare a table on it.
 
 use super::{
     guard::{Admin, Known},
@@ -14,8 +14,9 @@ use serde_json::json;
 const MAX_EVENTS: usize = 200;
 const MAX_BYTES: usize = 2 << 20;
 
-/// The name of a source's first topic, its latest records, and the schemas that they name.
-/// For admins only: the broker connects to the address that it is given, with the cluster's credentials.
+/// Returns the name of a source's first topic, its latest records, and the schemas that they refer to.
+///
+/// The caller must be an admin, because the broker connects to the given address with the cluster's credentials.
 pub async fn latest_records(
     by: &Known,
     source: &Source,

@@ -1,4 +1,4 @@
-//! What the broker works out for a table file before it is committed, so that no other node has to.
+//! Validates and compiles a table file on the broker before it is committed, so that no other node has to.
 
 use crate::{ApiError, Code, Service};
 use baton_log::Stream;

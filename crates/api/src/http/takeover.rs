@@ -15,16 +15,18 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
-/// A query that ends sooner is not saved, since a catalog can have hundreds of megabytes.
+/// A query that ends sooner is not saved, since saving includes the pinned catalog, which can take hundreds of
+/// megabytes.
 const SAVE_AFTER: Duration = Duration::from_secs(1);
-/// Five renewals of its lease, and well before the lease lapses.
+/// A query is taken over once its record has not changed for this long. That is five renewals of its lease, and well
+/// before the lease lapses.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// All that is needed to run a query again.
 #[derive(Serialize, Deserialize)]
 struct SavedQuery {
-    /// It has the token's hash, and not the token.
+    /// The credential holds only the token's hash, so the token itself is never stored.
     credential: Credential,
     request: Bytes,
     began_at: Millis,
@@ -52,14 +54,16 @@ pub(super) async fn save(by: &Known, lease: &Lease, request: Bytes) -> Infallibl
 
 /// Takes over the asynchronous queries whose leases are no longer renewed. Of several brokers that try, one succeeds.
 pub async fn keep_taking_over(service: Arc<Service>) {
-    // When each record was first seen as it is now. That takes no wall clock.
+    // When each record was first seen in its current state. This is measured locally, so that brokers' clocks need not
+    // agree.
     let mut first_seen = BTreeMap::<(QueryId, Version), Instant>::new();
     loop {
         sleep(CHECK_INTERVAL).await;
         let (catalog, earlier) = (service.broker.newest(), std::mem::take(&mut first_seen));
         for (&id, record) in catalog.long_queries.iter().filter(|(_, record)| record.can_be_taken_over()) {
             let since = earlier.get(&(id, record.changed)).copied().unwrap_or_else(Instant::now);
-            // After an attempt it is not listed, so the next waits as long again.
+            // After an attempt the record is left out of `first_seen`, so the next attempt waits for `ABANDONED_AFTER`
+            // again.
             if since.elapsed() < ABANDONED_AFTER || service.is_running(id) {
                 first_seen.insert((id, record.changed), since);
                 continue;

@@ -1,4 +1,5 @@
-//! A picture of a table's files over time, whose size does not depend on how many there are.
+//! Summarises a table's segments and tail entries over time, in a reply whose size does not depend on how many there
+//! are.
 //!
 //! `sys.segments` has the same facts, but builds a row of text for every segment of every table, for each query.
 
@@ -11,7 +12,8 @@ use baton_types::{EnvExt, Interval, Millis, SegmentMeta, SystemEnv};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
-/// Files of one origin that start in the same step of the window, and end in the same, are one bar.
+/// The number of steps that the shown time is divided into. Files of one origin that start in the same step and end in
+/// the same step are merged into one bar.
 const STEPS: Millis = 64;
 const PAGE: usize = 25;
 
@@ -30,7 +32,7 @@ pub async fn show(TableAdmin { by, table, .. }: TableAdmin, Options(view): Optio
     Ok(SystemEnv.compute(move || describe(&catalog, &table, window, view.page.into())).await.into())
 }
 
-/// What a bar is made of: one file, or several that have been added up.
+/// One bar of the timeline: a single file, or the sum of several.
 #[derive(Clone, Copy)]
 struct Bar {
     origin: &'static str,

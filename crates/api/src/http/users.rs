@@ -10,7 +10,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::num::NonZero;
 
-/// In place of a table's name: those that the user has no other grant on, and the cluster itself.
+/// The wildcard in place of a table's name. It stands for every table that the user has no other grant on, and for the
+/// cluster itself.
 const ALL_TABLES: &str = "*";
 
 #[derive(Deserialize)]
@@ -73,7 +74,7 @@ pub async fn new_token(Admin(by): Admin, Name(name): Name) -> Reply {
     issue(&by, name, UserOp::NewToken).await
 }
 
-/// The reply is the only place where the token can ever be read.
+/// Generates a token and commits its hash. Only the reply ever shows the token itself.
 async fn issue(by: &Known, name: String, op: fn([u8; 32]) -> UserOp) -> Reply {
     let token = access::new_token(&name);
     let what = format!("a new token for {name}");
@@ -94,7 +95,7 @@ pub async fn limit(Admin(by): Admin, Name(name): Name, Json(NewLimits { queries,
     by.commit(&format!("limits for {name}"), Op::User(name, UserOp::Limit(UserLimits { queries, millicores }))).await
 }
 
-/// An empty list of rights leaves the user with none on the table, whatever it has on `*`.
+/// Sets a user's rights on a table. An empty list leaves the user with no rights on it, whatever the user has on `*`.
 pub async fn grant(Admin(by): Admin, Name(name): Name, Json(new): Json<NewGrant>) -> Reply {
     if new.inherit {
         if new.table == ALL_TABLES || !new.rights.is_empty() || new.condition.is_some() {

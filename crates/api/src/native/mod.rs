@@ -21,20 +21,23 @@ use serde::Deserialize;
 use serde_json::{Map, Value as Json};
 use std::sync::Arc;
 
-/// A reply is built as a tree, which is slow to make and to free.
+/// The limit on a reply's values. A reply is built as a JSON tree, which is slow to allocate and to free.
 const MAX_VALUES: usize = 2_000_000;
-/// What that tree takes for each value, and how many more values each row is worth, beside names and strings.
+/// The memory that the reply's tree takes for each value, without names and strings. Each row costs as much as
+/// `TREE_ROW_VALUES` further values.
 const TREE_VALUE_BYTES: usize = 400;
 const TREE_ROW_VALUES: usize = 2;
 /// A name or a string is in the rows, in the tree, and in the copy that `json!` makes of the tree.
 const TREE_TEXT_COPIES: usize = 3;
-/// How deep a `filtered` aggregator or an `inverted` metric may be nested in its like. Each level copies what it holds.
+/// How deeply `filtered` aggregators, or `inverted` metrics, may be nested in each other. Each level copies what it
+/// holds.
 const MAX_WRAPPINGS: usize = 4;
 /// How many copies of a request's tree there can be while it is translated.
 pub const REQUEST_COPIES: usize = MAX_WRAPPINGS + 2;
-/// What has a name is written out in full wherever it is used, so a short request can stand for endless SQL.
+/// The limit on the generated SQL. A named expression is inlined wherever it is used, so a short request could
+/// otherwise expand without bound.
 const MAX_SQL_BYTES: usize = 4 << 20;
-/// These change what a reply looks like.
+/// Context flags that would change the reply's layout, and so are refused rather than ignored.
 const UNSUPPORTED_CONTEXT: [&str; 5] =
     ["bySegment", "grandTotal", "resultAsArray", "serializeDateTimeAsLong", "sortByDimsFirst"];
 
@@ -47,7 +50,7 @@ struct Translation {
     statements: Vec<String>,
     /// The bytes of the names that each row of the reply repeats.
     name_bytes: usize,
-    /// Whether the reply has rows of its own making, for the buckets without data.
+    /// Whether the reply gets additional rows for the time buckets that have no data.
     fills_gaps: bool,
     reply: MakeReply,
 }
@@ -103,11 +106,12 @@ enum Kind {
     DataSourceMetadata {},
 }
 
+/// A parsed native query.
 pub struct Request {
     common: parts::Common,
     kind: Kind,
     skip_empty: bool,
-    /// For the request itself.
+    /// The memory reserved for the request itself.
     held: Reservation,
 }
 
@@ -126,7 +130,8 @@ fn read<T: serde::de::DeserializeOwned>(value: Json) -> Result<T> {
     })
 }
 
-/// Clients write out the fields that they leave unset, as null or as an empty list. But no `intervals` are no time.
+/// Removes the fields that are null or an empty list, which is how clients write those that they leave unset. An empty
+/// `intervals` is kept, because it selects no time at all.
 fn drop_unset(value: &mut Json) {
     match value {
         Json::Object(fields) => {
@@ -142,7 +147,7 @@ fn drop_unset(value: &mut Json) {
 }
 
 impl Request {
-    /// `held` is for [`REQUEST_COPIES`] of the query.
+    /// Parses a native query. `held` must reserve [`REQUEST_COPIES`] copies of it.
     pub fn read(query: Json, held: Reservation) -> Result<Self> {
         off_network_thread(held.bytes(), || Self::read_here(query, held))
     }
@@ -183,13 +188,13 @@ impl Request {
         }
     }
 
-    /// The whole reply, and whether it is exact.
+    /// Runs the query. Returns the whole reply, and whether it is exact.
     pub async fn answer(
         &self,
         service: &Service,
         query: &Query<'_>,
     ) -> std::result::Result<(bytes::Bytes, bool), ApiError> {
-        // The others list values or describe the table, and a sample would leave some out.
+        // The other query types list values or describe the table, so a sample would leave something out.
         let estimate = query.estimate && matches!(self.kind, Kind::Timeseries(_) | Kind::TopN(_) | Kind::GroupBy(_));
         let options = Options { time_zone: None, estimate, ..query.sql_options() };
         let work = |snapshot: Arc<dyn Snapshot>| async move {
@@ -208,7 +213,7 @@ impl Request {
         let (Translation { name_bytes, fills_gaps, reply, .. }, results, held) = service.run(query, work).await?.value;
         let is_exact = results.iter().all(|rows| rows.accuracy.estimate().is_none());
         let expected = |rows: &Rows| encode::expected_bytes(rows) + rows.count() * name_bytes;
-        // Two rows can have any number of buckets between them.
+        // Even two rows can have any number of empty buckets between them, so such a reply is treated as large.
         let gap_bytes = if fills_gaps { INLINE_BYTES } else { 0 };
         let expected_bytes = results.iter().map(expected).sum::<usize>() + gap_bytes;
         let write = move |out: &mut ReplyBuffer| {
@@ -235,7 +240,7 @@ fn check_size(values: usize) -> Result<()> {
     (values <= MAX_VALUES).then_some(()).ok_or_else(refusal)
 }
 
-/// The values as every other route writes them.
+/// Converts rows to JSON values, written as every other route writes them.
 fn table(rows: &Rows) -> std::result::Result<Table, ApiError> {
     let mut text = ReplyBuffer::default();
     text.push(b'[');

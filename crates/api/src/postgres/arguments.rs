@@ -17,20 +17,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Parameters are numbered in 16 bits, and each element of an array becomes one.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
-/// The engine takes no longer query.
+/// The size limit of a query after expansion, which is the longest query that the engine accepts.
 const MAX_EXPANDED_BYTES: usize = 4 << 20;
 const NULL: Parameter = Parameter::Value(Value::Null);
 
 #[derive(Clone)]
 pub enum Argument {
     One(Parameter),
-    /// With the array's type.
+    /// An array's elements, and the array's type.
     Array(Vec<Parameter>, Type),
-    /// The text of an `INTERVAL` literal. Our SQL has no such values, only such literals.
+    /// The text of an `INTERVAL` literal. Our SQL has interval literals but no interval values, so this is written into
+    /// the query.
     Interval(String),
 }
 
-/// `None` where the client left the type to us.
+/// Looks up a parameter's declared type by its OID. Returns `None` if the client left the type for us to infer.
 pub fn declared_type(id: u32) -> Result<Option<Type>, ApiError> {
     match Type::with_id(id) {
         _ if id == 0 || id == Type::UNKNOWN.id() => Ok(None),
@@ -59,7 +60,7 @@ impl Argument {
         })
     }
 
-    /// Stands for any argument of the type, so that a query can be described before it has arguments.
+    /// A placeholder argument of the given type, with which a query can be described before it has arguments.
     pub fn example(kind: Option<Type>) -> Self {
         match kind {
             Some(Type::INTERVAL) => Self::Interval("1 day".into()),
@@ -78,7 +79,8 @@ impl Argument {
     }
 }
 
-/// Reads a message's arguments. Elements take many times the room that they do in the message, so they are counted as they come.
+/// Collects a message's arguments, and fails as soon as their arrays have too many elements. A decoded element takes
+/// many times its size in the message, so the check cannot wait until the end.
 pub fn within_limit(arguments: impl Iterator<Item = Result<Argument, ApiError>>) -> Result<Vec<Argument>, ApiError> {
     let mut elements = 0;
     let count = |argument: Result<Argument, ApiError>| {
@@ -146,7 +148,7 @@ impl Reader {
 
     fn interval(&self, mut bytes: &[u8]) -> Option<String> {
         if !self.is_binary {
-            // Drivers end it with a time on a clock, as in `2 days 1:30:00`.
+            // Drivers end an interval's text with hours, minutes and seconds, as in `2 days 1:30:00`.
             let text = str::from_utf8(bytes).ok()?;
             let (units, clock) = text.rsplit_once(' ').unwrap_or(("", text));
             let [hours, minutes, seconds] = clock.splitn(4, ':').collect::<Vec<_>>()[..] else {
@@ -167,7 +169,8 @@ impl Reader {
                 .map(|it| it.as_ref().map_or(Some(NULL), |text| self.value(text.as_bytes())))
                 .collect();
         }
-        // The dimensions, a flag and the type. Then, unless it is empty, the length and the first index.
+        // A binary array starts with its number of dimensions, a flag for nulls, and its elements' type. Unless it is
+        // empty, its length and first index follow.
         let mut word = || bytes.try_get_u32().ok();
         let count = match (word()?, word()?, word()?) {
             (0, ..) => 0,
@@ -187,7 +190,7 @@ fn integer(bytes: &[u8]) -> Option<i64> {
     Some(rest.iter().fold(i64::from(*first as i8), |sum, byte| sum << 8 | i64::from(*byte)))
 }
 
-/// A count, a weight, a sign, a scale, and then digits in base 10,000.
+/// Decodes a binary `numeric`: a digit count, a weight, a sign, a scale, and then digits in base 10,000.
 fn numeric(bytes: &[u8]) -> Option<f64> {
     let words: Vec<_> = bytes.chunks(2).map(integer).collect::<Option<_>>()?;
     let ([count, weight, sign @ (0 | 0x4000), _], digits) = words.split_first_chunk()? else { return None };
@@ -196,7 +199,7 @@ fn numeric(bytes: &[u8]) -> Option<f64> {
     format!("{sign}0{digits}e{}", 4 * (weight + 1 - count)).parse().ok()
 }
 
-/// A query that the engine can take.
+/// A query whose array and interval arguments have been written out, so that the engine can run it.
 #[derive(Default)]
 pub struct Expanded {
     pub sql: String,
@@ -206,7 +209,8 @@ pub struct Expanded {
     pub arrays: BTreeSet<usize>,
 }
 
-/// Writes out arrays and intervals. `may_have_arrays` is false if the text is known to have none.
+/// Rewrites `sql` so that it needs no array or interval parameters. `may_have_arrays` is false if the text is known to
+/// have no arrays.
 pub fn expand(sql: &str, may_have_arrays: bool, arguments: &[Argument]) -> Result<Expanded, ApiError> {
     let first = |argument: &Argument| match argument {
         Argument::One(parameter) => parameter.clone(),
@@ -251,7 +255,7 @@ struct Expander<'a> {
 }
 
 impl Expander<'_> {
-    /// Takes `= ANY (array)` or `<> ALL (array)`, and gives it as `IN` or `NOT IN`.
+    /// Consumes `= ANY (array)` or `<> ALL (array)`, and returns it rewritten with `IN` or `NOT IN`.
     fn membership(&mut self, tokens: &mut Tokens) -> Option<String> {
         let is_after_comparison = self.sql[..tokens.offset()].ends_with(['<', '>', '!']);
         let is_any = !is_after_comparison && tokens.eat("= any (");
@@ -262,13 +266,14 @@ impl Expander<'_> {
         Some(match (is_any, list.trim().is_empty()) {
             (true, false) => format!("IN ({list})"),
             (false, false) => format!("NOT IN ({list})"),
-            // SQL has no empty list. These are false and true for every value, null too.
+            // SQL has no empty `IN` list. The first expression is false for every value, including null, and the second
+            // is true.
             (true, true) => "IN (NULL) IS TRUE".into(),
             (false, true) => "IN (NULL) IS NOT TRUE".into(),
         })
     }
 
-    /// Takes a parameter, `'{a,b}'` or `ARRAY[a, b]`, and gives its elements with commas between them.
+    /// Consumes a parameter, `'{a,b}'` or `ARRAY[a, b]`, and returns its elements separated by commas.
     fn list(&mut self, tokens: &mut Tokens) -> Option<String> {
         if tokens.eat("array [") {
             let start = tokens.offset();
@@ -292,7 +297,7 @@ impl Expander<'_> {
         Some(elements.into_iter().map(|it| it + &cast).collect::<Vec<_>>().join(", "))
     }
 
-    /// What stands for the parameter `token` anywhere else, if not itself.
+    /// The text that replaces the parameter `token` outside `ANY` and `ALL`, or `None` if it stays as it is.
     fn parameter(&mut self, token: Token, after: &mut Tokens) -> Option<String> {
         let place = token.parameter()?;
         match self.arguments.get(place)? {
@@ -365,9 +370,9 @@ pub fn arguments_of_array_functions(sql: &str) -> BTreeSet<usize> {
     places
 }
 
-/// Takes `operator` and the name of a type, if those come next.
+/// Consumes `operator` and a type's name if those come next, and returns the type.
 fn cast(sql: &str, operator: &str, tokens: &mut Tokens) -> Option<Type> {
-    /// As in `pg_catalog.timestamp with time zone[]`.
+    /// The most tokens in a type's name, as in `pg_catalog.timestamp with time zone[]`.
     const MAX_NAME_TOKENS: usize = 8;
     let mut ahead = tokens.clone();
     let start = ahead.eat(operator).then(|| ahead.offset())?;

@@ -1,4 +1,5 @@
-//! Tells queries from the statements that are about the session: its settings, transactions and cursors.
+//! Classifies a statement as a query or as a session command, which concerns settings, transactions or cursors, and
+//! parses the session commands.
 
 use super::{
     copy,
@@ -8,7 +9,7 @@ use super::{
 use crate::{ApiError, Code};
 use baton_pg_catalog::{SettingChange, is_catalog_word};
 
-/// A query's text, and what its words say of how to run it.
+/// A query's text, with hints from its tokens about how it must be run.
 #[derive(Clone, Default)]
 pub struct Sql {
     pub text: String,
@@ -49,7 +50,7 @@ pub enum Command {
         cursor: String,
         rows: usize,
     },
-    /// One cursor, or all.
+    /// Closes the named cursor, or all cursors.
     Close(Option<String>),
     Show(String),
     Set(SettingChange),
@@ -57,14 +58,15 @@ pub enum Command {
     /// Each statement sees the newest data, so a transaction only bounds the life of cursors and local settings.
     Begin,
     End(&'static str),
-    /// One prepared statement, or all.
+    /// Removes the named prepared statement, or all of them.
     Deallocate(Option<String>),
     Discard,
-    /// It is about something that a session here cannot have, such as changes to undo. This is its reply.
+    /// A statement that has no effect here, such as `SAVEPOINT` in a session that can change nothing. It holds the tag
+    /// to reply with.
     Nothing(&'static str),
 }
 
-/// How such statements start, and their replies.
+/// The first words of the statements that have no effect here, each with the tag to reply with.
 const WITHOUT_EFFECT: [(&str, &str); 9] = [
     ("savepoint", "SAVEPOINT"),
     ("release", "RELEASE"),
@@ -87,7 +89,7 @@ pub fn malformed(tokens: &Tokens) -> ApiError {
 }
 
 impl Command {
-    /// The query that its parameters belong to.
+    /// The query that the command's parameters belong to, if it has one.
     pub fn sql(&self) -> Option<&Sql> {
         match self {
             Self::Query(query) | Self::Copy(query, _) | Self::Declare { query, .. } => Some(query),
@@ -95,7 +97,7 @@ impl Command {
         }
     }
 
-    /// `text` is one statement.
+    /// Parses `text`, which must be a single statement.
     pub fn read(text: &str) -> Result<Self, ApiError> {
         let text = text.trim_end().trim_end_matches(';');
         let mut tokens = Tokens::new(text);
@@ -164,7 +166,7 @@ fn setting(tokens: &mut Tokens) -> Result<String, ApiError> {
     SPELLED_OUT.iter().find(|(words, _)| tokens.eat(words)).map_or_else(|| name(tokens), |(_, it)| Ok((*it).into()))
 }
 
-/// What follows `SET`.
+/// Parses what follows `SET`.
 fn assignment(mut tokens: Tokens) -> Result<SettingChange, ApiError> {
     let name = setting(&mut tokens)?;
     tokens.eat_any(&["=", "to"]);
@@ -175,7 +177,7 @@ fn assignment(mut tokens: Tokens) -> Result<SettingChange, ApiError> {
     Ok(SettingChange { name, value: tokens.take(MAX_VALUE_BYTES + 1).map(unquoted).collect(), is_local: false })
 }
 
-/// What follows `DECLARE`.
+/// Parses what follows `DECLARE`.
 fn declaration(mut tokens: Tokens) -> Result<Command, ApiError> {
     let (cursor, mut is_binary) = (name(&mut tokens)?, false);
     while !tokens.eat("cursor") {
@@ -192,7 +194,7 @@ fn declaration(mut tokens: Tokens) -> Result<Command, ApiError> {
     Ok(Command::Declare { cursor, query: Sql::new(tokens.rest()), is_binary, is_held })
 }
 
-/// The cursor and the number of rows that follow `FETCH` or `MOVE`.
+/// Parses the cursor and the number of rows that follow `FETCH` or `MOVE`.
 fn movement(mut tokens: Tokens) -> Result<(String, usize), ApiError> {
     if tokens.eat_any(&[
         "prior",

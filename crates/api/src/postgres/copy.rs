@@ -18,10 +18,11 @@ use chrono_tz::Tz;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use std::io;
 
-/// The signature, the flags and the length of an extension.
+/// The header of the binary format: the signature, no flags, and a header extension of length zero.
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const BINARY_TRAILER: &[u8] = b"\xff\xff";
-/// The text for a null is repeated for each, and is not counted as part of the result.
+/// The size limit of the `NULL` option. Its text is repeated for every null, and that memory is not counted as part of
+/// the result.
 const MAX_NULL_BYTES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +42,7 @@ pub struct Format {
     escape: u8,
 }
 
-/// The query and the format of the `statement` whose `tokens` follow the word `COPY`.
+/// Parses a `COPY` statement into its query and its format. `tokens` start after the word `COPY`.
 pub fn read(statement: &str, mut tokens: Tokens) -> Result<(String, Format), ApiError> {
     let query = match bracketed(statement, &mut tokens) {
         Some(query) => query.to_owned(),
@@ -68,7 +69,7 @@ fn bracketed<'a>(statement: &'a str, tokens: &mut Tokens) -> Option<&'a str> {
     Some(&statement[start..closing.start])
 }
 
-/// Reads both ways to write them: `(FORMAT csv, HEADER true)`, and the older `CSV HEADER`.
+/// Parses the options in either syntax: `(FORMAT csv, HEADER true)`, or the older `CSV HEADER`.
 fn options(mut tokens: Tokens) -> Result<Format, ApiError> {
     let (mut style, mut has_header) = (Style::Text, false);
     let (mut delimiter, mut null, mut quote, mut escape) = (None, None, None, None);
@@ -97,7 +98,7 @@ fn options(mut tokens: Tokens) -> Result<Format, ApiError> {
     }
     let (usual_delimiter, usual_null) = if style == Style::Csv { (b',', "") } else { (b'\t', "\\N") };
     let (delimiter, quote) = (delimiter.unwrap_or(usual_delimiter), quote.unwrap_or(b'"'));
-    // With these, a reader could not tell a delimiter from the rest.
+    // A reader could not tell these delimiters from quotes, escapes or the end of a line.
     if delimiter == quote || delimiter.is_ascii_alphanumeric() || b"\\.\r\n".contains(&delimiter) {
         return Err(Code::InvalidQuery.because(format!("{:?} cannot be the delimiter", char::from(delimiter))));
     }
@@ -134,13 +135,13 @@ struct Sender<'a> {
     format: &'a Format,
     zone: Option<Tz>,
     link: &'a mut Link,
-    /// What goes at the start of the next message, once the client has been told that rows follow.
+    /// The bytes of the next `CopyData` message. `None` until `CopyOutResponse` has been sent.
     pending: Option<BytesMut>,
     rows: usize,
 }
 
 impl Sender<'_> {
-    /// Each row is a message of its own, as drivers expect.
+    /// Sends each row as a message of its own, as drivers expect.
     async fn send(&mut self, rows: &Rows) -> Result<(), Failure> {
         let _held = Reservation::new(rows.bytes() + rows.widest_row() * ROW_COPIES).map_err(ApiError::from)?;
         let code = if self.format.is_binary() { BINARY } else { 0 };
@@ -183,7 +184,8 @@ impl Format {
         self.style == Style::Binary
     }
 
-    /// What comes before the first row. In the binary format, clients expect both in one message.
+    /// The bytes that come before the first row. In the binary format, clients expect them in the same message as that
+    /// row.
     fn header(&self, schema: &Schema) -> BytesMut {
         let mut out = BytesMut::new();
         if self.is_binary() {

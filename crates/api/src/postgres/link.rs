@@ -1,4 +1,4 @@
-//! Messages over a stream.
+//! Sends and receives PostgreSQL's messages on one connection, with bounded buffers.
 
 use super::Stream;
 use crate::{ApiError, Code, buffer};
@@ -15,20 +15,24 @@ use tokio::{
 };
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// The size limit of a message from a client that has not been authenticated yet.
 const MAX_STRANGERS_BYTES: usize = 16 << 10;
-/// Rows are sent once this much has gathered.
+/// The output is flushed once this many bytes are buffered.
 const FLUSH_BYTES: usize = 64 << 10;
-/// A long message is in the input, which may have doubled, and then in what is decoded from it and in the copies of that.
+/// The memory reserved for a long message, as a multiple of its length. The message is in the input buffer, which may
+/// have doubled, in its decoded form, and in copies of that.
 const INPUT_COPIES: usize = 4;
-/// How long a client that is being hung up on may go on sending.
+/// After a fatal error, how long the client's further input is read and discarded before the connection is closed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// How often a client whose further messages wait unread is checked for having left.
+/// How often we check whether a client has disconnected, while its further messages wait unread.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Why a client's message could not be handled.
 pub enum Failure {
-    /// The client is told, and the session goes on.
+    /// A statement failed. The client is told, and the session goes on.
     Statement(ApiError),
-    /// The same, for a portal or a cursor of this name. Drivers tell this error from others by its code.
+    /// There is no portal or cursor of this name. The session goes on. Drivers recognise this error by its own
+    /// SQLSTATE.
     NoPortal(String),
     Connection(io::Error),
 }
@@ -45,15 +49,16 @@ impl From<io::Error> for Failure {
     }
 }
 
+/// A client's connection, with its input and output buffers.
 pub struct Link {
     pub context: DecodeContext,
     stream: Box<dyn Stream>,
     input: BytesMut,
     output: BytesMut,
     most_input: usize,
-    /// For the input, and for the message that was last taken from it.
+    /// The memory reserved for the input buffer, and for the message that was last decoded from it.
     held: Reservation,
-    /// When the client was last checked for having left.
+    /// When we last checked whether the client had disconnected.
     probed: Instant,
 }
 
@@ -75,6 +80,7 @@ impl Link {
         self.stream
     }
 
+    /// Raises the size limit of messages, once the client has been authenticated.
     pub fn trust(&mut self) {
         self.most_input = MAX_MESSAGE_BYTES;
     }
@@ -87,7 +93,8 @@ impl Link {
         }
     }
 
-    /// Waits for the memory of the message that has begun to arrive, if that is long. Its length follows its type.
+    /// Reserves memory for the message that has begun to arrive, if it is long. A message's length follows its type
+    /// byte.
     async fn make_room(&mut self) -> Result<(), ApiError> {
         let announced =
             self.input.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |length| u32::from_be_bytes(*length));
@@ -102,7 +109,8 @@ impl Link {
     async fn hang_up<T>(&mut self, why: &ApiError) -> io::Result<T> {
         self.fail(why, "FATAL")?;
         self.flush().await?;
-        // Closing with input unread would reset the connection, and the client would never see why.
+        // The remaining input is discarded first. Closing with input unread would reset the connection, and the client
+        // would never see the error.
         self.input = BytesMut::new();
         self.held.shrink_to(0);
         self.stream.shutdown().await?;
@@ -130,14 +138,16 @@ impl Link {
         }
     }
 
-    /// Drops `work`, and so cancels its query, if the client leaves first.
+    /// Runs `work` while watching the connection. If the client disconnects first, `work` is dropped, which cancels its
+    /// query.
     pub async fn while_there<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
         let gone = async {
             // What the client sends meanwhile is not counted, so only a little of it is read.
             while self.input.len() <= FLUSH_BYTES {
                 self.read_more().await?;
             }
-            // A close now waits behind unread input. A write finds it out, and a client must take this message at any time.
+            // The end of the stream would now be hidden behind unread input, so only a write can detect it.
+            // `ParameterStatus` is used because a client must accept it at any time.
             loop {
                 sleep_until(self.probed + PROBE_INTERVAL).await;
                 self.probed = Instant::now();
@@ -193,7 +203,7 @@ impl Link {
     pub async fn flush_if_full(&mut self) -> io::Result<()> {
         if self.output.len() >= FLUSH_BYTES {
             self.flush().await?;
-            // A client that reads as fast as we write would otherwise keep this thread from all others.
+            // Without this yield, a client that reads as fast as we write would starve the thread's other tasks.
             tokio::task::yield_now().await;
         }
         Ok(())

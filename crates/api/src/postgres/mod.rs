@@ -1,5 +1,8 @@
-//! The PostgreSQL protocol, carrying our SQL. Its clients cannot show that an answer is partial, so missing data is an
-//! error. `pgwire` reads and writes the messages; the conversation is here, where its sizes and waits are bounded.
+//! PostgreSQL's wire protocol, carrying our SQL. Its clients cannot show that an answer is partial, so missing data is
+//! an error.
+//!
+//! The crate `pgwire` encodes and decodes the messages. The protocol's state machine is our own, so that its buffers
+//! and waits are bounded.
 
 mod arguments;
 mod commands;
@@ -35,7 +38,8 @@ const MAX_CONNECTIONS: u32 = 2_000;
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// With `tls`, clients must use it. Returns after `stop`, once the statements then running have been answered.
+/// Serves PostgreSQL's clients. If `tls` is given, they must use it. Returns after `stop`, once the statements then
+/// running have been answered.
 pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<TlsAcceptor>, stop: CancellationToken) {
     connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| {
         let (service, tls) = (service.clone(), tls.clone());
@@ -49,11 +53,13 @@ pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<Tls
     .await;
 }
 
-/// What the session's queries are called, and so what cancels them. Only its client is told the 64 bits.
+/// The label of a session's queries, by which a `CancelRequest` finds them. Only the session's client is told the two
+/// random numbers.
 fn label(process: i32, secret: i32) -> String {
     format!("pg-{process:08x}{secret:08x}")
 }
 
+/// Negotiates TLS and authenticates the client. Returns `None` if no session results, as for a `CancelRequest`.
 async fn greet(
     stream: TcpStream,
     service: Arc<Service>,
@@ -63,7 +69,8 @@ async fn greet(
     let startup = loop {
         match link.receive().await? {
             Front::SslNegotiation(Encryption::PostgresSsl(_)) if tls.is_some() => {
-                // Whatever else came before the handshake is dropped with the link.
+                // Plaintext that was buffered before the TLS handshake is discarded with the old link, so it cannot be
+                // injected into the session.
                 let mut stream = link.into_stream();
                 stream.write_all(b"S").await?;
                 link = Link::new(Box::new(tls.take().expect("just checked").accept(stream).await?));
@@ -99,7 +106,8 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
     }
     let mut credential = Credential::default();
     if service.recognise(&credential).await.is_err() {
-        // Only a hash of each token is stored, and it is not the one that SCRAM needs.
+        // The password is asked for in clear text because only a hash of each token is stored, and it is not the hash
+        // that SCRAM needs.
         link.send(Authentication::CleartextPassword)?;
         link.flush().await?;
         let Front::PasswordMessageFamily(message) = link.receive().await? else {

@@ -1,4 +1,5 @@
-//! Prepared statements, and portals: statements with their arguments, and in time their rows. A cursor is a portal too.
+//! Prepared statements and portals. A portal is a statement with its arguments and, once it has run, its rows. A cursor
+//! is a portal too.
 
 use super::{arguments::Argument, commands::Command};
 use crate::{ApiError, Code, buffer::off_network_thread};
@@ -14,19 +15,20 @@ const ENTRY_BYTES: usize = 256;
 /// A row is copied into a message, and that into the output. Escapes can double it on the way.
 pub const ROW_COPIES: usize = 4;
 
+/// A prepared statement.
 #[derive(Clone)]
 pub struct Statement {
     pub command: Command,
-    /// The parameters' types. Until it is described, some may be unknown and some missing.
+    /// The parameters' types. Until the statement is described, some may be unknown and some missing.
     pub types: Vec<Option<Type>>,
-    /// What the client was told that its rows are like.
+    /// The result's columns as they were described to the client. A later result must match them.
     pub promised: Option<SchemaRef>,
     pub bytes: usize,
     _held: Arc<Reservation>,
 }
 
 impl Statement {
-    /// `bytes` are those of its message.
+    /// Parses `text`. `bytes` is the size of the message that it came in, which is reserved while the statement lives.
     pub fn new(text: &str, types: Vec<Option<Type>>, bytes: usize) -> Result<Self, ApiError> {
         let held = Arc::new(Reservation::new(bytes + ENTRY_BYTES)?);
         let command = off_network_thread(text.len(), || Command::read(text))?;
@@ -47,7 +49,7 @@ pub struct Portal {
     pub formats: Vec<i16>,
     /// Once it has run, the rows not yet sent, with the next batch last. The result is whole before its first row is sent.
     rows: Option<Rows>,
-    /// For its copy of the statement and its arguments, and for its rows until all have been sent.
+    /// The memory reserved for the portal's statement and arguments, and for its rows until all have been sent.
     held: Reservation,
 }
 
@@ -62,7 +64,7 @@ impl Portal {
         self.statement.bytes + self.arguments.iter().map(Argument::bytes).sum::<usize>()
     }
 
-    /// Of its rows, once it has run.
+    /// The schema of the portal's rows, or `None` if it has not run.
     pub fn schema(&self) -> Option<&SchemaRef> {
         self.rows.as_ref().map(|rows| &rows.schema)
     }
@@ -71,13 +73,13 @@ impl Portal {
         self.rows.as_ref().is_some_and(|rows| rows.batches.is_empty())
     }
 
-    /// Whether it was made by `DECLARE`, and whether `WITH HOLD`.
+    /// `None` unless the portal was made by `DECLARE`, and otherwise whether it was declared `WITH HOLD`.
     pub fn is_held_cursor(&self) -> Option<bool> {
         if let Command::Declare { is_held, .. } = self.statement.command { Some(is_held) } else { None }
     }
 
     pub fn fill(&mut self, mut rows: Rows) -> Result<(), ApiError> {
-        // A null parameter has no type, so a column that is nothing else may differ.
+        // A null parameter has no type, so a column of only nulls may differ from the type that was described.
         let is_promised = |(place, field): (usize, &arrow_schema::FieldRef)| {
             let all_null = || rows.batches.iter().all(|batch| batch.column(place).null_count() == batch.num_rows());
             rows.schema.fields().get(place).is_some_and(|it| type_of(it) == type_of(field) || all_null())
@@ -95,7 +97,7 @@ impl Portal {
         Ok(())
     }
 
-    /// Takes the next rows, at most so many. They count against memory until [`Self::release_if_sent`].
+    /// Takes at most `max_rows` of the next rows. They count against memory until [`Self::release_if_sent`].
     pub fn take(&mut self, mut most: usize) -> Vec<RecordBatch> {
         let (Some(Rows { batches, .. }), mut taken) = (&mut self.rows, Vec::new()) else { return Vec::new() };
         while let Some(batch) = batches.pop() {

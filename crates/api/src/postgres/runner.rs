@@ -1,4 +1,4 @@
-//! Describes and runs a session's queries, on the catalog or on the engine.
+//! Describes and runs a session's queries, either on the emulated `pg_catalog` or on the SQL engine.
 
 use super::{
     arguments::{self, Argument, Expanded},
@@ -15,12 +15,12 @@ use baton_sql::{
 use baton_types::in_flight::Reservation;
 use std::sync::Arc;
 
-/// Who a session is with.
+/// The identity of a session's client.
 pub struct Client {
     pub credential: Credential,
     pub user: String,
     pub process_id: i32,
-    /// What its queries are called, and so what cancels them.
+    /// The label of the session's queries, by which they are cancelled.
     pub label: String,
 }
 
@@ -30,7 +30,7 @@ pub struct Runner {
     pub settings: Settings,
 }
 
-/// The query as the engine takes it, and the memory of that copy.
+/// Rewrites a query and its arguments into the form that the engine takes, and reserves memory for that copy.
 pub fn expand(sql: &Sql, arguments: &[Argument]) -> Result<(Expanded, Reservation), ApiError> {
     let bytes = sql.text.len() + arguments.iter().map(Argument::bytes).sum::<usize>();
     let mut held = Reservation::new(bytes)?;
@@ -48,7 +48,7 @@ impl Runner {
         query
     }
 
-    /// The result's columns, and the types of all parameters. The client has `declared` some of those.
+    /// Returns the result's columns, and the types of all parameters. The client has `declared` some of those types.
     pub async fn describe(&self, sql: &Sql, declared: &[Option<Type>]) -> Result<(SchemaRef, Vec<Type>), ApiError> {
         let casts = off_network_thread(sql.text.len(), || arguments::cast_types(&sql.text));
         let known = |place| declared.get(place).copied().flatten().or(casts.get(&place).copied());
@@ -80,7 +80,7 @@ impl Runner {
         Ok(rows)
     }
 
-    /// `text` is `sql` expanded. Gives `None` if it is not a query of the catalog.
+    /// Answers a query of `pg_catalog`, or returns `None` if the query is not one. `text` is `sql` after [`expand`].
     async fn ask_catalog(
         &self,
         sql: &Sql,

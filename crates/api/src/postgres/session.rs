@@ -1,4 +1,4 @@
-//! One client's conversation: its simple and prepared statements, and its cursors.
+//! One client's session: the simple and the extended query protocols, prepared statements, portals and cursors.
 
 use super::{
     arguments::{self, Argument},
@@ -26,12 +26,12 @@ use std::{borrow::Cow, collections::BTreeMap, io};
 use tokio_util::sync::CancellationToken;
 
 const MAX_STATEMENTS: usize = 1_000;
-/// Of the texts of a session's prepared statements.
+/// The limit on the total size of a session's prepared statements.
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
-/// Each may hold a whole result.
+/// The limit on a session's open portals. It is low because each portal may hold a whole result.
 const MAX_PORTALS: usize = 8;
 
-/// The unnamed one is `None`.
+/// The name of a statement or a portal. `None` is the protocol's unnamed one.
 type Name = Option<String>;
 
 pub struct Session {
@@ -39,7 +39,7 @@ pub struct Session {
     statements: BTreeMap<Name, Statement>,
     portals: BTreeMap<Name, Portal>,
     in_transaction: bool,
-    /// The zone that the client has been told of, once it has.
+    /// The time zone that the client was last told of, or `None` before the first report.
     reported: Option<Option<chrono_tz::Tz>>,
 }
 
@@ -52,6 +52,7 @@ impl Session {
         Self { runner, statements: BTreeMap::new(), portals: BTreeMap::new(), in_transaction: false, reported: None }
     }
 
+    /// Sends `ReadyForQuery`, after reporting the settings if the time zone has changed.
     pub fn ready(&mut self, link: &mut Link) -> io::Result<()> {
         if !self.in_transaction {
             self.end_transaction();
@@ -187,7 +188,7 @@ impl Session {
 
     fn add_portal(&mut self, name: Name, portal: Portal) -> Result<(), ApiError> {
         self.portals.remove(&name);
-        // Drivers close the portals that they have read to the end only later.
+        // Drivers are late in closing the portals that they have read to the end, so those are evicted to make room.
         if self.portals.len() >= MAX_PORTALS {
             self.portals.retain(|_, portal| !portal.has_sent_all() || portal.is_held_cursor().is_some());
         }
@@ -210,7 +211,7 @@ impl Session {
         })
     }
 
-    /// The statement with all its types known.
+    /// Returns the named statement with its parameters' types and its result's columns filled in.
     async fn resolve(&self, name: &Name) -> Result<Statement, Failure> {
         let statement = self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
         let (types, promised) = match (&statement.command, self.query_of(&statement.command)?) {
@@ -257,7 +258,7 @@ impl Session {
         Ok(self.add_portal(bind.portal_name, Portal::new(statement, arguments, bind.result_column_format_codes)?)?)
     }
 
-    /// Gets the portal's rows, if it gives any and has not run.
+    /// Computes the portal's rows, unless its statement gives none or it has already run.
     async fn run(&mut self, portal: &mut Portal) -> Result<(), Failure> {
         if let Command::Fetch { cursor, rows } = &portal.statement.command
             && portal.schema().is_none()
@@ -311,7 +312,7 @@ impl Session {
         Ok(link.send(CommandComplete::new(format!("{verb} {sent}")))?)
     }
 
-    /// Carries out a command whose reply is not rows. Returns the tag that says so, which an empty command lacks.
+    /// Executes a command that returns no rows. Returns the tag for `CommandComplete`, or `None` for an empty command.
     async fn perform(&mut self, portal: &Portal, link: &mut Link) -> Result<Option<String>, Failure> {
         Ok(Some(match &portal.statement.command {
             Command::Empty | Command::Query(_) | Command::Show(_) | Command::Fetch { .. } => return Ok(None),

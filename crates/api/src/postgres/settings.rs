@@ -1,4 +1,4 @@
-//! What `SET` changes and `SHOW` shows.
+//! A session's settings, which `SET` changes and `SHOW` shows.
 
 use crate::{ApiError, Code};
 use baton_pg_catalog::{DATABASE, SettingChange};
@@ -6,7 +6,8 @@ use baton_types::Span;
 use chrono_tz::Tz;
 use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
-/// These are reported at the start. None can be changed, but drivers set some to what they are.
+/// The settings that are reported when a session starts. None can be changed, but setting one to its current value
+/// succeeds, because drivers do that.
 const REPORTED: [(&str, &str); 8] = [
     // The release whose behaviour we follow. Clients choose features by it.
     ("server_version", "14.0"),
@@ -19,7 +20,7 @@ const REPORTED: [(&str, &str); 8] = [
     ("search_path", DATABASE),
 ];
 
-/// These cannot be changed either, and are shown only on request.
+/// The settings that cannot be changed and are shown only on request.
 const FIXED: [(&str, &str); 7] = [
     ("server_version_num", "140000"),
     ("transaction_isolation", "read committed"),
@@ -30,7 +31,7 @@ const FIXED: [(&str, &str); 7] = [
     ("max_index_keys", "32"),
 ];
 
-/// These have no effect here. They are remembered so that a client reads back what it set.
+/// The settings that have no effect here. Their values are kept so that a client reads back what it set.
 const HARMLESS: [(&str, &str); 8] = [
     ("application_name", ""),
     ("extra_float_digits", "1"),
@@ -42,7 +43,7 @@ const HARMLESS: [(&str, &str); 8] = [
     ("idle_in_transaction_session_timeout", "0"),
 ];
 
-/// As a value, it stands for the one that the session started with.
+/// The value that resets a setting to what the session started with.
 pub const DEFAULT: &str = "default";
 /// Longer values are refused, so that a session's settings stay small.
 pub const MAX_VALUE_BYTES: usize = 256;
@@ -50,7 +51,7 @@ pub const MAX_VALUE_BYTES: usize = 256;
 #[derive(Clone, Default)]
 pub struct Values {
     pub zone: Option<Tz>,
-    /// Without one, the broker's default holds.
+    /// The `statement_timeout`. `None` means the broker's default.
     pub timeout: Option<Duration>,
     /// The row budget of queries with `ESTIMATE(...)`.
     pub estimate_rows: Option<NonZeroU64>,
@@ -94,7 +95,7 @@ impl Values {
         found.ok_or_else(|| Code::Unsupported.because(format!("there is no setting {name} to show")))
     }
 
-    /// Those that the client is told of without asking.
+    /// The settings that are reported to the client without its asking.
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &'static str)> + use<> {
         REPORTED.into_iter().chain([("TimeZone", self.zone.unwrap_or(Tz::UTC).name())])
     }
@@ -113,13 +114,13 @@ impl Values {
 
 pub struct Settings {
     pub current: Values,
-    /// What holds once the transaction has ended, and with it each `SET LOCAL`.
+    /// The values without any `SET LOCAL`, which become current when the transaction ends.
     lasting: Values,
     initial: Values,
 }
 
 impl Settings {
-    /// From the parameters of the client's first message.
+    /// Builds the settings from the parameters of the client's startup message.
     pub fn at_start(parameters: &BTreeMap<String, String>) -> Result<Self, ApiError> {
         let mut initial = Values::default();
         let mut set = |(name, value)| initial.set(name, value, &Values::default());

@@ -18,12 +18,12 @@ impl<'a> Token<'a> {
         self.text.eq_ignore_ascii_case(word)
     }
 
-    /// The place of `$1` is 0.
+    /// The zero-based index of the parameter, if this token is one: `$1` gives 0.
     pub fn parameter(&self) -> Option<usize> {
         usize::from(self.text.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
     }
 
-    /// What a string literal stands for.
+    /// The value of the string literal, if this token is one.
     pub fn string(&self) -> Option<String> {
         let inside = |text: &'a str| text.strip_prefix('\'')?.strip_suffix('\'');
         let Some(escaped) = self.text.strip_prefix(['E', 'e']) else {
@@ -54,7 +54,8 @@ impl<'a> Token<'a> {
     }
 }
 
-/// Skips spaces and comments. A quote or a comment that is never closed runs to the end of the text.
+/// An iterator over a text's tokens, which skips spaces and comments. A quote or a comment that is never closed runs to
+/// the end of the text.
 #[derive(Clone)]
 pub struct Tokens<'a> {
     text: &'a str,
@@ -97,7 +98,7 @@ impl<'a> Tokens<'a> {
         self.at
     }
 
-    /// Takes the tokens that `words` lists with spaces between them, if they all come next.
+    /// Consumes the space-separated `words` if they all come next, and returns whether they did.
     pub fn eat(&mut self, words: &str) -> bool {
         let mut ahead = self.clone();
         let is_next = words.split(' ').all(|word| ahead.next().is_some_and(|token| token.is(word)));

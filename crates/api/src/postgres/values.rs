@@ -15,11 +15,12 @@ use chrono::DateTime;
 use chrono_tz::Tz;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
-/// Binary times count from the year 2000.
+/// PostgreSQL's epoch, from which binary times count: the start of the year 2000.
 pub const EPOCH: Millis = 946_684_800_000;
 pub const BINARY: i16 = 1;
 
-/// There is a code for each value, or one for all, or none for text.
+/// Whether the value at `place` is in binary form. `codes` has a format code for each value, one for all values, or
+/// none if all are text.
 pub fn is_binary(codes: &[i16], place: usize) -> bool {
     codes.get(if codes.len() == 1 { 0 } else { place }) == Some(&BINARY)
 }
@@ -66,7 +67,7 @@ impl<'a> Cells<'a> {
     }
 }
 
-/// A null has the length -1.
+/// Writes a value after its length. A null is written as the length -1.
 fn put_with_length(value: Option<Vec<u8>>, out: &mut impl BufMut) {
     out.put_i32(value.as_ref().map_or(-1, |bytes| bytes.len() as i32));
     out.put_slice(&value.unwrap_or_default());
@@ -127,7 +128,7 @@ impl Form {
         text.trim_end_matches(":00").into()
     }
 
-    /// `text` is the array as a result holds it, in JSON.
+    /// Encodes an array. `text` is the array as a result holds it, in JSON.
     fn array(self, text: &str) -> Vec<u8> {
         let form = Self { kind: self.kind.element(), ..self };
         let elements = json::elements(text).into_iter().flatten().map(|it| form.element(it));
@@ -135,7 +136,8 @@ impl Form {
             return arrays::format(elements.map(|it| it.and_then(|bytes| String::from_utf8(bytes).ok()))).into();
         }
         let (count, has_null) = (elements.clone().count() as i32, elements.clone().any(|it| it.is_none()));
-        // The dimensions, a flag and the type. Then, unless it is empty, the length and the first index.
+        // A binary array starts with its number of dimensions, a flag for nulls, and its elements' type. Unless it is
+        // empty, its length and first index follow.
         let header = [i32::from(count > 0), has_null.into(), form.kind.id() as i32, count, 1];
         let mut out: Vec<_> =
             header.iter().take(if count > 0 { 5 } else { 3 }).flat_map(|it| it.to_be_bytes()).collect();
@@ -143,7 +145,7 @@ impl Form {
         out
     }
 
-    /// `text` is the element as JSON.
+    /// Encodes one element of an array from its JSON `text`. A null gives `None`.
     fn element(self, text: &str) -> Option<Vec<u8>> {
         match json::to_value(text, own_type(self.kind)) {
             _ if self.kind == Type::JSON => Some(text.into()),

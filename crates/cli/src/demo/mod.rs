@@ -35,7 +35,7 @@ pub struct Args {
     cluster: up::Args,
 }
 
-/// Without `--dir`, all is gone when it ends.
+/// Runs the demo. Without `--dir`, its data is in a temporary directory that is removed when it ends.
 pub async fn run(Args { rows, events_per_s, mut cluster }: Args, settings: Vec<String>) -> anyhow::Result<()> {
     let scratch = tempfile::Builder::new().prefix("baton-demo-").tempdir()?;
     cluster.dir.get_or_insert_with(|| scratch.path().join("cluster"));

@@ -1,4 +1,5 @@
-//! An ad exchange's events, made for looking at: they follow each country's day and week, and hide two incidents.
+//! Generates the demo's ad-exchange events. They follow each country's daily and weekly rhythm, and contain two
+//! incidents to find.
 //! `baton bench` has a generator of its own, whose events are made for checking answers.
 
 use super::names::{AD_SIZES, ADVERTISERS, COUNTRIES, PLATFORMS, PUBLISHERS, SUBDOMAINS, THEMES};
@@ -91,7 +92,8 @@ impl Traffic {
         .expect("the columns are equally long")
     }
 
-    /// Visitors arrive at random at the peak rate, and each is kept as often as its country is awake.
+    /// Generates visits at the peak rate, and keeps each with a probability equal to its country's activity at that
+    /// time.
     fn events(&self, interval: Interval) -> Vec<Event> {
         let random = &mut SmallRng::seed_from_u64(interval.from as u64);
         let mean =

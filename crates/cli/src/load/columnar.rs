@@ -1,4 +1,4 @@
-//! Parquet input. A column is converted only where that keeps its meaning.
+//! Reads Parquet input for a load. A column is converted to the table's type only where that keeps its meaning.
 
 use super::{gather::Gatherer, input::field_of, plan::Slice};
 use anyhow::{Context, ensure};
@@ -26,12 +26,12 @@ use parquet::{
 use std::{ops::Range, sync::Arc};
 
 const BATCH_ROWS: usize = 8_192;
-/// A batch of long rows has fewer.
+/// The approximate size limit of a batch. A batch of long rows has fewer than `BATCH_ROWS`.
 const BATCH_BYTES: usize = 16 << 20;
 /// Row groups are gathered into slices of about this many rows, so that a footer is not read again for each.
 const SLICE_ROWS: u64 = 500_000;
 
-/// Its slices, and the names of its columns.
+/// Reads a Parquet file's footer, and returns the file's slices and the names of its columns.
 pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
     let footer = file.parquet_footer()?;
     let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
@@ -53,8 +53,8 @@ pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<(V
     Ok((slices, schema.fields().iter().map(|field| field.name().clone()).collect()))
 }
 
-/// Each stored column that the file fills, with the file's name for it, if all can be taken a whole column at a time.
-/// Otherwise each row is shaped as a record, which is slower.
+/// Pairs each stored column that the file fills with the file's name for it, if all can be converted a whole column at
+/// a time. Otherwise this returns `None`, and each row is shaped as a record, which is slower.
 fn direct_columns(spec: &TableSpec, schema: &Schema) -> Option<Vec<(Column, String)>> {
     let is_only_renamed = |it: &DeclaredColumn| {
         let is_top_level = matches!(spec.origin_of(it), Ok(Origin::Value(path)) if path.len() == 1);
@@ -103,7 +103,8 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     let (mut footer, spec) = (file.parquet_footer()?, into.spec().clone());
     let direct = direct_columns(&spec, footer.schema());
     let groups = slice.range.start as usize..slice.range.end as usize;
-    // Strings stay where they are in their pages. Those that come as a dictionary's keys are then looked up only once.
+    // Strings are read as views into their pages, without a copy. Dictionary-encoded columns are read as dictionaries,
+    // so that each distinct value is looked up only once.
     let view = |field: &arrow_schema::FieldRef| match field.data_type() {
         DataType::Utf8
             if has_only_keys(
@@ -158,7 +159,7 @@ fn coded_strings() -> DataType {
     DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into())
 }
 
-/// Whether all of a column's pages hold keys of a dictionary. Writers give up on one that grows large.
+/// Whether all of a column's pages are dictionary-encoded. Parquet writers abandon a dictionary that grows too large.
 fn has_only_keys<'a>(groups: impl Iterator<Item = &'a RowGroupMetaData>, name: &str) -> bool {
     let mut chunks = groups.flat_map(|group| group.columns()).filter(|chunk| chunk.column_path().parts() == [name]);
     chunks.all(|chunk| {
@@ -167,7 +168,7 @@ fn has_only_keys<'a>(groups: impl Iterator<Item = &'a RowGroupMetaData>, name: &
     })
 }
 
-/// Fails with the first row that does not fit, and why.
+/// Converts an array to the column's type. The error has the first row that does not fit, and the reason.
 fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Result<ArrayRef, (usize, String)> {
     let failed = |error: arrow_schema::ArrowError| (0, error.to_string());
     if kind.is_nested() {
@@ -200,7 +201,7 @@ fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Result<Arra
     Ok(converted)
 }
 
-/// Whatever is no time becomes null. Finer times are rounded down.
+/// Converts an array to milliseconds. Text that is not a time becomes null, and finer times are rounded down.
 fn times(array: &ArrayRef) -> Result<TimestampMillisecondArray, arrow_schema::ArrowError> {
     let (times, over) = match array.data_type() {
         DataType::Dictionary(_, values) => return times(&cast(array, values)?),

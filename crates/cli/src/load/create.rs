@@ -12,7 +12,7 @@ use baton_import::{infer::Hints, input::Input, sample::Sample};
 use baton_types::TableSpec;
 use serde_json::Value;
 
-/// Says whether it created the table.
+/// Creates the table from `inputs` unless it exists, and returns whether it did.
 pub async fn if_absent(client: &Client, args: &Args, inputs: &[Input]) -> anyhow::Result<bool> {
     let name = &args.table;
     let exists = async || anyhow::Ok(items(&client.get(&["tables"]).await?).any(|table| table["name"] == *name));
@@ -36,7 +36,7 @@ pub async fn if_absent(client: &Client, args: &Args, inputs: &[Input]) -> anyhow
     }
 }
 
-/// Tries the table on the first records, so that a wrong flag does not leave a useless table behind.
+/// Infers the table, and tries it on the first records so that a wrong flag does not leave a useless table behind.
 async fn infer_table(args: &Args, inputs: &[Input]) -> anyhow::Result<Value> {
     let nulls = args.reading.null_markers();
     let proposal = infer::from_files(&args.table, inputs, &nulls, &args.hints).await?;

@@ -1,4 +1,4 @@
-//! One worker's rows, from its inputs to uploaded segment files.
+//! Buffers one load worker's rows, writes them as segments, and uploads those.
 
 use super::plan::LoadPlan;
 use anyhow::ensure;
@@ -11,11 +11,11 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-/// Files up to this size are uploaded side by side, since their time goes to waiting for commits. Decades of thin data
-/// make hundreds of them, one for each month.
+/// Segments up to this size are uploaded concurrently, since most of their upload time is spent waiting for commits.
+/// Decades of sparse data make hundreds of them, one for each month.
 const SMALL_FILE_BYTES: u64 = 1 << 20;
 
-/// Uploads some files side by side, and waits for all of them.
+/// Uploads some segments concurrently, and waits for all of them.
 type Upload = Box<dyn Fn(Vec<Segment>) -> anyhow::Result<()> + Send + Sync>;
 
 /// What the workers of one load share.
@@ -26,14 +26,14 @@ pub struct Workshop {
     /// The most decoded bytes that the cluster takes in one file.
     pub file_bytes: u64,
     pub upload: Upload,
-    /// Set when the load has failed, so that the other workers leave off.
+    /// Set when the load has failed, so that the other workers stop.
     pub abandoned: AtomicBool,
-    /// The records that gave no row.
+    /// The number of records that gave no row.
     pub filtered: AtomicU64,
 }
 
 impl Workshop {
-    /// A record that is rejected fails the load.
+    /// Counts a record that was filtered out. A rejected record is an error, which fails the load.
     fn count(&self, outcome: Outcome) -> anyhow::Result<()> {
         if outcome == Outcome::Filtered {
             self.filtered.fetch_add(1, Ordering::Relaxed);
@@ -42,13 +42,14 @@ impl Workshop {
     }
 }
 
-/// No file reaches across a month, so that a month's summaries and its expiry take whole files.
+/// Splits rows at the start of every month, so that a month's summaries and its expiry concern whole segments.
 pub fn by_month() -> Split {
     let month = Level::Month.grain();
     let starts = std::iter::successors(Some(Interval::ALL.from), |&start| Some(month.bucket(start).to));
     Split { edges: starts.take_while(|&start| start < Interval::ALL.to).collect(), ..Split::default() }
 }
 
+/// One worker's buffer of rows that have not been written yet.
 pub struct Gatherer<'a> {
     shop: &'a Workshop,
     rows: Rows,
@@ -73,7 +74,8 @@ impl<'a> Gatherer<'a> {
         self.shop.count(outcome)
     }
 
-    /// Shapes each of the batch's rows as a record. `first_row` of the file came before them.
+    /// Shapes each of the batch's rows as a record. `first_row` is the number of the file's rows before this batch, for
+    /// error messages.
     pub fn push_records(&mut self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<()> {
         let mut failure = None;
         self.shaper.push_batch(&mut self.rows, batch, |position, outcome| {

@@ -59,7 +59,8 @@ pub fn field_of(spec: &TableSpec, column: &str) -> Option<String> {
     }
 }
 
-/// The slices of the file at a position among a load's, and notes on how its fields differ from the table's.
+/// Returns the slices of the load's input number `position`, and notes on how its fields differ from the table's
+/// columns.
 pub fn survey(input: &Input, position: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
     let (slices, fields) = match input.format() {
         Format::Parquet => columnar::survey(input, position, spec)?,

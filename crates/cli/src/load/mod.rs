@@ -102,7 +102,8 @@ struct Load {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (started, client) = (Instant::now(), Client::new(&args.connection)?);
     let inputs = input::open_all(&args.files, &args.reading).await?;
-    // A replacement is of rows that exist, so there a missing table is a mistake in its name.
+    // A replacement concerns existing rows, so with `--replace` a missing table means a misspelt name and is not
+    // created.
     let is_new = args.replace.is_none() && create::if_absent(&client, &args, &inputs).await.map_err(harmless)?;
     let table = args.table.clone();
     let loaded = load_files(client, args, inputs, started).await;
@@ -189,17 +190,19 @@ pub async fn with_formulas(spec: TableSpec) -> anyhow::Result<TableSpec> {
     Ok(baton_sql::Engine::new(baton_sql::Limits::default()).compile_formulas(spec).await?)
 }
 
-/// Without the broker's advice, which is about one request. Only we know what became of the load.
+/// Formats an error without the advice on repeating a single request, since the outcome of the whole load is reported
+/// separately.
 fn cause(error: impl Into<anyhow::Error>) -> String {
     format!("{:#}", error.into()).replace(LOOK_FIRST, "")
 }
 
-/// For a load that can never be committed, whatever is unknown about the request that failed.
+/// Adds "nothing was loaded" to an error. Use this only if the load can never be committed, whatever became of the
+/// failed request.
 fn harmless(error: impl Into<anyhow::Error>) -> anyhow::Error {
     anyhow!("{}\nnothing was loaded", cause(error))
 }
 
-/// Cuts the files into slices, and finds out how those of CSV write null.
+/// Cuts the files into slices, and learns how the CSV files among them write null.
 async fn survey(
     inputs: &[Input],
     spec: &Arc<TableSpec>,
@@ -217,7 +220,7 @@ async fn survey(
     Ok((slices.concat(), nulls))
 }
 
-/// Ends at the first error.
+/// Runs the workers that read the inputs and upload segments. Returns at the first error.
 async fn build(shop: &Arc<Workshop>, inputs: Vec<Input>, nulls: NullMarkers, bar: &ProgressBar) -> anyhow::Result<()> {
     let (shared, mut workers) = (Arc::new((inputs, nulls, AtomicUsize::new(0))), JoinSet::new());
     for _ in 0..shop.plan.workers {
@@ -260,12 +263,14 @@ impl Load {
             .await
     }
 
-    /// Whether the load is now sure never to be committed. If this fails, the coordinator abandons it in time.
+    /// Aborts the load, and returns whether it is now certain never to be committed. If this fails, the coordinator
+    /// abandons the load later.
     async fn abort(&self) -> bool {
         self.client.send(self.request(Method::DELETE, &[]).timeout(Duration::from_secs(10))).await.is_ok()
     }
 
-    /// After a failed finish. An abort that succeeds proves that the finish never will.
+    /// Finds out what a failed finish means for the load. An abort that succeeds proves that the load will never be
+    /// committed.
     async fn settle(&self, failure: Failure) -> anyhow::Error {
         if self.abort().await || !matches!(failure, Failure::Unknown(_)) {
             return harmless(failure);

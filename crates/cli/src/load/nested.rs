@@ -1,4 +1,4 @@
-//! Parquet's lists, structs and maps, as the canonical text that array and `json` columns store.
+//! Converts Parquet's lists, structs and maps to the canonical text that array and `json` columns store.
 
 use arrow_array::{
     Array, ArrayRef, StringArray,
@@ -10,7 +10,8 @@ use arrow_schema::{ArrowError, DataType};
 use baton_types::{ColumnType, Value, json};
 use std::{ops::Range, sync::Arc};
 
-/// Fails with the first row that does not fit, and why. A column of strings is taken to hold JSON text.
+/// Converts each row to canonical text. A column of strings is taken to hold JSON. The error has the first row that
+/// does not fit, and the reason.
 pub fn canonical_texts(array: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, (usize, String)> {
     let failed = |error: ArrowError| (0, error.to_string());
     let texts = match array.data_type() {

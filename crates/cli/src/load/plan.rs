@@ -1,24 +1,25 @@
-//! Shares the input among workers, so that each file written has consecutive rows and memory stays bounded.
+//! Divides a load's input among workers, so that each segment gets consecutive rows and memory stays bounded.
 
 use baton_types::{ColumnType, Millis, TableSpec};
 use std::ops::Range;
 
-/// Larger files share their dictionaries among more rows, and make fewer pieces for a long query.
+/// The most rows in a segment. Larger segments share their dictionaries among more rows, and make fewer pieces for a
+/// long query.
 const MOST_ROWS: u64 = 8 << 20;
-/// Below this, more workers are not worth more files.
+/// The lowest target for a segment's rows. Below it, more parallelism is not worth having more segments.
 const FEWEST_ROWS: u64 = 500_000;
 /// What sorting and encoding need for each row, beside the row itself.
 const WRITING_BYTES: u64 = 60;
 
-/// The least that one worker reads.
+/// A range of one input file, which is the smallest unit of work for a worker.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Slice {
     pub input: usize,
-    /// Row groups of Parquet; bytes of text, to which belong the lines that start in them.
+    /// For Parquet, a range of row groups. For text, a range of bytes, to which belong the lines that start in it.
     pub range: Range<u64>,
-    /// Exact for Parquet, a guess for text.
+    /// The number of rows, which is exact for Parquet and an estimate for text.
     pub rows: u64,
-    /// Its share of the progress bar.
+    /// The slice's size in the file, which is its share of the progress bar.
     pub bytes: u64,
     /// The start of the month that it begins in, if known.
     pub month: Option<Millis>,
@@ -26,7 +27,8 @@ pub struct Slice {
 
 #[derive(Debug)]
 pub struct LoadPlan {
-    /// Each becomes one file, unless it reaches across a month or was guessed too small.
+    /// Lists of consecutive slices. Each list becomes one segment, unless it spans months or has more rows than
+    /// estimated.
     pub runs: Vec<Vec<Slice>>,
     pub workers: usize,
     /// A worker writes what it has when it has this many rows, or when they take this much memory.
