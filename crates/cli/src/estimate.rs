@@ -4,12 +4,12 @@ use crate::{sql::items, terminal};
 use indicatif::HumanCount;
 use serde_json::Value;
 
-/// Beyond this error, as a share of the value, the bounds themselves say more.
+/// If the error exceeds this share of the value, the bounds are shown instead of a percentage.
 const WIDEST_SHARE: f64 = 0.5;
-/// Of an estimated double. More would only be noise.
+/// The digits shown of an estimated double. More would only be noise.
 const SIGNIFICANT_DIGITS: i32 = 5;
 
-/// Replaces each estimated cell of a table of the reply's rows.
+/// Replaces each estimated cell of `table`, which holds the reply's rows, with its value and its error.
 pub fn show_bounds(answer: &Value, table: &mut [Vec<String>]) {
     for ((cells, values), bounds) in table.iter_mut().zip(items(&answer["rows"])).zip(items(&answer["bounds"])) {
         for ((text, value), ends) in cells.iter_mut().zip(items(values)).zip(items(bounds)) {
@@ -27,7 +27,7 @@ fn cell(value: &Value, ends: &Value) -> Option<String> {
     Some(format!("{} {error}", number(value)))
 }
 
-/// Rounded up, so that it never claims more than the bounds do.
+/// Formats a share as a percentage, rounded up so that the error never looks smaller than it is.
 fn percent(share: f64) -> String {
     let decimals = [0.03, 0.003].into_iter().filter(|limit| share < *limit).count();
     let steps = 10_f64.powi(decimals as i32);
@@ -55,7 +55,7 @@ fn number(value: &Value) -> String {
     }
 }
 
-/// What goes to standard error below the rows, whatever their format.
+/// The notes about an estimate, which are printed to standard error below the rows in every format.
 pub fn notes(answer: &Value) -> Vec<String> {
     let Some(confidence) = answer["confidence"].as_f64() else {
         return Vec::from_iter(answer["not_estimated"].as_str().map(|reason| format!("EXACT: {reason}")));

@@ -121,7 +121,8 @@ async fn from_topic(client: &Client, topic: Topic, hints: &Hints) -> anyhow::Res
     Ok(reply["table"].take())
 }
 
-/// Reads all of each text, so that a value far down cannot fail the load. It prints the proposal's notes.
+/// Infers a table from files, and prints the proposal's notes. Text files are read in full, so that a value far down
+/// cannot fail the load.
 pub async fn from_files(name: &str, inputs: &[Input], nulls: &NullMarkers, hints: &Hints) -> anyhow::Result<Proposal> {
     let spinner = ProgressBar::new_spinner().with_message("inferring the table");
     spinner.enable_steady_tick(Duration::from_millis(200));

@@ -1,4 +1,4 @@
-//! `baton table replay`.
+//! `baton table replay`: has the broker read a table's rejected events again, batch by batch.
 
 use crate::{
     client::{Client, Failure},
@@ -6,7 +6,8 @@ use crate::{
 };
 use serde_json::{Value, json};
 
-/// A batch is refused if the coordinator has merged its files meanwhile, which a further try soon gets past.
+/// How often a batch is tried. A batch is refused if the coordinator has merged its files meanwhile, and a retry soon
+/// succeeds.
 const TRIES: usize = 5;
 
 /// Replays batch after batch, and says what became of the events.

@@ -75,12 +75,12 @@ impl Settings {
         self.memory.unwrap_or_else(machine::memory).0
     }
 
-    /// The default is a share of `memory`.
+    /// The value of `--scan-memory` in bytes. Its default is a share of `memory`.
     pub fn scan_memory(&self, memory: usize) -> usize {
         self.scan_memory.map_or((8 << 30).min(memory / 10 * 3), |size| size.0)
     }
 
-    /// The default is a share of `memory`.
+    /// The value of `--kafka-memory` in bytes. Its default is a share of `memory`.
     pub fn kafka_memory(&self, memory: usize) -> usize {
         self.kafka_memory.map_or(memory / 10, |size| size.0)
     }
@@ -90,7 +90,7 @@ impl Settings {
     }
 }
 
-/// How a field of a role's `Config` is written.
+/// Converts between a field of a role's `Config` and the type in which it is written on the command line.
 trait Notation<T>: Copy {
     const NAME: &str;
     fn of(value: T) -> Self;
@@ -241,7 +241,7 @@ fn variable(flag: &str) -> String {
     format!("BATON_{}", flag.replace('-', "_").to_uppercase())
 }
 
-/// Gives each flag of a command, and of its subcommands, a variable.
+/// Gives each flag of a command, and of its subcommands, a `BATON_*` environment variable.
 pub fn add_variables(command: Command) -> Command {
     command.mut_subcommands(add_variables).mut_args(|arg| match arg.get_long().map(variable) {
         Some(name) => arg.env(name).hide_env_values(true),
@@ -253,7 +253,8 @@ fn innermost(matches: &ArgMatches) -> &ArgMatches {
     matches.subcommand().map_or(matches, |(_, inner)| innermost(inner))
 }
 
-/// Reads the command line. A settings file's keys become the variables that are not set, so no thread may be running.
+/// Parses the command line. A settings file's keys are applied by setting the environment variables that are not set
+/// yet, so this must be called before any other thread starts.
 pub fn parse(command: impl Fn() -> Command) -> anyhow::Result<ArgMatches> {
     let first = command().ignore_errors(true).try_get_matches().unwrap_or_default();
     if let Ok(Some(path)) = innermost(&first).try_get_one::<PathBuf>("settings") {
@@ -300,7 +301,7 @@ pub fn given(matches: &ArgMatches) -> Vec<String> {
     all.get_arguments().filter_map(flag).collect()
 }
 
-/// In Markdown, from the flags of `baton node`.
+/// Generates the reference of all settings in Markdown, from the flags of `baton node`.
 pub fn reference(command_line: &Command) -> String {
     let mut text = String::from(
         "# Settings\n\nMade by `baton settings`. Each is a flag of `baton node` (`--repair-grace 5s`), a variable \

@@ -187,7 +187,8 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
     Ok(())
 }
 
-/// Why a new table would stay empty, or lose events, to judge by its topic's latest records.
+/// Tries a new table on its topic's latest records, and returns a warning if the table would stay empty or reject
+/// events.
 async fn try_topic(client: &Client, spec: &TableSpec, source: &Value) -> Option<String> {
     let mut source = spec.source.kafka.as_ref().map(|_| source.clone())?;
     if spec.source.topics.is_empty() {
@@ -242,7 +243,7 @@ fn misfit(spec: &TableSpec, events: &[&str]) -> Option<String> {
         .then(|| format!("none of the topic's latest {all} events has {}, which will be null", absent.join(" or ")))
 }
 
-/// Asks the broker what the request would do, and the user whether to do it.
+/// Sends a destructive request as a dry run, asks the user to confirm its effect, and then sends it for real.
 async fn destroy(
     client: &Client,
     request: RequestBuilder,
@@ -270,7 +271,8 @@ async fn read_table(client: &Client, table: &str) -> anyhow::Result<(Value, u64)
     Ok((spec, etag.and_then(|tag| tag.parse().ok()).context("the reply has no ETag; does a proxy remove it?")?))
 }
 
-/// It is refused if the table changes between our checks, or the user's confirmation, and the commit.
+/// Updates a table from a file. The update is refused if the table changes between our checks, or the user's
+/// confirmation, and the commit.
 async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: bool) -> anyhow::Result<Value> {
     let TableFile { spec: next, body } = TableFile::read(file)?;
     let path = ["tables", next.name.as_str()];
@@ -314,7 +316,7 @@ pub async fn advise(connection: &Connection, table: &str, budget: Option<f64>) -
     Ok(())
 }
 
-/// A column or a summary on each line, which is how people write table files.
+/// Prints a table file with one column or summary on each line, which is how people write them.
 pub fn print_file(spec: &Value) {
     let field = |(name, value): (&String, &Value)| match value.as_array() {
         Some(list) if list.iter().any(Value::is_object) => {

@@ -1,4 +1,4 @@
-//! `baton user`.
+//! `baton user`: creates and removes users, and sets their tokens, rights and limits.
 
 use crate::{
     client::{Client, Connection},

@@ -1,4 +1,4 @@
-//! Filters and `having` clauses as SQL conditions.
+//! Translates the filters and `having` clauses of Druid's native queries into SQL conditions.
 
 use super::{
     Result, invalid,
@@ -9,7 +9,7 @@ use baton_types::ColumnType;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
-/// Finds a column, or in `having` a dimension or an aggregate.
+/// Resolves a name to a column or, in `having`, to a dimension or an aggregate.
 pub type Names<'a> = &'a dyn Fn(&str) -> Result<Term>;
 
 #[derive(Deserialize)]
@@ -160,7 +160,8 @@ impl Search {
     }
 }
 
-/// `value` as something that a term of this type can be compared with. Clients write numbers as strings too.
+/// Writes `value` as a SQL literal of type `kind`, or gives `None` if it is null or not of that type. Clients may write
+/// numbers as strings.
 fn literal(value: &Json, kind: ColumnType) -> Option<String> {
     let written = value.as_str().map_or_else(|| value.to_string(), Into::into);
     match (kind, written.as_str()) {
@@ -175,13 +176,14 @@ fn literal(value: &Json, kind: ColumnType) -> Option<String> {
     }
 }
 
-/// An array with those of `values` that can be elements of this type.
+/// Writes a SQL array of those `values` that can be elements of this type.
 fn array(values: &[Json], element: ColumnType) -> String {
     let literal = |value: &Json| literal(value, element).or_else(|| value.is_null().then(|| "NULL".into()));
     format!("ARRAY[{}]", values.iter().filter_map(literal).collect::<Vec<_>>().join(", "))
 }
 
-/// An array is taken as Druid takes a string with several values: one of them must be listed.
+/// The condition that `term` is one of `values`. An array matches if any of its elements does, like a multi-value
+/// string in Druid.
 fn one_of(term: &Term, values: &[Json]) -> String {
     if let Some(element) = term.kind.element() {
         let has_one = format!("ARRAY_OVERLAP({}, {})", term.sql, array(values, element));
@@ -212,7 +214,8 @@ fn between(term: &Term, lower: (&Option<Json>, bool), upper: (&Option<Json>, boo
     Ok(joined([(lower, [">=", ">"]), (upper, ["<=", "<"])].into_iter().filter_map(side).collect::<Result<_>>()?, "AND"))
 }
 
-/// A number stays one whatever type its bound is given in, and a string becomes one if its bound is.
+/// Applies a filter's `matchValueType` to `term`. A number stays a number, and a string is cast to one if the given
+/// type is numeric.
 fn typed(term: Term, given: &str) -> Result<Term> {
     let term = term.scalar()?;
     match given.to_uppercase().as_str() {

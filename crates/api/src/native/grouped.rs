@@ -1,4 +1,4 @@
-//! The queries that aggregate: `timeseries`, `topN` and `groupBy`.
+//! Translates the native queries that aggregate: `timeseries`, `topN` and `groupBy`.
 
 use super::{
     Result, Table, Translation, Tree, check_sql, check_wrappings,
@@ -17,7 +17,7 @@ struct Select<'a> {
     scope: Scope<'a>,
     outputs: Outputs,
     dimensions: usize,
-    /// The bytes of SQL that uses of the outputs have repeated.
+    /// The bytes of SQL that have been copied by inlining outputs where they are used.
     repeated: Cell<usize>,
 }
 
@@ -54,12 +54,13 @@ impl<'a> Select<'a> {
         check_sql(self.repeated.get()).map(|()| term.clone())
     }
 
-    /// Ends with a count, so that there is an aggregate, and an empty bucket can be told.
+    /// The select list. It ends with `COUNT(*)`, so that the query always aggregates and an empty bucket can be
+    /// recognised.
     fn columns(&self) -> String {
         self.outputs.iter().map(|(_, term)| format!("{}, ", term.sql)).collect::<String>() + "COUNT(*)"
     }
 
-    /// Ordered by time, then by `order`, then by the dimensions.
+    /// The whole statement, ordered by time, then by `order`, then by the dimensions.
     fn sql(&self, having: &str, order: Vec<String>, limit: &str) -> String {
         let Scope { floor, rows, .. } = &self.scope;
         let dimensions = || self.outputs[..self.dimensions].iter().map(|(_, term)| term.sql.clone());
@@ -82,7 +83,7 @@ fn is_empty(row: &[Json]) -> bool {
     row.last().is_some_and(|count| *count == 0)
 }
 
-/// Rows that are ordered by time, as one result for each bucket.
+/// Groups rows that are ordered by time into one result for each bucket, with at most `max_items` rows in each.
 pub fn by_bucket(clock: &Clock, rows: Table, most: usize, item: impl Fn(Vec<Json>) -> Json) -> Json {
     let mut buckets: Vec<(Json, Vec<Json>)> = Vec::new();
     for mut row in rows {
@@ -181,7 +182,7 @@ enum Metric {
 }
 
 impl TopN {
-    /// What to sort by, and whether downwards.
+    /// Returns the term to sort by, and whether the order is descending.
     fn order(metric: &Json, select: &Select) -> Result<(Term, bool)> {
         check_wrappings(metric, "metric")?;
         Ok(match spelled_out(metric, "numeric", "metric")? {

@@ -1,4 +1,5 @@
-//! The queries that list rows, values, times or columns.
+//! Translates the native queries that list rows, values, times or columns: `scan`, `search`, `timeBoundary`,
+//! `dataSourceMetadata` and `segmentMetadata`.
 
 use super::{
     Result, Table, Translation, check_sql, filter,
@@ -33,7 +34,7 @@ pub struct Scan {
     order: Option<String>,
     #[serde(default)]
     legacy: bool,
-    /// There is always one batch, since some clients read only the first.
+    /// Accepted and ignored. The reply always has one batch, since some clients read only the first.
     #[serde(rename = "batchSize")]
     _batch_size: Option<u64>,
 }
@@ -140,7 +141,8 @@ enum Bound {
     MaxTime,
 }
 
-/// A scan for one row reads only the oldest or the newest files, where `MIN` and `MAX` would visit them all.
+/// The statement that finds the earliest or the latest time. A scan for one row reads only the oldest or the newest
+/// segments, where `MIN` and `MAX` would visit them all.
 fn edge(scope: &Scope, bound: Bound) -> String {
     format!(
         "SELECT __time {} ORDER BY __time {} LIMIT 1",
@@ -174,7 +176,7 @@ pub fn newest_event(scope: Scope) -> Translation {
     edges(&scope, vec![(Bound::MaxTime, "maxIngestedEventTime")])
 }
 
-/// Files are not Druid's segments, so the answer is always one merged entry.
+/// A `segmentMetadata` query. Our segments do not correspond to Druid's, so the answer is always one merged entry.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct SegmentMetadata {

@@ -1,4 +1,4 @@
-//! What queries are made of: a table, intervals, a granularity, dimensions and aggregators.
+//! Translates the building blocks of native queries: the table, intervals, the granularity, dimensions and aggregators.
 
 use super::{Result, check_sql, check_wrappings, filter::Filter, invalid, read, unsupported};
 use baton_types::{ColumnType, Grain, Interval, Intervals, Millis, TableSpec, Value};
@@ -7,10 +7,12 @@ use chrono_tz::Tz;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
+/// Quotes a SQL identifier.
 pub fn name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// Quotes a SQL string literal.
 pub fn text(text: &str) -> String {
     Value::String(text.into()).to_string()
 }
@@ -19,7 +21,8 @@ pub fn time(millis: Millis) -> String {
     format!("MILLIS_TO_TIMESTAMP({millis})")
 }
 
-/// For the parts that may be written as a bare string: that string is `field` of the type `kind`.
+/// Parses a specification that may be abbreviated to a bare string. The string then stands for `field` in an object
+/// whose type is `kind`, which is also the default type.
 pub fn spelled_out<T: serde::de::DeserializeOwned>(value: &Json, kind: &str, field: &str) -> Result<T> {
     let mut whole = if value.is_object() { value.clone() } else { serde_json::json!({field: value}) };
     if whole.get("type").is_none() {
@@ -61,7 +64,7 @@ pub fn within(value: &str, intervals: &Intervals) -> String {
     joined(intervals.iter().map(one).collect(), "OR")
 }
 
-/// With `AND` or with `OR`.
+/// Joins conditions by `with`, which is `AND` or `OR`. No conditions give `true` for `AND`, and `false` for `OR`.
 pub fn joined(conditions: Vec<String>, with: &str) -> String {
     match conditions.is_empty() {
         true => (with == "AND").to_string(),
@@ -80,7 +83,7 @@ const GRANULARITIES: &str = "none=PT0.001S second=PT1S minute=PT1M five_minute=P
     fifteen_minute=PT15M thirty_minute=PT30M hour=PT1H six_hour=PT6H eight_hour=PT8H day=P1D week=P1W month=P1M \
     quarter=P3M year=P1Y";
 
-/// How time is cut up, unless it is not.
+/// Translates a granularity into the SQL for a row's bucket, and its grain. The granularity `all` gives `None`.
 fn buckets(given: &Json) -> Result<Option<(String, Grain)>> {
     let word = given.as_str().or(given["type"].as_str()).unwrap_or_default().to_lowercase();
     let simple = GRANULARITIES.split(' ').find_map(|it| it.strip_prefix(&word)?.strip_prefix('='));
@@ -105,16 +108,17 @@ fn buckets(given: &Json) -> Result<Option<(String, Grain)>> {
     Ok(Some((floor, baton_sql::parse_grain(&period, origin, zone)?)))
 }
 
-/// The common fields, translated.
+/// The fields that all query types share, translated to SQL.
 pub struct Scope<'a> {
     pub table: Columns<'a>,
     /// `FROM ... WHERE ...`
     pub rows: String,
-    /// The start of a row's bucket.
+    /// The SQL for the start of a row's bucket, or `None` for the granularity `all`.
     pub floor: Option<String>,
     pub clock: Clock,
 }
 
+/// Computes and formats the timestamps of a reply's buckets.
 #[derive(Clone)]
 pub struct Clock {
     pub grain: Option<Grain>,
@@ -122,7 +126,8 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// A bucket's `timestamp`, from a row whose first column is the floor if there is one.
+    /// Returns the `timestamp` of a row's bucket. If the query has a granularity, the row's first column is the
+    /// bucket's start, and is removed.
     pub fn stamp(&self, row: &mut Vec<Json>) -> (Millis, Json) {
         let floor = self.grain.as_ref().map(|_| row.remove(0));
         let at = floor.and_then(|it| baton_types::time::parse(it.as_str()?)).unwrap_or(self.intervals.hull().from);
@@ -178,7 +183,7 @@ impl Term {
         Self { sql, kind }
     }
 
-    /// Itself if it is a number, else the number that it stands for.
+    /// This term if it is a number, and otherwise its cast to a double.
     pub fn number(&self) -> Self {
         self.to(if self.kind.is_number() { self.kind } else { ColumnType::Double })
     }
@@ -197,7 +202,7 @@ impl Columns<'_> {
         }
     }
 
-    /// Its name in the result, and its value.
+    /// Translates a dimension into its name in the result and its value.
     pub fn dimension(self, given: &Json) -> Result<(String, Term)> {
         let Dimension { _kind, dimension, output_name, output_type, extraction_fn } =
             spelled_out(given, "default", "dimension")?;
@@ -328,7 +333,7 @@ struct Aggregator {
     field_name: Option<String>,
     #[serde(default, alias = "fieldNames")]
     fields: Vec<Json>,
-    // These tune a sketch or a buffer, or mean nothing with one column.
+    // These fields are accepted and ignored: they tune a sketch or a buffer, or mean nothing with one column.
     #[serde(rename = "byRow", alias = "isInputHyperUnique", alias = "isInputThetaSketch", alias = "tgtHllType")]
     _form: Option<Json>,
     #[serde(rename = "size", alias = "lgK", alias = "maxStringBytes")]

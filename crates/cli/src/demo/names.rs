@@ -36,7 +36,7 @@ pub const ADVERTISERS: &[&str] = &[
 /// A campaign is named after its advertiser and one of these.
 pub const THEMES: &[&str] = &["always on", "retargeting", "weekend sale", "new customers", "app installs", "loyalty"];
 
-/// Each with the name of its site, which is under the domain that is reserved for examples.
+/// Each publisher's name and the name of its site, which is under the reserved domain .example.
 pub const PUBLISHERS: &[(&str, &str)] = &[
     ("The Morning Ledger", "morningledger"),
     ("Skyward Weather", "skyward"),
@@ -66,10 +66,10 @@ pub const AD_SIZES: &[&str] = &["300x250", "320x50", "728x90", "300x600", "160x6
 
 pub struct Country {
     pub code: &'static str,
-    /// Of the traffic, in percent.
+    /// The country's share of the traffic, in percent.
     pub share: u32,
     pub hours_from_utc: i64,
-    /// The exchange's nearest.
+    /// The exchange's data center that is nearest to the country.
     pub data_center: &'static str,
 }
 
