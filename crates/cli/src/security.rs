@@ -24,7 +24,7 @@ use tokio_rustls::{
     },
 };
 
-const SHORTEST_TOKEN: usize = 32;
+const MIN_TOKEN_BYTES: usize = 32;
 const AUTHORITY_YEARS: u32 = 20;
 const NODE_YEARS: u32 = 2;
 
@@ -122,8 +122,8 @@ impl Security {
     pub fn admin_token(&self) -> anyhow::Result<Option<String>> {
         let token = self.admin_token_file.as_deref().map(token).transpose()?;
         ensure!(
-            token.as_ref().is_none_or(|token| token.len() >= SHORTEST_TOKEN),
-            "--admin-token-file: a token needs at least {SHORTEST_TOKEN} random characters; `baton certs` makes one"
+            token.as_ref().is_none_or(|token| token.len() >= MIN_TOKEN_BYTES),
+            "--admin-token-file: a token needs at least {MIN_TOKEN_BYTES} random characters; `baton certs` makes one"
         );
         Ok(token)
     }

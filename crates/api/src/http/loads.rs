@@ -15,7 +15,7 @@ use serde_json::json;
 
 /// The lowest size limit of an upload. However small segments are configured to be, one that holds a single event of
 /// the largest size must be accepted.
-const LEAST_BODY_LIMIT: u64 = 4 << 20;
+const MIN_UPLOAD_LIMIT_BYTES: u64 = 4 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,7 +67,7 @@ pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
 pub async fn upload(access: TableWriter, load: Name, headers: HeaderMap, body: Body) -> Reply {
     let key = request_key(&headers, &access)?;
     let (load, broker) = (id(&access, load)?, &access.service.broker);
-    let limit = broker.max_upload_bytes().max(LEAST_BODY_LIMIT) as usize;
+    let limit = broker.max_upload_bytes().max(MIN_UPLOAD_LIMIT_BYTES) as usize;
     let (file, _memory) = message::read_within(&broker.uploads, UPLOAD_COPIES, body, limit).await?;
     let rows = broker.stage(access.table.id, load, file, key).await?;
     Ok(json!({"rows": rows}).into())

@@ -19,13 +19,13 @@ const PAGE: usize = 25;
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct View {
+pub struct TimelineOptions {
     interval: Option<String>,
     #[serde(default)]
     page: u16,
 }
 
-pub async fn show(TableAdmin { by, table, .. }: TableAdmin, Options(view): Options<View>) -> Reply {
+pub async fn show(TableAdmin { by, table, .. }: TableAdmin, Options(view): Options<TimelineOptions>) -> Reply {
     let asked = view.interval.as_deref().map(message::interval).transpose()?;
     let window = asked.map_or(Interval::ALL, |asked| asked.intersect(Interval::ALL));
     let catalog = by.caller.catalog.clone();

@@ -84,12 +84,12 @@ fn is_empty(row: &[Json]) -> bool {
 }
 
 /// Groups rows that are ordered by time into one result for each bucket, with at most `max_items` rows in each.
-pub fn by_bucket(clock: &Clock, rows: Table, most: usize, item: impl Fn(Vec<Json>) -> Json) -> Json {
+pub fn by_bucket(clock: &Clock, rows: Table, max_items: usize, item: impl Fn(Vec<Json>) -> Json) -> Json {
     let mut buckets: Vec<(Json, Vec<Json>)> = Vec::new();
     for mut row in rows {
         let stamp = clock.stamp(&mut row).1;
         match buckets.last_mut() {
-            Some((last, items)) if *last == stamp => items.extend((items.len() < most).then(|| item(row))),
+            Some((last, items)) if *last == stamp => items.extend((items.len() < max_items).then(|| item(row))),
             _ => buckets.push((stamp, vec![item(row)])),
         }
     }
@@ -197,16 +197,17 @@ impl TopN {
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
         let select =
             Select::new(scope, std::slice::from_ref(&self.dimension), &self.aggregations, &self.post_aggregations)?;
-        let ((term, descending), most) = (Self::order(&self.metric, &select)?, self.threshold.get() as usize);
+        let ((term, descending), max_items) = (Self::order(&self.metric, &select)?, self.threshold.get() as usize);
         // Druid puts a null dimension first even when the order is inverted.
         let nulls =
             if select.outputs[1..].iter().any(|(_, metric)| metric.sql == term.sql) { "" } else { " NULLS FIRST" };
-        let limit = if select.scope.floor.is_none() { format!("LIMIT {most}") } else { String::new() };
+        let limit = if select.scope.floor.is_none() { format!("LIMIT {max_items}") } else { String::new() };
         let statements = vec![select.sql("", vec![directed(&term.sql, descending) + nulls], &limit)];
         let (names, clock) = (select.names(), select.scope.clock);
         let name_bytes = name_bytes(&names);
-        let reply =
-            move |mut results: Vec<Table>| Ok(by_bucket(&clock, results.remove(0), most, |row| object(&names, row)));
+        let reply = move |mut results: Vec<Table>| {
+            Ok(by_bucket(&clock, results.remove(0), max_items, |row| object(&names, row)))
+        };
         Ok(Translation::new(statements, name_bytes, reply))
     }
 }

@@ -103,7 +103,7 @@ impl Search {
         if dimensions.is_empty() {
             return Ok(Translation::new(Vec::new(), 0, |_| Ok(json!([]))));
         }
-        let (most, floor) = (self.limit.map_or(1_000, |it| it.get() as usize), scope.floor.as_ref());
+        let (max_items, floor) = (self.limit.map_or(1_000, |it| it.get() as usize), scope.floor.as_ref());
         let (bucket, by_bucket_first) = floor.map_or((String::new(), ""), |floor| (format!("{floor} AS t, "), "t, "));
         let mut bytes = 0;
         let one = |dimension| {
@@ -119,11 +119,12 @@ impl Search {
             ))
         };
         let each = dimensions.iter().map(one).collect::<Result<Vec<_>>>()?.join(" UNION ALL ");
-        let limit = limit(floor.is_none().then_some(most as u64), None);
+        let limit = limit(floor.is_none().then_some(max_items as u64), None);
         let statements = vec![format!("{each} ORDER BY {by_bucket_first}v, d {limit}")];
         let (names, clock) = (["dimension", "value", "count"].map(String::from), scope.clock);
-        let reply =
-            move |mut results: Vec<Table>| Ok(by_bucket(&clock, results.remove(0), most, |row| object(&names, row)));
+        let reply = move |mut results: Vec<Table>| {
+            Ok(by_bucket(&clock, results.remove(0), max_items, |row| object(&names, row)))
+        };
         Ok(Translation::new(statements, 0, reply))
     }
 }

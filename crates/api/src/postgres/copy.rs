@@ -125,7 +125,7 @@ pub async fn send(
     format: &Format,
     link: &mut Link,
 ) -> Result<usize, Failure> {
-    let rows = link.while_there(runner.run(sql, arguments)).await??;
+    let rows = link.unless_disconnected(runner.run(sql, arguments)).await??;
     let mut sender = Sender { format, zone: runner.settings.current.zone, link, pending: None, rows: 0 };
     sender.send(&rows).await?;
     Ok(sender.finish()?)

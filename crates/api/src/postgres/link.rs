@@ -16,7 +16,7 @@ use tokio::{
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// The size limit of a message from a client that has not been authenticated yet.
-const MAX_STRANGERS_BYTES: usize = 16 << 10;
+const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 /// The output is flushed once this many bytes are buffered.
 const FLUSH_BYTES: usize = 64 << 10;
 /// The memory reserved for a long message, as a multiple of its length. The message is in the input buffer, which may
@@ -55,7 +55,7 @@ pub struct Link {
     stream: Box<dyn Stream>,
     input: BytesMut,
     output: BytesMut,
-    most_input: usize,
+    max_input_bytes: usize,
     /// The memory reserved for the input buffer, and for the message that was last decoded from it.
     held: Reservation,
     /// When we last checked whether the client had disconnected.
@@ -70,7 +70,7 @@ impl Link {
             stream,
             input: BytesMut::new(),
             output: BytesMut::new(),
-            most_input: MAX_STRANGERS_BYTES,
+            max_input_bytes: MAX_UNAUTHENTICATED_BYTES,
             held: Reservation::default(),
             probed: Instant::now(),
         }
@@ -81,8 +81,8 @@ impl Link {
     }
 
     /// Raises the size limit of messages, once the client has been authenticated.
-    pub fn trust(&mut self) {
-        self.most_input = MAX_MESSAGE_BYTES;
+    pub fn mark_authenticated(&mut self) {
+        self.max_input_bytes = MAX_MESSAGE_BYTES;
     }
 
     async fn read_more(&mut self) -> io::Result<()> {
@@ -98,7 +98,7 @@ impl Link {
     async fn make_room(&mut self) -> Result<(), ApiError> {
         let announced =
             self.input.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |length| u32::from_be_bytes(*length));
-        let bytes = (announced as usize).min(self.most_input) * INPUT_COPIES;
+        let bytes = (announced as usize).min(self.max_input_bytes) * INPUT_COPIES;
         if bytes > self.held.bytes().max(FLUSH_BYTES) {
             self.held.shrink_to(0);
             self.held = buffer::wait_for_room(bytes).await?;
@@ -128,7 +128,7 @@ impl Link {
             if let Some(message) = Front::decode(&mut self.input, &self.context).map_err(io::Error::other)? {
                 return Ok(message);
             }
-            if self.input.len() > self.most_input {
+            if self.input.len() > self.max_input_bytes {
                 return self.hang_up(&Code::TooLarge.because("the message is too long")).await;
             }
             if let Err(refusal) = self.make_room().await {
@@ -140,7 +140,7 @@ impl Link {
 
     /// Runs `work` while watching the connection. If the client disconnects first, `work` is dropped, which cancels its
     /// query.
-    pub async fn while_there<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
+    pub async fn unless_disconnected<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
         let gone = async {
             // What the client sends meanwhile is not counted, so only a little of it is read.
             while self.input.len() <= FLUSH_BYTES {

@@ -44,9 +44,9 @@ pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<Tls
     connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| {
         let (service, tls) = (service.clone(), tls.clone());
         async move {
-            let greeted = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, greet(stream, service, tls)).await;
-            if let Ok(Ok(Some((session, link)))) = greeted {
-                _ = session.converse(link, stop).await;
+            let opened = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, handshake(stream, service, tls)).await;
+            if let Ok(Ok(Some((session, link)))) = opened {
+                _ = session.serve_messages(link, stop).await;
             }
         }
     })
@@ -60,7 +60,7 @@ fn label(process: i32, secret: i32) -> String {
 }
 
 /// Negotiates TLS and authenticates the client. Returns `None` if no session results, as for a `CancelRequest`.
-async fn greet(
+async fn handshake(
     stream: TcpStream,
     service: Arc<Service>,
     tls: Option<TlsAcceptor>,
@@ -127,7 +127,7 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
     let user = startup.parameters.get("user").cloned().unwrap_or_default();
     let client = Client { credential, user, process_id: process, label: label(process, secret) };
     let mut session = Session::new(Runner { service, client, settings });
-    link.trust();
+    link.mark_authenticated();
     link.send(Authentication::Ok)?;
     link.send(BackendKeyData::new(process, SecretKey::I32(secret)))?;
     session.ready(link)?;

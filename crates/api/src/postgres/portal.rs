@@ -98,15 +98,15 @@ impl Portal {
     }
 
     /// Takes at most `max_rows` of the next rows. They count against memory until [`Self::release_if_sent`].
-    pub fn take(&mut self, mut most: usize) -> Vec<RecordBatch> {
+    pub fn take(&mut self, mut max_rows: usize) -> Vec<RecordBatch> {
         let (Some(Rows { batches, .. }), mut taken) = (&mut self.rows, Vec::new()) else { return Vec::new() };
         while let Some(batch) = batches.pop() {
-            if batch.num_rows() > most {
-                taken.push(batch.slice(0, most));
-                batches.push(batch.slice(most, batch.num_rows() - most));
+            if batch.num_rows() > max_rows {
+                taken.push(batch.slice(0, max_rows));
+                batches.push(batch.slice(max_rows, batch.num_rows() - max_rows));
                 break;
             }
-            most -= batch.num_rows();
+            max_rows -= batch.num_rows();
             taken.push(batch);
         }
         taken

@@ -76,7 +76,7 @@ impl Session {
         self.runner.settings.end_transaction();
     }
 
-    pub async fn converse(mut self, mut link: Link, stop: CancellationToken) -> io::Result<()> {
+    pub async fn serve_messages(mut self, mut link: Link, stop: CancellationToken) -> io::Result<()> {
         // After an error, messages are skipped up to the next `Sync`.
         let mut skipping = false;
         while let Some(message) = stop.run_until_cancelled(link.receive()).await.transpose()? {
@@ -107,10 +107,10 @@ impl Session {
             Front::Query(query) => self.simple(&query.query, link).await?,
             Front::Parse(parse) => self.parse(parse).map(|()| link.send(ParseComplete::new()))??,
             Front::Bind(bind) => {
-                link.while_there(self.bind(bind)).await?.map(|()| link.send(BindComplete::new()))??
+                link.unless_disconnected(self.bind(bind)).await?.map(|()| link.send(BindComplete::new()))??
             }
             Front::Describe(it) if it.target_type == b'S' => {
-                let statement = link.while_there(self.resolve(&it.name)).await??;
+                let statement = link.unless_disconnected(self.resolve(&it.name)).await??;
                 link.send(ParameterDescription::new(statement.types.iter().flatten().map(|it| it.id()).collect()))?;
                 match &statement.promised {
                     Some(schema) => link.send(values::describe(schema, &[]))?,
@@ -120,7 +120,7 @@ impl Session {
             }
             Front::Describe(it) => {
                 let mut portal = self.take_portal(&it.name)?;
-                link.while_there(self.run(&mut portal)).await??;
+                link.unless_disconnected(self.run(&mut portal)).await??;
                 match portal.schema() {
                     Some(schema) => link.send(values::describe(schema, &portal.formats))?,
                     None => link.send(NoData::new())?,
@@ -129,9 +129,9 @@ impl Session {
             }
             Front::Execute(it) => {
                 let mut portal = self.take_portal(&it.name)?;
-                link.while_there(self.run(&mut portal)).await??;
-                let most = usize::try_from(it.max_rows).ok().filter(|rows| *rows > 0).unwrap_or(usize::MAX);
-                self.execute(&mut portal, most, link).await?;
+                link.unless_disconnected(self.run(&mut portal)).await??;
+                let max_rows = usize::try_from(it.max_rows).ok().filter(|rows| *rows > 0).unwrap_or(usize::MAX);
+                self.execute(&mut portal, max_rows, link).await?;
                 self.portals.entry(it.name).or_insert(portal);
             }
             Front::Close(it) => {
@@ -157,7 +157,7 @@ impl Session {
             if let Command::Fetch { cursor, .. } = &portal.statement.command {
                 portal.formats = self.cursor(cursor)?.formats.clone();
             }
-            link.while_there(self.run(&mut portal)).await??;
+            link.unless_disconnected(self.run(&mut portal)).await??;
             portal.schema().into_iter().try_for_each(|schema| link.send(values::describe(schema, &portal.formats)))?;
             self.execute(&mut portal, usize::MAX, link).await?;
             link.flush_if_full().await?;
@@ -278,24 +278,24 @@ impl Session {
     }
 
     /// Takes the next rows of a cursor, which may also be a portal that was bound and has not run.
-    async fn advance(&mut self, name: &str, most: usize) -> Result<Rows, Failure> {
+    async fn advance(&mut self, name: &str, max_rows: usize) -> Result<Rows, Failure> {
         let mut cursor = self.take_portal(&Some(name.into()))?;
         self.run_query(&mut cursor).await?;
         let schema = cursor.schema().cloned().ok_or_else(|| Failure::NoPortal(name.into()))?;
-        let rows = Rows::exact(schema, cursor.take(most));
+        let rows = Rows::exact(schema, cursor.take(max_rows));
         cursor.release_if_sent();
         self.portals.insert(Some(name.into()), cursor);
         Ok(rows)
     }
 
-    async fn execute(&mut self, portal: &mut Portal, most: usize, link: &mut Link) -> Result<(), Failure> {
+    async fn execute(&mut self, portal: &mut Portal, max_rows: usize, link: &mut Link) -> Result<(), Failure> {
         let Some(schema) = portal.schema().cloned() else {
             return match self.perform(portal, link).await? {
                 Some(tag) => Ok(link.send(CommandComplete::new(tag))?),
                 None => Ok(link.send(EmptyQueryResponse::new())?),
             };
         };
-        let batches = portal.take(most);
+        let batches = portal.take(max_rows);
         for batch in &batches {
             let cells = Cells::new(&schema, batch, &portal.formats, self.runner.settings.current.zone);
             for row in 0..batch.num_rows() {
@@ -325,12 +325,12 @@ impl Session {
                 }
                 let formats = if *is_binary { vec![BINARY] } else { Vec::new() };
                 let mut cursor = Portal::new(portal.statement.clone(), Vec::new(), formats)?;
-                cursor.fill(link.while_there(self.runner.run(query, &portal.arguments)).await??)?;
+                cursor.fill(link.unless_disconnected(self.runner.run(query, &portal.arguments)).await??)?;
                 self.add_portal(Some(name.clone()), cursor)?;
                 "DECLARE CURSOR".into()
             }
             Command::Move { cursor, rows } => {
-                format!("MOVE {}", link.while_there(self.advance(cursor, *rows)).await??.count())
+                format!("MOVE {}", link.unless_disconnected(self.advance(cursor, *rows)).await??.count())
             }
             Command::Close(name @ Some(_)) => self.take_portal(name).map(|_| "CLOSE CURSOR".into())?,
             Command::Close(None) => {

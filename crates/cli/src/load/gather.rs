@@ -19,7 +19,7 @@ const SMALL_FILE_BYTES: u64 = 1 << 20;
 type Upload = Box<dyn Fn(Vec<Segment>) -> anyhow::Result<()> + Send + Sync>;
 
 /// What the workers of one load share.
-pub struct Workshop {
+pub struct LoadContext {
     pub spec: Arc<TableSpec>,
     pub plan: LoadPlan,
     pub split: Split,
@@ -32,7 +32,7 @@ pub struct Workshop {
     pub filtered: AtomicU64,
 }
 
-impl Workshop {
+impl LoadContext {
     /// Counts a record that was filtered out. A rejected record is an error, which fails the load.
     fn count(&self, outcome: Outcome) -> anyhow::Result<()> {
         if outcome == Outcome::Filtered {
@@ -51,7 +51,7 @@ pub fn by_month() -> Split {
 
 /// One worker's buffer of rows that have not been written yet.
 pub struct Gatherer<'a> {
-    shop: &'a Workshop,
+    context: &'a LoadContext,
     rows: Rows,
     shaper: Shaper,
     /// How many rows there were when their memory was last measured.
@@ -59,19 +59,19 @@ pub struct Gatherer<'a> {
 }
 
 impl<'a> Gatherer<'a> {
-    pub fn new(shop: &'a Workshop) -> anyhow::Result<Self> {
-        let rows = Rows::new(&shop.spec);
-        Ok(Self { shop, shaper: Shaper::for_files(&shop.spec, &rows)?, rows, measured: 0 })
+    pub fn new(context: &'a LoadContext) -> anyhow::Result<Self> {
+        let rows = Rows::new(&context.spec);
+        Ok(Self { context, shaper: Shaper::for_files(&context.spec, &rows)?, rows, measured: 0 })
     }
 
     pub fn spec(&self) -> &Arc<TableSpec> {
-        &self.shop.spec
+        &self.context.spec
     }
 
     pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
         let mut outcome = Outcome::Filtered;
         self.shaper.push_buffered(&mut self.rows, &[Record::of(event)], |_, only| outcome = only);
-        self.shop.count(outcome)
+        self.context.count(outcome)
     }
 
     /// Shapes each of the batch's rows as a record. `first_row` is the number of the file's rows before this batch, for
@@ -79,7 +79,7 @@ impl<'a> Gatherer<'a> {
     pub fn push_records(&mut self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<()> {
         let mut failure = None;
         self.shaper.push_batch(&mut self.rows, batch, |position, outcome| {
-            if let Err(error) = self.shop.count(outcome) {
+            if let Err(error) = self.context.count(outcome) {
                 failure.get_or_insert_with(|| error.context(format!("row {}", first_row + position as u64 + 1)));
             }
         })?;
@@ -96,27 +96,27 @@ impl<'a> Gatherer<'a> {
             return Ok(());
         }
         self.measured = self.rows.len();
-        ensure!(!self.shop.abandoned.load(Ordering::Relaxed), "the load was abandoned");
-        let full = self.rows.len() >= self.shop.plan.most_rows || self.rows.memory() >= self.shop.plan.most_bytes;
+        ensure!(!self.context.abandoned.load(Ordering::Relaxed), "the load was abandoned");
+        let full = self.rows.len() >= self.context.plan.most_rows || self.rows.memory() >= self.context.plan.most_bytes;
         if full { self.write() } else { Ok(()) }
     }
 
     pub fn write(&mut self) -> anyhow::Result<()> {
         self.shaper.flush(&mut self.rows);
-        let mut files = self.rows.write(&self.shop.split)?;
+        let mut files = self.rows.write(&self.context.split)?;
         self.rows.clear();
         self.measured = 0;
-        let is_small = |file: &mut Segment| file.decoded_bytes() <= SMALL_FILE_BYTES.min(self.shop.file_bytes);
-        (self.shop.upload)(files.extract_if(.., is_small).collect())?;
+        let is_small = |file: &mut Segment| file.decoded_bytes() <= SMALL_FILE_BYTES.min(self.context.file_bytes);
+        (self.context.upload)(files.extract_if(.., is_small).collect())?;
         files.reverse();
         while let Some(file) = files.pop() {
             let (rows, bytes) = (file.sections()[0].rows() as u64, file.decoded_bytes());
-            if bytes <= self.shop.file_bytes || rows == 1 {
-                (self.shop.upload)(vec![file])?;
+            if bytes <= self.context.file_bytes || rows == 1 {
+                (self.context.upload)(vec![file])?;
                 continue;
             }
             // A tenth is left free, since rows differ in length.
-            let limits = FileLimits { rows: rows - 1, bytes: self.shop.file_bytes / 10 * 9 };
+            let limits = FileLimits { rows: rows - 1, bytes: self.context.file_bytes / 10 * 9 };
             let split = Split { most_rows: limits.rows_like(rows, bytes) as usize, ..Split::default() };
             self.rows.push_section(&file, 0, None)?;
             files.extend(self.rows.write(&split)?.into_iter().rev());

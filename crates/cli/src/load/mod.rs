@@ -25,7 +25,7 @@ use baton_import::{
 use baton_segment::Segment;
 use baton_types::TableSpec;
 use futures::{StreamExt, TryStreamExt, stream};
-use gather::{Gatherer, Workshop};
+use gather::{Gatherer, LoadContext};
 use indicatif::{ProgressBar, ProgressStyle};
 use input::Reading;
 use reqwest::Method;
@@ -104,7 +104,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let inputs = input::open_all(&args.files, &args.reading).await?;
     // A replacement concerns existing rows, so with `--replace` a missing table means a misspelt name and is not
     // created.
-    let is_new = args.replace.is_none() && create::if_absent(&client, &args, &inputs).await.map_err(harmless)?;
+    let is_new = args.replace.is_none() && create::if_absent(&client, &args, &inputs).await.map_err(nothing_loaded)?;
     let table = args.table.clone();
     let loaded = load_files(client, args, inputs, started).await;
     // Others may be writing to the new table by now, so dropping it is left to the user.
@@ -116,7 +116,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Instant) -> anyhow::Result<()> {
     let table = client.request(Method::GET, &["tables", &args.table]).query(&[("tuned_layout", true)]);
-    let spec = Arc::new(with_formulas(serde_json::from_value(client.send(table).await.map_err(harmless)?)?).await?);
+    let spec =
+        Arc::new(with_formulas(serde_json::from_value(client.send(table).await.map_err(nothing_loaded)?)?).await?);
     let (slices, nulls) = survey(&inputs, &spec, args.reading.null_markers()).await?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
@@ -130,7 +131,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
         begin["sampled"] = json!({"one_in": one_in, "interval": args.sampled_time});
     }
     let begun = client.post_change(&["tables", &args.table, "loads"], &begin).await;
-    let begun = begun.map_err(harmless)?;
+    let begun = begun.map_err(nothing_loaded)?;
     let (id, file_bytes) = (terminal::cell(&begun["load"]), begun["max_file_bytes"].as_u64().unwrap_or(u64::MAX));
     let load = Arc::new(Load { client, table: args.table, id, files: 0.into(), rows: 0.into() });
     let upload = {
@@ -140,7 +141,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
             runtime.block_on(uploads.try_for_each_concurrent(CONCURRENT_UPLOADS, |file| load.upload(file, &bar)))
         })
     };
-    let shop = Arc::new(Workshop {
+    let context = Arc::new(LoadContext {
         spec,
         plan,
         split: gather::by_month(),
@@ -151,14 +152,14 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     });
     let mut interrupted = std::pin::pin!(interrupted);
     let built = tokio::select! {
-        built = build(&shop, inputs, nulls, &bar) => built,
+        built = build(&context, inputs, nulls, &bar) => built,
         () = &mut interrupted => Err(anyhow!("interrupted")),
     };
     if let Err(error) = built {
-        shop.abandoned.store(true, Relaxed);
+        context.abandoned.store(true, Relaxed);
         bar.finish_and_clear();
         load.abort().await;
-        return Err(harmless(error));
+        return Err(nothing_loaded(error));
     }
     bar.set_message("copying to servers");
     let finished = tokio::select! {
@@ -173,7 +174,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     let (rows, files) = (terminal::count(load.rows.load(Relaxed), "row"), load.files.load(Relaxed));
     let (files, table, took) = (terminal::count(files, "segment"), &load.table, started.elapsed());
     terminal::print(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
-    if let filtered @ 1.. = shop.filtered.load(Relaxed) {
+    if let filtered @ 1.. = context.filtered.load(Relaxed) {
         eprintln!("the table's explode or where left no row of {}", terminal::count(filtered, "record"));
     }
     if let Some(interval) = args.replace {
@@ -198,7 +199,7 @@ fn cause(error: impl Into<anyhow::Error>) -> String {
 
 /// Adds "nothing was loaded" to an error. Use this only if the load can never be committed, whatever became of the
 /// failed request.
-fn harmless(error: impl Into<anyhow::Error>) -> anyhow::Error {
+fn nothing_loaded(error: impl Into<anyhow::Error>) -> anyhow::Error {
     anyhow!("{}\nnothing was loaded", cause(error))
 }
 
@@ -221,13 +222,18 @@ async fn survey(
 }
 
 /// Runs the workers that read the inputs and upload segments. Returns at the first error.
-async fn build(shop: &Arc<Workshop>, inputs: Vec<Input>, nulls: NullMarkers, bar: &ProgressBar) -> anyhow::Result<()> {
+async fn build(
+    context: &Arc<LoadContext>,
+    inputs: Vec<Input>,
+    nulls: NullMarkers,
+    bar: &ProgressBar,
+) -> anyhow::Result<()> {
     let (shared, mut workers) = (Arc::new((inputs, nulls, AtomicUsize::new(0))), JoinSet::new());
-    for _ in 0..shop.plan.workers {
-        let (shop, shared, bar) = (shop.clone(), shared.clone(), bar.clone());
+    for _ in 0..context.plan.workers {
+        let (context, shared, bar) = (context.clone(), shared.clone(), bar.clone());
         workers.spawn_blocking(move || {
-            let ((inputs, nulls, next), mut gatherer) = (&*shared, Gatherer::new(&shop)?);
-            while let Some(run) = shop.plan.runs.get(next.fetch_add(1, Relaxed)) {
+            let ((inputs, nulls, next), mut gatherer) = (&*shared, Gatherer::new(&context)?);
+            while let Some(run) = context.plan.runs.get(next.fetch_add(1, Relaxed)) {
                 for slice in run {
                     let input = &inputs[slice.input];
                     input::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;
@@ -273,7 +279,7 @@ impl Load {
     /// committed.
     async fn settle(&self, failure: Failure) -> anyhow::Error {
         if self.abort().await || !matches!(failure, Failure::Unknown(_)) {
-            return harmless(failure);
+            return nothing_loaded(failure);
         }
         let advice =
             "the load is committed whole or not at all, but which is unknown; count its rows before you repeat it";
@@ -288,6 +294,6 @@ mod tests {
     #[test]
     fn a_load_that_is_known_to_have_failed_casts_no_doubt_on_that() {
         let told = format!("nobody answered{LOOK_FIRST}");
-        assert_eq!(harmless(Failure::Unknown(told)).to_string(), "nobody answered\nnothing was loaded");
+        assert_eq!(nothing_loaded(Failure::Unknown(told)).to_string(), "nobody answered\nnothing was loaded");
     }
 }

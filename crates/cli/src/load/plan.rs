@@ -5,9 +5,9 @@ use std::ops::Range;
 
 /// The most rows in a segment. Larger segments share their dictionaries among more rows, and make fewer pieces for a
 /// long query.
-const MOST_ROWS: u64 = 8 << 20;
+const MAX_SEGMENT_ROWS: u64 = 8 << 20;
 /// The lowest target for a segment's rows. Below it, more parallelism is not worth having more segments.
-const FEWEST_ROWS: u64 = 500_000;
+const MIN_TARGET_ROWS: u64 = 500_000;
 /// What sorting and encoding need for each row, beside the row itself.
 const WRITING_BYTES: u64 = 60;
 
@@ -41,7 +41,7 @@ pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> 
     let row_bytes = WRITING_BYTES + spec.columns.iter().map(|column| width(column.kind)).sum::<u64>();
     let fitting = (memory as u64 / row_bytes).max(1);
     let total: u64 = slices.iter().map(|slice| slice.rows).sum();
-    let target = total.div_ceil(cores as u64).clamp(FEWEST_ROWS, MOST_ROWS).min(fitting.div_ceil(2));
+    let target = total.div_ceil(cores as u64).clamp(MIN_TARGET_ROWS, MAX_SEGMENT_ROWS).min(fitting.div_ceil(2));
 
     let mut runs: Vec<Vec<Slice>> = Vec::new();
     for month in slices.chunk_by(|a, b| a.month == b.month) {
@@ -49,7 +49,7 @@ pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> 
         let (even, mut open) = (rows.div_ceil(rows.div_ceil(target).max(1)), None);
         for slice in month {
             match (&mut open, runs.last_mut()) {
-                (Some(rows), Some(run)) if *rows < even && *rows + slice.rows <= MOST_ROWS => {
+                (Some(rows), Some(run)) if *rows < even && *rows + slice.rows <= MAX_SEGMENT_ROWS => {
                     *rows += slice.rows;
                     run.push(slice.clone());
                 }
@@ -61,8 +61,8 @@ pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> 
         }
     }
     let longest = runs.iter().map(|run| run.iter().map(|slice| slice.rows).sum()).max().unwrap_or(0);
-    let workers = (fitting / longest.clamp(1, MOST_ROWS)).clamp(1, cores.min(runs.len()).max(1) as u64);
-    let most_rows = (fitting / workers).min(MOST_ROWS) as usize;
+    let workers = (fitting / longest.clamp(1, MAX_SEGMENT_ROWS)).clamp(1, cores.min(runs.len()).max(1) as u64);
+    let most_rows = (fitting / workers).min(MAX_SEGMENT_ROWS) as usize;
     LoadPlan { runs, workers: workers as usize, most_rows, most_bytes: memory / workers as usize * 2 / 3 }
 }
 
