@@ -36,7 +36,7 @@ use datafusion::{
 use std::sync::Arc;
 
 /// Holds any sum of longs.
-const WIDE: DataType = DataType::Decimal128(28, 0);
+const WIDE_INTEGER: DataType = DataType::Decimal128(28, 0);
 /// About 68 years, well within what `TIME_FLOOR` takes.
 const MAX_BUCKET_SECONDS: i64 = 1 << 31;
 const STRING_AGG: &str = "string_agg";
@@ -51,8 +51,8 @@ pub fn expressions(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
         let rewrite = |expr: Expr| {
             let name = names.save(&expr);
             let rewritten = expr.transform_down_up(
-                |expr| rewriter.mend_implicit_casts(expr).map(Transformed::yes),
-                |expr| rewriter.rewrite(expr).map(|expr| Transformed::yes(rewriter.settle(expr))),
+                |expr| rewriter.fix_implicit_casts(expr).map(Transformed::yes),
+                |expr| rewriter.rewrite(expr).map(|expr| Transformed::yes(rewriter.canonicalize(expr))),
             )?;
             Ok(rewritten.update_data(|expr| name.restore(expr)))
         };
@@ -83,7 +83,7 @@ impl Rewriter<'_> {
     }
 
     /// Makes a computed double canonical at every step, as a scan does.
-    fn settle(&self, expr: Expr) -> Expr {
+    fn canonicalize(&self, expr: Expr) -> Expr {
         let may_differ = match &expr {
             Expr::Literal(ScalarValue::Float64(Some(double)), _) => !canonical::holds(*double),
             Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) => {
@@ -96,7 +96,7 @@ impl Rewriter<'_> {
     }
 
     /// Runs before the operands are rewritten, while DataFusion's casts can still be told from the query's own.
-    fn mend_implicit_casts(&self, mut expr: Expr) -> Result<Expr> {
+    fn fix_implicit_casts(&self, mut expr: Expr) -> Result<Expr> {
         let joined = match &mut expr {
             Expr::AggregateFunction(it) if it.func.name() == STRING_AGG => it.params.args.first_mut(),
             Expr::WindowFunction(it) if it.fun.name() == STRING_AGG => it.params.args.first_mut(),
@@ -195,7 +195,7 @@ impl Rewriter<'_> {
             LtEq | Gt => (ROUND_UP, ROUND_DOWN),
             _ => (ROUND_NEVER, ROUND_NEVER),
         };
-        let (left, right) = match (is_read(&left), is_read(&right)) {
+        let (left, right) = match (is_written_time(&left), is_written_time(&right)) {
             (true, false) if op.supports_propagation() => (self.round(left, on_left), right),
             (false, true) if op.supports_propagation() => (left, self.round(right, on_right)),
             _ => (left, right),
@@ -215,7 +215,7 @@ impl Rewriter<'_> {
     /// Rounds a written time that is finer than a millisecond so that comparing with it stays exact.
     fn round(&self, expr: Expr, how: &str) -> Expr {
         match expr {
-            Expr::ScalarFunction(call) if is_read(&expr) => self.call(how, call.args),
+            Expr::ScalarFunction(call) if is_written_time(&expr) => self.call(how, call.args),
             other => other,
         }
     }
@@ -228,7 +228,7 @@ fn arguments_of<'e>(expr: &'e Expr, function: &str) -> Option<&'e [Expr]> {
     }
 }
 
-fn is_read(expr: &Expr) -> bool {
+fn is_written_time(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call)
         if call.name() == ROUND_DOWN && matches!(call.args[..], [Expr::Literal(..) | Expr::Placeholder(_)]))
 }
@@ -253,7 +253,7 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
                     Expr::AggregateFunction(it) => {
                         widen(&mut it.func, &mut it.params.args, &mut it.params.distinct, &input)
                     }
-                    Expr::WindowFunction(it) => mend_window(it, &input)?,
+                    Expr::WindowFunction(it) => fix_window(it, &input)?,
                     _ => false,
                 };
                 Ok(Transformed::new_transformed(expr, changed))
@@ -287,7 +287,7 @@ fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mu
     if function.name() == APPROX_DISTINCT {
         (*function, *distinct) = (count_udaf(), true);
     } else if function.name() == "sum" && arguments[0].get_type(input).is_ok_and(|it| it.is_integer()) {
-        arguments[0] = cast(arguments[0].clone(), WIDE);
+        arguments[0] = cast(arguments[0].clone(), WIDE_INTEGER);
     } else if function.name() == STRING_AGG && *distinct {
         *function = moving::wrap(function);
     } else {
@@ -296,7 +296,7 @@ fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mu
     true
 }
 
-fn mend_window(window: &mut WindowFunction, input: &DFSchema) -> Result<bool> {
+fn fix_window(window: &mut WindowFunction, input: &DFSchema) -> Result<bool> {
     pitfalls::refuse_offset(window)?;
     let WindowFunctionParams { args, distinct, order_by, window_frame: frame, .. } = &mut window.params;
     let mut changed = false;
@@ -306,11 +306,11 @@ fn mend_window(window: &mut WindowFunction, input: &DFSchema) -> Result<bool> {
             if let Preceding(offset @ ScalarValue::Int64(Some(_))) | Following(offset @ ScalarValue::Int64(Some(_))) =
                 bound
             {
-                (*offset, changed) = (offset.cast_to(&WIDE)?, true);
+                (*offset, changed) = (offset.cast_to(&WIDE_INTEGER)?, true);
             }
         }
         if changed {
-            order.expr = cast(order.expr.clone(), WIDE);
+            order.expr = cast(order.expr.clone(), WIDE_INTEGER);
         }
     }
     if let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun {

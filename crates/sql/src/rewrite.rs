@@ -127,7 +127,7 @@ impl VisitorMut for Rewriter<'_> {
         name_columns(&mut select.projection);
         for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
             if let ast::NamedWindowExpr::WindowSpec(window) = window {
-                clauses::mend_frame(window);
+                clauses::fix_frame(window);
             }
         }
         flow(clauses::flatten_groups(select))?;
@@ -318,7 +318,7 @@ impl Rewriter<'_> {
     fn call(&mut self, mut function: ast::Function) -> Result<Expr> {
         let name = function.name.to_string().to_ascii_lowercase();
         if let Some(ast::WindowType::WindowSpec(window)) = &mut function.over {
-            clauses::mend_frame(window);
+            clauses::fix_frame(window);
         }
         let mut arguments = arguments(&mut function);
         match (name.as_str(), &mut arguments[..]) {

@@ -85,14 +85,14 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
 
 /// The token before this one, as far as it matters.
 #[derive(Clone, Copy, PartialEq)]
-enum After {
+enum PreviousToken {
     /// A comparison, `BETWEEN` or `AND`.
     Comparison,
     In,
     /// A function whose first argument is a time to be read.
-    Reader,
+    TimeParser,
     /// A function whose first argument is a time to be read if it is a string and a template follows.
-    TemplateReader,
+    TemplateTimeParser,
     InInterval,
     /// The word `TIMESTAMP` or `DATE`, which started here.
     Timestamp(usize),
@@ -105,7 +105,7 @@ enum After {
 #[derive(Clone, Copy)]
 struct Brackets {
     in_where: bool,
-    opened_after: After,
+    opened_after: PreviousToken,
 }
 
 struct Lexer<'a> {
@@ -126,8 +126,8 @@ impl Lexer<'_> {
     fn run(mut self) -> Option<String> {
         let (sql, bytes) = (self.sql, self.sql.as_bytes());
         let mut outer = SmallVec::<[Brackets; 8]>::new();
-        let mut here = Brackets { in_where: false, opened_after: After::Other };
-        let (mut at, mut after, mut about_time) = (0, After::Other, false);
+        let mut here = Brackets { in_where: false, opened_after: PreviousToken::Other };
+        let (mut at, mut after, mut about_time) = (0, PreviousToken::Other, false);
         while let Some(&byte) = bytes.get(at) {
             let start = at;
             at += 1;
@@ -140,29 +140,29 @@ impl Lexer<'_> {
                     }
                     let word = &sql[start..at];
                     let next = keyword(word, start, after, &mut here.in_where);
-                    about_time = word == TIME || (about_time && next != After::Other);
+                    about_time = word == TIME || (about_time && next != PreviousToken::Other);
                     next
                 }
                 b'"' => {
                     at = self.closing(start)?;
                     about_time = &sql[start + 1..at - 1] == TIME;
-                    After::Other
+                    PreviousToken::Other
                 }
                 b'\'' | b'0'..=b'9' => {
                     at = if byte == b'\'' { self.closing(start)? } else { self.number_end(start)? };
                     if here.in_where {
                         self.literal(start, at, after, here.opened_after, about_time);
                     }
-                    After::Other
+                    PreviousToken::Other
                 }
                 b'(' => {
                     outer.push(here);
                     here.opened_after = after;
-                    After::Open
+                    PreviousToken::Open
                 }
                 b')' => {
                     here = outer.pop()?;
-                    After::Other
+                    PreviousToken::Other
                 }
                 b'-' | b'/' if matches!(bytes.get(start..=at), Some(b"--" | b"/*")) => {
                     at = self.comment(start)?;
@@ -170,12 +170,12 @@ impl Lexer<'_> {
                 }
                 b'$' if bytes.get(at).is_some_and(u8::is_ascii_digit) => {
                     at = self.number_end(at)?;
-                    After::Other
+                    PreviousToken::Other
                 }
-                b'=' | b'<' | b'>' => After::Comparison,
-                b',' => After::Comma,
+                b'=' | b'<' | b'>' => PreviousToken::Comparison,
+                b',' => PreviousToken::Comma,
                 b'*' | b'.' | b'+' | b'-' | b'/' | b'%' | b'!' | b'|' | b':' | b';' | b'?' | b'~' | b'[' | b']' => {
-                    After::Other
+                    PreviousToken::Other
                 }
                 _ => return None,
             };
@@ -212,26 +212,34 @@ impl Lexer<'_> {
         (apart && plain).then(|| self.replace(start, start + 2 + length, ""))
     }
 
-    fn literal(&mut self, start: usize, end: usize, after: After, opened_after: After, about_time: bool) {
+    fn literal(
+        &mut self,
+        start: usize,
+        end: usize,
+        after: PreviousToken,
+        opened_after: PreviousToken,
+        about_time: bool,
+    ) {
         let text = &self.sql[start..end];
         let quoted = text.strip_prefix('\'').and_then(|text| text.strip_suffix('\''));
         match (after, opened_after) {
             _ if quoted.is_some_and(may_be_array) => return,
-            (After::Timestamp(word), _) => {
+            (PreviousToken::Timestamp(word), _) => {
                 if let Some((time, false)) = quoted.and_then(|text| calendar::read_time(text, self.zone)) {
                     self.lift(word, end, Value::Long(time), ColumnType::Timestamp);
                 }
                 return;
             }
-            (After::Date(word), _) if quoted.is_some() => {
+            (PreviousToken::Date(word), _) if quoted.is_some() => {
                 self.replace(word, start, "CAST(");
-                self.literal(start, end, After::Open, After::Reader, true);
+                self.literal(start, end, PreviousToken::Open, PreviousToken::TimeParser, true);
                 self.replace(end, end, "AS DATE)");
                 return;
             }
-            (After::Open, After::Reader) | (After::Comma, After::InInterval) => {}
-            (After::Open, After::TemplateReader) if quoted.is_some() && self.sql[end..].starts_with(',') => {}
-            (After::Comparison, _) | (After::Open | After::Comma, After::In)
+            (PreviousToken::Open, PreviousToken::TimeParser) | (PreviousToken::Comma, PreviousToken::InInterval) => {}
+            (PreviousToken::Open, PreviousToken::TemplateTimeParser)
+                if quoted.is_some() && self.sql[end..].starts_with(',') => {}
+            (PreviousToken::Comparison, _) | (PreviousToken::Open | PreviousToken::Comma, PreviousToken::In)
                 if about_time || self.lift == Lift::Values => {}
             _ => return,
         }
@@ -259,24 +267,24 @@ impl Lexer<'_> {
     }
 }
 
-fn keyword(word: &str, start: usize, after: After, in_where: &mut bool) -> After {
+fn keyword(word: &str, start: usize, after: PreviousToken, in_where: &mut bool) -> PreviousToken {
     let mut upper = [0; 20];
-    let Some(upper) = upper.get_mut(..word.len()) else { return After::Other };
+    let Some(upper) = upper.get_mut(..word.len()) else { return PreviousToken::Other };
     upper.copy_from_slice(word.as_bytes());
     upper.make_ascii_uppercase();
     match &*upper {
-        b"AND" | b"BETWEEN" => return After::Comparison,
-        b"IN" => return After::In,
-        b"TIME_PARSE" | b"MILLIS_TO_TIMESTAMP" | b"CAST" => return After::Reader,
-        b"TO_TIMESTAMP" | b"TO_DATE" => return After::TemplateReader,
-        b"TIME_IN_INTERVAL" => return After::InInterval,
-        b"TIMESTAMP" => return After::Timestamp(start),
-        b"DATE" => return After::Date(start),
-        b"WHERE" => *in_where = after != After::Open, // not an aggregate's FILTER (WHERE ...)
+        b"AND" | b"BETWEEN" => return PreviousToken::Comparison,
+        b"IN" => return PreviousToken::In,
+        b"TIME_PARSE" | b"MILLIS_TO_TIMESTAMP" | b"CAST" => return PreviousToken::TimeParser,
+        b"TO_TIMESTAMP" | b"TO_DATE" => return PreviousToken::TemplateTimeParser,
+        b"TIME_IN_INTERVAL" => return PreviousToken::InInterval,
+        b"TIMESTAMP" => return PreviousToken::Timestamp(start),
+        b"DATE" => return PreviousToken::Date(start),
+        b"WHERE" => *in_where = after != PreviousToken::Open, // not an aggregate's FILTER (WHERE ...)
         b"SELECT" | b"GROUP" | b"HAVING" | b"ORDER" | b"LIMIT" | b"OFFSET" | b"WINDOW" | b"QUALIFY" => {
             *in_where = false
         }
         _ => {}
     }
-    After::Other
+    PreviousToken::Other
 }

@@ -15,7 +15,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 /// A job is never preempted before it has run for this long.
-const LEAST_RUN: Duration = Duration::from_millis(100);
+const MIN_RUN: Duration = Duration::from_millis(100);
 /// A job gives way only to one that has run this many times less.
 const PREEMPTION_RATIO: u32 = 4;
 /// How often a waiting job looks whether a running one has become due for preemption.
@@ -114,7 +114,7 @@ impl Lane {
             return false;
         }
         state.waiting.remove(&slot.waiter);
-        let guarantee = (ran_before * 2).clamp(LEAST_RUN, self.max_guarantee);
+        let guarantee = (ran_before * 2).clamp(MIN_RUN, self.max_guarantee);
         state.running.insert(
             number,
             Running { since: Instant::now(), ran_before, guarantee, preempted: slot.preempted.clone() },

@@ -37,11 +37,11 @@ const OVERHEAD_BYTES: usize = 12 << 20;
 /// A worker that holds more than this after a job is not kept for the next.
 const MAX_IDLE_BYTES: usize = 24 << 20;
 /// The least that a job may allocate, however low `--query-memory` is. A worker needs some of it to start.
-const LEAST_JOB_BYTES: usize = 24 << 20;
+const MIN_JOB_BYTES: usize = 24 << 20;
 /// How often a busy worker's resident memory is read. That catches what its allocator cannot see, such as its stack.
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Each new hostile job holds a light slot for a tenth of a second, so a flood of them must not find only one or two.
-const LEAST_LIGHT_SLOTS: usize = 4;
+const MIN_LIGHT_SLOTS: usize = 4;
 /// The heavy lane's part of the workers' memory.
 const HEAVY_PERCENT: usize = 60;
 /// The longest run that a job can be sure of in each lane. A light job that is preempted after so long becomes heavy.
@@ -64,7 +64,7 @@ pub struct Config {
 /// A scan that the broker has read before the worker asks for it.
 pub(crate) type Prefetched<'a> = (&'a TableScan, Result<RecordBatch, QueryError>);
 
-struct Class {
+struct JobClass {
     lane: Lane,
     memory_limit: usize,
 }
@@ -72,8 +72,8 @@ struct Class {
 pub(crate) struct Pool {
     config: Config,
     query_memory: usize,
-    light: Class,
-    heavy: Class,
+    light: JobClass,
+    heavy: JobClass,
     /// A worker is started only when none is idle, so there are never more of them than slots.
     idle: Mutex<Vec<Child>>,
 }
@@ -93,12 +93,12 @@ pub(crate) fn scan_bytes(scans: &[TableScan]) -> usize {
 impl Pool {
     pub fn new(config: Config, limits: &Limits) -> Self {
         let class = |memory_limit: usize, percent: usize, least_slots: usize, max_guarantee: Duration| {
-            let memory_limit = memory_limit.max(LEAST_JOB_BYTES);
+            let memory_limit = memory_limit.max(MIN_JOB_BYTES);
             let fitting = config.memory / 100 * percent / resident_limit(memory_limit);
-            Class { lane: Lane::new(fitting.min(limits.threads).max(least_slots), max_guarantee), memory_limit }
+            JobClass { lane: Lane::new(fitting.min(limits.threads).max(least_slots), max_guarantee), memory_limit }
         };
         Self {
-            light: class(limits.query_memory / 8, 100 - HEAVY_PERCENT, LEAST_LIGHT_SLOTS, LIGHT_RUN),
+            light: class(limits.query_memory / 8, 100 - HEAVY_PERCENT, MIN_LIGHT_SLOTS, LIGHT_RUN),
             // DataFusion counts what its operators keep against the query's memory, but not what they copy on the way.
             heavy: class(limits.query_memory / 4 * 7, HEAVY_PERCENT, 1, HEAVY_RUN),
             query_memory: limits.query_memory,
@@ -201,7 +201,7 @@ impl Pool {
         let mut is_heavy = input_bytes > self.light.memory_limit / 2;
         let mut longest_run = Duration::ZERO;
         loop {
-            let Class { lane, memory_limit } = if is_heavy { &self.heavy } else { &self.light };
+            let JobClass { lane, memory_limit } = if is_heavy { &self.heavy } else { &self.light };
             let now = snapshot.map_or(0, |snapshot| snapshot.now());
             let job = Job { task: task.clone(), now, memory_limit: *memory_limit, query_memory: self.query_memory };
             let slot = lane.enter(longest_run).await;
@@ -229,8 +229,8 @@ impl Pool {
         let mut cpu = child.cpu_meter();
         let ended = tokio::select! {
             biased;
-            ended = host.converse(&mut child.pipes, job) => ended.map(Attempt::Finished),
-            () = outgrown(&child.memory, resident_limit(job.memory_limit), &mut cpu) => Ok(Attempt::OutOfMemory),
+            ended = host.serve_job(&mut child.pipes, job) => ended.map(Attempt::Finished),
+            () = watch_memory(&child.memory, resident_limit(job.memory_limit), &mut cpu) => Ok(Attempt::OutOfMemory),
             () = preempted => Ok(Attempt::Preempted),
         };
         drop(cpu);
@@ -266,7 +266,7 @@ fn resident_limit(memory_limit: usize) -> usize {
 }
 
 /// Ends once the process holds more than `limit` bytes. Until then it charges the CPU time that the process uses.
-async fn outgrown(memory: &MemoryGauge, limit: usize, cpu: &mut Option<CpuMeter>) {
+async fn watch_memory(memory: &MemoryGauge, limit: usize, cpu: &mut Option<CpuMeter>) {
     loop {
         sleep(MEMORY_CHECK_INTERVAL).await;
         if let Some(cpu) = cpu {
@@ -297,7 +297,7 @@ struct Shares {
 
 impl Host<'_> {
     /// The inner result is the job's. After an outer error the worker is in an unknown state.
-    async fn converse(
+    async fn serve_job(
         mut self,
         pipes: &mut Pipes,
         job: &Job<'_>,

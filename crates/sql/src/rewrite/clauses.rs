@@ -139,7 +139,7 @@ pub fn flatten_groups(select: &mut Select) -> Result<()> {
 }
 
 /// As in Druid, `ROWS 2 FOLLOWING` starts at the current row, and a frame that starts after its end is empty.
-pub fn mend_frame(window: &mut WindowSpec) {
+pub fn fix_frame(window: &mut WindowSpec) {
     use WindowFrameBound::{CurrentRow, Following, Preceding};
     let Some(frame) = window.window_frame.as_mut().filter(|frame| frame.units == WindowFrameUnits::Rows) else {
         return;
