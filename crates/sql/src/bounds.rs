@@ -20,27 +20,29 @@ use datafusion::{
 use std::{collections::HashMap, ops::ControlFlow};
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
-/// Names, keywords and operators. Literals and commas do not count, so that lists can be long.
+/// The most names, keywords and operators in a query. Literals and commas do not count, so that lists can be long.
 const MAX_WORDS: usize = 20_000;
 const MAX_TOKENS: usize = 250_000;
-/// Joins, set operations and subqueries together.
+/// The most joins, set operations and subqueries together.
 const MAX_RELATIONS: usize = 256;
-/// Of brackets, calls and subqueries.
+/// The deepest nesting of brackets, calls and subqueries.
 pub const MAX_NESTING: usize = 64;
-/// Of an expression, in which `a + b + c` is two deep. Chains of `AND` and `OR` are balanced first.
+/// The greatest depth of an expression, where `a + b + c` is two deep. Chains of `AND` and `OR` are balanced first.
 pub const MAX_DEPTH: usize = 200;
-/// Once every use of a `WITH` query is written out.
+/// The most operators in a plan, once every use of a `WITH` query is expanded.
 const MAX_OPERATORS: usize = 2_000;
 pub const MAX_TABLES: usize = 128;
 pub const MAX_GROUPING_SETS: usize = 1_024;
-/// Of an expression's terms, once all that it refers to or repeats is written out.
+/// The most terms in an expression, once everything that it refers to or repeats is expanded.
 pub const MAX_TERMS: usize = 500_000;
-/// Once the columns that an expression refers to are written out. A scan can take about three levels for each.
+/// The greatest depth of an expression once the columns that it refers to are expanded. Each of its levels can become
+/// about three levels of a scan.
 const MAX_WRITTEN_DEPTH: usize = baton_types::scan::MAX_DEPTH / 3;
 
 /// What planning is charged for each term. A string literal counts as one more term for each so many bytes.
 const TERM_STEPS: usize = 64;
 
+/// Refuses the query as too large unless `holds`. `what` completes the sentence "the query ...".
 pub fn check(holds: bool, what: &str) -> Result<()> {
     if holds { Ok(()) } else { Err(too_large(format!("the query {what}; simplify it or split it"))) }
 }
@@ -130,6 +132,7 @@ pub fn row_bytes(plan: &LogicalPlan) -> Result<usize> {
     Ok(bytes)
 }
 
+/// Visits every node of every expression in the plan and its subqueries.
 pub fn for_each_term(plan: &LogicalPlan, mut visit: impl FnMut(&Expr)) -> Result<()> {
     let mut term = |term: &Expr| {
         visit(term);
@@ -138,6 +141,7 @@ pub fn for_each_term(plan: &LogicalPlan, mut visit: impl FnMut(&Expr)) -> Result
     plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut term))).map(drop)
 }
 
+/// Refuses a plan with too many operators or too large expressions, and charges the work budget for its terms.
 pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
     let mut operators = 0;
     plan.apply_with_subqueries(|_| {
@@ -147,7 +151,7 @@ pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
     column_sizes(plan).map(drop)
 }
 
-/// Of an expression that is written out.
+/// The size of an expression once the columns that it refers to are expanded.
 #[derive(Clone, Copy)]
 struct Size {
     terms: usize,

@@ -18,7 +18,7 @@ use datafusion::{
     logical_expr::{Expr, FetchType, GroupingSet, LogicalPlan, Operator, WindowFunctionDefinition},
 };
 
-/// Their time, and the size of their result, grow no faster than their arguments.
+/// The scalar functions whose time, and the size of whose result, grow at most linearly with their arguments.
 const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cbrt ceil coalesce contains_string cos cot \
     date_bin date_ceil date_trunc degrees ends_with exp floor greatest icontains_string initcap interval_end interval_start isnan \
     least left length ln log log10 log2 lower millis_to_timestamp named nullif parse_long pi power radians reverse right \
@@ -26,17 +26,18 @@ const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cb
     time_parse time_shift timestamp_to_millis timestampadd timestampdiff trunc upper \
     ipv4_match ipv4_parse ipv4_stringify ipv6_match strpos_from text_to_boolean text_to_equal_double text_to_equal_long \
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null";
-/// These may compare each character of one argument with each of another.
+/// The scalar functions that may compare each character of one argument with each character of another.
 const QUADRATIC_SCALARS: &str = "btrim ltrim rtrim translate";
 const LINEAR_AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or count first_value grouping last_value max \
     median min stddev stddev_pop sum var var_pop";
 const LINEAR_WINDOWS: &str = "cume_dist dense_rank lag lead percent_rank rank row_number";
 
-/// An operator may make room for as many rows as a `LIMIT` or an argument of a window names, however few it is given.
+/// The steps for each row that a `LIMIT` or a window function's offset names. An operator may allocate room for that
+/// many rows, however few it is given.
 const NAMED_ROW_STEPS: u64 = 16;
-/// For one value of a column or of a term.
+/// The steps for one value of a column or of a term.
 const VALUE_STEPS: u64 = 8;
-/// For one call of a scalar function. Ours take their arguments a row at a time.
+/// The steps for one call of a scalar function. Our functions take their arguments a row at a time.
 const CALL_STEPS: u64 = 128;
 /// The text of any number or time fits in this many bytes.
 const CAST_BYTES: u64 = 32;
@@ -45,8 +46,10 @@ const COMPARED_BYTES: u64 = 16;
 /// How much longer the result of `TIME_FORMAT` can be than its pattern.
 const FORMAT_GROWTH: u64 = 8;
 
+/// The counts, taken from a plan, from which [`Cost::steps`] bounds its work once its inputs are known.
 #[derive(Default)]
 pub struct Cost {
+    /// Whether the plan has an operator or a function for which no bound is known.
     is_unbounded: bool,
     /// The terms of all expressions, and the columns of all operators.
     values: u64,
@@ -54,7 +57,7 @@ pub struct Cost {
     strings: u64,
     calls: u64,
     quadratic_calls: u64,
-    /// Each may read all rows again for every row.
+    /// The aggregates over windows. Each may read all rows again for every row.
     window_frames: u64,
     longest_literal: u64,
     /// See [`NAMED_ROW_STEPS`].

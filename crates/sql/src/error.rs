@@ -1,4 +1,5 @@
-//! DataFusion's errors, sorted by what the client should do next.
+//! Converts between our errors and DataFusion's. A [`QueryError`] tells the client what to do next, so [`classify`]
+//! sorts DataFusion's errors into its kinds.
 
 use baton_types::{QueryError, work_budget};
 use datafusion::{
@@ -42,6 +43,7 @@ pub fn is_column_too_large(panic_message: Option<&str>) -> bool {
     panic_message.is_some_and(|message| message.contains("offset overflow"))
 }
 
+/// The error to report for a caught panic.
 pub fn panicked(cause: Box<dyn Any + Send>) -> QueryError {
     let message = cause.downcast_ref::<String>().map(String::as_str).or(cause.downcast_ref::<&str>().copied());
     if is_column_too_large(message) {
@@ -56,6 +58,7 @@ pub fn missing_column(error: &DataFusionError) -> Option<&str> {
     if let SchemaError::FieldNotFound { field, .. } = &**error { Some(&field.name) } else { None }
 }
 
+/// Recovers an error of ours that was [carried](carry) through DataFusion, or else translates DataFusion's own.
 pub fn classify(error: DataFusionError) -> QueryError {
     let mut cause: Option<&(dyn std::error::Error + 'static)> = Some(&error);
     while let Some(error) = cause {
@@ -99,7 +102,7 @@ pub fn classify(error: DataFusionError) -> QueryError {
     }
 }
 
-/// The gist of DataFusion's page about a call that fits no signature.
+/// Shortens DataFusion's long message about a call that fits no signature to one line, with our names for the types.
 fn wrong_arguments(message: &str) -> Option<String> {
     let (reasons, rest) = message.split_once(". No function matches the given name and argument types '")?;
     let call = rest.split_once('\'')?.0;

@@ -1,5 +1,5 @@
-//! Where DataFusion would be silently wrong by our rules: it wraps integers, keeps times in nanoseconds and UTC, and
-//! tells doubles apart by their bits.
+//! Rewrites the parts of a plan where DataFusion would silently give a wrong answer by our rules. DataFusion lets
+//! integers wrap around, keeps times in nanoseconds and UTC, and tells doubles apart by their bits.
 
 use crate::{
     decimals,
@@ -35,12 +35,13 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-/// Holds any sum of longs.
+/// The 128-bit type in which longs are summed, so that an overflow is detected instead of wrapping around.
 const WIDE_INTEGER: DataType = DataType::Decimal128(28, 0);
-/// About 68 years, well within what `TIME_FLOOR` takes.
+/// The longest bucket that is rewritten as `TIME_FLOOR`: about 68 years, well within what that function takes.
 const MAX_BUCKET_SECONDS: i64 = 1 << 31;
 const STRING_AGG: &str = "string_agg";
-/// These give one of their arguments as it is.
+/// The functions that return one of their arguments unchanged, so that their result is canonical if their arguments
+/// are.
 const PICKING: [&str; 5] = ["coalesce", "nullif", "greatest", "least", canonical::NAME];
 
 /// Rewrites every expression of a plan whose types have been resolved. Afterwards every time is in milliseconds.
@@ -82,7 +83,7 @@ impl Rewriter<'_> {
         Ok(expr.get_type(self.schema)? == DataType::Int64)
     }
 
-    /// Makes a computed double canonical at every step, as a scan does.
+    /// Makes a computed double [`canonical`] at every step, as a scan does.
     fn canonicalize(&self, expr: Expr) -> Expr {
         let may_differ = match &expr {
             Expr::Literal(ScalarValue::Float64(Some(double)), _) => !canonical::holds(*double),
@@ -228,6 +229,7 @@ fn arguments_of<'e>(expr: &'e Expr, function: &str) -> Option<&'e [Expr]> {
     }
 }
 
+/// Whether `expr` parses a literal or a placeholder as a time.
 fn is_written_time(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call)
         if call.name() == ROUND_DOWN && matches!(call.args[..], [Expr::Literal(..) | Expr::Placeholder(_)]))
@@ -237,8 +239,8 @@ fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
     expr.get_type(schema).is_ok_and(|it| it == DataType::Float64)
 }
 
-/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, sorts distinct strings that are
-/// joined, and mends windows.
+/// Corrects the aggregates and windows that were not pushed down. Longs are summed in 128 bits, distinct values are
+/// counted exactly, `STRING_AGG(DISTINCT ...)` sorts its strings, and windows are fixed by [`fix_window`].
 pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
@@ -282,7 +284,8 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(node).data()
 }
 
-/// Returns whether it changed anything.
+/// Replaces an aggregate that would overflow, or that cannot run above a scan as it is. Returns whether it changed
+/// anything.
 fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mut bool, input: &DFSchema) -> bool {
     if function.name() == APPROX_DISTINCT {
         (*function, *distinct) = (count_udaf(), true);
@@ -296,6 +299,8 @@ fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mu
     true
 }
 
+/// Widens the integer bounds of a `RANGE` frame, and replaces an aggregate that would be wrong over a moving frame.
+/// Returns whether it changed anything.
 fn fix_window(window: &mut WindowFunction, input: &DFSchema) -> Result<bool> {
     pitfalls::refuse_offset(window)?;
     let WindowFunctionParams { args, distinct, order_by, window_frame: frame, .. } = &mut window.params;

@@ -20,7 +20,7 @@ pub fn schema() -> SchemaRef {
     Arc::new(Schema::new(vec![Field::new("PLAN", DataType::Utf8, true)]))
 }
 
-/// A row for each line. `result` is there if the query was run.
+/// The output of `EXPLAIN`, with a row for each line. `result` is given for `EXPLAIN ANALYZE`, which has run the query.
 pub fn rows(
     BoundPlan { plan, scans, .. }: &BoundPlan,
     decision: &Decision,

@@ -1,4 +1,5 @@
-//! Text to a syntax tree. Only queries get past here, and only with numbered placeholders.
+//! Parses SQL text into a syntax tree. Statements other than queries are refused, and every placeholder is given a
+//! number.
 
 use crate::{
     bounds,
@@ -17,6 +18,7 @@ use datafusion::{
     },
 };
 
+/// Whether a query is run, explained, or both.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mode {
     Run,
@@ -24,7 +26,7 @@ pub enum Mode {
     ExplainAnalyze,
 }
 
-/// Placeholders are numbered from 1: first the client's parameters, then the lifted literals.
+/// A parsed query. Its placeholders are numbered from 1: first the client's parameters, then the lifted literals.
 pub struct Parsed {
     pub mode: Mode,
     pub query: Box<Query>,
@@ -32,7 +34,7 @@ pub struct Parsed {
     pub lifted: Vec<ColumnType>,
 }
 
-/// Standard SQL and little more, so that few words are reserved.
+/// Our SQL dialect. It is standard SQL and little more, so that few words are reserved.
 #[derive(Debug)]
 pub struct Baton;
 
@@ -85,7 +87,7 @@ impl Dialect for Baton {
 fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     bounds::check_text(text)?;
     let mut tokens = Tokenizer::new(&Baton, text).tokenize_with_location().map_err(ParserError::from)?;
-    // `x / 1_000` would be `x / 1`, named `_000`.
+    // Digit separators are refused, because the parser would read `x / 1_000` as `x / 1` with the alias `_000`.
     for pair in tokens.windows(2) {
         if matches!((&pair[0].token, &pair[1].token), (Token::Number(..), Token::Word(word)) if word.value.starts_with('_'))
         {
@@ -111,7 +113,8 @@ pub fn expression(text: &str) -> Result<Expr> {
     Ok(expression)
 }
 
-/// `is_shape` says that the text comes from [`shape::of`], not from a client.
+/// Parses a query, with or without `EXPLAIN`. `is_shape` says that the text comes from [`shape::of`], not from a
+/// client.
 pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     let mut tokens = tokens(text)?;
     let (parameters, lifted) = number_placeholders(&mut tokens, is_shape)?;
@@ -140,7 +143,8 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     Ok(Parsed { mode, query, parameters, lifted })
 }
 
-/// Whether it is one `SELECT` from one table, in which all that is computed is needed for the result.
+/// Whether the query is one `SELECT` from one table, without `WITH`, `HAVING` or `DISTINCT`. Everything that such a
+/// query computes is needed for its result.
 pub fn is_plain(query: &Query) -> bool {
     let SetExpr::Select(select) = &*query.body else { return false };
     let [TableWithJoins { relation: TableFactor::Table { args: None, .. }, joins }] = &select.from[..] else {
@@ -153,6 +157,8 @@ pub fn only_queries() -> datafusion::error::DataFusionError {
     unsupported("SQL can only read: use SELECT or EXPLAIN. Tables are made and loaded with the baton command")
 }
 
+/// Renames every placeholder to `$n`. Returns the number of the client's parameters and the types of the lifted
+/// literals.
 fn number_placeholders(tokens: &mut [TokenWithSpan], is_shape: bool) -> Result<(usize, Vec<ColumnType>)> {
     let (mut marks, mut highest, mut lifted) = (0, 0, Vec::new());
     for token in tokens {

@@ -1,4 +1,4 @@
-//! Our SQL, which is Druid's, as a syntax tree that DataFusion can plan.
+//! Rewrites the syntax tree of a query in our dialect, which is Druid's, into one that DataFusion can plan.
 
 mod clauses;
 mod intervals;
@@ -74,7 +74,8 @@ const MACROS: &[(&[&str], &[usize], &str)] = &[
 /// DataFusion gives these unsigned or narrow integers, on which arithmetic behaves differently.
 const OTHER_INTEGERS: [&str; 6] = ["row_number", "rank", "dense_rank", "ntile", "grouping", "regr_count"];
 
-/// Ends the name of a column that repeats an earlier one's, since DataFusion wants them to differ.
+/// DataFusion needs distinct column names. A name that repeats an earlier one gets this character and the column's
+/// position appended, and the planner removes both from the result's schema.
 pub const REPEATED: char = '\0';
 
 /// What `NOW()` becomes.
@@ -86,6 +87,7 @@ pub enum Now {
     Refused,
 }
 
+/// Rewrites `tree` in place. Known parameters become literals, and the current time becomes what `now` says.
 pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now) -> Result<()> {
     nested::syntax::apply(tree)?;
     tree.visit(&mut Rewriter { parameters, now, depth: 0, copied: 0 }).break_value().map_or(Ok(()), Err)
@@ -253,6 +255,8 @@ impl Rewriter<'_> {
         Ok(())
     }
 
+    /// Clones an expression and counts its terms against a limit, since nested macros could otherwise grow
+    /// exponentially.
     fn copy(&mut self, expr: &Expr) -> Result<Expr> {
         let _ = visit_expressions(expr, |_| {
             self.copied += 1;
@@ -439,7 +443,8 @@ fn arguments(function: &mut ast::Function) -> Vec<&mut Expr> {
     plain.collect::<Option<_>>().unwrap_or_default()
 }
 
-/// Those that may need brackets, which DataFusion leaves out of names unless the operator is `AND` or `OR`.
+/// The operands of `expr` that may need brackets. DataFusion leaves brackets out of an expression's name unless the
+/// operator is `AND` or `OR`, so different expressions could get the same name.
 fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
     match expr {
         Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => Vec::new(),
@@ -474,6 +479,7 @@ fn is_operation(expr: &Expr) -> bool {
     matches!(expr, Expr::BinaryOp { .. } | Expr::UnaryOp { .. })
 }
 
+/// Rewrites `FETCH FIRST n ROWS ONLY` as `LIMIT n`.
 fn fetch_as_limit(query: &mut Query) -> Result<()> {
     let Some(fetch) = query.fetch.take() else { return Ok(()) };
     let none = ast::LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
@@ -486,7 +492,8 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
     }
 }
 
-/// Refers by its place to a computed column that `ORDER BY` spells out, so that its alias cannot hide its inputs.
+/// Where `ORDER BY` spells out a computed column, refers to that column by its position instead. Otherwise the column's
+/// alias could shadow one of its inputs.
 fn order_by_places(query: &mut Query) {
     let (SetExpr::Select(select), Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(orders), .. })) =
         (&*query.body, &mut query.order_by)
@@ -501,7 +508,7 @@ fn order_by_places(query: &mut Query) {
     }
 }
 
-/// `None` for a `*`.
+/// The expression of a select item, or `None` for a `*`.
 fn column(item: &SelectItem) -> Option<&Expr> {
     match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
@@ -509,7 +516,8 @@ fn column(item: &SelectItem) -> Option<&Expr> {
     }
 }
 
-/// Names a computed column by its place, as Druid does. So no name depends on a literal.
+/// Names each computed column by its position, as Druid does, so that no name depends on a literal. Repeated names are
+/// made distinct: see [`REPEATED`].
 fn name_columns(items: &mut [SelectItem]) {
     let mut taken = HashSet::new();
     let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(it) if it.opt_exclude.is_none());

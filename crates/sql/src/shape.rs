@@ -15,8 +15,10 @@ use baton_types::{ColumnType, TIME, Value};
 use chrono_tz::Tz;
 use smallvec::SmallVec;
 
+/// A statement longer than this, counting its string parameters, gets no shape and so is never cached.
 const MAX_TEXT_BYTES: usize = 64 << 10;
 
+/// Which values are lifted, that is, replaced by placeholders in the shape.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lift {
     /// Every value that something is compared with, and every parameter.
@@ -25,6 +27,8 @@ pub enum Lift {
     Times,
 }
 
+/// Everything about a statement that its plan may depend on, other than the tables' definitions and the cluster's
+/// format.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Shape {
     pub text: String,
@@ -40,7 +44,7 @@ pub struct Shape {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Argument {
     Known(Parameter),
-    /// Its value comes when the plan is bound.
+    /// Only the parameter's type, if that is known. Its value is supplied when the plan is bound.
     Slot(Option<ColumnType>),
 }
 
@@ -48,6 +52,7 @@ pub enum Argument {
 const TAGS: [(&str, ColumnType); 4] =
     [("$t", ColumnType::Timestamp), ("$s", ColumnType::String), ("$l", ColumnType::Long), ("$d", ColumnType::Double)];
 
+/// The type of the literal that a placeholder such as `$s` stands for.
 pub fn lifted_kind(placeholder: &str) -> Option<ColumnType> {
     TAGS.iter().find(|(tag, _)| *tag == placeholder).map(|(_, kind)| *kind)
 }
@@ -57,7 +62,8 @@ pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
     sql.len() + parameters.iter().map(Parameter::text_bytes).sum::<usize>()
 }
 
-/// Appends the lifted literals to `slots`.
+/// The shape of a statement, or `None` if the text is too long or the lexer gives up on it. The lifted literals are
+/// appended to `slots`.
 pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
     let Options { time_zone: zone, estimate: allows_estimate, row_limit, .. } = options;
     if text_bytes(sql, parameters) > MAX_TEXT_BYTES {
@@ -102,12 +108,14 @@ enum PreviousToken {
     Other,
 }
 
+/// What the lexer knows about one level of brackets.
 #[derive(Clone, Copy)]
 struct Brackets {
     in_where: bool,
     opened_after: PreviousToken,
 }
 
+/// Copies a query's text in one pass, replacing the literals that it lifts.
 struct Lexer<'a> {
     sql: &'a str,
     zone: Option<Tz>,
@@ -212,6 +220,8 @@ impl Lexer<'_> {
         (apart && plain).then(|| self.replace(start, start + 2 + length, ""))
     }
 
+    /// Lifts the literal at `start..end` if the tokens before it show that it is compared with something or parsed as a
+    /// time.
     fn literal(
         &mut self,
         start: usize,
@@ -267,6 +277,7 @@ impl Lexer<'_> {
     }
 }
 
+/// Classifies a word for the token that follows it, and notes whether a `WHERE` clause starts or ends there.
 fn keyword(word: &str, start: usize, after: PreviousToken, in_where: &mut bool) -> PreviousToken {
     let mut upper = [0; 20];
     let Some(upper) = upper.get_mut(..word.len()) else { return PreviousToken::Other };

@@ -1,7 +1,9 @@
-//! A scan with too many groups to be held at once, as a table that the operators read while it arrives.
+//! Reads a scan that has too many groups to be held at once. The scan arrives in *shares*, each a disjoint subset of
+//! its groups, and DataFusion reads those as a streaming table.
 //!
-//! Then only what they keep of it has to fit in memory: what passes `HAVING`, the first rows of an order, coarser groups.
-//! This table ends just the same when its scan fails, so what was computed from it counts only if the scan succeeded.
+//! Only what the operators keep must then fit in memory: the groups that pass `HAVING`, the first rows of an order, or
+//! coarser groups. The table also ends normally when its scan fails, so the caller must discard the result unless the
+//! scan succeeded.
 
 use crate::{error, execute};
 use baton_types::QueryError;
@@ -28,7 +30,8 @@ struct Shares {
     widest_row: usize,
 }
 
-/// Fails at a share whose strings may take more than `widest_row` bytes in a row.
+/// A table of the shares that arrive. Reading it fails at a share whose strings may take more than `widest_row` bytes
+/// in a row.
 pub fn table(schema: &SchemaRef, arriving: Receiver<RecordBatch>, widest_row: usize) -> Result<StreamingTable> {
     let shares = Shares { schema: schema.clone(), arriving: Mutex::new(Some(arriving)), widest_row };
     StreamingTable::try_new(schema.clone(), vec![Arc::new(shares)])
@@ -46,7 +49,7 @@ impl PartitionStream for Shares {
             if execute::widest_row(&share) > widest_row {
                 return refuse(error::out_of_memory());
             }
-            // Copies, since an operator that kept a slice would keep its whole share.
+            // Each batch is a copy, since an operator that kept a slice would keep its whole share in memory.
             let starts = (0..share.num_rows()).step_by(batch_rows);
             let copy = move |start: usize| {
                 let rows = start as u64..share.num_rows().min(start + batch_rows) as u64;

@@ -13,7 +13,7 @@ use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
-/// Has one table and no rows, and keeps the scans that it is asked to explain.
+/// A snapshot with one table and no rows, which records the scans that it is asked to explain.
 struct Recorder {
     table: Arc<TableSpec>,
     scans: Mutex<Vec<TableScan>>,
@@ -95,6 +95,7 @@ impl Engine {
     }
 }
 
+/// The query that a summary stands for.
 fn query(declared: &DeclaredSummary, table: &TableSpec) -> Result<String, SpecError> {
     let mut values = Vec::new();
     for text in &declared.by {

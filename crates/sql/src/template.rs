@@ -1,7 +1,8 @@
-//! A scan with holes for the values that its filter compares with. Binding fills them, and takes the time out.
+//! Scan templates. A template is a scan whose filter has *holes*: placeholders for the values that it compares with.
+//! Binding fills the holes, and moves the conditions on time from the filter into the scan's intervals.
 //!
-//! Literals and lifted values take the same path through here, so a cached plan binds to the scan that planning
-//! afresh would give, or to one that selects the same rows.
+//! Literals and lifted values take the same path through this module, so a cached plan binds to the scan that planning
+//! without the cache would give, or to one that selects the same rows.
 
 use crate::{
     buckets,
@@ -18,6 +19,7 @@ use std::{
     sync::Arc,
 };
 
+/// A scan of one table, before the values in its filter are known.
 pub struct Template {
     table: String,
     condition: Condition,
@@ -25,7 +27,7 @@ pub struct Template {
     scan: Arc<Scan>,
     /// Stands in for `scan` where the window allows. See [`buckets`].
     since_1970: Option<Arc<Scan>>,
-    /// These have no holes.
+    /// The later stages, each of which reads the result of the one before. They have no holes.
     stages: Vec<Arc<Scan>>,
 }
 
@@ -46,7 +48,7 @@ pub enum Comparison {
     Greater,
 }
 
-/// A [`Filter`] with holes. Like it, it holds or does not.
+/// A [`Filter`] with holes. Like a filter, a condition is true or false for each row, and never null.
 #[derive(Clone)]
 pub enum Condition {
     Fixed(Filter),
@@ -72,6 +74,7 @@ impl Template {
         Self { table, condition, since_1970, scan: Arc::new(scan), stages }
     }
 
+    /// Fills the holes from `slots`, and returns the scan to run.
     pub fn bind(&self, slots: &[Value]) -> Result<TableScan> {
         let (intervals, filter) = split(self.condition.bind(slots)?);
         let known = self.since_1970.as_ref().filter(|_| intervals.hull().from >= 0).unwrap_or(&self.scan);
@@ -101,7 +104,7 @@ impl Hole {
     }
 }
 
-/// One value can fill any number of holes, so each copy is charged.
+/// Clones a value and charges the work budget for it, since one value can fill any number of holes.
 fn copy(value: &Value) -> Result<Value> {
     crate::error::spend(size_of::<Value>() + value.text_bytes()).map(|()| value.clone())
 }
@@ -151,7 +154,8 @@ pub fn not(filter: Filter) -> Filter {
     }
 }
 
-/// Keeps the order, since an earlier condition may guard a later one's division.
+/// The conjunction of `parts`, flattened. Their order is kept, since an earlier condition may guard a later one's
+/// division.
 pub fn all(parts: impl IntoIterator<Item = Filter>) -> Filter {
     let mut flat = Vec::new();
     for part in parts {
@@ -164,7 +168,8 @@ pub fn all(parts: impl IntoIterator<Item = Filter>) -> Filter {
     if flat.len() == 1 { flat.remove(0) } else { Filter::All(flat) }
 }
 
-/// Joins neighbouring lists, which is how a short `IN` comes back from DataFusion.
+/// The disjunction of `parts`, flattened. Neighbouring lists on the same value are merged, because DataFusion rewrites
+/// a short `IN` as a chain of `OR`s.
 pub fn any(parts: impl IntoIterator<Item = Filter>) -> Filter {
     let mut flat = Vec::new();
     for part in parts {
@@ -221,7 +226,8 @@ fn split(filter: Filter) -> (Intervals, Filter) {
     (intervals, all(parts))
 }
 
-/// The times at which the filter can hold, unless that is any, and whether it holds for every row at those times.
+/// The times at which the filter can hold, and whether it holds for every row at those times. Returns `None` if no
+/// restriction on time can be derived.
 fn times(filter: &Filter) -> Option<(Intervals, bool)> {
     match filter {
         Filter::All(parts) => {
@@ -247,7 +253,8 @@ fn times(filter: &Filter) -> Option<(Intervals, bool)> {
     }
 }
 
-/// If `value` is the start of the row's bucket: those buckets, and the milliseconds in one of its units.
+/// If `value` is the start of the row's time bucket, returns the buckets' grain and the milliseconds in one unit of
+/// `value`.
 fn grain(value: &Expr) -> Option<(Grain, Millis)> {
     match value {
         Expr::Column(column) if column.name == TIME => Some((Grain::every(1), 1)),

@@ -7,10 +7,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Planning recurses as deep as [`crate::bounds`] allows. Only the pages that it touches take memory.
+/// The stack of a planning thread. Planning recurses as deeply as [`crate::bounds`] allows, and only the pages that it
+/// touches take memory.
 pub const STACK_BYTES: usize = 256 << 20;
 
-/// Without a runtime, all work runs on the caller's thread. Either way a panic becomes an error.
+/// The engine's thread pool. With no threads, all work runs on the caller's thread. Either way a panic becomes an
+/// error.
 pub struct Workers(Option<Runtime>);
 
 impl Workers {
@@ -26,7 +28,8 @@ impl Workers {
         }))
     }
 
-    /// Has threads of its own, so that it never waits for a join.
+    /// Runs blocking work such as planning. It has threads of its own, so that it never waits behind an operator such
+    /// as a join.
     pub async fn plan<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> datafusion::error::Result<T> + Send + 'static,
@@ -38,6 +41,7 @@ impl Workers {
             .map_err(|_| QueryError::Cancelled)?
     }
 
+    /// Runs a query's operators. Dropping the future aborts them when they next yield.
     pub async fn execute<T: Send + 'static>(
         &self,
         work: impl Future<Output = datafusion::error::Result<T>> + Send + 'static,
@@ -57,7 +61,8 @@ impl Drop for Workers {
     }
 }
 
-/// Plans for a caller that cannot wait asynchronously.
+/// Runs `work` on a new thread with a stack of [`STACK_BYTES`], and blocks until it ends. This is for callers that are
+/// not asynchronous.
 pub fn with_deep_stack<T: Send>(work: impl FnOnce() -> datafusion::error::Result<T> + Send) -> Result<T, QueryError> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);

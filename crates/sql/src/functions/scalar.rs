@@ -1,4 +1,5 @@
-//! Scalar functions written for one row at a time.
+//! The framework for our own scalar functions. Each is written for one row ([`Definition`], [`Call`]), and [`Scalar`]
+//! adapts it to DataFusion's batches.
 
 use super::calendar;
 use crate::{
@@ -24,16 +25,19 @@ use std::{
     rc::Rc,
 };
 
+/// The longest string that a function may build, so that one row cannot exhaust the memory.
 pub const MAX_STRING_BYTES: usize = 1 << 20;
 /// What any call is charged, beside the bytes of its strings. A function that takes more than linear time charges the rest itself.
 const CALL_STEPS: usize = 128;
 
+/// A function's names, signature and body.
 pub struct Definition {
-    /// Separated by spaces.
+    /// The function's name and then its aliases, separated by spaces.
     pub names: &'static str,
-    /// The last type repeats, if there can be more arguments than types.
+    /// The types of the arguments. The last type repeats if there can be more arguments than types.
     takes: &'static [ColumnType],
-    /// A null among the required arguments makes the result null. An optional one that is null takes its default.
+    /// How many arguments a call may have. A null among the required arguments makes the result null, and an optional
+    /// one that is null takes its default.
     count: RangeInclusive<usize>,
     gives: ColumnType,
     body: fn(&Call) -> Result<Value>,
@@ -161,7 +165,8 @@ impl Call<'_> {
         self.optional_text(place).unwrap_or_default()
     }
 
-    /// Near enough to [`Interval::ALL`] that calendar arithmetic cannot overflow.
+    /// The argument as a time. It is an error unless the time is near enough to [`Interval::ALL`] that calendar
+    /// arithmetic cannot overflow.
     pub fn time(&self, place: usize) -> Result<Millis> {
         let (time, slack) = (self.long(place), 2 * Interval::ALL.length());
         let near = Interval::new(Interval::ALL.from - slack, Interval::ALL.to + slack);
@@ -180,6 +185,7 @@ impl Call<'_> {
         self.zone
     }
 
+    /// Parses a string argument, or reuses the previous row's result if the text is the same.
     pub fn parsed<T: 'static>(&self, place: usize, parse: impl FnOnce(&str) -> Result<T>) -> Result<Rc<T>> {
         let (text, mut parsed) = (self.text(place), self.parsed.borrow_mut());
         parsed.resize(self.arguments.len().max(place + 1), None);
@@ -194,11 +200,13 @@ impl Call<'_> {
     }
 }
 
-/// To be asked before making a string that may be much longer than the arguments.
+/// Refuses a length over [`MAX_STRING_BYTES`]. Call it before building a string that may be much longer than the
+/// arguments.
 pub fn check_length(bytes: usize) -> Result<()> {
     if bytes <= MAX_STRING_BYTES { Ok(()) } else { Err(too_large("a computed string would be longer than 1 MiB")) }
 }
 
+/// One of our functions together with the query's time zone, as a DataFusion function.
 #[derive(Clone)]
 pub struct Scalar {
     definition: &'static Definition,
@@ -223,6 +231,7 @@ impl Scalar {
         Call { arguments: arguments.iter().map(Argument::from).collect(), zone: self.zone, parsed: RefCell::default() }
     }
 
+    /// Computes the function for one row, and charges the work budget for it.
     pub fn evaluate(&self, call: &Call) -> Result<Value> {
         let required = if self.definition.takes_nulls { 0 } else { *self.definition.count.start() };
         if call.arguments.iter().take(required).any(|it| matches!(it, Argument::Null)) {

@@ -1,4 +1,4 @@
-//! One worker process, as its broker sees it. Dropping it kills the process.
+//! One worker process, as its broker sees it. Dropping a [`Child`] kills the process.
 
 use super::{
     Config,
@@ -16,6 +16,7 @@ use tokio::{
 /// A larger frame is decoded away from the caller's thread.
 const INLINE_FRAME_BYTES: usize = 256 << 10;
 
+/// Why an exchange with a worker failed.
 pub enum Failure {
     /// The process has gone, or is about to.
     Pipe(io::Error),
@@ -88,7 +89,8 @@ fn process_cpu_time(_: u32) -> Option<Duration> {
 impl Child {
     pub fn start(config: &Config) -> io::Result<Self> {
         let mut command = Command::new(&config.program);
-        // It needs no secret of the broker's. Its own group keeps a terminal's Ctrl-C from it while the broker finishes.
+        // The environment is cleared, since the worker needs none of the broker's secrets. The worker gets a process
+        // group of its own, so that a terminal's Ctrl-C does not kill it while the broker finishes its queries.
         command.arg(config.argument).env_clear().process_group(0).kill_on_drop(true);
         let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let to = BufWriter::new(process.stdin.take().expect("it was piped"));
@@ -97,7 +99,7 @@ impl Child {
         Ok(Self { process, pipes: Pipes { to, from }, memory: MemoryGauge(statm) })
     }
 
-    /// For the caller's account, if it has one, from now on.
+    /// Starts charging the process's CPU time to the caller's account, if the caller has one.
     pub fn cpu_meter(&self) -> Option<CpuMeter> {
         let (account, pid) = (cpu_usage::current_account()?, self.process.id()?);
         Some(CpuMeter { account, pid, charged: process_cpu_time(pid)? })
@@ -107,7 +109,8 @@ impl Child {
         matches!(self.process.try_wait(), Ok(None))
     }
 
-    /// Returns once the process has gone, and its memory with it. Says whether it had ended for lack of memory.
+    /// Kills the process and waits until it has gone, and its memory with it. Returns whether it had already exited for
+    /// lack of memory.
     pub async fn kill(mut self) -> bool {
         _ = self.process.start_kill();
         self.process.wait().await.is_ok_and(|status| status.code() == Some(OUT_OF_MEMORY))

@@ -1,7 +1,9 @@
-//! Who gets a worker process next. Nobody knows beforehand how long a job takes, so those that have run least go first.
+//! Schedules jobs on worker processes, by least attained service: nobody knows beforehand how long a job takes, so the
+//! jobs that have run least go first.
 //!
-//! A lane has a fixed number of slots. A job that has run far longer than one that waits is *preempted*: its process is
-//! killed, and it starts again later. It is then sure of twice as long a run, and jobs of like length do not preempt each other.
+//! A lane has a fixed number of slots. A job that has run far longer than a waiting one is *preempted*: its process is
+//! killed, and the job starts again later. It is then guaranteed a run twice as long, up to the lane's maximum. Jobs of
+//! similar length do not preempt each other.
 
 use parking_lot::Mutex;
 use std::{
@@ -16,14 +18,14 @@ use tokio_util::sync::CancellationToken;
 
 /// A job is never preempted before it has run for this long.
 const MIN_RUN: Duration = Duration::from_millis(100);
-/// A job gives way only to one that has run this many times less.
+/// A running job is preempted only if it has run more than this many times as long as the waiting job has.
 const PREEMPTION_RATIO: u32 = 4;
 /// How often a waiting job looks whether a running one has become due for preemption.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Lane {
     slots: usize,
-    /// The longest run that a job can be sure of. It bounds how long a new job waits for a slot.
+    /// The longest run that a job can be guaranteed. It bounds how long a new job waits for a slot.
     max_guarantee: Duration,
     state: Mutex<State>,
     changed: Notify,
@@ -45,7 +47,7 @@ struct State {
 struct Running {
     since: Instant,
     ran_before: Duration,
-    /// It is not preempted before it has run for this long.
+    /// The job is not preempted before it has run for this long.
     guarantee: Duration,
     preempted: CancellationToken,
 }

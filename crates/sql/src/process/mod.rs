@@ -44,7 +44,8 @@ const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_LIGHT_SLOTS: usize = 4;
 /// The heavy lane's part of the workers' memory.
 const HEAVY_PERCENT: usize = 60;
-/// The longest run that a job can be sure of in each lane. A light job that is preempted after so long becomes heavy.
+/// The longest that a job is guaranteed to run without preemption, in the light and in the heavy lane. A light job that
+/// is preempted after running this long moves to the heavy lane.
 const LIGHT_RUN: Duration = Duration::from_millis(400);
 const HEAVY_RUN: Duration = Duration::from_secs(10);
 
@@ -52,9 +53,10 @@ const HEAVY_RUN: Duration = Duration::from_secs(10);
 /// and its rows on without looking at them.
 pub type Handler = fn(&[u8]) -> Result<(Vec<u8>, Option<Rows>), QueryError>;
 
+/// How worker processes are started, and how much memory they may use.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Started with `argument`, it must call [`serve`].
+    /// The executable of a worker. When it is started with `argument`, it must call [`serve`].
     pub program: PathBuf,
     pub argument: &'static str,
     /// Bytes for all worker processes together. There is always room for four light jobs and a heavy one.
@@ -64,11 +66,13 @@ pub struct Config {
 /// A scan that the broker has read before the worker asks for it.
 pub(crate) type Prefetched<'a> = (&'a TableScan, Result<RecordBatch, QueryError>);
 
+/// Light or heavy jobs: the lane in which they wait, and the bytes that each may allocate.
 struct JobClass {
     lane: Lane,
     memory_limit: usize,
 }
 
+/// The broker's worker processes. Each method runs one kind of job in a worker and waits for its result.
 pub(crate) struct Pool {
     config: Config,
     query_memory: usize,
@@ -130,7 +134,8 @@ impl Pool {
         }
     }
 
-    /// The worker plans the statement for itself. Should it ask for a scan that is not `prefetched`, that is read then.
+    /// Runs the statement in a worker, which plans it for itself. A scan that is not `prefetched` is read when the
+    /// worker asks for it.
     pub async fn run(
         &self,
         statement: &Statement<'_>,
@@ -143,7 +148,7 @@ impl Pool {
         }
     }
 
-    /// Also returns the CPU time that it took.
+    /// Finds the types of a query's result and parameters. Also returns the CPU time that the worker took.
     pub async fn describe(
         &self,
         sql: &str,
@@ -190,6 +195,7 @@ impl Pool {
         }
     }
 
+    /// Runs a task to its end. The task starts again if it is preempted, or if it runs out of memory in the light lane.
     /// Dropping the future kills the worker.
     async fn perform(
         &self,
@@ -219,6 +225,8 @@ impl Pool {
         }
     }
 
+    /// Runs the job once, in one worker. The worker is kept for the next job only if it finished and holds little
+    /// memory.
     async fn attempt(
         &self,
         job: &Job<'_>,
@@ -265,7 +273,8 @@ fn resident_limit(memory_limit: usize) -> usize {
     memory_limit + memory_limit / 8 + OVERHEAD_BYTES
 }
 
-/// Ends once the process holds more than `limit` bytes. Until then it charges the CPU time that the process uses.
+/// Returns once the process holds more than `limit` bytes. Meanwhile it charges the process's CPU time to the user's
+/// account.
 async fn watch_memory(memory: &MemoryGauge, limit: usize, cpu: &mut Option<CpuMeter>) {
     loop {
         sleep(MEMORY_CHECK_INTERVAL).await;
@@ -296,7 +305,8 @@ struct Shares {
 }
 
 impl Host<'_> {
-    /// The inner result is the job's. After an outer error the worker is in an unknown state.
+    /// Sends the job, and answers the worker's requests until it is done. The inner result is the job's own. After an
+    /// outer error the worker is in an unknown state, and must not be used again.
     async fn serve_job(
         mut self,
         pipes: &mut Pipes,
@@ -347,7 +357,7 @@ impl Host<'_> {
         self.snapshot.ok_or_else(unexpected)
     }
 
-    /// `None` comes only once the scan has succeeded.
+    /// The next share of the scan that is under way. `None` is returned only once the scan has succeeded.
     async fn next_share(&mut self) -> Result<Option<RecordBatch>, QueryError> {
         let mut shares = self.shares.take().ok_or_else(unexpected)?;
         let Some(share) = shares.arriving.recv().await else {

@@ -22,12 +22,14 @@ use std::{borrow::Cow, sync::Arc, time::Duration};
 
 /// The exit status of a worker process that has reached the memory limit of its job.
 pub const OUT_OF_MEMORY: i32 = 77;
+/// A frame starts with two little-endian 64-bit lengths: that of its message and that of its rows.
 pub const HEADER_BYTES: usize = 16;
-/// The most for a worker's message. The largest are scans with long lists of values.
+/// The size limit of a worker's message. The largest messages are scans with long lists of values.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// How many times larger a scan can be in memory than in a message.
 pub const SCAN_EXPANSION: usize = 16;
 
+/// A task, with the query's time and the memory limits to run it under.
 #[derive(Serialize, Deserialize)]
 pub struct Job<'a> {
     pub task: Task<'a>,
@@ -38,9 +40,10 @@ pub struct Job<'a> {
     pub query_memory: usize,
 }
 
+/// What a worker is asked to do.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task<'a> {
-    /// Plans without the help of a cache.
+    /// Plans the statement as if the plan cache were empty, to measure the cost of that. See [`crate::rehearsed`].
     Rehearse(Statement<'a>),
     Run(Statement<'a>),
     FindRowWiseScan(Statement<'a>),
@@ -52,11 +55,11 @@ pub enum Task<'a> {
     Handle(Cow<'a, [u8]>),
 }
 
-/// How a task of the same name ended. The durations are the CPU time that it took.
+/// The result of a [`Task`], with one variant for each of its variants. A duration is the CPU time that the task took.
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
     Rehearsed(Vec<TableScan>, Duration),
-    /// The frame has the result, with the ends of its bounds as further columns.
+    /// The frame has the result. The ends of an estimate's confidence intervals follow as further columns.
     Ran(Accuracy),
     FoundRowWiseScan(Option<TableScan>),
     /// The frame has the result's schema, and these are the types of the parameters.
@@ -69,7 +72,8 @@ pub enum Outcome {
     Handled(Vec<u8>),
 }
 
-/// Most stand for the method of [`baton_types::Snapshot`] with the same name. Each says what the answer's message is.
+/// A message from the worker. Most variants stand for the method of [`baton_types::Snapshot`] with the same name. The
+/// comment on each variant gives the type of the broker's answer.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// `Vec<Arc<TableSpec>>`
@@ -140,7 +144,7 @@ pub fn decode_rows(bytes: Vec<u8>) -> Result<Option<Rows>, QueryError> {
     Ok(decoder.schema().map(|schema| Rows::exact(schema, batches)))
 }
 
-/// A result as [`Outcome::Ran`] has it.
+/// Prepares a result for sending as [`Outcome::Ran`], by appending an estimate's confidence intervals as columns.
 pub fn pack(mut rows: Rows) -> Result<(Outcome, Option<Rows>), QueryError> {
     let accuracy = std::mem::take(&mut rows.accuracy);
     if let (Some(estimate), [batch]) = (accuracy.estimate(), &rows.batches[..]) {
@@ -164,6 +168,7 @@ pub fn unpack(mut accuracy: Accuracy, mut rows: Rows) -> Result<Rows, QueryError
     Ok(Rows { accuracy, ..rows })
 }
 
+/// The error for a failure of the pipe or of the protocol.
 pub fn broken(cause: impl std::fmt::Display) -> QueryError {
     QueryError::Internal(format!("the talk with a SQL worker process broke off: {cause}"))
 }

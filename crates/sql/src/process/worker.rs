@@ -24,13 +24,13 @@ use std::{
 };
 use tokio::sync::mpsc::Sender;
 
-/// Small, since it counts against the memory of every job.
+/// A worker's plan cache is small, since it counts against the memory of every job.
 const PLAN_CACHE_BYTES: usize = 2 << 20;
 
 /// Runs jobs until the broker goes. `limit_memory` must make the process exit with [`protocol::OUT_OF_MEMORY`] rather
 /// than hold more than so many bytes.
 pub fn serve(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
-    // That one panic is a refusal of the query, and not a bug to be reported.
+    // Arrow's panic over a column that is too large only refuses the query. It is not a bug, so it is not printed.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         if !error::is_column_too_large(panic.payload_as_str()) {
@@ -104,6 +104,7 @@ async fn perform(
     })
 }
 
+/// The worker's end of its pipes to the broker.
 struct Link {
     from: BufReader<File>,
     to: BufWriter<File>,
@@ -137,14 +138,16 @@ impl Link {
     }
 }
 
-/// Each call blocks until the broker has answered. The process has nothing else to do meanwhile.
+/// A snapshot that forwards its calls to the broker. Each call blocks until the broker has answered, since the process
+/// has nothing else to do meanwhile.
 struct BrokerSnapshot {
     link: Arc<Mutex<Link>>,
     now: Millis,
 }
 
 impl BrokerSnapshot {
-    /// Exits if there is no answer: any guess at one could make the query's result wrong.
+    /// Sends a request and waits for the answer. The process exits if none comes, since a guess could make the query's
+    /// result wrong.
     fn ask<T: DeserializeOwned>(&self, request: Request) -> (T, Option<Rows>) {
         let mut link = self.link.lock();
         link.send(&request, None).and_then(|()| link.receive()).unwrap_or_else(|_| std::process::exit(1))
