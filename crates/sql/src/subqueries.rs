@@ -58,7 +58,7 @@ pub fn move_below_aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
             _ => rewrite(expr),
         })?;
         node.data.map_children(|input| {
-            let tests = tests.drain(..).enumerate().map(|(place, test)| test.alias(test_name(place)));
+            let tests = tests.drain(..).enumerate().map(|(place, predicate)| predicate.alias(test_name(place)));
             let columns = input.schema().columns().into_iter().map(Expr::Column).chain(tests).collect();
             Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(input))?)))
         })
@@ -68,8 +68,9 @@ pub fn move_below_aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Renames the column of a correlated subquery, if DataFusion has cast it to compare it. The cast would go by the name of
 /// its input, so that a correlation on that input could not be planned.
-pub fn rename_cast_column(test: &mut Expr) -> Result<()> {
-    let (Expr::InSubquery(InSubquery { subquery, .. }) | Expr::SetComparison(SetComparison { subquery, .. })) = test
+pub fn rename_cast_column(predicate: &mut Expr) -> Result<()> {
+    let (Expr::InSubquery(InSubquery { subquery, .. }) | Expr::SetComparison(SetComparison { subquery, .. })) =
+        predicate
     else {
         return Ok(());
     };
@@ -105,7 +106,7 @@ fn group_subquery(mut join: Join) -> Result<Join> {
     let (mut conditions, mut across) = (Vec::new(), Vec::new());
     for condition in join.filter.take().map(split_conjunction_owned).unwrap_or_default() {
         match Comparison::of(&condition, &subquery) {
-            Some(Comparison { outer, test: Test::Holds(Operator::Eq), inner })
+            Some(Comparison { outer, predicate: Predicate::Holds(Operator::Eq), inner })
                 if join.null_equality == NullEquality::NullEqualsNothing =>
             {
                 join.on.push((outer, inner));
@@ -142,11 +143,11 @@ fn reads(expr: &Expr, schema: &DFSchema) -> bool {
 /// A test of `outer OPERATOR inner`, where only `inner` reads the subquery, and reads nothing else.
 struct Comparison {
     outer: Expr,
-    test: Test,
+    predicate: Predicate,
     inner: Expr,
 }
 
-enum Test {
+enum Predicate {
     Holds(Operator),
     /// The comparison is null. `ANY` and `ALL` ask this, to tell false from unknown.
     IsUnknown,
@@ -168,26 +169,30 @@ impl Comparison {
         let (outer, op, inner) = if reads(left, subquery) { (right, op.swap()?, left) } else { (left, *op, right) };
         let is_outer = outer.any_column_refs() && !reads(outer, subquery);
         let is_inner = inner.any_column_refs() && inner.column_refs().into_iter().all(|it| subquery.has_column(it));
-        let test = match wanted {
-            Some(true) => Test::Holds(op),
-            Some(false) => Test::Holds(op.negate()?),
-            None => Test::IsUnknown,
+        let predicate = match wanted {
+            Some(true) => Predicate::Holds(op),
+            Some(false) => Predicate::Holds(op.negate()?),
+            None => Predicate::IsUnknown,
         };
-        (is_outer && is_inner).then(|| Self { outer: (**outer).clone(), test, inner: (**inner).clone() })
+        (is_outer && is_inner).then(|| Self { outer: (**outer).clone(), predicate, inner: (**inner).clone() })
     }
 
     /// A condition on a group that is true if the test passes for some row of it.
     fn for_some_row(self, groups: &mut Groups) -> Option<Expr> {
-        let Self { outer, test, inner } = self;
-        Some(match test {
-            Test::Holds(op @ (Operator::Lt | Operator::LtEq)) => binary_expr(outer, op, groups.aggregate(max(inner))),
-            Test::Holds(op @ (Operator::Gt | Operator::GtEq)) => binary_expr(outer, op, groups.aggregate(min(inner))),
-            Test::Holds(Operator::NotEq) => {
+        let Self { outer, predicate, inner } = self;
+        Some(match predicate {
+            Predicate::Holds(op @ (Operator::Lt | Operator::LtEq)) => {
+                binary_expr(outer, op, groups.aggregate(max(inner)))
+            }
+            Predicate::Holds(op @ (Operator::Gt | Operator::GtEq)) => {
+                binary_expr(outer, op, groups.aggregate(min(inner)))
+            }
+            Predicate::Holds(Operator::NotEq) => {
                 let (least, greatest) = (groups.aggregate(min(inner.clone())), groups.aggregate(max(inner)));
                 outer.clone().not_eq(least).or(outer.not_eq(greatest))
             }
-            Test::Holds(_) => return None,
-            Test::IsUnknown => {
+            Predicate::Holds(_) => return None,
+            Predicate::IsUnknown => {
                 // Without keys there is a group even of no rows. Its aggregate is null.
                 let has_null = groups.aggregate(max(inner.is_null()));
                 has_null.clone().or(outer.is_null().and(has_null.is_not_null()))

@@ -14,18 +14,18 @@ use std::{fmt, sync::Arc};
 
 type Node = Arc<dyn ExecutionPlan>;
 
-/// If `node` is a window, makes it fail once it has been given more than `most_bytes`.
-pub fn bound(node: Node, most_bytes: usize) -> Result<Transformed<Node>> {
+/// If `node` is a window, makes it fail once it has been given more than `max_bytes`.
+pub fn bound(node: Node, max_bytes: usize) -> Result<Transformed<Node>> {
     if !node.name().contains("WindowAgg") {
         return Ok(Transformed::no(node));
     }
-    node.map_children(|input| Ok(Transformed::yes(Arc::new(Counted { input, most_bytes }) as Node)))
+    node.map_children(|input| Ok(Transformed::yes(Arc::new(Counted { input, max_bytes }) as Node)))
 }
 
 #[derive(Debug)]
 struct Counted {
     input: Node,
-    most_bytes: usize,
+    max_bytes: usize,
 }
 
 impl DisplayAs for Counted {
@@ -55,11 +55,11 @@ impl ExecutionPlan for Counted {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Node>) -> Result<Node> {
-        Ok(Arc::new(Self { input: children.remove(0), most_bytes: self.most_bytes }))
+        Ok(Arc::new(Self { input: children.remove(0), max_bytes: self.max_bytes }))
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let mut room = self.most_bytes;
+        let mut room = self.max_bytes;
         let counted = self.input.execute(partition, context)?.map(move |rows| {
             let rows = rows?;
             room = room.checked_sub(execute::bytes(&rows)).ok_or_else(|| error::carry(error::out_of_memory()))?;

@@ -57,14 +57,14 @@ pub async fn decide(
             return Ok(Decision::NotEstimated(Obstacle::RowFilter));
         };
         let row_budget = row_limit.unwrap_or(basis.default_rows);
-        let parts = query.as_ref().map(|query| Part::all_of(query)).unwrap_or_default();
-        let need = if let [only] = &parts[..] { only.need_or_rows() } else { &Need::Rows };
+        let sets = query.as_ref().map(|query| AggregateSet::all_of(query)).unwrap_or_default();
+        let need = if let [only] = &sets[..] { only.need_or_rows() } else { &Need::Rows };
         let Some(sampling) = snapshot.sampling(scan, need, row_budget).await? else { continue };
         let mut reads_draws = false;
         scan.scan.for_each_input(&mut |input| reads_draws |= input.as_column().is_some_and(|it| it.name == DRAW));
         let reading = match query {
             Ok(_) if reads_draws => Err(Obstacle::Draws),
-            Ok(query) => Chooser { query, exact: scan, basis, row_budget, snapshot }.reading(&parts, sampling).await?,
+            Ok(query) => Chooser { query, exact: scan, basis, row_budget, snapshot }.reading(&sets, sampling).await?,
             Err(obstacle) => Err(*obstacle),
         };
         return match (reading, row_limit) {
@@ -79,25 +79,25 @@ pub async fn decide(
 }
 
 /// Those of a query's aggregates that need the same kind of sample, or that can have none.
-struct Part<'a> {
+struct AggregateSet<'a> {
     need: Result<&'a Need, Obstacle>,
     /// Each with its place among all.
     aggregates: Vec<(usize, &'a Aggregate)>,
 }
 
-impl<'a> Part<'a> {
+impl<'a> AggregateSet<'a> {
     /// The one that must be exact comes first, since it may rule an estimate out.
     fn all_of(query: &'a Estimable) -> Vec<Self> {
-        let mut parts = Vec::<Self>::new();
+        let mut sets = Vec::<Self>::new();
         for (place, (aggregate, need)) in query.aggregates.iter().enumerate() {
             let need = need.as_ref().map_err(|obstacle| *obstacle);
-            match parts.iter_mut().find(|part| part.need.ok() == need.ok()) {
-                Some(part) => part.aggregates.push((place, aggregate)),
-                None => parts.push(Self { need, aggregates: vec![(place, aggregate)] }),
+            match sets.iter_mut().find(|set| set.need.ok() == need.ok()) {
+                Some(set) => set.aggregates.push((place, aggregate)),
+                None => sets.push(Self { need, aggregates: vec![(place, aggregate)] }),
             }
         }
-        parts.sort_by_key(|part| part.need.is_ok());
-        parts
+        sets.sort_by_key(|set| set.need.is_ok());
+        sets
     }
 
     fn need_or_rows(&self) -> &'a Need {
@@ -114,7 +114,7 @@ struct Chooser<'a> {
     snapshot: &'a dyn Snapshot,
 }
 
-/// How the rows of a part are read.
+/// How the rows of a set are read.
 enum Access {
     All,
     /// Summaries give the totals of the time that the sample does not stand for, if there is such time.
@@ -134,30 +134,34 @@ impl Chooser<'_> {
         }
     }
 
-    /// `of_whole` is the sample for the exact scan, and so for a part that is the only one.
-    async fn reading(&self, parts: &[Part<'_>], of_whole: Sampling) -> Result<Result<Reading, Obstacle>, QueryError> {
+    /// `of_whole` is the sample for the exact scan, and so for a set that is the only one.
+    async fn reading(
+        &self,
+        sets: &[AggregateSet<'_>],
+        of_whole: Sampling,
+    ) -> Result<Result<Reading, Obstacle>, QueryError> {
         let (query, row_budget, estimators) = (self.query.clone(), self.row_budget, Estimators::default());
         let mut reading = Reading { query, row_budget, scans: Vec::new(), estimators, sees_all_groups: false };
-        for part in parts {
-            let exact = self.scan(part.aggregates.iter().map(|(_, it)| Aggregate::clone(it)).collect(), None);
-            let sampling = match parts {
+        for set in sets {
+            let exact = self.scan(set.aggregates.iter().map(|(_, it)| Aggregate::clone(it)).collect(), None);
+            let sampling = match sets {
                 [_] => Some(of_whole.clone()),
-                _ => self.snapshot.sampling(&exact, part.need_or_rows(), row_budget).await?,
+                _ => self.snapshot.sampling(&exact, set.need_or_rows(), row_budget).await?,
             };
-            let access = match (sampling, part.need) {
+            let access = match (sampling, set.need) {
                 (None, _) => Access::All,
                 (Some(_), Err(obstacle)) => return Ok(Err(obstacle)),
                 (Some(sampling), Ok(_)) => {
-                    self.mix(part).await?.unwrap_or(Access::Sample(SampleRead { sampling, intervals: None }, None))
+                    self.mix(set).await?.unwrap_or(Access::Sample(SampleRead { sampling, intervals: None }, None))
                 }
             };
             if let Access::Sample(sample, summarised) = access {
-                if let Err(obstacle) = self.add_sample(part, sample, summarised, &mut reading) {
+                if let Err(obstacle) = self.add_sample(set, sample, summarised, &mut reading) {
                     return Ok(Err(obstacle));
                 }
             } else {
                 let columns = (reading.next_column()..).map(Estimator::Exact);
-                reading.estimators.each.extend(part.aggregates.iter().map(|(place, _)| *place).zip(columns));
+                reading.estimators.each.extend(set.aggregates.iter().map(|(place, _)| *place).zip(columns));
                 reading.scans.push((exact, None));
                 reading.sees_all_groups = true;
             }
@@ -171,8 +175,8 @@ impl Chooser<'_> {
     }
 
     /// Often only a window's ragged start and its newest rows make the exact answer dear. Then only they need have an error.
-    async fn mix(&self, part: &Part<'_>) -> Result<Option<Access>, QueryError> {
-        let totals = part.aggregates.iter().map(|(_, aggregate)| totals_of(aggregate)).collect::<Option<Vec<_>>>();
+    async fn mix(&self, set: &AggregateSet<'_>) -> Result<Option<Access>, QueryError> {
+        let totals = set.aggregates.iter().map(|(_, aggregate)| totals_of(aggregate)).collect::<Option<Vec<_>>>();
         // Two scans cannot leave a top-N to the data nodes, and bringing all groups here can cost more than reading them.
         let is_top = self.query.limit.is_some() && !self.query.keys.is_empty();
         let Some(totals) = totals.filter(|_| !is_top).map(|each| each.concat()) else { return Ok(None) };
@@ -191,7 +195,7 @@ impl Chooser<'_> {
 
     fn add_sample(
         &self,
-        part: &Part,
+        set: &AggregateSet,
         sample: SampleRead,
         summarised: Option<(TableScan, Vec<Aggregate>)>,
         to: &mut Reading,
@@ -202,11 +206,11 @@ impl Chooser<'_> {
         let (sampling, ranges, first_column) = (&sample.sampling, &self.basis.ranges, to.next_column());
         let mut scan = SampleScan { sampling, ranges, summarised, first_column, aggregates: Vec::new() };
         let Estimators { each, ratios } = &mut to.estimators;
-        for (place, aggregate) in &part.aggregates {
+        for (place, aggregate) in &set.aggregates {
             each.insert(*place, scan.estimator(aggregate)?);
         }
         let total =
-            |wanted: usize| match part.aggregates.iter().any(|(place, _)| *place == wanted).then(|| &each[&wanted])? {
+            |wanted: usize| match set.aggregates.iter().any(|(place, _)| *place == wanted).then(|| &each[&wanted])? {
                 Estimator::Total(total) => Some(total),
                 _ => None,
             };
