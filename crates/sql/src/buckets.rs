@@ -11,7 +11,7 @@ use baton_types::{
     time::{HOUR, MINUTE, Period, SECOND},
 };
 
-/// The same scan for rows from 1970 on, if that needs less of their times.
+/// A scan that gives the same result for rows from 1970 on but reads their times at a coarser grain, if there is one.
 pub fn coarser_since_1970(scan: &Scan) -> Option<Scan> {
     let Output::Groups { keys, aggregates } = &scan.output else { return None };
     let mut coarser = keys.clone();

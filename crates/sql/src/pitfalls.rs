@@ -1,4 +1,5 @@
-//! Queries to which DataFusion would give a wrong answer without a word. We refuse them, or keep it from going wrong.
+//! Queries that DataFusion would silently answer wrongly. This module refuses them, or keeps DataFusion from going
+//! wrong.
 
 use crate::{
     error::{flow, unsupported},
@@ -24,7 +25,7 @@ use datafusion::{
 };
 use std::ops::ControlFlow;
 
-/// Refuses the syntax that it would take for something else, or pass over.
+/// Refuses syntax that DataFusion would misread or ignore.
 pub fn refuse(tree: &impl Visit) -> Result<()> {
     tree.visit(&mut Refuser).break_value().map_or(Ok(()), Err)
 }
@@ -38,7 +39,8 @@ fn refuse_if(found: bool, message: &str) -> ControlFlow<DataFusionError> {
 impl Visitor for Refuser {
     type Break = DataFusionError;
 
-    /// It would keep or drop all copies of a row, where SQL counts them.
+    /// Refuses `EXCEPT ALL` and `INTERSECT ALL`. DataFusion would keep or drop all copies of a row, where SQL counts
+    /// them.
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
         let mut open = vec![&*query.body];
         while let Some(body) = open.pop() {
@@ -73,7 +75,8 @@ impl Visitor for Refuser {
     }
 }
 
-/// A merged column would be the left side's when it is named, and either side's in a `*`, though that side may be null.
+/// Whether an outer join with `USING` or `NATURAL` could give a wrong value. DataFusion takes a merged column from the
+/// left side when it is named, and from either side in a `*`, although that side may be null.
 fn merges_columns_wrongly(from: &TableWithJoins, star: bool) -> bool {
     use JoinOperator::*;
     let merges = |constraint| matches!(constraint, &JoinConstraint::Using(_) | JoinConstraint::Natural);
@@ -90,7 +93,7 @@ fn merges_columns_wrongly(from: &TableWithJoins, star: bool) -> bool {
         })
 }
 
-/// Refuses the offsets in a window function to which it would give a meaning of its own.
+/// Refuses the offsets of `LAG`, `LEAD` and `NTH_VALUE` to which DataFusion would give a meaning of its own.
 pub fn refuse_offset(window: &WindowFunction) -> Result<()> {
     let Some(Expr::Literal(offset, _)) = window.params.args.get(1) else { return Ok(()) };
     let skips_nulls = window.params.null_treatment == Some(NullTreatment::IgnoreNulls);
@@ -106,8 +109,8 @@ pub fn refuse_offset(window: &WindowFunction) -> Result<()> {
     }
 }
 
-/// Refuses a frame that measures time in a bare number, for which it would pick a unit, and one that reaches a negative
-/// distance, on which it panics. Types must not be resolved yet.
+/// Refuses a window frame that measures time in a bare number, for which DataFusion would pick a unit, and a frame with
+/// a negative offset, on which DataFusion panics. The plan's types must not be resolved yet.
 pub fn refuse_ranges(plan: &LogicalPlan) -> Result<()> {
     let is_bare = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim().parse::<f64>().is_ok());
     let is_negative = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim_start().starts_with('-'));
@@ -136,8 +139,9 @@ pub fn refuse_ranges(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(check).map(drop)
 }
 
-/// DataFusion's rule, kept from moving a condition below a total. A total has its row even over no rows, so a condition
-/// that names no column, such as one on a constant label, would empty it where it should remove it.
+/// DataFusion's filter pushdown, except that a condition is never moved below a grand total or grouping sets. A total
+/// has its row even over no input, so a condition that names no column, such as one on a constant label, would make it
+/// a total of nothing where it should remove the row.
 #[derive(Debug)]
 pub struct PushDownFilterToTotals;
 

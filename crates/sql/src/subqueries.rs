@@ -22,7 +22,8 @@ use datafusion::{
 };
 use std::{mem, sync::Arc};
 
-/// Takes an optimised plan, whose subqueries have become joins.
+/// Groups the subquery of each semi, anti and mark join by the join's keys. The plan must be optimized already, so that
+/// its subqueries have become joins.
 pub fn group(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |node| match node {
         LogicalPlan::Join(join) if tests_existence(&join) && !has_unique_keys(&join) => {
@@ -84,7 +85,8 @@ pub fn rename_cast_column(predicate: &mut Expr) -> Result<()> {
     Ok(())
 }
 
-/// Whether it gives no column of its right input, and does not count that input's rows.
+/// Whether the join only asks if a matching row exists. It then neither returns its right input's columns nor counts
+/// that input's rows.
 fn tests_existence(join: &Join) -> bool {
     matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark)
 }
@@ -140,7 +142,7 @@ fn reads(expr: &Expr, schema: &DFSchema) -> bool {
     expr.column_refs().into_iter().any(|column| schema.has_column(column))
 }
 
-/// A test of `outer OPERATOR inner`, where only `inner` reads the subquery, and reads nothing else.
+/// A predicate on `outer OPERATOR inner`, where `inner` reads only the subquery and `outer` does not read it.
 struct Comparison {
     outer: Expr,
     predicate: Predicate,
@@ -177,7 +179,7 @@ impl Comparison {
         (is_outer && is_inner).then(|| Self { outer: (**outer).clone(), predicate, inner: (**inner).clone() })
     }
 
-    /// A condition on a group that is true if the test passes for some row of it.
+    /// A condition on a group that is true if the predicate holds for some row of the group.
     fn for_some_row(self, groups: &mut Groups) -> Option<Expr> {
         let Self { outer, predicate, inner } = self;
         Some(match predicate {

@@ -1,5 +1,6 @@
-//! DataFusion's window operators may keep all of their input, and count none of it. From a join, or from a scan in
-//! shares, that can be far more than a query may hold. So what each is given is counted here.
+//! Limits the memory of window operators. DataFusion's may keep all of their input without counting it against the
+//! memory pool. If the input comes from a join or from a scan in shares, it can be far more than a query may hold, so
+//! this module counts it.
 
 use crate::{error, execute};
 use datafusion::{
@@ -22,6 +23,7 @@ pub fn bound(node: Node, max_bytes: usize) -> Result<Transformed<Node>> {
     node.map_children(|input| Ok(Transformed::yes(Arc::new(Counted { input, max_bytes }) as Node)))
 }
 
+/// An operator that passes its input on, and fails once more than `max_bytes` have passed.
 #[derive(Debug)]
 struct Counted {
     input: Node,

@@ -23,13 +23,14 @@ pub fn of(expr: &Expr) -> Option<(Mark, &Expr)> {
     Some((MARKS.iter().find(|(name, _)| *name == call.name())?.1, call.args.first()?))
 }
 
+/// Whether the plan has a mark anywhere.
 pub fn are_in(plan: &LogicalPlan) -> Result<bool> {
     let mut found = false;
     bounds::for_each_term(plan, |term| found |= of(term).is_some())?;
     Ok(found)
 }
 
-/// The plan of the exact answer.
+/// Replaces each mark with its argument, which gives the plan of the exact answer.
 pub fn remove(plan: LogicalPlan) -> Result<LogicalPlan> {
     let unmark = |term: Expr| Ok(of(&term).map(|(_, it)| it.clone()).map_or(Transformed::no(term), Transformed::yes));
     let node = |node: LogicalPlan| {

@@ -43,24 +43,26 @@ use std::sync::Arc;
 pub enum Accuracy {
     #[default]
     Exact,
-    /// It is exact although an estimate was allowed and the exact answer may not have been cheap, for this reason.
+    /// The result is exact, although an estimate was allowed and the exact answer may have been costly. The string says
+    /// why.
     NotEstimated(String),
     Estimated(Box<Estimate>),
 }
 
-/// What is known about the errors of a result. Such a result is a single batch.
+/// What is known about the errors of an estimated result. Such a result is a single batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Estimate {
     pub row_budget: u64,
     pub samples: Vec<SampleRead>,
-    /// The places of the columns that have bounds.
+    /// The indexes of the columns that have bounds.
     pub estimated_columns: Vec<usize>,
-    /// For each of those, a column of low ends and one of high ends. Between processes they travel with the rows.
+    /// For each estimated column, a column of its bounds' low ends and one of their high ends. Between processes these
+    /// columns travel with the rows.
     #[serde(skip)]
     pub ends: Vec<ArrayRef>,
     /// For each column, the bounds for any group that the samples have no row of. `None` if there can be no such group.
     pub unseen: Option<Vec<Option<[Value; 2]>>>,
-    /// For a top-N by an estimate: so many of its first rows are among the true top N.
+    /// For a top-N that is ordered by an estimate, how many of its first rows are among the true top N.
     pub certain_rows: Option<usize>,
 }
 
@@ -68,7 +70,7 @@ pub struct Estimate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SampleRead {
     pub sampling: Sampling,
-    /// Set if it stands for only this part of the query's time. The rest is counted exactly.
+    /// Set if the sample stands for only this part of the query's time. The rest is counted exactly.
     pub intervals: Option<Intervals>,
 }
 

@@ -1,6 +1,8 @@
-//! Finds out whether a query can be estimated, and keeps what that takes with its plan.
+//! Finds out whether a query can be estimated. If so, an [`Estimable`] with all that the estimate needs is kept with
+//! its plan.
 //!
-//! It can if it is one group-by that a scan can compute, with nothing above it but arithmetic, `ORDER BY` and `LIMIT`.
+//! A query can be estimated if it is one group-by that a scan can compute, with nothing above it but arithmetic, `ORDER
+//! BY` and `LIMIT`.
 
 use super::{
     compile,
@@ -83,7 +85,7 @@ pub struct Estimable {
     pub skip: usize,
     pub limit: Option<usize>,
     pub outputs: Vec<Computed>,
-    /// Of all that is computed from the groups.
+    /// The cost of everything that is computed from the groups.
     pub cost: Cost,
 }
 
@@ -159,6 +161,7 @@ impl Chain {
     }
 }
 
+/// The kind of sample from which an aggregate can be estimated.
 fn need(function: &Function) -> Result<Need, Obstacle> {
     match function {
         Function::Min(_) | Function::Max(_) | Function::ApproxQuantile(_, 0 | 1_000_000) => Err(Obstacle::Extreme),
@@ -196,7 +199,8 @@ fn without_marks(expr: Expr, first_end: usize, ends: &mut Vec<(Mark, Expr)>) -> 
 }
 
 impl Estimable {
-    /// Unless the request `allows_all`, only what is marked may be estimated, since its client may show no other mark.
+    /// Analyzes an optimized plan that still has its marks. Unless the request `allows_all`, only marked aggregates may
+    /// be estimated, since the client may have no other way to show that a value is an estimate.
     pub fn of(plan: &LogicalPlan, allows_all: bool) -> Result<Self, Obstacle> {
         let chain = Chain::of(plan)?;
         let unmarked = if allows_all { BTreeSet::new() } else { chain.unmarked_columns()? };

@@ -18,7 +18,7 @@ use std::sync::Arc;
 pub enum Decision {
     /// The exact answer is within the budget.
     Exact,
-    /// It is not, but there can be no estimate.
+    /// The exact answer is computed whatever it costs, because an obstacle rules out an estimate.
     NotEstimated(Obstacle),
     Estimated(Arc<Reading>),
 }
@@ -27,7 +27,8 @@ pub enum Decision {
 pub struct Reading {
     pub query: Arc<Estimable>,
     pub row_budget: u64,
-    /// All have the same keys. Their results are joined on those, with the aggregates in this order.
+    /// The scans, each with its sample if it reads one. All have the same keys. Their results are joined on those keys,
+    /// with the aggregates in this order.
     pub scans: Vec<(TableScan, Option<SampleRead>)>,
     pub estimators: Estimators,
     /// Whether every group is known, because one of the scans reads all rows.
@@ -42,7 +43,8 @@ impl Reading {
     }
 }
 
-/// `row_limit` is the budget if the request set one.
+/// Decides between the exact answer and an estimate. `row_limit` is the row budget, if the request set one. A query
+/// that is over that budget and cannot be estimated is then an error.
 pub async fn decide(
     exact: &BoundPlan,
     row_limit: Option<u64>,
@@ -78,15 +80,16 @@ pub async fn decide(
     Ok(Decision::Exact)
 }
 
-/// Those of a query's aggregates that need the same kind of sample, or that can have none.
+/// Those of a query's aggregates that need the same kind of sample, or that cannot be estimated from any.
 struct AggregateSet<'a> {
     need: Result<&'a Need, Obstacle>,
-    /// Each with its place among all.
+    /// The aggregates, each with its index among all of the query's.
     aggregates: Vec<(usize, &'a Aggregate)>,
 }
 
 impl<'a> AggregateSet<'a> {
-    /// The one that must be exact comes first, since it may rule an estimate out.
+    /// Divides the query's aggregates into sets. The set that must be exact comes first, since it may rule an estimate
+    /// out.
     fn all_of(query: &'a Estimable) -> Vec<Self> {
         let mut sets = Vec::<Self>::new();
         for (place, (aggregate, need)) in query.aggregates.iter().enumerate() {
@@ -105,16 +108,17 @@ impl<'a> AggregateSet<'a> {
     }
 }
 
+/// Chooses the scans of one estimate.
 struct Chooser<'a> {
     query: &'a Arc<Estimable>,
-    /// Every scan has its filter, and its intervals or some of them.
+    /// The scan of the exact answer. Every scan of the estimate has its filter, and all or some of its intervals.
     exact: &'a TableScan,
     basis: EstimateBasis,
     row_budget: u64,
     snapshot: &'a dyn Snapshot,
 }
 
-/// How the rows of a set are read.
+/// How the rows for one [`AggregateSet`] are read.
 enum Access {
     All,
     /// Summaries give the totals of the time that the sample does not stand for, if there is such time.
@@ -134,7 +138,8 @@ impl Chooser<'_> {
         }
     }
 
-    /// `of_whole` is the sample for the exact scan, and so for a set that is the only one.
+    /// Chooses how to read each set of aggregates. `of_whole` is the sample for the exact scan, which is reused if
+    /// there is only one set.
     async fn reading(
         &self,
         sets: &[AggregateSet<'_>],
@@ -174,7 +179,8 @@ impl Chooser<'_> {
         Ok(Ok(reading))
     }
 
-    /// Often only a window's ragged start and its newest rows make the exact answer dear. Then only they need have an error.
+    /// Tries to read most of the time exactly from summaries, and to sample only the rest. Often the exact answer is
+    /// costly only because of a window's unaligned start and its newest rows, and then only those need have an error.
     async fn mix(&self, set: &AggregateSet<'_>) -> Result<Option<Access>, QueryError> {
         let totals = set.aggregates.iter().map(|(_, aggregate)| totals_of(aggregate)).collect::<Option<Vec<_>>>();
         // Two scans cannot leave a top-N to the data nodes, and bringing all groups here can cost more than reading them.
@@ -223,7 +229,8 @@ impl Chooser<'_> {
         Ok(())
     }
 
-    /// The query's `ORDER BY` and `LIMIT` for its only scan, with one row more: bounds depend on how close the first loser is.
+    /// The query's `ORDER BY` and `LIMIT`, for its only scan. The limit is one row higher, because the bounds depend on
+    /// how close the first row beyond the limit is.
     fn top(&self, estimators: &Estimators) -> Option<Top> {
         let keys = self.query.keys.len();
         let order = self.query.order.iter().map(|key| {

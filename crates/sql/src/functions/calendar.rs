@@ -14,7 +14,7 @@ use datafusion::{
     error::{DataFusionError, Result},
 };
 
-/// 5 January 1970.
+/// Monday, 5 January 1970, from which weeks are counted.
 const FIRST_MONDAY: Millis = 4 * DAY;
 
 pub fn out_of_range() -> DataFusionError {
@@ -24,7 +24,7 @@ pub fn out_of_range() -> DataFusionError {
 /// Takes a name like `Asia/Kolkata`, or an offset in whole hours like `-08:00`. UTC is `None`.
 pub fn parse_zone(name: &str) -> Result<Option<Tz>, QueryError> {
     let by_offset = || match read_offset(name)? {
-        // These names count westwards.
+        // The `Etc/GMT` zones have the opposite sign: `Etc/GMT+8` is `-08:00`.
         offset if offset % HOUR == 0 => format!("Etc/GMT{:+}", -offset / HOUR).parse().ok(),
         _ => None,
     };
@@ -35,7 +35,7 @@ pub fn parse_zone(name: &str) -> Result<Option<Tz>, QueryError> {
     }
 }
 
-/// `round` is applied if a fraction of a millisecond was dropped.
+/// Parses a time, and applies `round` to it if a fraction of a millisecond was dropped.
 pub fn round_time(text: &str, zone: Option<Tz>, round: fn(Millis) -> Millis) -> Result<Millis> {
     match read_time(text, zone) {
         Some((time, inexact)) => Ok(if inexact { round(time) } else { time }),
@@ -192,11 +192,12 @@ impl Length {
         Ok(Self { months, days, millis, weeks: days / 7 })
     }
 
-    /// Unless it has months: its length where every day has 24 hours.
+    /// The length in milliseconds if every day has 24 hours, or `None` if the length includes months.
     pub fn fixed(self) -> Option<Millis> {
         self.days.checked_mul(DAY)?.checked_add(self.millis).filter(|_| self.months == 0)
     }
 
+    /// Adds this length to `time`, `times` times over, on the calendar of `zone`.
     pub fn add_to(self, time: Millis, times: i64, zone: Option<Tz>) -> Result<Millis> {
         let mut wall = local(time, zone)?.naive_local();
         let mut add = || {

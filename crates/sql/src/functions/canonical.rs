@@ -1,5 +1,5 @@
-//! Our doubles have one zero and one NaN, which is above all numbers. DataFusion compares, sorts and hashes many of them by
-//! their bits, so each that it computes is passed through here.
+//! Canonical doubles. Baton has one zero and one NaN, which is greater than all numbers. DataFusion often compares,
+//! sorts and hashes doubles by their bits, so every double that it computes is passed through this module's function.
 
 use datafusion::{
     arrow::{
@@ -30,10 +30,12 @@ static FUNCTION: LazyLock<Arc<ScalarUDF>> = LazyLock::new(|| {
     Arc::new(create_udf(NAME, vec![Float64], Float64, Volatility::Immutable, Arc::new(body)))
 });
 
+/// Whether `double` is canonical already.
 pub fn holds(double: f64) -> bool {
     canonical(double).to_bits() == double.to_bits()
 }
 
+/// Wraps an expression in a call that makes its value canonical.
 pub fn wrap(double: Expr) -> Expr {
     Expr::ScalarFunction(ScalarFunction::new_udf(FUNCTION.clone(), vec![double]))
 }

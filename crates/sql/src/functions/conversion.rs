@@ -40,7 +40,8 @@ fn number(text: &str) -> Option<f64> {
     text.trim().parse().ok().filter(|number: &f64| number.is_finite())
 }
 
-/// A number beyond the longs gives the nearest long, which keeps its order with all but that one.
+/// Parses a string as a long, rounding a fraction with `round`. A number out of range becomes the nearest long, so it
+/// still compares correctly with every other long.
 fn to_long(call: &Call, round: fn(f64) -> f64) -> Result<Value> {
     let text = call.text(0).trim();
     Ok(text.parse().ok().or_else(|| Some(round(number(text)?) as i64)).map_or(Value::Null, Value::Long))

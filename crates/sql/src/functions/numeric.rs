@@ -1,4 +1,5 @@
-//! Arithmetic that cannot wrap, bits, and numbers for people.
+//! Numeric functions: arithmetic on longs that fails instead of wrapping around, bitwise operations, square roots, and
+//! the `HUMAN_READABLE_*` formats.
 
 use super::scalar::{Call, Definition, define};
 use crate::error::invalid;
@@ -14,7 +15,8 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-/// The functions that stand for operators on longs.
+/// The arithmetic operators: DataFusion's operator, our function that checks it for overflow on longs, and the scan's
+/// operator.
 pub const CHECKED: [(Sql, &str, Operator); 5] = [
     (Sql::Plus, "add", Operator::Add),
     (Sql::Minus, "subtract", Operator::Subtract),

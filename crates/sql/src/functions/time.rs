@@ -21,10 +21,10 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-/// How a string becomes a time, and what it does with a fraction of a millisecond.
+/// The functions that parse a string as a time. They differ in what they do with a fraction of a millisecond.
 pub const ROUND_DOWN: &str = "to_timestamp";
 pub const ROUND_UP: &str = "to_timestamp_up";
-/// Gives a time that equals no other.
+/// For a time with a fraction of a millisecond, this function returns a time that equals no other.
 pub const ROUND_NEVER: &str = "to_timestamp_exact";
 
 /// Monday, 3 January 2000, from which TimescaleDB counts its buckets.
@@ -188,7 +188,7 @@ pub enum Effect {
     Shift(Millis),
 }
 
-/// Also gives the place of the argument that is that time.
+/// What the function `name` does to its time argument, and the index of that argument, if its effect is known.
 pub fn effect(name: &str, call: &Call) -> Option<(usize, Effect)> {
     let within = |length, zone| Effect::Within(Grain { period: Period::Fixed { length, origin: 0 }, zone });
     Some(match name {
