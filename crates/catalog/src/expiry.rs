@@ -45,7 +45,7 @@ pub struct Expiry {
     hidden: Vec<HiddenSince>,
 }
 
-/// All rows before `before` have been hidden, and too old by the slow hand of the clock, without a break since the
+/// All rows before `before` have been hidden, and too old by [`PacedClock::irreversible_now`], without a break since the
 /// clock had `measured` this much.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct HiddenSince {

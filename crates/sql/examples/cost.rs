@@ -1,4 +1,4 @@
-//! What SQL costs a query, with scans that cost nothing: `cargo run --release -p baton-sql --example cost`.
+//! What SQL costs a query, with scans that cost nothing: `cargo run --release --workspace --example cost`.
 
 use async_trait::async_trait;
 use baton_sql::{Engine, Limits, Options};

@@ -1,7 +1,7 @@
 //! Runs the files in `cases/`: a query, a line `----`, what it gives, and an empty line.
 //!
 //! A line `# zone NAME` sets the time zone for its query, and `# names` shows the columns' names and types.
-//! `UPDATE=1 cargo test -p baton-sql cases` rewrites what is expected; read the difference as you would read code.
+//! `UPDATE=1 cargo test --release --workspace --test sql cases` rewrites what is expected; read the difference as you would read code.
 
 use crate::fixture::{Fixture, lines};
 use baton_sql::{Options, parse_zone};

@@ -2,7 +2,7 @@
 //! with their groups read in shares as at once.
 //!
 //! Each query's form is asked several times with other literals, so that later ones run on the plan of the first.
-//! `SEEDS=0..100000 cargo test -p baton-sql generated` runs more, and a failure names its seed.
+//! `SEEDS=0..100000 cargo test --release --workspace --test sql generated` runs more, and a failure names its seed.
 
 use crate::fixture::{Fixture, Shares, lines};
 use baton_sql::{Options, parse_zone};
