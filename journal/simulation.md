@@ -42,6 +42,11 @@ A seed is about 70 simulated seconds and 200 queries. It takes 0.25 to 0.4 core-
 nothing in 1,000. One leader's jobs never share an input, and a deposed leader cannot commit, so the rule is a second guard. The simulation now has a
 client that compacts behind the coordinator's back. The other rows were measured before these two additions.
 
+**For 0.3, the simulation caught 35 of the 37 bugs that the script plants for it,** on commits from 8fa5a64 to b33bdf3. The three bugs in shaping were
+written for `--audit`, and need `first=3000000` in the environment, since lower seeds shape no records. So a plain `scripts/plant-bugs` is expected to report them as not caught.
+With that setting, `tail-rebuilt-by-the-newest-definition` was caught at seed 3,000,159. **`old-definition-read-after-its-update` was missed in 400 seeds,** and
+`replayed-records-are-kept` was not tried.
+
 ## Many seeds
 
 `baton-sim --first N --seeds 12500` on eight machines of 8 cores, 10 minutes a run.
