@@ -227,3 +227,8 @@ kind still cost ten minutes, since nothing tells them from a job that kills its 
 
 Found by seed 2000157. A file was damaged in deep storage and then compacted away. Its holders deleted their copies without a look at the original, as they do for garbage, and a long
 query whose lease still covered the file failed as unavailable. Files that a running long query may read are now released like those in use: only once deep storage has a good copy.
+
+## A native query formatted the wrong time
+
+Found by reading. The extraction `timeFormat` checked that its column was `__time` by a prefix of the generated SQL. Once tables could have further timestamps and dates, those passed the
+check too, and the query formatted `__time` in their place. That was a wrong answer, in no release. The value now carries its column.

@@ -157,11 +157,13 @@ impl<'a> Scope<'a> {
 pub struct Term {
     pub sql: String,
     pub kind: ColumnType,
+    /// If it is the milliseconds of a column of times, the SQL for that column.
+    time_column: Option<String>,
 }
 
 impl Term {
     pub fn new(sql: String, kind: ColumnType) -> Self {
-        Self { sql, kind }
+        Self { sql, kind, time_column: None }
     }
 
     /// Refuses an array or JSON, whose text is not what a query means.
@@ -180,7 +182,7 @@ impl Term {
             ColumnType::Double => format!("{cast}({} AS DOUBLE)", self.sql),
             _ => format!("{cast}({} AS BIGINT)", self.sql),
         };
-        Self { sql, kind }
+        Self::new(sql, kind)
     }
 
     /// This term if it is a number, and otherwise its cast to a double.
@@ -196,7 +198,8 @@ impl Columns<'_> {
     pub fn column(self, wanted: &str) -> Result<Term> {
         match self.0.columns.find(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?.kind {
             ColumnType::Timestamp | ColumnType::Date => {
-                Ok(Term::new(format!("TIMESTAMP_TO_MILLIS({})", name(wanted)), ColumnType::Long))
+                let millis = Term::new(format!("TIMESTAMP_TO_MILLIS({})", name(wanted)), ColumnType::Long);
+                Ok(Term { time_column: Some(name(wanted)), ..millis })
             }
             kind => Ok(Term::new(name(wanted), kind)),
         }
@@ -302,12 +305,11 @@ impl Extraction {
             Self::Regex { expr, index } => {
                 format!("COALESCE(REGEXP_EXTRACT({it}, {}, {}), {it})", text(expr), index.unwrap_or(1))
             }
-            Self::TimeFormat { .. } if !value.sql.starts_with("TIMESTAMP_TO_MILLIS") => {
-                return Err(unsupported("timeFormat of a column other than __time"));
-            }
             Self::TimeFormat { format, time_zone } => {
                 let [format, zone] = [format, time_zone].map(|it| it.as_deref().map_or("NULL".into(), text));
-                format!("TIME_FORMAT(__time, {format}, {zone})")
+                let column =
+                    value.time_column.ok_or_else(|| unsupported("timeFormat of a column that has no times"))?;
+                format!("TIME_FORMAT({column}, {format}, {zone})")
             }
         };
         Ok(Term::new(sql, ColumnType::String))

@@ -158,3 +158,21 @@ fn missing_data_is_an_error_unless_a_partial_answer_is_asked_for() {
     assert_eq!((status, &answer["complete"], &answer["rows"]), (200, &json!(false), &json!([[0]])));
     assert_eq!(cluster.post("/druid/v2/sql", &request.to_string()).0, 503);
 }
+
+#[test]
+fn a_native_query_formats_the_time_column_that_it_names() {
+    let cluster = Cluster::start(BATON, &[]);
+    let columns = [("__time", "timestamp"), ("paid", "timestamp"), ("born", "date")];
+    let spec = json!({"name": "t", "columns": columns.map(|(name, kind)| json!({"name": name, "type": kind}))});
+    run(cluster.command(), &["table", "create", "-"], &spec.to_string()).unwrap();
+    let event = json!({"__time": "2020-01-01T00:00:00Z", "paid": "2021-01-01T00:00:00Z", "born": "1999-01-01"});
+    run(cluster.command(), &["produce", "t"], &event.to_string()).unwrap();
+    wait_for_count(|| cluster.command(), 1);
+    let format = json!({"type": "timeFormat", "format": "yyyy"});
+    let years = columns.map(|(name, _)| json!({"type": "extraction", "dimension": name, "extractionFn": format}));
+    let query = json!({
+        "queryType": "groupBy", "dataSource": "t", "intervals": ["2000-01-01/2030-01-01"], "granularity": "all", "dimensions": years,
+    });
+    let (_, reply) = cluster.post("/druid/v2", &query.to_string());
+    assert_eq!(reply[0]["event"], json!({"__time": "2020", "paid": "2021", "born": "1999"}), "{reply}");
+}
