@@ -220,8 +220,10 @@ follower there, and 467 queries failed, nearly all at their deadline. No answer 
 ## Unrelated crashes set a job aside for ten minutes
 
 Found by seed 7100141 of the simulation, in which the cluster did not settle. A job is set aside for ever longer if servers keep dying under it, but deaths were counted by
-segment, whatever the job. Four random kills during different kinds of job on the same segments added up. They are now counted for each kind apart. Four during jobs of one
-kind still cost ten minutes, since nothing tells them from a job that kills its server. No answer was wrong.
+segment, whatever the job. Four random kills during different kinds of job on the same segments added up. They are now counted for each kind apart.
+
+That mended the case and not its class: seed 8001467 failed in the same way, with four broken connections during merges and no server dead. A job now waits only 10 s if the
+same process is heard again. Four real kills during jobs of one kind still cost ten minutes, since nothing tells them from a job that kills its server. No answer was wrong.
 
 ## A long query could lose the last good copy of a file
 

@@ -4,7 +4,7 @@ use crate::{
     Config,
     copies::load_and_commit,
     cpu_budget::CpuBudget,
-    members::Member,
+    members::{Liveness, Member},
     placer::Placer,
     suspects::Suspects,
     term::TICK,
@@ -46,7 +46,9 @@ const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// A table with fewer segments than this is always planned whole, since that is quick.
 const SMALL_TABLE: usize = 20_000;
 
-/// The jobs that are due, running or lately ended.
+/// The jobs that are due, running or lately ended./// How often a job that is set aside looks whether its server has survived after all.
+const SURVIVAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Jobs {
     tables: BTreeMap<TableId, Backlog>,
@@ -140,7 +142,7 @@ impl Backlog {
         let Some(step) = (deaths as usize).checked_sub(2) else { return Duration::ZERO };
         let pause = SET_ASIDE[step.min(SET_ASIDE.len() - 1)];
         let why = format!(
-            "a job ({}) is set aside for {} s, and will then run with less memory: {deaths} servers died or fell \
+            "a job ({}) is set aside for up to {} s, and will then run with less memory: {deaths} servers died or fell \
              silent while they ran it, the last being {node}; check that each really has its --memory",
             task.kind,
             pause.as_secs()
@@ -366,6 +368,7 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
     let term = &scheduler.placer.term;
     let started = Instant::now();
     let first = task.locks[0];
+    let incarnation = term.member(server).map(|it| it.incarnation);
     let mut server_died = false;
     let outcome = async {
         let mut outputs = Vec::new();
@@ -416,11 +419,17 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
             let doublings = backlog.failures.get(&first).map_or(0, |(count, _)| (count + 1).min(MAX_DOUBLINGS));
             backlog.failures.insert(first, (doublings, server));
             let set_aside = if server_died { backlog.note_death(&task, &node) } else { Duration::ZERO };
-            set_aside.max(BACK_OFF * (1 << doublings))
+            (BACK_OFF * (1 << doublings), set_aside)
         })
     };
-    if let Some(back_off) = back_off {
-        sleep(back_off).await;
+    if let Some((back_off, set_aside)) = back_off {
+        let set_aside_until = Instant::now() + set_aside;
+        sleep(back_off.max(set_aside.min(SET_ASIDE[0]))).await;
+        // If the same process is heard again, the job did not kill it: only a connection broke, or the server was paused.
+        let has_survived = |it: Member| it.liveness == Liveness::Up && Some(it.incarnation) == incarnation;
+        while Instant::now() < set_aside_until && !term.member(server).is_some_and(has_survived) {
+            sleep(SURVIVAL_CHECK_INTERVAL).await;
+        }
     }
     if let Some(backlog) = scheduler.jobs.lock().tables.get_mut(&table) {
         backlog.set_aside.remove(&first);
