@@ -77,6 +77,8 @@ The first openings before that had 59 to 88 ms. Servers took 11 cores in all, an
 
 - No query failed in those 200 s. **Then the broker's machine was lost, and the remaining 20,600 of 322,411 failed.** So the driver's verdict is "outside the limits", and it
   gave no p99 for the whole run. The log went with the machine. We cannot tell whether its host took it back or it ran out of its 32 GiB.
+  We looked for a leak afterwards, on one machine and a table of 110 million rows, with `baton bench run --events-per-s 100000 --qps 1500 --seconds 900 --estimate`. A broker with
+  `--memory 4GiB` had 0.84 GB after 5 minutes and 0.99 GB after 15. That shows no fast leak, but the table was a thousandth of the size and had no rolled-up days.
 - The server's machine was lost between the end of the load and 35 s into these intervals, also for an unknown reason. The four slow intervals are all among the first six.
   Its repair may explain them, but we have no evidence of that.
 - **The sampled answers were not judged.** The driver was still replaying events when we had to give up the machines, and we failed to copy its records.
