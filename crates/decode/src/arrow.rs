@@ -8,17 +8,20 @@ use arrow_array::{
 use arrow_schema::{ArrowError, DataType};
 use baton_types::convert::TimeUnit;
 
-/// A row has no size of its own, so it may grow as the largest record may.
+/// The size that an Arrow row counts as for its `Allowance`. A row has no payload to measure, so it may grow as much as
+/// the largest record.
 pub const ROW_BYTES: usize = MAX_RECORD_BYTES;
 
+/// Reads one batch, which is held as a single struct column with a field for each of the batch's columns.
 pub struct BatchReader(Column);
 
 struct Column {
-    /// Tells which values are null.
+    /// The whole array, which is kept only to tell which values are null.
     array: ArrayRef,
     values: Values,
 }
 
+/// A column's values, cast to one Arrow type for each kind of [`Value`].
 enum Values {
     Null,
     Booleans(BooleanArray),
@@ -30,7 +33,7 @@ enum Values {
     Times(Int64Array, TimeUnit),
     Dates(Int64Array),
     Struct(Vec<(String, Column)>),
-    /// Each with where the rows' items start and end.
+    /// The offsets at which each row's items start and end, and the items. `Map` has offsets, keys and values.
     List(Vec<usize>, Box<Column>),
     Map(Vec<usize>, LargeStringArray, Box<Column>),
 }

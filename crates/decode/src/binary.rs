@@ -19,7 +19,7 @@ impl Reader<'_> {
         self.at >= self.bytes.len()
     }
 
-    /// Seven bits a byte, the lowest first.
+    /// Reads an unsigned variable-length integer, which has seven bits in each byte, the lowest first.
     #[inline(always)]
     pub fn varint(&mut self) -> Result<u64> {
         let mut value = 0;
@@ -39,6 +39,7 @@ impl Reader<'_> {
         self.varint().map(unzigzag)
     }
 
+    /// Moves past the next `len` bytes, and returns their range in the record.
     #[inline(always)]
     pub fn take(&mut self, len: u64) -> Result<Range<usize>> {
         if len > (self.bytes.len() - self.at) as u64 {
@@ -62,6 +63,7 @@ pub fn unzigzag(bits: u64) -> i64 {
     (bits >> 1) as i64 ^ -((bits & 1) as i64)
 }
 
+/// Returns a range of the record as a text, or a rejection if the bytes are not UTF-8.
 #[inline(always)]
 pub fn utf8(record: &[u8], range: Range<usize>) -> Result<Text> {
     // Most strings are short. Testing a fixed number of bytes takes no branch on the length, which would often be mispredicted.

@@ -14,14 +14,14 @@ use baton_types::{
 };
 use std::borrow::Cow;
 
-/// Room for this much spares most JSON values the copies of a growing buffer.
+/// The initial capacity of the buffer for a nested value's JSON, so that it rarely has to grow.
 const TYPICAL_JSON_BYTES: usize = 512;
 
 /// A value of a column's stored type.
 #[derive(Clone, Copy, Debug)]
 pub enum Cell {
     Null,
-    /// Also a time, and a boolean as 0 or 1.
+    /// An integer, a time in milliseconds, or a boolean as 0 or 1.
     Long(i64),
     Double(f64),
     Text(Text),
@@ -30,11 +30,11 @@ pub enum Cell {
     Fault(usize),
 }
 
-/// A declared column, as far as reading it goes.
+/// What is needed of a declared column to convert a record's value for it.
 pub struct Input {
     pub kind: ColumnType,
     pub format: Option<ValueFormat>,
-    /// What rejections call it: its path in the record.
+    /// The column's name in rejections, which is its path in the record.
     pub label: String,
 }
 
@@ -54,7 +54,7 @@ pub fn as_it_is(kind: ColumnType, value: Value) -> Option<Cell> {
 }
 
 impl Input {
-    /// Converts the first of `tokens`.
+    /// Converts the value that starts at `tokens[0]` to the column's type. New texts are appended to `scratch`.
     pub fn convert(&self, tokens: &[Value], record: &[u8], scratch: &mut Vec<u8>) -> Result<Cell> {
         let is_formatted_time = self.kind == ColumnType::Timestamp && self.format.is_some();
         if let Some(cell) =
@@ -82,7 +82,7 @@ impl Input {
         cell.map_err(Rejection::expected)
     }
 
-    /// For an array or a `json` column.
+    /// Converts JSON text to the canonical form that an array column or a `json` column stores.
     pub fn of_json(&self, text: &[u8], scratch: &mut Vec<u8>) -> Result<Cell> {
         let canonical = json::canonical(text, self.kind).map_err(Rejection::new)?;
         Ok(canonical.map_or(Cell::Null, |text| Cell::Text(Text::copied(text.as_bytes(), scratch))))
@@ -116,6 +116,7 @@ impl Input {
         }
     }
 
+    /// Refuses a time that is out of range, or that has a time of day although the column holds dates.
     pub fn checked_time(&self, time: Millis) -> std::result::Result<Millis, Expected> {
         match convert::time_in_range(Some(time))? {
             time if self.kind == ColumnType::Date && !time::is_date(time) => Err("a date, without a time of day"),
@@ -124,7 +125,7 @@ impl Input {
     }
 }
 
-/// A scalar as text. It is empty for anything else, and so converts to nothing.
+/// Returns a scalar as text. Null, objects and arrays give an empty text.
 fn text_of<'a>(value: Value, record: &'a [u8], scratch: &'a [u8]) -> Cow<'a, str> {
     match value {
         Value::Decimal(text) | Value::String(text) | Value::Bytes(text) | Value::Symbol(text, _) => {

@@ -22,15 +22,16 @@ use baton_types::{
 };
 use std::sync::Arc;
 
-/// For one formula over one batch, and so also over one record. They count work and not time, so that a checkpoint which is
-/// rebuilt on a busier machine rejects the same records.
+/// The limits on evaluating one formula over one batch, and so also over one record. They count work and not time, so
+/// that a checkpoint which is rebuilt on a busier machine rejects the same records.
 const LIMITS: EvaluationLimits =
     EvaluationLimits { worst_nanos: 2_000_000_000, steps: 500_000_000, bytes: 3 * MOST_ALLOWANCE_BYTES };
 
+/// A table's formulas (each `as`, and the `where`), with their results for the staged rows.
 pub struct Formulas {
-    /// In the order in which they are evaluated.
+    /// The formulas, in the order in which they are evaluated.
     formulas: Vec<BoundFormula>,
-    /// By formula, and then by staged row. It is empty for the `where`.
+    /// The computed cells, by formula and then by staged row. The `where` computes none: it marks rows as filtered.
     results: Vec<Vec<Cell>>,
 }
 
@@ -38,7 +39,7 @@ struct BoundFormula {
     /// The input whose value it computes, and that column's position in `Rows` if it is stored. `None` for the `where`.
     target: Option<(usize, Option<usize>)>,
     label: String,
-    /// Its columns are those of [`Scan::result_column`], and stand for the `operands`.
+    /// The expression. Its columns are made by [`Scan::result_column`] and refer to `operands` by position.
     value: Expr,
     operands: Vec<Operand>,
 }
@@ -47,7 +48,7 @@ struct BoundFormula {
 struct Operand {
     value: Located,
     kind: ColumnType,
-    /// Stands for the start of the bucket that holds the value, which is the row's time.
+    /// If this is set, the value is the row's time, and the operand is the start of the bucket that holds it.
     bucket: Option<Grain>,
 }
 
@@ -59,7 +60,8 @@ pub enum Located {
 }
 
 impl Formulas {
-    /// `field_of` gives a column's position in `Rows`.
+    /// Resolves the column names in the formulas to inputs or to earlier formulas' results. `field_of` gives a column's
+    /// position in `Rows`.
     pub fn bind(
         formulas: &[Formula],
         columns: &[DeclaredColumn],
@@ -167,11 +169,11 @@ impl Binder<'_> {
     }
 }
 
-/// One formula over the stage.
+/// The evaluation of one formula over the staged rows.
 struct Evaluation<'a, P> {
     formula: &'a BoundFormula,
     target: Option<&'a Input>,
-    /// By operand, and then by staged row.
+    /// The operands' cells, by operand and then by staged row.
     operands: &'a [Vec<Cell>],
     payload: &'a P,
     stage: &'a mut Stage,
@@ -179,6 +181,8 @@ struct Evaluation<'a, P> {
 }
 
 impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
+    /// Evaluates the formula for `rows`. On an error it splits them in two between records and tries each half, until
+    /// the failing records are found and rejected.
     fn run(&mut self, rows: &[usize]) {
         let (Some(&first), Some(&last)) = (rows.first(), rows.last()) else { return };
         let operands = self.formula.operands.iter().zip(self.operands);

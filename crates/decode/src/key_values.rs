@@ -22,7 +22,8 @@ impl Writer<'_> {
         found.map(|(_, value)| value)
     }
 
-    /// An element without a string as its key is left out, like any field that no path can name.
+    /// Writes a list of key-value pairs as an object. An element without a string as its key is left out, like any
+    /// field that no path can name.
     fn pairs(&mut self, list: &[Value], place: Place) {
         let open = self.open();
         for pair in children(list) {
@@ -37,7 +38,8 @@ impl Writer<'_> {
         self.close_object(open, place);
     }
 
-    /// Protobuf names the wrappers in snake case, and its JSON in camel case.
+    /// Writes a value without OpenTelemetry's wrapper, if it has one. Protobuf names the wrappers in snake case, and
+    /// its JSON form in camel case.
     fn unwrapped(&mut self, value: &[Value], place: Place) {
         let mut wrappers = members(value);
         let (name, inner) = match (value[0], wrappers.next(), wrappers.next()) {

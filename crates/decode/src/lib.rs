@@ -33,7 +33,7 @@ pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validat
 pub use shaper::{Outcome, Record, Shaper, push_json};
 pub use value::most_memory;
 
-/// A larger record is rejected.
+/// The size limit of one record. A larger record is rejected.
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 
 /// Reads records of one format and schema.

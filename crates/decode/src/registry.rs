@@ -24,9 +24,10 @@ const REQUESTS_AT_ONCE: usize = 16;
 const REPLICA_LAG: Duration = Duration::from_secs(1);
 /// The `error_code` with which a registry says that it has no such schema. A proxy's or a wrong path's 404 lacks it.
 const SCHEMA_NOT_FOUND: u32 = 40403;
-/// A reply has its schema as a JSON string, with escapes.
+/// The size limit of a registry's reply. It exceeds a schema's, since the reply has the schema as an escaped JSON
+/// string.
 const MAX_REPLY_BYTES: usize = 4 * MAX_SCHEMA_BYTES;
-/// The cache is emptied when it has this many.
+/// The cache is emptied when it holds this many schemas, which bounds its memory.
 const MAX_CACHED_SCHEMAS: usize = 1_000;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -45,7 +46,8 @@ pub struct Registry {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum CacheKey {
-    /// One table must not get a schema with another's credentials.
+    /// A schema from a registry. The credentials are part of the key, so that a table cannot get a schema that was
+    /// fetched with another table's.
     Registered {
         url: String,
         credentials: Credentials,
@@ -57,7 +59,7 @@ enum CacheKey {
 #[derive(Deserialize)]
 struct Reply {
     schema: String,
-    /// It is left out for Avro.
+    /// The schema's format. A registry leaves it out for Avro.
     #[serde(rename = "schemaType")]
     schema_type: Option<String>,
     references: Option<Vec<Reference>>,
@@ -76,7 +78,7 @@ struct Refusal {
 }
 
 impl Registry {
-    /// The schemas that the records need. It is empty, at no cost, for JSON.
+    /// Returns the compiled schemas that the records need, and fetches those that are not cached. JSON needs none.
     pub async fn schemas<'a>(
         &self,
         source: &Source,
@@ -142,7 +144,7 @@ struct Connection<'a> {
     credentials: &'a BTreeMap<String, String>,
 }
 
-/// With its causes, since the outermost error says only that a request failed.
+/// Formats an error with its causes, since the outermost error says only that a request failed.
 fn explain(error: impl Error) -> String {
     let causes = std::iter::successors(error.source(), |cause| (*cause).source());
     causes.fold(error.to_string(), |text, cause| format!("{text}: {cause}"))
@@ -188,7 +190,7 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// `None` if there is no such schema.
+    /// Fetches and compiles a schema with all that it refers to. Returns `None` if the registry has no such id.
     async fn schema(&self, id: u32) -> Result<Option<Compiled>, String> {
         let Some(reply) = self.get(&["schemas", "ids", &id.to_string()]).await? else { return Ok(None) };
         let format = match reply.schema_type.as_deref() {

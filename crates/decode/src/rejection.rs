@@ -9,7 +9,7 @@ const PROBLEM_CHARS: usize = 300;
 
 pub type Result<T> = std::result::Result<T, Rejection>;
 
-/// Its text is the reason that `sys.rejected` shows, as in `imp.bidfloor: expected a number`.
+/// Why a record was rejected. `sys.rejected` shows it as text, as in `imp.bidfloor: expected a number`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rejection(Box<Reason>);
 
@@ -30,7 +30,7 @@ impl Rejection {
         Self::new(format_args!("expected {what}"))
     }
 
-    /// Says that it happened within this field.
+    /// Puts `field` in front of the path of the field that is at fault.
     #[cold]
     pub(crate) fn within(mut self, field: &str) -> Self {
         let dot = if self.0.path.is_empty() { "" } else { "." };

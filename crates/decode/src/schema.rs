@@ -23,11 +23,13 @@ use std::{
 
 /// A record that names its schema starts with a zero byte, and then with the id in four bytes, the highest first.
 const PREFIX_BYTES: usize = 5;
-/// Of one schema, with those that they refer to in turn.
+/// The most schemas that one schema may refer to, directly or indirectly.
 pub const MAX_IMPORTS: usize = 200;
-/// Of a full name in a schema. The compilers keep a copy of a package's name for each thing that is declared in it.
+/// The length limit of a full name in a schema. The compilers keep a copy of a package's name for each thing that is
+/// declared in it.
 pub const MAX_NAME_BYTES: usize = 512;
-/// The compilers recurse into each import and each nested option, of which a schema can have some hundreds.
+/// The stack size of the thread that compiles a schema. The compilers recurse into each import and each nested option,
+/// of which a schema can have some hundreds.
 const COMPILER_STACK_BYTES: usize = 256 << 20;
 
 /// A schema, and by name those that it refers to.
@@ -60,7 +62,7 @@ impl Schema {
             RecordFormat::Protobuf => Ok(Self::Protobuf(ProtobufSchema::parse(text)?.into())),
             RecordFormat::Json => Err("JSON has no schema".into()),
         };
-        // The compilers are other people's, and a registry's schemas anyone's, so a panic must not end the node.
+        // The compilers are third-party code and a registry's schemas are untrusted, so a panic must not end the node.
         let contained = || panics::contain(parse).unwrap_or_else(|_| Err("it is malformed".into()));
         thread::scope(|scope| {
             let compiler = thread::Builder::new().stack_size(COMPILER_STACK_BYTES).spawn_scoped(scope, contained);
@@ -75,14 +77,14 @@ pub type Compiled = Result<Schema, String>;
 /// The compiled schemas that some records need.
 #[derive(Clone, Default)]
 pub struct Schemas {
-    /// `None` for an id that the registry does not know.
+    /// The registry's schemas by id, with `None` for an id that the registry does not know.
     pub(crate) by_id: HashMap<u32, Option<Compiled>>,
     /// The table file's own schema. If it is missing here, each decoder compiles it anew.
     pub(crate) of_source: Option<Compiled>,
 }
 
 impl Schemas {
-    /// As if a registry had given it.
+    /// Compiles a schema and adds it under `id`, as if a registry had given it.
     pub fn insert(&mut self, id: u32, format: RecordFormat, text: &SchemaText) -> Result<(), String> {
         self.by_id.insert(id, Some(Ok(Schema::parse(format, text)?)));
         Ok(())
@@ -96,6 +98,8 @@ pub fn schema_id(record: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(id))
 }
 
+/// Chooses the decoder for a source: by each record's schema id if the source has a registry, by the table file's
+/// schema if there is one, and otherwise JSON.
 pub fn decoder(source: &Source, schemas: &Schemas) -> Result<Box<dyn Decoder>, SpecError> {
     if source.registry.is_some() {
         return Ok(Box::new(ByRegistry::new(source.format, schemas)));
@@ -148,7 +152,8 @@ impl Decoder for ByRegistry {
     }
 }
 
-/// All of each record as JSON, for people to look at and for inferring a table. JSON is given as it is, sound or not.
+/// Converts each whole record to JSON, for people to look at and for inferring a table. A JSON record is returned
+/// without being checked.
 pub fn records_as_json<'a>(
     source: &Source,
     schemas: &Schemas,

@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 pub struct NodeId(u32);
 
 impl NodeId {
-    /// Of all the values that no path leads to or through.
+    /// The node of every value that no column's path leads to or through.
     pub const NONE: Self = Self(0);
     const ROOT: Self = Self(1);
 
@@ -18,17 +18,20 @@ impl NodeId {
     }
 }
 
+/// A position in a record that some path leads to or through.
 #[derive(Default)]
 pub struct Node {
     members: HashMap<Box<[u8]>, NodeId>,
     elements: Vec<(u32, NodeId)>,
     /// The inputs that take the value here.
     pub inputs: Vec<usize>,
-    /// One of the inputs whose paths go on through a member. It takes the blame if there is an array instead.
+    /// One of the inputs whose paths go on through a member. If the record has an array here instead of an object, the
+    /// rejection names this input.
     pub input_below: Option<usize>,
     /// An array or a `json` column takes the value, so all that is in it is wanted.
     is_whole: bool,
-    /// Set if it lies on the path of `explode`, to its position there. Each element of an array then stands in its place.
+    /// The node's position on the path of `explode`, if it lies on that path. Each element of an array here is then
+    /// read as if it were the node's value.
     pub explode_depth: Option<usize>,
     /// The input here, if there is just one and it has no `format`.
     only_input: Option<(u16, ColumnType)>,
@@ -75,6 +78,7 @@ impl Place {
     }
 }
 
+/// The tree of the paths that a table reads. A [`NodeId`] is a position in `nodes`.
 pub struct Selection {
     nodes: Vec<Node>,
     /// How many nodes the path of `explode` has. Each value at the last is a row.
@@ -88,7 +92,7 @@ impl Default for Selection {
 }
 
 impl Selection {
-    /// It has no inputs, and leaves all of a record in tokens.
+    /// A selection without inputs, which keeps the whole record as tokens.
     pub fn everything() -> Self {
         let mut all = Self::default();
         all.node_mut(NodeId::ROOT).is_whole = true;
@@ -134,7 +138,7 @@ impl Selection {
         self.node_mut(at).is_key_value_list = true;
     }
 
-    /// An empty path explodes a record that is itself an array.
+    /// Marks the path of `explode`. An empty path explodes a record that is itself an array.
     pub fn explode(&mut self, path: &[PathStep]) {
         let mut at = NodeId::ROOT;
         self.node_mut(at).explode_depth = path.is_empty().then_some(0);
@@ -165,7 +169,8 @@ impl Selection {
         self.place(NodeId::ROOT)
     }
 
-    /// It is yet to be put [`Place::under`] its parent, so that decoders can remember it.
+    /// The place of the member `name`. The caller must still apply [`Place::under`]; without that the result depends
+    /// only on the node and the name, so decoders can cache it.
     #[inline]
     pub fn member(&self, parent: NodeId, name: &[u8]) -> Place {
         self.node(parent).members.get(name).map_or(Place::UNWANTED, |id| self.place(*id))

@@ -1,4 +1,4 @@
-//! A table's way from records to rows.
+//! Runs the steps that turn a table's records into rows: decoding, exploding, computing columns and filtering.
 
 use crate::{
     Decoder, MAX_RECORD_BYTES, Schemas,
@@ -26,13 +26,14 @@ use baton_types::{
 const BATCH_ROWS: usize = 128;
 const BATCH_BYTES: usize = 1 << 20;
 
+/// One record to decode, with what is known of it besides its payload.
 #[derive(Clone, Copy)]
 pub struct Record<'a> {
-    /// It is stored if the rows have `__offset`, and gives them their draws.
+    /// The record's offset, which is stored if the rows have `__offset`, and from which their draws are derived.
     pub offset: Offset,
     pub payload: &'a [u8],
     pub envelope: Option<&'a Envelope>,
-    /// Its rows with an earlier time are too old to be stored.
+    /// The record's rows with a time before this are too old to be stored.
     pub accepted_from: Millis,
 }
 
@@ -45,9 +46,9 @@ impl<'a> Record<'a> {
 /// What became of a record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// So many of its rows were stored, and so many left out as too old. Together they are at least one.
+    /// `rows` of the record's rows were stored, and `too_old` were left out as too old. The sum is at least one.
     Kept { rows: u32, too_old: u32 },
-    /// It had nothing to explode, or none of its rows met the `where`.
+    /// The record had nothing to explode, or none of its rows met the `where`.
     Filtered,
     /// None of its rows were stored.
     Rejected(Rejection),
@@ -59,6 +60,7 @@ impl Outcome {
     }
 }
 
+/// Turns one table's records into rows. Building one resolves paths and formulas, so reuse it for many records.
 pub struct Shaper {
     decoder: Box<dyn Decoder>,
     table: Table,
@@ -80,18 +82,20 @@ struct Table {
 }
 
 impl Shaper {
-    /// For the records of the table's source. It must be given only `rows`, or others with the same columns. Those may
-    /// be a later definition's. With a registry, `schemas` must have those that the records name: see [`crate::Registry`].
+    /// Creates a shaper for the records of the table's source. It must be used only with `rows`, or with other `Rows`
+    /// that have the same columns. Those columns may be a later definition's. If the source has a registry, `schemas`
+    /// must have those that the records name: see [`crate::Registry`].
     pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
         Ok(Self { decoder: schema::decoder(&spec.source, schemas)?, table: Table::new(spec, rows, true)? })
     }
 
-    /// For JSON or Arrow batches, whatever the source has. What Kafka would give a column is read from a field of its name.
+    /// Creates a shaper for JSON or Arrow batches, whatever the format of the table's source. A column that would come
+    /// from Kafka's envelope is read from the field with the column's name.
     pub fn for_files(spec: &TableSpec, rows: &Rows) -> std::result::Result<Self, SpecError> {
         Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, false)? })
     }
 
-    /// [`Self::push_all`] is faster.
+    /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
     pub fn push(&mut self, rows: &mut Rows, record: Record) -> Outcome {
         let mut only = Outcome::Filtered;
         self.push_all(rows, &[record], |_, outcome| only = outcome);
@@ -114,6 +118,7 @@ impl Shaper {
         table.push_all(rows, records, None, &mut decode, &mut report);
     }
 
+    /// Appends to `rows` the rows that [`Self::push_buffered`] has held back.
     pub fn flush(&mut self, rows: &mut Rows) {
         self.table.flush(rows);
     }

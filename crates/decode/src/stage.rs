@@ -10,19 +10,21 @@ use std::ops::Range;
 /// A row that repeats a text stores only its code, but must hash it. Hashing this many bytes counts as storing one.
 const HASHED_BYTES_PER_BYTE: usize = 8;
 
+/// The buffers for one batch of records. They are reused, to avoid allocating for each record.
 #[derive(Default)]
 pub struct Stage {
     pub records: Vec<StagedRecord>,
     pub rows: Vec<StagedRow>,
-    /// Each with its input. An input that a row lacks is null, and of one that it has twice the last counts.
+    /// The rows' cells, each with the position of its input. An input that a row lacks is null. If a row has an input
+    /// twice, the last cell counts.
     pub cells: Vec<(usize, Cell)>,
-    /// See [`Cell::Fault`].
+    /// The conversion errors that [`Cell::Fault`] refers to by position.
     pub faults: Vec<Rejection>,
     /// The texts that are not in the records as they are.
     pub scratch: Vec<u8>,
-    /// Of the objects and arrays that are being read.
+    /// The tokens of the objects and arrays that are being read.
     pub tokens: Vec<Value>,
-    /// Of the record that is being read. Each comes after those inside it.
+    /// The scopes of the record that is being read. Each scope comes after those inside it.
     pub scopes: Vec<Scope>,
     /// While a record is exploded: its cells as they were read, and those of the values around the current scope.
     unexploded: Vec<(usize, Cell)>,
@@ -40,19 +42,20 @@ pub struct Scope {
 pub struct StagedRecord {
     pub rows: Range<usize>,
     pub rejection: Option<Rejection>,
-    /// What is left for its computed columns.
+    /// What is left of the record's allowance for its computed columns.
     pub allowance: Allowance,
 }
 
 pub struct StagedRow {
     pub record: usize,
     pub cells: Range<usize>,
-    /// It did not meet the `where`.
+    /// The row did not meet the `where`.
     pub is_filtered: bool,
 }
 
 impl Stage {
-    /// It keeps `scratch`, which has the texts of the rows that are yet to be stored.
+    /// Empties the stage for the next batch. `scratch` is kept, since it has the texts of the rows that are yet to be
+    /// stored.
     pub fn clear(&mut self) {
         self.records.clear();
         self.rows.clear();

@@ -52,7 +52,7 @@ pub struct Text {
 }
 
 impl Text {
-    /// Is set in `start` for the scratch buffer.
+    /// The bit of `start` that is set if the text is in the scratch buffer.
     const IN_SCRATCH: u32 = 1 << 31;
 
     #[inline(always)]
@@ -96,12 +96,13 @@ impl Text {
         &buffer[(self.start & !Self::IN_SCRATCH) as usize..self.end as usize]
     }
 
-    /// For the texts that decoders have checked to be UTF-8.
+    /// Returns a text that a decoder has checked to be UTF-8. Any other bytes give an empty string.
     pub fn as_str<'a>(self, record: &'a [u8], scratch: &'a [u8]) -> &'a str {
         str::from_utf8(self.get(record, scratch)).unwrap_or_default()
     }
 }
 
+/// One value of a record, or one token of an object or array.
 #[derive(Clone, Copy, Debug)]
 pub enum Value {
     Null,
@@ -118,14 +119,14 @@ pub enum Value {
     Time(i64, TimeUnit),
     /// Days since 1970.
     Date(i32),
-    /// It has the `tokens` that follow it, at any depth.
+    /// The start of an object. The next `tokens` tokens are its contents, at any depth. `Array` works alike.
     Object {
         tokens: u32,
     },
     Array {
         tokens: u32,
     },
-    /// Of the member that follows. Only objects that are wanted whole have these.
+    /// The name of the member that follows. Only objects that are wanted whole have these tokens.
     Name(Text),
 }
 

@@ -9,12 +9,13 @@ use crate::{
 };
 use baton_types::shaping::MAX_NESTING;
 
+/// Receives one record's values from a decoder, and adds their cells to the stage.
 pub struct Writer<'a> {
     pub record: &'a [u8],
     pub selection: &'a Selection,
     pub inputs: &'a [Input],
     pub stage: &'a mut Stage,
-    /// Decoders spend it on whatever can be larger than its bytes in the record.
+    /// The record's remaining allowance. Decoders spend it on whatever can be larger than its bytes in the record.
     pub allowance: Allowance,
 }
 
@@ -27,7 +28,7 @@ pub struct Open {
 }
 
 impl Writer<'_> {
-    /// In the place of an exploded array, null is no element.
+    /// Writes a scalar. A null where an exploded array is expected counts as an empty array.
     #[inline(always)]
     pub fn scalar(&mut self, place: Place, value: Value) {
         match place.only_input.and_then(|(input, kind)| Some((input, as_it_is(kind, value)?))) {
@@ -79,13 +80,13 @@ impl Writer<'_> {
         }
     }
 
-    /// For values that may take no bytes in the record.
+    /// Charges the allowance for `count` values, which may take no bytes in the record.
     #[inline(always)]
     pub fn count_values(&mut self, count: usize) -> Result<()> {
         self.allowance.spend(count * VALUE_BYTES)
     }
 
-    /// For a text that is not in the record.
+    /// Copies a text that is not in the record to the scratch buffer, and charges the allowance for it.
     #[inline]
     pub fn copy(&mut self, bytes: &[u8]) -> Result<Text> {
         self.allowance.spend(bytes.len())?;
@@ -97,7 +98,7 @@ impl Writer<'_> {
         text.get(self.record, &self.stage.scratch)
     }
 
-    /// Comes before each member of an object whose names are in a schema.
+    /// Writes a member's name that comes from a schema. A decoder calls this before it writes the member's value.
     #[inline(always)]
     pub fn name(&mut self, object: Place, name: &str) -> Result<()> {
         if object.keeps_all {
@@ -107,7 +108,8 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Comes before each member whose name the record gives, and finds its place.
+    /// Writes a member's name that comes from the record, and returns the member's place. A decoder calls this before
+    /// it writes the member's value.
     #[inline]
     pub fn member(&mut self, object: Place, name: Text) -> Place {
         if object.keeps_all {
@@ -116,6 +118,7 @@ impl Writer<'_> {
         self.selection.member(object.node, self.bytes(name)).under(object)
     }
 
+    /// Starts an object or an array, which [`Self::close_object`] or [`Self::close_array`] must end.
     #[inline(always)]
     pub fn open(&mut self) -> Open {
         let start = self.here();
@@ -146,7 +149,7 @@ impl Writer<'_> {
         self.stage.tokens[start.token] = Value::Array { tokens };
         let node = self.selection.node(place.node);
         if place.explodes {
-            // Its elements have stood in its place.
+            // Each element has already been written as this node's value, so the array itself adds no cell.
             return self.close(start, Place { node: NodeId::NONE, ..place });
         }
         if node.is_key_value_list {

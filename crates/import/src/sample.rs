@@ -27,7 +27,7 @@ const TRIED_BYTES: usize = 32 << 20;
 const SHOWN_ROWS: u64 = 20;
 
 pub enum Sample {
-    /// Unless it `is_whole`, more of the file follows.
+    /// The start of a file, or all of it if `is_whole`.
     File {
         input: Input,
         is_whole: bool,
@@ -56,7 +56,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Says whether to try more.
+    /// Counts a record's outcome, and returns whether to try more records.
     fn add(&mut self, outcome: Outcome) -> bool {
         self.records += 1;
         match outcome {
@@ -136,7 +136,8 @@ impl Sample {
         }
     }
 
-    /// The records go the way of an ingester's or a load's, into a file, and are read back by a scan.
+    /// Shows what the table would store. The records are shaped and written as in an ingester or a load, and are then
+    /// read back by a scan.
     pub fn preview(&self, spec: &TableSpec) -> anyhow::Result<Preview> {
         let (rows, tally) = self.shape(spec)?;
         let stored = |it: &Column| Expr::Column(Column { name: it.name.clone(), kind: it.kind.stored() });

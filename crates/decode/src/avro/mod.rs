@@ -17,6 +17,7 @@ use crate::{
 use schema::{Type, TypeId};
 use std::{ops::Range, sync::Arc};
 
+/// Decodes records that were all written with one Avro schema.
 pub struct AvroDecoder {
     schema: Arc<AvroSchema>,
     places: FieldPlaces,
@@ -41,6 +42,7 @@ impl Decoder for AvroDecoder {
     }
 }
 
+/// The state of reading one record.
 struct Walk<'a, 'w> {
     types: &'a [Type],
     places: &'a mut FieldPlaces,
@@ -75,7 +77,7 @@ impl Walk<'_, '_> {
         Ok(())
     }
 
-    /// The values that are rare or nested.
+    /// Reads a value of a rare or nested type. These are kept out of [`Self::value`], which is inlined.
     fn other(&mut self, id: TypeId, place: Place, depth: usize) -> Result<()> {
         let value = match &self.types[id] {
             Type::Record(fields) => return self.record(id, fields, place, deeper(depth)?),
@@ -177,7 +179,8 @@ impl Walk<'_, '_> {
     }
 }
 
-/// `bytes` are an integer in two's complement, the highest first. Its last `scale` digits follow the decimal point.
+/// Formats an Avro decimal as text. `bytes` are a big-endian integer in two's complement, whose last `scale` digits
+/// follow the decimal point.
 fn decimal(mut bytes: &[u8], scale: usize) -> Result<String> {
     /// An `i128` has at most this many digits.
     const DIGITS: usize = 39;

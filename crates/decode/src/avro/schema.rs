@@ -12,6 +12,7 @@ use std::collections::HashMap;
 /// A position in [`AvroSchema::types`].
 pub type TypeId = usize;
 
+/// A compiled schema. Types refer to each other by position, so that a type can contain itself.
 pub struct AvroSchema {
     pub types: Vec<Type>,
     pub root: TypeId,
@@ -20,18 +21,18 @@ pub struct AvroSchema {
 pub enum Type {
     Null,
     Boolean,
-    /// Also `int`, and the times of day.
+    /// Avro's `long`, `int` and times of day, which are all encoded alike.
     Long,
     Float,
     Double,
     String,
-    /// With its size, if that is fixed.
+    /// Bytes, with their number if the schema fixes it.
     Bytes(Option<u64>),
     Decimal {
         size: Option<u64>,
         scale: usize,
     },
-    /// Sixteen bytes.
+    /// A UUID that is written as 16 bytes. A UUID that is written as text is a `String`.
     Uuid(Option<u64>),
     Date,
     /// A local time counts as UTC, as a text without a zone does.

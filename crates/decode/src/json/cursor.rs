@@ -2,6 +2,7 @@
 
 use crate::value::Text;
 
+/// A word with 1 in each byte. Multiplying it by a byte repeats that byte, to test eight bytes at once.
 const ONES: u64 = u64::from_le_bytes([1; 8]);
 
 /// Why a value was refused.
@@ -13,6 +14,7 @@ pub enum Fault {
 
 pub type Step<T> = Result<T, Fault>;
 
+/// A read position in a record.
 #[derive(Clone, Copy)]
 pub struct Cursor<'a> {
     pub record: &'a [u8],
@@ -35,7 +37,7 @@ impl Cursor<'_> {
         self.record.get(self.at).copied().unwrap_or(0)
     }
 
-    /// Skips white space.
+    /// Skips white space and returns the next byte without consuming it, or 0 at the end.
     #[inline(always)]
     pub fn peek(&mut self) -> u8 {
         while self.byte() <= b' ' && matches!(self.byte(), b' ' | b'\t' | b'\n' | b'\r') {
@@ -44,6 +46,7 @@ impl Cursor<'_> {
         self.byte()
     }
 
+    /// Skips white space, and consumes the next byte if it is `byte`. Returns whether it was.
     #[inline(always)]
     pub fn take(&mut self, byte: u8) -> bool {
         self.peek();
@@ -65,7 +68,7 @@ impl Cursor<'_> {
         if self.take(byte) { Ok(()) } else { Err(Fault::Malformed) }
     }
 
-    /// Takes a comma, or the end of an object or array.
+    /// Consumes a comma and returns true, or consumes the closing bracket `end` and returns false.
     #[inline(always)]
     pub fn more(&mut self, end: u8) -> Step<bool> {
         if self.take(b',') { Ok(true) } else { self.expect(end).map(|()| false) }
@@ -202,7 +205,8 @@ impl Cursor<'_> {
         })
     }
 
-    /// Half a surrogate pair is let through: a text that is not kept must not cost its event.
+    /// Checks a string and moves past it. An unpaired surrogate is accepted, since a string that is not stored should
+    /// not get its record rejected.
     fn skip_string(&mut self) -> Step<()> {
         self.expect(b'"')?;
         self.skip_plain();
@@ -217,7 +221,7 @@ impl Cursor<'_> {
         Ok(())
     }
 
-    /// Checks a value of any type, and drops it.
+    /// Checks a value of any type and moves past it. `depth` is how many more levels of nesting are allowed.
     pub fn skip(&mut self, depth: usize) -> Step<()> {
         let end = match self.peek() {
             b'"' => return self.skip_string(),

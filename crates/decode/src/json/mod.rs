@@ -15,14 +15,14 @@ use cursor::{Cursor, Fault, Step};
 
 #[derive(Default)]
 pub struct JsonDecoder {
-    /// By an object's node, and then by a member's position in it. Producers rarely change their order, so names are
-    /// rarely parsed or looked up.
+    /// A cache of the members of earlier records, by an object's node and then by a member's position in the object.
+    /// Producers rarely change the order of members, so names are rarely parsed or looked up.
     leads: Vec<Vec<Lead>>,
 }
 
 /// The bytes that led up to a member's value in an earlier record, such as `,"name":`, and the place that they name.
 struct Lead {
-    /// Matches nothing if `len` is 0, as it is for long names.
+    /// The bytes to compare. They match nothing if `len` is 0, as it is for a name that is too long to cache.
     bytes: Head,
     len: usize,
     place: Place,
@@ -131,7 +131,8 @@ impl JsonDecoder {
     }
 }
 
-/// Reads up to the value of the member at `position`, and gives its place. `None` at the end of the object.
+/// Parses up to the value of the member at `position`, caches the bytes read in `leads`, and returns the member's
+/// place. Returns `None` at the end of the object.
 #[inline(always)]
 fn learn(
     cursor: &mut Cursor,
@@ -164,7 +165,8 @@ fn name(cursor: &mut Cursor, position: usize, scratch: &mut Vec<u8>) -> Step<Opt
     more.then(|| cursor.key(scratch)).transpose()
 }
 
-/// Reads again the name of the member whose value was refused.
+/// Adds to a rejection the name of the member whose value was refused. The name is parsed here, since a member that
+/// matched its [`Lead`] was passed without parsing.
 #[cold]
 fn with_name(rejection: Rejection, mut cursor: Cursor, position: usize, scratch: &mut Vec<u8>) -> Rejection {
     match name(&mut cursor, position, scratch) {

@@ -42,10 +42,11 @@ pub struct ProtobufDecoder {
     /// The bytes that last named a message, and that message.
     last_named: Option<(Vec<u8>, MessageId)>,
     places: FieldPlaces,
-    /// Those of the messages that are being read, the outermost first.
+    /// A stack of the entries of the messages that are being read, the outermost message's first.
     entries: Vec<Entry>,
 }
 
+/// One occurrence of a field in a message.
 #[derive(Clone, Copy)]
 struct Entry {
     /// A position in its message's fields.
@@ -78,7 +79,8 @@ impl ProtobufDecoder {
         Self { schema, root, last_named: None, places: FieldPlaces::default(), entries: Vec::new() }
     }
 
-    /// A count and then the positions. A count of 0 stands for the first message.
+    /// Reads the prefix by which a record names its message: a count, and then that many positions. A count of 0 stands
+    /// for the schema's first message.
     fn named_message(&mut self, from: &mut Reader) -> Result<MessageId> {
         let start = from.at;
         if let Some((bytes, message)) = self.last_named.as_ref().filter(|it| from.bytes[start..].starts_with(&it.0)) {
@@ -171,6 +173,7 @@ impl Type {
     }
 }
 
+/// The state of reading one record.
 struct Walk<'a, 'w> {
     schema: &'a ProtobufSchema,
     places: &'a mut FieldPlaces,
@@ -216,7 +219,8 @@ impl Walk<'_, '_> {
         Ok(first)
     }
 
-    /// Of the fields of a `oneof`, the last that occurs counts.
+    /// Removes the entries of the other fields in the same `oneof` as the field at `position`, since only the last that
+    /// occurs counts. The message's entries start at `first`.
     fn drop_rivals(&mut self, message: &Message, position: usize, first: usize) -> Result<()> {
         self.to.allowance.spend(self.entries.len() - first)?;
         let oneof = message.fields[position].oneof;
@@ -359,7 +363,8 @@ impl Walk<'_, '_> {
     }
 }
 
-/// In nanoseconds, or in microseconds outside the years 1678 to 2261, which is as far as those reach.
+/// Converts a `google.protobuf.Timestamp` to nanoseconds. Outside the years 1678 to 2261 those overflow, so
+/// microseconds are used.
 fn timestamp(seconds: i64, nanos: i32) -> Value {
     match seconds.checked_mul(1_000_000_000).and_then(|whole| whole.checked_add(nanos.into())) {
         Some(nanos) => Value::Time(nanos, TimeUnit::Nano),

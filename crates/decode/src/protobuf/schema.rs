@@ -30,14 +30,14 @@ pub struct ProtobufSchema {
     /// Whether the main file declares its maps' entries as messages. A registry writes a schema so if it was given a
     /// compiled descriptor, and the entries then count among the positions by which records name their message.
     declares_map_entries: bool,
-    /// By full name.
+    /// The messages' ids, by full name.
     ids: HashMap<String, MessageId>,
 }
 
 pub struct Message {
-    /// In the order of their numbers.
+    /// The fields, in the order of their numbers.
     pub fields: Vec<Field>,
-    /// By number: a position in `fields`.
+    /// The position in `fields` for each field number below [`DENSE_NUMBERS`].
     dense: Vec<Option<u16>>,
     pub meaning: Meaning,
 }
@@ -47,7 +47,7 @@ pub struct Message {
 pub enum Meaning {
     Object,
     Timestamp,
-    /// Its one field that is set, as in `Int64Value`, `Struct` and `Value`.
+    /// The message stands for its one field that is set, as `Int64Value`, `Struct` and `Value` do.
     Wrapper,
 }
 
@@ -62,9 +62,9 @@ pub struct Field {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Label {
-    /// It is null when it is absent.
+    /// An absent field is null.
     Optional,
-    /// It is left out when it is zero or empty, as a plain field of proto3 is.
+    /// An absent field is zero or empty, as a plain field of proto3 is.
     Implicit,
     Repeated,
     Map,
@@ -194,12 +194,13 @@ impl ProtobufSchema {
         Ok(Self { messages, enums: pool.all_enums().map(|it| symbols(&it)).collect(), file, declares_map_entries, ids })
     }
 
-    /// By its full name, or by its name within the main file's package.
+    /// Finds a message by its full name, or by its name within the main file's package.
     pub fn named(&self, name: &str) -> Option<MessageId> {
         self.ids.get(name).or_else(|| self.ids.get(&format!("{}.{name}", self.file.package_name()))).copied()
     }
 
-    /// By its position in the main file, and then within each enclosing message, as Confluent's serialisers name it.
+    /// Finds a message by its position in the main file and then within each enclosing message, which is how
+    /// Confluent's serialisers name it.
     pub fn at(&self, positions: &[usize]) -> Option<MessageId> {
         let outermost = self.file.messages().nth(*positions.first()?)?;
         let message = positions[1..].iter().try_fold(outermost, |outer, position| {

@@ -35,7 +35,7 @@ impl Input {
         }
     }
 
-    /// Of a Parquet file.
+    /// Reads the first `rows` rows of a Parquet file.
     pub fn first_rows(&self, rows: usize) -> anyhow::Result<RecordBatch> {
         let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(self.source.clone(), self.parquet_footer()?);
         let schema = reader.schema().clone();

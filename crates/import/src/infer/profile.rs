@@ -24,7 +24,7 @@ const LARGEST_EXACT_DOUBLE: u64 = 1 << 53;
 pub enum Scalar {
     Boolean,
     Integer,
-    /// One that a double would round.
+    /// An integer that a double would round.
     LargeInteger,
     Fraction,
     Text,
@@ -73,7 +73,7 @@ pub struct Field {
 
 #[derive(Clone, Default)]
 pub struct Profile {
-    /// Its `objects` are the records.
+    /// The field that stands for the whole record, so its `objects` counts the records.
     pub(super) root: Field,
     fields: usize,
 }
@@ -115,7 +115,8 @@ impl Field {
         self.scalars + self.objects + self.arrays
     }
 
-    /// Adds it if it is new, and there is room. Records mostly have their members in one order, so `position` is tried first.
+    /// Returns the member `name`, which is added if it is new and there is room. Records mostly have their members in
+    /// one order, so `position` is tried first.
     fn member(&mut self, name: &str, position: usize, depth: usize, fields: &mut usize) -> Option<&mut Self> {
         let is_in_place = self.members.get_index(position).is_some_and(|(known, _)| known == name);
         if let Some(index) = if is_in_place { Some(position) } else { self.members.get_index_of(name) } {

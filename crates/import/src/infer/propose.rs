@@ -17,7 +17,8 @@ const FEWEST_MEMBERS_SHARE: f64 = 0.5;
 const FEWEST_TIMES_SHARE: f64 = 0.9;
 /// A double keeps this many decimal digits.
 const DOUBLE_DIGITS: u8 = 15;
-/// It leaves room, within a column's 128, for a number that tells two names apart.
+/// The length limit of a proposed column name. It leaves room, within the 128 bytes that a name may have, for a number
+/// that tells two names apart.
 const LONGEST_NAME_BYTES: usize = 120;
 /// Words in a field's name that say that its numbers are times.
 const TIME_WORDS: [&str; 12] =
@@ -62,7 +63,7 @@ pub enum InferError {
 }
 
 impl InferError {
-    /// Whether [`Hints`] about the time would end it.
+    /// Whether [`Hints`] about the event time would resolve this error.
     pub fn is_about_time(&self) -> bool {
         matches!(self, Self::NoTime(_) | Self::UnknownFormat(_) | Self::Ambiguous(..))
     }
@@ -85,7 +86,7 @@ struct Leaf<'a> {
 }
 
 impl Leaf<'_> {
-    /// As a column's `from` has it.
+    /// The field's path, as a column's `from` spells it.
     fn path(&self) -> String {
         path(&self.names)
     }
@@ -160,7 +161,8 @@ struct Proposer<'a> {
     notes: Vec<String>,
 }
 
-/// `source` is the table's. The records of a Kafka topic that hold no time get Kafka's.
+/// Proposes a table file for the profiled records, with `source` as its source. The records of a Kafka topic that hold
+/// no time get Kafka's timestamp.
 pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> Result<Proposal, InferError> {
     if profile.root.members.is_empty() {
         return Err(InferError::Empty);

@@ -10,7 +10,7 @@ use csv::{ReaderBuilder, StringRecord};
 use serde_json::value::RawValue;
 use std::{collections::BTreeSet, io::BufRead, ops::ControlFlow};
 
-/// The first of them wins a tie.
+/// The delimiters that are detected. The earlier one wins a tie.
 const DELIMITERS: [u8; 4] = *b",\t;|";
 /// How R, spreadsheets, databases and Python write a missing value.
 const USUAL_MARKERS: [&str; 10] = ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "NaN", "nan", "None"];
@@ -23,7 +23,7 @@ pub struct Csv {
     pub names: Vec<String>,
 }
 
-/// The one that cuts the header into the most cells. `None` if none cuts it.
+/// Returns the delimiter that splits the header into the most cells, or `None` if no delimiter splits it.
 pub fn delimiter(start: &[u8]) -> Option<u8> {
     let cells = |delimiter: &u8| {
         ReaderBuilder::new().delimiter(*delimiter).from_reader(start).byte_headers().map_or(0, |header| header.len())
@@ -72,7 +72,7 @@ impl Csv {
         Ok(())
     }
 
-    /// For each of the file's columns.
+    /// Returns what the table does with each of the file's columns.
     fn uses(&self, spec: &TableSpec) -> Vec<Use> {
         let mut uses = vec![Use::Ignored; self.names.len()];
         for column in spec.columns.declared() {
@@ -134,15 +134,16 @@ fn is_number_or_nested(cell: &str) -> bool {
 /// The cells that mean null. An empty one always does.
 #[derive(Clone)]
 pub struct NullMarkers {
-    /// In a column of numbers, booleans or times.
+    /// The markers that mean null in a column of numbers, booleans or times.
     typed: Vec<String>,
-    /// In a column of strings.
+    /// The markers that mean null in a column of strings.
     text: Vec<String>,
     are_given: bool,
 }
 
 impl NullMarkers {
-    /// Those that the user has given are null in every column. Without any, the usual ones are, except among strings.
+    /// The markers that the user has `given` mean null in every column. If none are given, the usual markers mean null,
+    /// except in columns of strings.
     pub fn new(given: &[String]) -> Self {
         let typed = if given.is_empty() { USUAL_MARKERS.map(String::from).into() } else { given.to_vec() };
         Self { typed, text: given.to_vec(), are_given: !given.is_empty() }

@@ -47,7 +47,7 @@ pub(crate) enum Layout {
     Csv(Csv),
 }
 
-/// All its methods block the thread, and none of their errors names the file.
+/// One input file. All its methods block the thread, and none of their errors names the file.
 #[derive(Clone)]
 pub struct Input {
     /// Its path or its address.
@@ -89,7 +89,7 @@ impl Format {
 }
 
 impl Input {
-    /// Without a `format`, the name tells it, or else the content.
+    /// Opens a file. If no `format` is given, it is detected from the file's name, or else from its content.
     pub fn open(name: String, source: Source, format: Option<Format>) -> anyhow::Result<Self> {
         let (compression, mut start) = (Compression::of(&source)?, Vec::new());
         compression.with_text(&source, 0, |text| {
@@ -181,7 +181,8 @@ impl Input {
         self.compression.with_text(&self.source, from, read).with_context(|| self.line_at(at))
     }
 
-    /// Reads the text again up to there, which is fine for the one error that ends a load.
+    /// Describes which line has the byte `offset`. This reads the text again up to there, which is fine for the one
+    /// error that ends a load.
     fn line_at(&self, offset: u64) -> String {
         let before = self.with_text(|text| Ok(text.take(offset).split(b'\n').map_while(Result::ok).count()));
         format!("line {}", before.unwrap_or(0) + 1)

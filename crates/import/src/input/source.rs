@@ -13,12 +13,12 @@ use tokio::runtime::Handle;
 
 /// A reader fetches little at first, since many want only a header, and then four times as much each time.
 const FIRST_BLOCK_BYTES: u64 = 16 << 10;
-/// Large enough that the wait for a bucket's reply is small beside the transfer.
+/// The largest read from a bucket. It is large enough that the wait for the reply is small beside the transfer.
 const LARGEST_REMOTE_BLOCK_BYTES: u64 = 8 << 20;
-/// Small enough to stay in a core's cache while it is parsed.
+/// The largest local read. It is small enough to stay in a core's cache while it is parsed.
 const LARGEST_LOCAL_BLOCK_BYTES: u64 = 1 << 20;
 
-/// Reading blocks the thread, so it must not be done on one of the runtime's own.
+/// The bytes of one input file. Reading blocks the thread, so it must not be done on a thread of the async runtime.
 #[derive(Clone)]
 pub struct Source {
     place: Place,
@@ -51,7 +51,7 @@ impl Source {
         self.bytes
     }
 
-    /// For a range that is about to be read in many small pieces. A bucket is asked for it all at once.
+    /// Prepares a range that is about to be read in many small reads. A bucket is asked for the whole range at once.
     pub fn prefetch(&self, range: Range<u64>) -> io::Result<Self> {
         match self.place {
             Place::Bucket(..) => Ok(Self { held: (range.start, self.read(range)?), ..self.clone() }),
