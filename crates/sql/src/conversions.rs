@@ -48,7 +48,7 @@ fn is_spelled_out(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(..) | Expr::Placeholder(_))
 }
 
-/// `text` as the left operand of `op`, whose right operand has the type `other`.
+/// Converts the string `text` for use as the left operand of `op`, whose right operand has the type `other`.
 fn read_as(text: Expr, op: Operator, other: ColumnType) -> Expr {
     use Operator::*;
     let is_equality = matches!(op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom);
@@ -110,7 +110,7 @@ impl ExprPlanner for Operands {
     fn plan_scalar(&self, mut raw: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
         let takes_text = match raw.func.name() {
             "upper" | "lower" | "btrim" | "ltrim" | "rtrim" => true,
-            // These give one of their arguments, so if one is a string, all must be.
+            // These functions return one of their arguments, so if one argument is a string, all must be strings.
             "coalesce" | "greatest" | "least" | "nullif" => {
                 raw.args.iter().any(|it| kind(it, schema) == Some(Text) && !spells_number(it))
             }
@@ -126,7 +126,8 @@ impl ExprPlanner for Operands {
     }
 }
 
-/// Converts what [`Operands`] is not shown. Types must not be resolved yet.
+/// Adds the conversions for `LIKE`, `BETWEEN`, `IN` and `IS [NOT] DISTINCT FROM`, which [`Operands`] does not handle.
+/// This must run before the plan's types are resolved.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));

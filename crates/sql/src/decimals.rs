@@ -37,7 +37,7 @@ pub fn fold(left: &str, operator: &BinaryOperator, right: &str) -> Option<String
     Some(format!("{sign}{whole}.{fraction:0width$}", width = places as usize))
 }
 
-/// From here on, one double stands for several longs.
+/// The smallest magnitude at which several longs convert to the same double.
 const FIRST_AMBIGUOUS: f64 = (1_u64 << 53) as f64;
 /// No long becomes a larger double than this.
 const LARGEST_LONG: f64 = i64::MAX as f64;
@@ -78,7 +78,8 @@ impl Neighbours {
         (floor != ceiling || is_ambiguous(double)).then_some(Self { floor, ceiling })
     }
 
-    /// Of a literal that carries its digits, as `named(9007199254740993.0, '9007199254740993.0')`.
+    /// Returns the neighbours of a literal that carries its digits, as in `named(9007199254740993.0,
+    /// '9007199254740993.0')`.
     fn carried_by(expr: &Expr) -> Option<Self> {
         let Expr::ScalarFunction(call) = expr else { return None };
         match &call.args[..] {
@@ -87,13 +88,13 @@ impl Neighbours {
         }
     }
 
-    /// What to write instead of the literal, on the right of `operator`.
+    /// Returns the value that replaces the literal as the right operand of `operator`.
     fn bound(&self, operator: Operator) -> Bound {
         let whole = match operator {
             Operator::Lt | Operator::GtEq => self.ceiling,
             Operator::LtEq | Operator::Gt => self.floor,
             _ if self.floor == self.ceiling => self.floor,
-            // Like the literal, this equals no long.
+            // The literal has a fraction and so equals no long. The same is true of 0.5.
             _ => return Bound::Double(lit(0.5)),
         };
         match i64::try_from(whole) {
@@ -151,7 +152,8 @@ fn is_comparison(operator: Operator) -> bool {
 struct Operands<'a>(&'a DFSchema);
 
 impl Operands<'_> {
-    /// The long that DataFusion has made a double of. A cast that the query asked for is inside `named`, and stays.
+    /// If `expr` is DataFusion's implicit cast of a long to a double, returns that long. A cast that the query asked
+    /// for is wrapped in `named`, so it does not match.
     fn long_in(self, expr: &Expr) -> Option<&Expr> {
         let Expr::Cast(cast) = expr else { return None };
         let widens =
@@ -159,7 +161,8 @@ impl Operands<'_> {
         widens.then_some(&cast.expr)
     }
 
-    /// Whether more is known of it than its double.
+    /// Whether the exact value of `expr` is available: it is a literal that carries its digits, or a long that was
+    /// cast.
     fn is_exact(self, expr: &Expr) -> bool {
         Neighbours::carried_by(expr).is_some() || self.long_in(expr).is_some()
     }

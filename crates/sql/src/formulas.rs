@@ -9,7 +9,7 @@ use baton_types::{
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Engine {
-    /// The same table file, with its [`TableSpec::formulas`].
+    /// Returns `spec` with its [`TableSpec::formulas`] compiled from the SQL of its computed columns and its filter.
     pub async fn compile_formulas(&self, mut spec: TableSpec) -> Result<TableSpec, QueryError> {
         let declared = spec.columns.declared();
         let columns = declared.iter().map(DeclaredColumn::column).collect();
@@ -70,8 +70,8 @@ fn columns_in(value: &Expr) -> BTreeSet<String> {
     names
 }
 
-/// Puts the condition right after the columns that it needs. So it spares the others the rows that it leaves out, and
-/// `"where": "n > 0"` keeps `"as": "total / n"` from rejecting them.
+/// Orders the formulas so that the filter runs right after the computed columns that it needs. The other columns are
+/// then computed only for rows that pass, so `"where": "n > 0"` keeps `"as": "total / n"` from dividing by zero.
 fn in_order(computed: Vec<Formula>, condition: Expr) -> Vec<Formula> {
     let mut needed = columns_in(&condition);
     let is_in = |needed: &BTreeSet<String>, formula: &Formula| formula.column.iter().any(|it| needed.contains(it));

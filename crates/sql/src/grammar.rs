@@ -25,6 +25,7 @@ fn skip(parser: &mut Parser, tokens: usize) {
     (0..tokens).for_each(|_| parser.advance_token());
 }
 
+/// Builds the syntax tree of a plain call to the function `name`.
 pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let args = arguments.into_iter().map(|it| FunctionArg::Unnamed(it.into())).collect();
     Expr::Function(Function {
@@ -39,7 +40,8 @@ pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     })
 }
 
-/// Reads an expression that starts here, if it is one of these forms.
+/// Parses a prefix form of `TRIM`, `POSITION`, `CEILING` or `CASE`, or an escaped string. Returns `None`, without
+/// consuming a token, if none of them starts at the parser's position.
 pub fn prefix(parser: &mut Parser) -> Option<Parsed> {
     use Keyword::{BOTH, CASE, CEILING, FROM, LEADING, POSITION, TRAILING, TRIM, WHEN};
     // PostgreSQL's drivers write a string that has a backslash as `E'...'`.
@@ -85,7 +87,7 @@ pub fn infix(parser: &mut Parser, value: &Expr) -> Option<Parsed> {
     }))
 }
 
-/// `TRIM(BOTH FROM text)`, which names no characters.
+/// Parses `TRIM(BOTH FROM text)` or its `LEADING` or `TRAILING` form, which name no characters and so trim spaces.
 fn trim_spaces(parser: &mut Parser, function: &str) -> Parsed {
     skip(parser, 4);
     let text = parser.parse_expr()?;
@@ -93,7 +95,7 @@ fn trim_spaces(parser: &mut Parser, function: &str) -> Parsed {
     Ok(call(function, [text]))
 }
 
-/// `POSITION(part IN text [FROM place])`.
+/// Parses `POSITION(part IN text [FROM place])`.
 fn position(parser: &mut Parser) -> Parsed {
     skip(parser, 2);
     let part = parser.parse_subexpr(crate::parse::Baton.prec_value(Precedence::Between))?;

@@ -13,6 +13,7 @@ use datafusion::{
     error::Result,
 };
 
+/// One of the tables of `INFORMATION_SCHEMA`.
 #[derive(Clone, Copy, Debug)]
 pub enum View {
     Schemata,
@@ -20,6 +21,7 @@ pub enum View {
     Columns,
 }
 
+/// The columns that hold longs. All other columns hold strings.
 const NUMBERS: [&str; 8] = [
     "ORDINAL_POSITION",
     "CHARACTER_MAXIMUM_LENGTH",
@@ -31,7 +33,7 @@ const NUMBERS: [&str; 8] = [
     "JDBC_TYPE",
 ];
 
-/// The columns that are not named here are null.
+/// A row of a view, as pairs of a column name and a value. Columns that the row does not name are null.
 type Row = Vec<(&'static str, Value)>;
 
 fn text(text: &str) -> Value {
@@ -65,6 +67,7 @@ impl View {
         names.split(' ')
     }
 
+    /// Returns the view's columns. `spell` is applied to each name, to choose its letter case.
     pub fn schema(self, spell: fn(&str) -> String) -> SchemaRef {
         Schema::new(self.columns().map(|name| Field::new(spell(name), kind(name).arrow(), true)).collect::<Vec<_>>())
             .into()
@@ -107,6 +110,7 @@ fn tables(snapshot: &dyn Snapshot) -> impl Iterator<Item = (Row, SchemaRef)> {
         .chain(snapshot.system_tables().into_iter().map(move |(name, schema)| (row(SYSTEM, name), schema)))
 }
 
+/// Describes one column for the `COLUMNS` view. The JDBC type codes are those of `java.sql.Types`.
 fn column(field: &Field, place: i64) -> Row {
     let number = |precision, scale| {
         let radix = ("NUMERIC_PRECISION_RADIX", Value::Long(10));

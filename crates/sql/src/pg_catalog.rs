@@ -18,21 +18,22 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// In the metadata of a result's column: its PostgreSQL type, where that is more exact than ours.
+/// The metadata key under which a result column records its PostgreSQL type, which can be more specific than ours.
 const TYPE_KEY: &str = "postgres_type";
 
+/// A query that may read PostgreSQL's catalog, with the session that it runs in.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Question {
     pub sql: String,
-    /// Without them the query is only described, and its result has no rows.
+    /// The values of the query's parameters. With `None` the query is only described, and its result has no rows.
     pub parameters: Option<Vec<Parameter>>,
     pub session: Session,
 }
 
-/// What a query gives beside its rows.
+/// What a catalog query returns besides its rows: the types of its parameters, and the settings that it changed.
 #[derive(Serialize, Deserialize)]
 pub struct Findings {
-    /// `None` where the query does not tell.
+    /// The type of each parameter, or `None` for one whose type cannot be inferred from the query.
     pub parameters: Vec<Option<Type>>,
     pub changes: Vec<SettingChange>,
 }
@@ -53,7 +54,7 @@ pub fn postgres_type(kind: ColumnType) -> Type {
     }
 }
 
-/// The type that holds PostgreSQL's in a result or a parameter. An array in a result is JSON text.
+/// Returns our type for a result or parameter of the PostgreSQL type `kind`. An array in a result is JSON text.
 pub fn own_type(kind: Type) -> ColumnType {
     match kind.category() {
         Category::Boolean => ColumnType::Boolean,
@@ -64,7 +65,7 @@ pub fn own_type(kind: Type) -> ColumnType {
     }
 }
 
-/// Of a table's column or a result's.
+/// Returns the PostgreSQL type of a column of a table or of a result.
 pub fn type_of(field: &Field) -> Type {
     let exact = field.metadata().get(TYPE_KEY).and_then(|id| Type::with_id(id.parse().ok()?));
     exact.unwrap_or_else(|| postgres_type(ColumnType::of_field(field)))
@@ -94,7 +95,7 @@ fn tables(snapshot: &dyn Snapshot) -> Vec<Table> {
         let column =
             |it: &Arc<Field>| Column { name: it.name().clone(), kind: type_of(it), is_nullable: it.is_nullable() };
         let columns = fields.fields().iter().map(column).collect();
-        // As views, the system's tables stay out of the tools' lists of tables.
+        // System tables are reported as views, which keeps them out of the lists of tables that client tools show.
         Table { schema: schema.into(), name: name.into(), columns, is_view: schema == SYSTEM }
     };
     let users = snapshot.tables().into_iter().map(|it| table(TABLES, &it.name, &it.arrow_schema()));

@@ -3,7 +3,7 @@
 //! Parsing and planning cannot be interrupted, and a short text can make either take exponential time. So a worker process
 //! plans each new statement first: that is its *rehearsal*. If that was quick, the broker can do the same work safely,
 //! and keeps the plan in its cache. The verdict also holds for the same statement with other values in its `WHERE`
-//! clause, since what functions make of those is bounded by a [`budget`](baton_types::work_budget).
+//! clause, since the work that functions may do on those values is bounded by a [`budget`](baton_types::work_budget).
 
 use crate::{
     Options, Parameter,
@@ -22,7 +22,7 @@ const KEPT_VERDICTS: usize = 65_536;
 /// that has one of them holds for its own values only.
 const VALUE_DEPENDENT: [&str; 5] = ["like", "similar", "~", "trim", "translate"];
 
-/// Each of these takes another path through the planner, and so has its own verdict.
+/// Why a statement is planned. Each purpose takes a different path through the planner, and so has its own verdict.
 #[derive(Clone, Copy, Hash)]
 pub enum Purpose {
     PlanShape,
@@ -30,12 +30,14 @@ pub enum Purpose {
     Describe,
 }
 
-/// `None` is for a statement that has no shape, which is always left to a worker process.
+/// The hash under which a verdict is cached. It is `None` for a statement that has no shape, which is always planned in
+/// a worker process.
 pub type Key = Option<u64>;
 
+/// A cache of the statements whose rehearsal was quick.
 pub struct Rehearsed {
     quick: Cache<u64, ()>,
-    /// Keyed at random, so that nobody can make two statements collide.
+    /// The hasher has a random key, so that a client cannot craft two statements with the same hash.
     hasher: RandomState,
 }
 

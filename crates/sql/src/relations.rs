@@ -68,7 +68,8 @@ fn other_columns<'a>(input: &LogicalPlan, used: impl IntoIterator<Item = &'a Exp
     input.schema().columns().into_iter().filter(|column| !used.contains(column)).map(Expr::Column).collect()
 }
 
-/// Groups by the columns that it does not mention, with each aggregate filtered once for each of the values.
+/// Plans a `PIVOT`. The plan groups by the columns that the clause does not mention, and computes a filtered copy of
+/// each aggregate for each of `values`.
 fn pivot(
     input: LogicalPlan,
     aggregates: Vec<ExprWithAlias>,
@@ -107,7 +108,7 @@ fn pivot(
     LogicalPlanBuilder::from(input).aggregate(groups.clone(), calls)?.project(groups.into_iter().chain(cells))?.build()
 }
 
-/// `expr` with each of its aggregates seeing only the rows that pass `test`.
+/// Adds the predicate `test` to the filter of every aggregate in `expr`.
 fn filtered(expr: Expr, test: &Expr) -> Result<Expr> {
     let add_test = |mut term: Expr| {
         let Expr::AggregateFunction(call) = &mut term else { return Ok(Transformed::no(term)) };
@@ -118,7 +119,7 @@ fn filtered(expr: Expr, test: &Expr) -> Result<Expr> {
     expr.transform_down(add_test).data()
 }
 
-/// Joins each row with a label for each of `columns`, so the input is read only once.
+/// Plans an `UNPIVOT`. Each input row is joined with one label for each of `columns`, so the input is read only once.
 fn unpivot(
     input: LogicalPlan,
     [label_name, value_name]: [Ident; 2],

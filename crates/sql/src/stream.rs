@@ -1,7 +1,7 @@
 //! Runs a query whose result may be too large to hold, a batch at a time.
 //!
-//! If a query computes each row of its result from one row of one scan, its result is that of the query over each share of
-//! the scan in turn. So it is simply run once for each share, wherever and within whatever limits it would run anyway.
+//! If a query computes each result row from one row of one scan, the scan's rows can be split into *shares*, and the
+//! query run over each share in turn. Each such run is an ordinary query, with the usual limits.
 
 use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::BoundPlan, execute, parse::Mode};
 use async_trait::async_trait;
@@ -18,7 +18,7 @@ use tokio::sync::mpsc::{self, Sender};
 const BATCH_BYTES: usize = 2 << 20;
 
 impl BoundPlan {
-    /// The plan's only scan, if what each of its rows gives does not depend on the others.
+    /// Returns the plan's only scan, if the plan processes each row of that scan independently of the other rows.
     pub fn row_wise_scan(&self) -> Option<TableScan> {
         let mut node = &self.plan.logical;
         while let LogicalPlan::Projection(_)
@@ -63,7 +63,8 @@ async fn send(rows: Rows, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
 }
 
 impl Engine {
-    /// Sends the result as one or more batches. After an error, what was sent is no answer.
+    /// Runs a query and sends its result as one or more batches. After an error, the batches already sent must be
+    /// discarded.
     /// A query that is not row by row, such as one that sorts or joins, has the limits of [`Self::run`].
     pub async fn stream(
         &self,
@@ -86,7 +87,7 @@ impl Engine {
 
         let (shares, mut arriving) = mpsc::channel(1);
         let read = async {
-            // Groups are partitioned only if they do not fit.
+            // A scan that groups rows is first tried whole, and is split into shares only if its result is too large.
             if scan.is_divisible() {
                 match snapshot.scan(&scan).await {
                     Ok(rows) => {
@@ -111,7 +112,7 @@ impl Engine {
     }
 }
 
-/// A snapshot in which one scan gives just these rows.
+/// A snapshot that answers `scan` with `rows`, which are one share of its result, and refuses every other scan.
 struct OneShare {
     whole: Arc<dyn Snapshot>,
     scan: TableScan,

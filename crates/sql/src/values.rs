@@ -1,4 +1,4 @@
-//! Between our five types and Arrow's many.
+//! Conversions between Baton's stored types and values and those of Arrow and DataFusion.
 
 use crate::Parameter;
 use baton_types::{ColumnType, Value};
@@ -12,12 +12,12 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-/// The type that is exactly `arrow`.
+/// Returns the stored type whose Arrow type is exactly `arrow`, if there is one.
 pub fn kind(arrow: &DataType) -> Option<ColumnType> {
     ColumnType::STORED.into_iter().find(|kind| kind.arrow() == *arrow)
 }
 
-/// The type as which a client is shown `arrow`.
+/// Returns the stored type that a client sees for values of the Arrow type `arrow`.
 pub fn nearest_kind(arrow: &DataType) -> ColumnType {
     match arrow {
         DataType::Boolean => ColumnType::Boolean,
@@ -39,7 +39,7 @@ pub fn value(scalar: &ScalarValue) -> Option<Value> {
     })
 }
 
-/// `kind` tells a time from a long, and gives a null its type.
+/// Converts a value to a DataFusion scalar. `kind` distinguishes a timestamp from a long, and gives a null its type.
 pub fn scalar(value: Value, kind: ColumnType) -> ScalarValue {
     match value {
         Value::Null => ScalarValue::try_from(kind.arrow()).unwrap_or(ScalarValue::Null),
@@ -51,7 +51,7 @@ pub fn scalar(value: Value, kind: ColumnType) -> ScalarValue {
     }
 }
 
-/// A value of another type counts as null.
+/// Builds an Arrow array of the type `kind`. A value of any other type becomes null.
 pub fn array(values: impl Iterator<Item = Result<Value>>, kind: ColumnType) -> Result<ArrayRef> {
     macro_rules! collect {
         ($array:ty, $variant:path) => {{
@@ -78,7 +78,8 @@ impl Parameter {
         }
     }
 
-    /// A null has none. Nor has an array, which is written into the query.
+    /// Returns the parameter's type. A null has no type, and neither has an array, which is written into the query
+    /// instead.
     pub(crate) fn kind(&self) -> Option<ColumnType> {
         Some(match self {
             Self::Timestamp(_) => ColumnType::Timestamp,

@@ -18,10 +18,11 @@ use datafusion::{
 };
 use std::{collections::BTreeMap, sync::Arc};
 
-/// The unit of a quantile's fraction in a scan.
+/// A scan gives a quantile's fraction in millionths.
 const MILLION: u32 = 1_000_000;
-/// Which quantiles bound another depends on the size of the group, which the scan cannot know. So it gives this many on
-/// each side, each half as far away as the last. They all come from one sketch.
+/// A quantile's confidence bounds are two other quantiles. Which two depends on the size of the group, which is unknown
+/// before the scan. So the scan computes this many quantiles ("rungs") on each side, each half as far from the wanted
+/// one as the last. They all come from one sketch.
 const QUANTILE_RUNGS: u32 = 11;
 
 /// A sum over the sample: a column of the scans' results times a factor. Over no rows it is zero.
@@ -38,18 +39,20 @@ struct Summand {
     filter: Filter,
 }
 
+/// The columns of the scans' results from which a [`Total`] is read.
 #[derive(Clone)]
 pub struct TotalColumns {
     summand: Summand,
     estimate: Moment,
     variance: Moment,
-    /// For a count: the rows that the sample has.
+    /// For a count, the column with the number of matching rows in the sample.
     seen: Option<usize>,
-    /// The exact total over the time that is not sampled, if there is such time.
+    /// The column with the exact total over the time ranges that are not sampled, if there are any.
     summarised: Option<usize>,
     reach: Span,
 }
 
+/// The columns of the scans' results from which a [`Ratio`] is read.
 pub struct RatioColumns {
     dividend: TotalColumns,
     divisor: TotalColumns,
@@ -57,7 +60,7 @@ pub struct RatioColumns {
     averaged: Option<Span>,
 }
 
-/// The numbers are columns of the scans' results.
+/// How one aggregate is computed from the scans' results. Each `usize` is the index of a column in those results.
 pub enum Estimator {
     Exact(usize),
     Total(TotalColumns),
@@ -97,7 +100,8 @@ fn arithmetic(left: Expr, operator: Operator, right: Expr) -> Expr {
     Expr::Arithmetic(Box::new(left), operator, Box::new(right))
 }
 
-/// The counts and sums that an aggregate follows from, if it does. Those of different times add up.
+/// Returns the counts and sums from which an aggregate can be computed, or `None` if it cannot be computed that way.
+/// Such totals can be added across time ranges.
 pub fn totals_of(Aggregate { function, filter }: &Aggregate) -> Option<Vec<Aggregate>> {
     let functions = match function {
         Function::Rows | Function::Count(_) | Function::Sum(_) => vec![function.clone()],
@@ -154,7 +158,8 @@ impl SampleScan<'_> {
         self.first_column + place_in(&mut self.aggregates, Aggregate { function, filter })
     }
 
-    /// The sum of the product of `factors`. Constant ones are applied afterwards, which leaves a plain sum or count.
+    /// Adds the sum of the product of `factors` to the scan. Positive constant factors are applied after the scan, so
+    /// that the scan often needs only a plain sum or count.
     fn moment(&mut self, factors: impl Iterator<Item = Expr>, filter: Filter) -> Moment {
         let mut factor = 1.0;
         let variable = factors.filter(|it| match it {
@@ -181,7 +186,8 @@ impl SampleScan<'_> {
         self.moment(values.chain([inverse, less_one]), template::all(conditions.into_iter().cloned()))
     }
 
-    /// `exact` is the same total as an ordinary aggregate.
+    /// Adds the columns that estimate the total of `summand`. `exact` is the same total written as an ordinary
+    /// aggregate, and is used to find its exact part in `summarised`.
     fn total(&mut self, summand: Summand, exact: &Aggregate) -> Result<TotalColumns, Obstacle> {
         let reach = match &summand.value {
             Some(value) => ranges::reach(value, self.ranges, self.sampling),
@@ -219,9 +225,9 @@ impl SampleScan<'_> {
 /// How all of a query's aggregates follow from the results of its scans.
 #[derive(Default)]
 pub struct Estimators {
-    /// By the aggregate's place.
+    /// The estimator of each aggregate, by the aggregate's index in the query.
     pub each: BTreeMap<usize, Estimator>,
-    /// For those ratios whose dividend and divisor are totals over one sample.
+    /// The ratios whose dividend and divisor are totals over the same sample, by the indices of those two aggregates.
     pub ratios: BTreeMap<(usize, usize), RatioColumns>,
 }
 
@@ -231,11 +237,11 @@ impl Estimators {
     }
 }
 
-/// What the scans found for some groups.
+/// The scans' results for some groups, one row for each, from which estimates and their bounds are read.
 pub struct Evidence<'a> {
     estimators: &'a Estimators,
     columns: &'a [ArrayRef],
-    /// The same as doubles. Those that are not numbers are all null.
+    /// `columns` converted to doubles. A column that is not numeric is all null here.
     numbers: Vec<Float64Array>,
 }
 

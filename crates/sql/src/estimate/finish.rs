@@ -1,4 +1,4 @@
-//! From the results of an estimate's scans to its rows and their bounds.
+//! Turns the results of an estimated query's scans into its final rows and their confidence bounds.
 
 use super::{
     Accuracy, Estimate, doubles,
@@ -26,7 +26,7 @@ use datafusion::{
 };
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
-/// `results` go with the scans of `reading`, and `schema` is that of the query's rows.
+/// Builds the query's result. `results` has one batch for each scan of `reading`, and `schema` is the result's schema.
 pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Result<Rows> {
     let query = &*reading.query;
     let finisher = Finisher { query, reading };
@@ -73,7 +73,8 @@ pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Re
     Ok(Rows { batches: vec![RecordBatch::try_new(schema.clone(), columns)?], schema, accuracy })
 }
 
-/// The keys of every group that any result has, and then each result's other columns. They are null where it lacks the group.
+/// Computes the full outer join of the scans' results on their first `keys` columns. Returns the key columns, followed
+/// by each result's other columns, which are null for a group that this result lacks.
 fn join(results: &[RecordBatch], keys: usize) -> Result<Vec<ArrayRef>> {
     if keys == 0 || results.len() == 1 {
         return Ok(results.iter().flat_map(RecordBatch::columns).cloned().collect());
@@ -121,7 +122,7 @@ impl Finisher<'_> {
         evaluate(self.formula(computed).map_or(&computed.value, |formula| &formula.value), groups)
     }
 
-    /// The first columns of the groups.
+    /// Makes a batch of `columns`, which are the leading columns of the schema of the query's groups.
     fn batch(&self, columns: Vec<ArrayRef>) -> Result<RecordBatch> {
         let schema = self.query.groups.project(&(0..columns.len()).collect::<Vec<_>>())?;
         Ok(RecordBatch::try_new(Arc::new(schema), columns)?)
@@ -135,7 +136,8 @@ impl Finisher<'_> {
         self.batch(found[..self.query.keys.len()].iter().cloned().map(Ok).chain(values).collect::<Result<_>>()?)
     }
 
-    /// The rows of the result in order, between the nearest ones that `OFFSET` and `LIMIT` left out. The range is without those.
+    /// Sorts the groups and returns the result's rows, together with the nearest row on each side that `OFFSET` or
+    /// `LIMIT` left out. The returned range selects the result's rows alone.
     fn candidates(&self, found: &[ArrayRef]) -> Result<(Vec<ArrayRef>, Range<usize>)> {
         let count = found[0].len();
         let end = self.query.limit.unwrap_or(count).min(count);
@@ -156,7 +158,8 @@ impl Finisher<'_> {
         ))
     }
 
-    /// How many standard deviations the bounds of each `kept` candidate allow for. That is more for one that was kept by luck.
+    /// Returns how many standard deviations the bounds of each `kept` candidate allow for. A row that is close to the
+    /// cut-off of `LIMIT` or `OFFSET` may have been kept because of its sampling error, so its bounds are wider.
     fn z_of_each(&self, candidates: &[ArrayRef], kept: Range<usize>) -> Result<Vec<f64>> {
         let count = candidates[0].len();
         let left_out: Vec<_> = (0..kept.start).chain(kept.end..count).collect();
@@ -167,7 +170,7 @@ impl Finisher<'_> {
         let groups = self.groups(candidates)?;
         let ranks = self.values(&order[0].by, &groups)?;
         let Some(formula) = self.formula(&order[0].by) else {
-            // An estimate only breaks ties.
+            // The first sort key is exact, so an estimate only decides among rows that tie on that key.
             let rank = |row| ScalarValue::try_from_array(&ranks, row);
             let contested = left_out.into_iter().map(rank).collect::<Result<Vec<_>>>()?;
             return kept
@@ -202,7 +205,8 @@ impl Finisher<'_> {
         Ok(Some(end_columns(&spans, values.data_type())))
     }
 
-    /// Bounds for any group of which the samples have `nothing`, for each column of the result that is an estimate.
+    /// Returns, for each estimated column of the result, the bounds for any group that is absent from the samples.
+    /// `nothing` is one row of nulls, which stands for such a group.
     fn unseen(&self, nothing: &[ArrayRef], schema: &SchemaRef) -> Result<Option<Vec<Option<[Value; 2]>>>> {
         if self.query.keys.is_empty() || self.reading.sees_all_groups {
             return Ok(None);
@@ -234,7 +238,8 @@ impl Finisher<'_> {
         if loser.is_none() && self.reading.sees_all_groups {
             return Ok(Some(z.len()));
         }
-        // Only a large total rules out an unseen group. That may have any average, or the least count.
+        // Only a descending order by a total can rule out an unseen group, because such a group may have any average,
+        // and may have the smallest count.
         let Some(aggregate) = formula.as_aggregate().filter(|_| key.options.descending) else { return Ok(Some(0)) };
         let best_left_out = loser.unwrap_or(nothing);
         let ceiling = Evidence::new(&self.reading.estimators, &best_left_out)?.total(aggregate, 0);
@@ -243,7 +248,8 @@ impl Finisher<'_> {
     }
 }
 
-/// Longs are rounded outwards. An end that nothing bounds is the largest number of its type, which every client can read.
+/// Builds the columns of low and high bounds. Longs are rounded outwards. An infinite bound becomes the extreme finite
+/// number of its type, which every client can read.
 fn end_columns(spans: &[Span], kind: &DataType) -> [ArrayRef; 2] {
     let column = |end: fn(&Span) -> f64, outwards: fn(f64) -> f64| -> ArrayRef {
         let ends = spans.iter().map(|span| (!span.is_empty()).then(|| end(span)));

@@ -36,13 +36,14 @@ const RISING: [(&str, Function); 8] = [
     ("log10", f64::log10),
 ];
 
+/// An expression over estimated aggregates, in a form that can compute both its value and its bounds.
 pub struct Formula {
     /// Computes the estimate itself. See [`Translator::null_for_zero_divisors`].
     pub value: Arc<dyn PhysicalExpr>,
     root: Node,
-    /// The parts that are computed from the groups' values as they are.
+    /// The subexpressions that are evaluated directly on the groups' values, without bounds.
     terms: Vec<Arc<dyn PhysicalExpr>>,
-    /// The places of the aggregates that it reads.
+    /// The indices of the aggregates that the formula reads.
     pub aggregates: BTreeSet<usize>,
     /// The dividend and divisor of each [`Node::Ratio`].
     pub ratios: Vec<(usize, usize)>,
@@ -59,7 +60,7 @@ enum Node {
     },
     Arithmetic(Box<Node>, Operator, Box<Node>),
     Rising(Function, Box<Node>),
-    /// To a multiple of this step, in whichever direction.
+    /// A value that is rounded, up or down, to a multiple of the given step.
     Rounded(f64, Box<Node>),
     Abs(Box<Node>),
     Case(Vec<(Test, Node)>, Box<Node>),
@@ -69,7 +70,8 @@ enum Node {
 enum Test {
     /// A term that reads no estimate.
     Term(usize),
-    /// Whether an estimate is null, or is not. The term says whether it has a value, and if so the true one has too.
+    /// An `IS NULL` (`wanted` is true) or `IS NOT NULL` on an estimate. The term `has_value` tells whether the estimate
+    /// is not null, in which case the true value is not null either.
     Null {
         has_value: usize,
         wanted: bool,
@@ -95,7 +97,7 @@ impl Translator<'_> {
         expr.column_refs().into_iter().any(|column| (self.estimable)(&Expr::Column(column.clone())).is_some())
     }
 
-    /// `None` if no bounds can be given for it.
+    /// Translates `expr`. Returns `None` if bounds cannot be computed for it.
     pub fn formula(&self, expr: &Expr) -> Option<Formula> {
         let (root, terms) = (Node::Constant(Span::ALL), Vec::new());
         let value = super::compile(&self.null_for_zero_divisors(expr).ok()?, self.schema).ok()?;
@@ -227,7 +229,7 @@ fn number(value: &ScalarValue) -> Option<f64> {
 }
 
 impl Formula {
-    /// The aggregate that it is, if it is no more than one.
+    /// Returns the index of the aggregate, if the formula is a single aggregate and nothing more.
     pub fn as_aggregate(&self) -> Option<usize> {
         if let Node::Aggregate(place) = self.root { Some(place) } else { None }
     }
@@ -247,7 +249,7 @@ impl Formula {
 }
 
 impl Node {
-    /// If it is a constant times an aggregate: both.
+    /// If the node is a constant times an aggregate, returns the constant and the aggregate's index.
     fn multiple(&self) -> Option<(f64, usize)> {
         match self {
             Self::Aggregate(place) => Some((1.0, *place)),
@@ -304,7 +306,7 @@ impl Row<'_> {
         }
     }
 
-    /// `None` if the true values could go either way.
+    /// Returns whether the predicate holds for the true values, or `None` if the bounds allow both outcomes.
     fn holds(&self, test: &Test) -> Option<bool> {
         let is_true = |term: usize| Some(self.term(term)).filter(|it| *it != Span::ALL).map(|it| it.contains(1.0));
         match test {

@@ -7,7 +7,7 @@ use baton_types::{
     scan::{Call, Expr, Operator},
 };
 
-/// Holds every value of `expr` that is not null.
+/// Returns a span that contains every non-null value of `expr`.
 pub fn values(expr: &Expr, ranges: &ValueRanges) -> Span {
     let of = |inner: &Expr| values(inner, ranges);
     let whole = |span: Span| span.map(f64::floor).hull(span.map(f64::ceil));
@@ -38,7 +38,9 @@ pub fn values(expr: &Expr, ranges: &ValueRanges) -> Span {
     }
 }
 
-/// See [`super::statistics::Total::reach`]. A sample keeps large values of a weighted column more often, so their reach is less.
+/// Returns the range of what one row can contribute to an estimated sum of `expr`: see
+/// [`super::statistics::Total::reach`]. A weighted sample keeps rows with large values more often, so it scales them up
+/// less, which narrows the range.
 pub fn reach(expr: &Expr, ranges: &ValueRanges, sampling: &Sampling) -> Span {
     let of = |inner: &Expr| reach(inner, ranges, sampling);
     let by_weights = match expr {

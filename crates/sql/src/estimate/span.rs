@@ -11,11 +11,11 @@ pub struct Span {
 
 impl Span {
     pub const ALL: Self = Self { low: f64::NEG_INFINITY, high: f64::INFINITY };
-    /// That of a value which is certainly null.
+    /// The span of a value that is certainly null.
     pub const EMPTY: Self = Self { low: f64::INFINITY, high: f64::NEG_INFINITY };
     pub const ZERO: Self = Self { low: 0.0, high: 0.0 };
 
-    /// An end that is not a number bounds nothing.
+    /// Makes a span. An end that is NaN becomes infinite, so that side is unbounded.
     pub fn new(low: f64, high: f64) -> Self {
         Self { low: low.max(f64::NEG_INFINITY), high: high.min(f64::INFINITY) }
     }
@@ -49,7 +49,7 @@ impl Span {
         self.combine(Operator::Multiply, Self::point(factor))
     }
 
-    /// `function` must never decrease.
+    /// Applies `function`, which must never decrease, to both ends.
     pub fn map(self, function: impl Fn(f64) -> f64) -> Self {
         if self.is_empty() { self } else { Self::new(function(self.low), function(self.high)) }
     }
@@ -76,7 +76,8 @@ impl Span {
         }
     }
 
-    /// A corner such as zero times infinity stands for the finite values next to it, which give zero.
+    /// Returns the smallest span that contains `operation` of every pair of ends. A NaN, as from zero times infinity,
+    /// counts as zero, which is what the finite values next to that end give.
     fn corners(self, right: Self, operation: fn(f64, f64) -> f64) -> Self {
         let corners = [self.low, self.high].map(|a| [right.low, right.high].map(|b| operation(a, b)));
         let points = corners.as_flattened().iter().map(|it| Self::point(if it.is_nan() { 0.0 } else { *it }));

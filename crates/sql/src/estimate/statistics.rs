@@ -10,9 +10,11 @@ use baton_types::scan::Operator;
 pub const CONFIDENCE: f64 = 0.95;
 /// A normal error passes this on each side 1.2% of the time. The rest of the 5% is for errors that are not quite normal.
 pub const ORDINARY_Z: f64 = 2.25;
-/// Passed once in a billion times, so it holds for all the groups of a sample at once.
+/// A normal error exceeds this many standard deviations once in a billion times, so bounds this wide hold for all the
+/// groups of a sample at once.
 pub const SIMULTANEOUS_Z: f64 = 6.0;
-/// Its square is the logarithm of a billion: a group with so many rows' worth goes unseen once in a billion times.
+/// The `z` for a group that is absent from the sample. Its square is about the natural logarithm of a billion, and a
+/// group that is expected to have that many rows in the sample is missed once in a billion times.
 pub const UNSEEN_Z: f64 = 4.56;
 /// The standard error of the sketch behind `APPROX_COUNT_DISTINCT`, as a share of its count.
 const DISTINCT_SKETCH_ERROR: f64 = 0.0115;
@@ -26,9 +28,10 @@ pub struct Total {
     pub estimate: f64,
     /// The sum of `u (u - 1) x²` over the sample.
     pub variance: f64,
-    /// Holds zero, and `u x` for every row that could have been left out of the sample.
+    /// The range of one row's contribution. It contains zero, and `u x` for every row that the sample could have
+    /// missed.
     pub reach: Span,
-    /// What the true total certainly is not below.
+    /// A certain lower bound on the true total.
     pub floor: f64,
 }
 
@@ -76,7 +79,7 @@ pub struct Ratio {
     pub divisor: Total,
     /// The sum of `u (u - 1) x y` over the sample.
     pub covariance: f64,
-    /// If the ratio is the mean of some values of the rows that the divisor counts: all that those can be.
+    /// If the ratio is the mean of some value over the rows that the divisor counts, the range of that value.
     pub averaged: Option<Span>,
 }
 

@@ -32,7 +32,7 @@ pub fn is_subnet(function: &str, text: &str) -> bool {
     if function == "ipv4_match" { Subnet::ipv4(text) } else { Subnet::ipv6(text) }.is_ok()
 }
 
-/// The first argument's address, if it is one.
+/// Returns the call's first argument as an IPv4 address, or `None` if it is not a valid one.
 fn ipv4(call: &Call) -> Option<u32> {
     match call.optional_text(0) {
         Some(text) => parse_ipv4(text),
@@ -56,7 +56,7 @@ fn parse_ipv6(text: &str) -> Option<u128> {
 
 struct Subnet {
     address: u128,
-    /// The bits that all of its addresses share.
+    /// The bits in which all addresses of the subnet agree.
     mask: u128,
 }
 

@@ -14,7 +14,7 @@ use std::{collections::HashSet, fmt::Write};
 const SHORT_LIST_BYTES: usize = 128;
 
 pub const FUNCTIONS: &[Definition] = &[
-    // Its arguments are the elements' canonical text, and may be null.
+    // The arguments of `array_of` are the elements' canonical text, and may be null.
     define("array_of", &[Text], 0..=usize::MAX, Text, |c| {
         array((0..c.count()).map(|place| c.optional_text(place).unwrap_or(json::NULL)))
     }),
@@ -49,7 +49,7 @@ pub const FUNCTIONS: &[Definition] = &[
         let arrays = elements(c.text(0));
         if arrays.clone().all(|it| it == json::NULL) { Ok(Value::Null) } else { array(arrays.flat_map(elements)) }
     }),
-    // The second argument of each of these names the elements' type.
+    // The second argument of the next three functions names the elements' type.
     define("array_convert", &[Text, Text], 2..=2, Text, convert),
     define("array_sort_key", &[Text, Text], 2..=2, Text, |c| {
         let kind = element_type(c)?;
@@ -110,7 +110,8 @@ fn join(call: &Call) -> Result<Value> {
     Ok(Value::String(joined))
 }
 
-/// Null if no element is left.
+/// Keeps the elements of the first array that are in the second (`keep_listed`), or those that are not. The result is
+/// null if no element is left.
 fn filter(call: &Call, keep_listed: bool) -> Result<Value> {
     let is_listed = membership(call.text(1));
     let mut kept = elements(call.text(0)).filter(|element| is_listed(element) == keep_listed).peekable();
@@ -128,8 +129,8 @@ fn convert(call: &Call) -> Result<Value> {
     }
 }
 
-/// Strings that order as the elements do, with null first, and of which none starts with another. So arrays order as
-/// their elements' keys do, put end to end.
+/// Returns a string that sorts as the element does, with null first. No key is a prefix of another, so the concatenated
+/// keys of an array's elements sort as the array does.
 fn sort_key(element: &str, kind: ColumnType) -> String {
     let value = match kind {
         ColumnType::Json if element != json::NULL => Value::String(element.into()),

@@ -49,7 +49,7 @@ fn class(escaped: &str) -> Option<(String, &str)> {
 fn write_escape<'a>(escaped: &'a str, is_in_class: bool, translated: &mut String) -> &'a str {
     if let Some((class, rest)) = class(escaped) {
         *translated += &class;
-        // Java takes the dash in `[\w-.]` for itself.
+        // Java reads the dash in `[\w-.]` as a literal dash, not as a range.
         if is_in_class && rest.starts_with('-') {
             translated.push('\\');
             translated.push('-');
@@ -63,7 +63,7 @@ fn write_escape<'a>(escaped: &'a str, is_in_class: bool, translated: &mut String
         first => first.map_or(0, char::len_utf8),
     };
     let (escape, rest) = escaped.split_at(length);
-    // Here `\<` and `\>` would be the ends of a word.
+    // Our regex engine would read `\<` and `\>` as word boundaries, while Java reads them as literal characters.
     if !matches!(escape, "<" | ">") {
         translated.push('\\');
     }
@@ -83,7 +83,8 @@ fn translate(pattern: &str) -> Result<String> {
             '[' => open_classes += 1,
             ']' => open_classes = open_classes.saturating_sub(1),
             _ if open_classes > 0 => {}
-            // Here these would be read as a second repetition, and as the flag that makes repetitions lazy.
+            // Our regex engine would read Java's possessive `+` as a second repetition, and Java's Unicode flag `U` as
+            // the flag that makes repetitions lazy, so both are refused.
             '*' | '+' | '?' if rest.starts_with('+') => return Err(possessive()),
             '}' if rest.starts_with('+') && translated.ends_with(|c: char| c.is_ascii_digit() || c == ',') => {
                 return Err(possessive());

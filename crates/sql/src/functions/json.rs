@@ -34,7 +34,7 @@ pub const FUNCTIONS: &[Definition] =
             list_paths(c.text(0), &mut Path::default(), &mut paths, &mut 0)?;
             array(paths)
         }),
-        // Names and the canonical text of their values, in turn.
+        // The arguments of `json_object` alternate between a member's name and the canonical text of its value.
         define("json_object", &[Text], 0..=usize::MAX, Text, object),
         define("json_merge", &[Text], 1..=usize::MAX, Text, merge_all),
         define("parse_json", &[Text], 1..=1, Text, |c| {
@@ -79,10 +79,10 @@ fn stored(text: Option<String>) -> Result<Value> {
     text.map_or(Ok(Value::Null), |text| check_length(text.len()).map(|()| Value::String(text)))
 }
 
-/// What the first argument has at the path that is the second.
+/// Returns the JSON value in the call's first argument at the path in its second.
 fn found<'a>(call: &'a Call) -> Result<Option<&'a str>> {
     let path = call.parsed(1, |path| path.parse::<Path>().map_err(|bad| invalid(bad.to_string())))?;
-    // Each step reads what the one before has found.
+    // Each step of the path may read the whole document again, so the work budget is charged for every step.
     spend(call.text(0).len() * path.0.len().min(MAX_PATH_STEPS))?;
     Ok(path.find(call.text(0)))
 }
@@ -129,7 +129,7 @@ fn object(call: &Call) -> Result<Value> {
     stored(Some(format!("{{{}}}", members.join(","))))
 }
 
-/// Later values win. Those that are null are passed over.
+/// Merges the JSON arguments from left to right, so later values win. Arguments that are SQL nulls are skipped.
 fn merge_all(call: &Call) -> Result<Value> {
     let mut merged = Tree::Null;
     for text in (0..call.count()).filter_map(|place| call.optional_text(place)) {

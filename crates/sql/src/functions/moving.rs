@@ -1,5 +1,6 @@
-//! Aggregates over a moving frame. DataFusion subtracts the doubles that leave it, so its result keeps the rounding
-//! error of the largest value that ever passed, and is NaN for good after an infinity. Here rows are only ever added.
+//! Aggregates over a sliding window frame. DataFusion subtracts the doubles that leave the frame, so its result keeps
+//! the rounding error of the largest value that was ever in it, and stays NaN after an infinity. The accumulators here
+//! never subtract.
 
 use crate::values;
 use baton_types::Value;
@@ -19,11 +20,12 @@ use datafusion::{
 };
 use std::{collections::VecDeque, sync::Arc};
 
-/// Of some pairs, or of some values each paired with itself.
+/// The count, sum, means and second moments of a set of pairs. An aggregate of one argument pairs each value with
+/// itself.
 #[derive(Clone, Copy, Debug, Default)]
 struct Moments {
     count: f64,
-    /// Of the first of each pair.
+    /// The sum of the first value of each pair.
     sum: f64,
     means: [f64; 2],
     /// The sums of the squares of the distances from the means, and that of their products.
@@ -53,10 +55,10 @@ impl Moments {
     }
 }
 
-/// These can take no row out again.
+/// The aggregates whose DataFusion accumulators cannot remove a row that leaves the frame.
 const GROWING: [&str; 6] = ["string_agg", "bit_and", "bit_or", "bool_and", "bool_or", "approx_percentile_cont"];
 
-/// From the moments of at least one row.
+/// Computes an aggregate's result from the moments of at least one row.
 type Finish = fn(Moments) -> Option<f64>;
 
 fn finish(function: &str) -> Option<Finish> {
@@ -97,8 +99,9 @@ fn combine(function: &str) -> Option<Combine> {
     })
 }
 
-/// What to use in a window instead of `function`. Ours is also never run backwards to save a sort, which would turn a
-/// list round, or need rows taken out of a total that cannot give them back.
+/// Returns the aggregate to use in a window instead of `function`, if it needs replacing. DataFusion never evaluates
+/// the replacement in reverse order to save a sort, which would reverse a list, or need rows removed from an
+/// accumulator that cannot remove them.
 pub fn instead_of(function: &Arc<AggregateUDF>, of_doubles: bool) -> Option<Arc<AggregateUDF>> {
     let needed = of_doubles && finish(function.name()).is_some() || GROWING.contains(&function.name());
     needed.then(|| wrap(function))
@@ -148,13 +151,14 @@ impl AggregateUDFImpl for Moving {
     }
 }
 
-/// A queue made of two stacks, so that each row is added twice however long the frame is.
+/// A sliding frame, kept as a queue made of two stacks, so that each row is added at most twice however long the frame
+/// is.
 #[derive(Debug)]
 struct Frame {
     finish: Finish,
     newer: Vec<Moments>,
     newer_total: Moments,
-    /// The oldest last. Each is the total of its row and those below it.
+    /// The older rows, with the oldest last. Each entry holds the total of its own row and of all entries before it.
     older: Vec<Moments>,
 }
 
@@ -163,7 +167,7 @@ impl Accumulator for Frame {
         let columns = [cast(&values[0], &DataType::Float64)?, cast(&values[values.len() - 1], &DataType::Float64)?];
         let columns = columns.each_ref().map(|column| column.as_primitive::<Float64Type>());
         for (x, y) in columns[0].iter().zip(columns[1]) {
-            // An infinity is at no defined distance from its own mean.
+            // Multiplying by zero gives zero for a finite value, and NaN for an infinity, whose variance is undefined.
             let one = |(x, y): (f64, f64)| {
                 let squares = [x * 0.0, y * 0.0];
                 Moments { count: 1.0, sum: x, means: [x, y], squares, products: squares[0] + squares[1] }

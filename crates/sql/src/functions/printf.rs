@@ -27,7 +27,7 @@ enum Piece {
 }
 
 struct Field {
-    /// Of the argument in the call, where the pattern is 0.
+    /// The index of the field's argument in the call, where the pattern itself has index 0.
     place: usize,
     flags: String,
     width: usize,
@@ -62,7 +62,7 @@ fn parse(pattern: &str) -> Result<Vec<Piece>> {
     Ok(pieces)
 }
 
-/// The place is 0 unless the options name one.
+/// Parses one format specifier. The field's `place` is 0 unless `options` gives an argument index, as in `%2$s`.
 fn parse_field(options: &str, letter: char) -> Option<Field> {
     let (place, options) = options.split_once('$').unwrap_or(("0", options));
     let (options, precision) = match options.split_once('.') {
@@ -160,7 +160,7 @@ impl Field {
         self.signed(number < 0.0, &digits)
     }
 
-    /// What stands before and after the digits.
+    /// Returns the text that shows the sign, before and after the digits.
     fn signs(&self, is_negative: bool) -> (&'static str, &'static str) {
         match is_negative {
             true if self.has('(') => ("(", ")"),
@@ -204,7 +204,7 @@ fn java_text(number: f64) -> String {
     }
 }
 
-/// The size of a double, by the digits that it is shown with. Java rounds those, so `%.2f` of 0.285 is 0.29.
+/// The magnitude of a double, as its shortest decimal digits. Java rounds these digits, so `%.2f` of 0.285 is 0.29.
 #[derive(Clone, Copy)]
 struct Decimal {
     digits: i64,

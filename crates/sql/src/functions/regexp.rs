@@ -26,13 +26,14 @@ const COMPILE_STEPS: usize = 4 * MAX_PROGRAM_BYTES;
 /// A search cannot be stopped halfway, so one that could take more steps than this is refused. A step of a state takes
 /// up to ten nanoseconds. It lets a pattern of 60 characters search a string of a mebibyte.
 const MAX_SEARCH_STEPS: usize = 64 << 20;
-/// A search keeps the ends of each group for each state. This many such pairs take 32 MiB.
+/// The limit on a pattern's states times its capture groups. A search stores both ends of each group for each state,
+/// which takes 32 MiB at this limit.
 const MAX_GROUP_STATES: usize = 1 << 20;
-/// An ordinary search takes at most a nanosecond for each byte and each this many states.
+/// An ordinary search processes one byte for at least this many states in a nanosecond.
 const STATES_PER_NANO: usize = 8;
 /// A longer pattern is taken to have the most states, so that no time is spent on counting them.
 const MAX_COUNTED_BYTES: usize = 16 << 10;
-/// What each thread keeps of the patterns that it has compiled, besides the one in use.
+/// The memory limit of each thread's cache of compiled patterns, not counting the pattern in use.
 const KEPT_BYTES: usize = 2 << 20;
 const KEPT_PATTERNS: usize = 64;
 
@@ -129,7 +130,7 @@ impl Compiled {
         self.regex.memory_usage() + self.cache.memory_usage()
     }
 
-    /// Charges a search of so many bytes.
+    /// Charges a search of `bytes` bytes to the work budget, or refuses it if it could take too long.
     fn spend(&self, bytes: usize) -> Result<()> {
         let steps = bytes.saturating_mul(self.states);
         if steps > MAX_SEARCH_STEPS {

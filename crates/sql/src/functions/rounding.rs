@@ -41,9 +41,11 @@ impl Mode {
             .map_err(|_| invalid(format!("ROUND({number}, {places}) overflows a 64-bit integer; cast to DOUBLE first")))
     }
 
-    /// Multiplying by a power of ten is right, and much faster, where its error cannot carry the number over an edge.
+    /// Rounds by multiplying by a power of ten, which is much faster than working on digits. Returns `None` if the
+    /// number is so large, or so close to a rounding boundary, that the error of the multiplication could change the
+    /// result.
     fn far_from_an_edge(self, number: f64, places: i64) -> Option<f64> {
-        /// Below this, a product errs by far less than the margin.
+        /// Below this magnitude, the rounding error of the product is far less than `MARGIN`.
         const LARGEST: f64 = 1e11;
         const MARGIN: f64 = 1e-3;
         let scale = 10_i64.checked_pow(u32::try_from(places).ok()?)? as f64;

@@ -92,8 +92,9 @@ fn lengths(texts: &ArrayRef) -> ArrayRef {
     let texts = texts.as_string::<i32>();
     let offsets = texts.value_offsets();
     let (first, end) = (offsets[0] as usize, offsets[texts.len()] as usize);
-    // A string has a character for each byte that does not continue one. All the strings' bytes are searched for those
-    // at once, since they are rare, and a loop over each string would be mispredicted at its end.
+    // A string has one character for each byte that is not a UTF-8 continuation byte. Continuation bytes are rare, so
+    // they are found in one pass over the whole buffer. A loop over each string would cost a branch misprediction at
+    // each end.
     let mut continued = Vec::with_capacity((end - first) / 64 + 1);
     let mut total = 0;
     for chunk in texts.value_data()[first..end].chunks(64) {
@@ -149,7 +150,7 @@ fn pad(call: &Call, join: fn(&str, String) -> String) -> Result<Value> {
     Ok(Value::String(join(&text, padding.collect())))
 }
 
-/// A `LIKE` pattern with its own escape character, as one that escapes with a backslash.
+/// Rewrites a `LIKE` pattern that has its own escape character into one that escapes with a backslash.
 fn like_escape(call: &Call) -> Result<Value> {
     let escape: char = call.text(1).parse().map_err(|_| invalid("ESCAPE takes one character"))?;
     let (mut given, mut pattern) = (call.text(0).chars(), String::new());

@@ -1,4 +1,5 @@
-//! Druid's functions of arrays and JSON, as a query calls them. Each is written in terms of the functions of text.
+//! Druid's array and JSON functions, as a query calls them. Each is lowered to calls of functions that work on
+//! canonical text.
 
 use super::{
     JSON, element_of, is_nested, list_of, lists,
@@ -29,13 +30,14 @@ pub const SORT_KEY: &str = "sort_key_of";
 pub const UNNESTED: &str = "unnested";
 pub const TO_ARRAY: &str = "mv_to_array";
 
+/// The definition of one function: its names, its arguments and how it is lowered.
 #[derive(Debug)]
 struct Form {
-    /// Separated by spaces.
+    /// The function's names, separated by spaces.
     names: &'static str,
-    /// For the message when the arguments do not fit.
+    /// A description of the arguments, for the error message when a call does not match them.
     takes: &'static str,
-    /// `None` if the arguments do not fit.
+    /// Lowers a call. Returns `None` if the arguments have the wrong number or types.
     lower: fn(Vec<Typed>) -> Option<Typed>,
 }
 
@@ -192,14 +194,14 @@ fn of_two(name: &str, arguments: Vec<Typed>) -> Option<Typed> {
     Some(Typed::new(call(name, [left.array(&element)?, right.array(&element)?]), list_of(element)))
 }
 
-/// For a function of two arrays, either of which may be written as a string.
+/// Converts either of two array arguments that is written as a string literal, such as `'{a,b}'`, to an array.
 fn with_array_literals(arguments: Vec<Typed>) -> Option<Vec<Typed>> {
     let [left, right] = exactly(arguments)?;
     let right = right.read_array_literal_like(&left.kind)?;
     Some(vec![left.read_array_literal_like(&right.kind)?, right])
 }
 
-/// `first` is the number of the first element.
+/// Lowers an element lookup. `first` is the index of the first element: 0 for an offset, and 1 for an ordinal.
 fn element_at(arguments: Vec<Typed>, first: i64) -> Option<Typed> {
     let [array, place] = exactly(arguments)?;
     let (array, place) = (own_array(array)?, long(place)?);
@@ -218,7 +220,8 @@ fn document(value: Typed) -> Expr {
     if value.kind == Utf8 { call("try_parse_json", [value.expr]) } else { value.json() }
 }
 
-/// A path is given its usual spelling, by which summaries and a file's own columns for paths are found.
+/// Lowers a function of a JSON value and a path. A literal path is normalised, because summaries and a segment's
+/// columns for JSON paths are looked up by the normal spelling.
 fn at_path(name: &str, arguments: Vec<Typed>, gives: DataType) -> Option<Typed> {
     let [value, path] = exactly(arguments)?;
     let written = path.expr.as_literal().and_then(|it| it.try_as_str()??.parse::<Path>().ok());
@@ -226,7 +229,7 @@ fn at_path(name: &str, arguments: Vec<Typed>, gives: DataType) -> Option<Typed> 
     Some(Typed::new(call(name, [document(value), path]), gives))
 }
 
-/// One of [`FORMS`], under one of its names. It has a type, and is gone before anything runs.
+/// One of [`FORMS`], under one of its names. It exists only for type resolution, and is lowered before the query runs.
 #[derive(Debug)]
 pub struct TypedFunction {
     name: &'static str,
@@ -269,7 +272,7 @@ impl ScalarUDFImpl for TypedFunction {
         &self.signature
     }
 
-    /// Lowering converts the arguments.
+    /// The arguments keep their types here, because lowering converts them.
     fn coerce_types(&self, given: &[DataType]) -> Result<Vec<DataType>> {
         Ok(given.to_vec())
     }

@@ -9,10 +9,10 @@ use baton_types::ColumnType;
 use chrono_tz::Tz;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
-/// These give one of the values of their first argument.
+/// The aggregates that return one of the values of their first argument, and so return a date for a date.
 const PICKING_AGGREGATES: [&str; 4] = ["min", "max", "first_value", "last_value"];
 
-/// The midnight in `to` of the day that has this midnight in `from`.
+/// Converts a day's midnight in the zone `from` to the same day's midnight in the zone `to`.
 pub fn move_midnight(midnight: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
     functions::call("time_parse", to, vec![functions::call("time_format", from, vec![midnight, lit("yyyy-MM-dd")])])
 }

@@ -1,4 +1,4 @@
-//! Between canonical text and Arrow's lists, which DataFusion's `UNNEST` takes and its `ARRAY_AGG` gives.
+//! Conversions between canonical text and Arrow's lists, which DataFusion's `UNNEST` takes and its `ARRAY_AGG` returns.
 
 use super::{element_of, is_nested, list_of, typed::as_element};
 use crate::{
@@ -20,13 +20,13 @@ use datafusion::{
 };
 use std::{any::Any, sync::Arc};
 
-/// The list of an array's elements. Those that are arrays or JSON stay canonical text.
+/// Converts an array's canonical text to an Arrow list. Elements that are arrays or JSON stay canonical text.
 pub fn of_text(text: Expr, element: &DataType) -> Expr {
     let element = if is_nested(element) { ColumnType::Json } else { values::nearest_kind(element) };
     Conversion::ToList(element).call(text)
 }
 
-/// The array of a list's elements. `has_texts` says that they are canonical text already.
+/// Converts an Arrow list to an array's canonical text. `has_texts` says that the elements are canonical text already.
 pub fn to_text(list: Expr, has_texts: bool) -> Expr {
     Conversion::ToText { has_texts }.call(list)
 }

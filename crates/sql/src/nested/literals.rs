@@ -5,7 +5,8 @@ use baton_pg_catalog::arrays;
 use baton_types::{Value, json};
 use datafusion::{arrow::datatypes::DataType, logical_expr::lit};
 
-/// What such a string means depends on where it stands, so the planner must see it: the plan cache may not lift it out.
+/// Whether a string may be an array literal. The meaning of such a string depends on its context, so the planner must
+/// see it, and the plan cache must not replace it with a parameter.
 pub fn may_be_array(text: &str) -> bool {
     text.trim_start().starts_with('{')
 }

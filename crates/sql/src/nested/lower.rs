@@ -80,7 +80,7 @@ fn needs_lowering(plan: &LogicalPlan, zone: Option<Tz>) -> Result<bool> {
     Ok(found)
 }
 
-/// Takes the chosen columns from midnight in one zone to midnight in another.
+/// Converts the columns that `is_date` selects from midnight in the zone `from` to midnight in the zone `to`.
 fn move_dates(
     plan: LogicalPlan,
     is_date: impl Fn(usize) -> bool,
@@ -95,7 +95,8 @@ fn move_dates(
     project_as(plan, schema.columns().into_iter().map(Expr::Column).enumerate().map(moved).collect(), &schema)
 }
 
-/// Runs before the node's inputs are lowered, while they still have their types.
+/// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have their nested
+/// types.
 fn lower_expressions(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&node.inputs());
     let lowering = Lowering(&schema);
@@ -141,7 +142,7 @@ fn lowered_schema(schema: &DFSchema) -> Result<DFSchemaRef> {
     Ok(Arc::new(DFSchema::new_with_metadata(fields.collect(), schema.metadata().clone())?))
 }
 
-/// Runs after the node's inputs are lowered.
+/// Updates a node's schema to the lowered types. This runs after the node's inputs are lowered.
 fn lower_schema(mut node: LogicalPlan, zone: Option<Tz>) -> Result<Transformed<LogicalPlan>> {
     match &mut node {
         LogicalPlan::Values(values) => values.schema = lowered_schema(&values.schema)?,
@@ -188,7 +189,8 @@ impl Lowering<'_> {
                 let arguments = call.args.iter().map(|argument| self.typed(argument.clone()));
                 return Ok(function.lower(arguments.collect::<Result<_>>()?)?.expr);
             }
-            // The query's own casts are named. One that DataFusion adds must not drop a fraction.
+            // A cast that the query wrote is wrapped in `named`. Only such a cast is handled here, because a cast that
+            // DataFusion added must not drop a fraction.
             Expr::ScalarFunction(call)
                 if call.name() == NAMED
                     && let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) =
@@ -274,7 +276,8 @@ impl Lowering<'_> {
         subquery.outer_ref_columns.iter_mut().try_for_each(|column| self.expr(mem::take(column)).map(|it| *column = it))
     }
 
-    /// An array's text does not order as the array does.
+    /// Lowers `values` and replaces each array by its sort key, because an array's text does not sort as the array
+    /// does.
     fn by_sort_keys<const COUNT: usize>(self, values: [&mut Expr; COUNT]) -> Result<()> {
         values.into_iter().try_for_each(|value| self.typed(mem::take(value)).map(|it| *value = it.sort_key()))
     }
@@ -290,7 +293,8 @@ impl Lowering<'_> {
         }
     }
 
-    /// Any other function would get an array's text, which is not what its caller means.
+    /// Refuses array arguments unless the function is in [`OPAQUE_FUNCTIONS`]. Any other function would work on the
+    /// array's text, which is not what the query means.
     fn check_arguments(self, function: &str, arguments: &[Expr]) -> Result<()> {
         let is_array = |it: &Expr| self.is_array(it) || matches!(it, Expr::Cast(cast) if self.is_array(&cast.expr));
         if OPAQUE_FUNCTIONS.contains(&function) || !arguments.iter().any(is_array) {
@@ -300,7 +304,8 @@ impl Lowering<'_> {
         Err(invalid(format!("{name} does not take an array here; use UNNEST, or one of the ARRAY_ functions")))
     }
 
-    /// Druid would make a group for each element of such a key, so a group for each array would be a wrong answer.
+    /// Refuses to group by the array that a multi-value (`MV`) function returns. Druid would make a group for each
+    /// element of such a key, so a group for each array would be a wrong answer.
     fn check_key(self, key: &Expr) -> Result<()> {
         let is_multi_value = |name: &str| name != calls::TO_ARRAY && (name.starts_with("mv_") || name.ends_with("_mv"));
         match key {

@@ -19,7 +19,8 @@ use baton_types::ColumnType;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use std::sync::Arc;
 
-/// Stands for JSON. No other value has this type, and DataFusion casts between it and strings where they meet.
+/// The Arrow type that stands for JSON during planning. No other value has this type, and DataFusion casts between it
+/// and strings where they meet.
 const JSON: DataType = DataType::LargeBinary;
 
 fn list_of(element: DataType) -> DataType {
@@ -39,7 +40,7 @@ fn lowered_type(kind: &DataType) -> DataType {
     if is_nested(kind) { DataType::Utf8 } else { kind.clone() }
 }
 
-/// A table's columns, with the types that are resolved.
+/// Returns a table's schema as the planner sees it, with Arrow lists for arrays and [`JSON`] for JSON columns.
 pub fn planned_schema(table: &Schema) -> SchemaRef {
     let planned = |field: &FieldRef| {
         let kind = ColumnType::of_field(field);
@@ -54,7 +55,7 @@ pub fn planned_schema(table: &Schema) -> SchemaRef {
     Arc::new(Schema::new(table.fields().iter().map(planned).collect::<Vec<_>>()))
 }
 
-/// The type as which a client is shown a resolved one. Arrays of anything but scalars are JSON.
+/// Returns the type that a client sees for a planner's type. An array of anything but scalars is shown as JSON.
 pub fn shown_kind(kind: &DataType) -> ColumnType {
     match element_of(kind) {
         Some(element) => shown_kind(element).array().unwrap_or(ColumnType::Json),

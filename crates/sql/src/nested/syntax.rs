@@ -146,7 +146,8 @@ fn rewrite(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
-/// `x = ANY(array)`. An array that is written out is a list for `IN`, which scans and indexes know best.
+/// Rewrites `x = ANY(array)`. A non-empty array that is written out becomes an `IN` list, which scans and indexes
+/// handle best.
 fn is_among(value: Expr, array: Expr) -> Expr {
     if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = &array
         && is_named(name, MAKE_ARRAY)
@@ -162,7 +163,7 @@ fn is_among(value: Expr, array: Expr) -> Expr {
     call("any_equals", [value, array])
 }
 
-/// `t.tags[1]` is the first element.
+/// Rewrites subscripts as calls of `array_ordinal`. They count from 1, so `t.tags[1]` is the first element.
 fn subscripts(root: Expr, chain: Vec<AccessExpr>) -> Result<Expr> {
     chain.into_iter().try_fold(root, |value, access| match (value, access) {
         (value, AccessExpr::Subscript(Subscript::Index { index })) => Ok(call("array_ordinal", [value, index])),
@@ -187,7 +188,7 @@ fn is_nested(kind: &DataType) -> bool {
 
 fn cast(value: Expr, to: DataType) -> Expr {
     match element_type(&to) {
-        // The second argument only has the elements' type.
+        // The second argument is a null that serves only to carry the elements' type.
         Some(element) => call(CAST_TO_ARRAY, [value, cast(Expr::value(Value::Null), element.clone())]),
         None if is_nested(&to) => call(CAST_TO_JSON, [value]),
         None => Expr::Cast { kind: CastKind::Cast, expr: value.into(), data_type: to, format: None },

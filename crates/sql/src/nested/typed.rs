@@ -9,6 +9,7 @@ use datafusion::{
     scalar::ScalarValue,
 };
 
+/// A lowered expression, with the type that it had before lowering.
 #[derive(Clone)]
 pub struct Typed {
     pub expr: Expr,
@@ -68,7 +69,7 @@ impl Typed {
         Self::new(read_scalar(call(json::VALUE_FUNCTION, [text, lit("$")]), &kind), kind)
     }
 
-    /// Its canonical text. A string becomes a JSON string, and is not parsed.
+    /// Returns the value's canonical text. A string becomes a JSON string, and is not parsed.
     pub fn json(self) -> Expr {
         match as_element(&self.kind) {
             kind if is_nested(&kind) => self.expr,
@@ -83,7 +84,7 @@ impl Typed {
         if self.kind == *to { self.expr } else { cast(self.expr, to.clone()) }
     }
 
-    /// What `CAST` gives. `None` if there is no such cast.
+    /// Casts the value to the type `to`. Returns `None` if there is no such cast.
     pub fn to(self, to: &DataType) -> Option<Expr> {
         Some(match (element_of(&self.kind), element_of(to)) {
             _ if self.kind == *to => self.expr,
@@ -106,12 +107,12 @@ impl Typed {
         element_of(&self.kind).cloned().unwrap_or_else(|| as_element(&self.kind))
     }
 
-    /// As an array of this type of element.
+    /// Casts the value to an array whose elements have the type `element`.
     pub fn array(self, element: &DataType) -> Option<Expr> {
         self.to(&list_of(element.clone()))
     }
 
-    /// A string that orders as it does. Anything but an array stays as it is.
+    /// For an array, returns a string that sorts as the array does. Any other value is returned unchanged.
     pub fn sort_key(self) -> Expr {
         match element_of(&self.kind) {
             Some(element) => call("array_sort_key", [self.expr, element_name(element)]),

@@ -36,7 +36,7 @@ pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_down_with_subqueries(node).data()
 }
 
-/// What [`super::syntax`] made of an `UNNEST`.
+/// An `UNNEST`, recognised in the plan of the subquery that [`super::syntax`] rewrote it to.
 struct Unnested<'a> {
     array: &'a Expr,
     table: Option<TableReference>,

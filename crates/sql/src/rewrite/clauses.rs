@@ -70,7 +70,7 @@ struct AliasResolver<'a, 'b> {
     aliases: HashMap<&'a str, &'a Expr>,
     /// How many expressions and subqueries enclose the place that is being visited.
     depth: usize,
-    /// The depth of the outermost of those in which names are left as they are.
+    /// The depth of the outermost enclosing expression or subquery in which aliases are not resolved.
     skipped_from: Option<usize>,
 }
 
@@ -103,7 +103,7 @@ impl VisitorMut for AliasResolver<'_, '_> {
         let is_skipped = match &*expr {
             Expr::Identifier(_) => false,
             Expr::Function(call) if functions::is_aggregate(&call.name.to_string().to_ascii_lowercase()) => true,
-            // A result column that is spelled out again means what it does there.
+            // An expression that repeats one of the `SELECT` list keeps the meaning that it has in that list.
             other => self.aliases.values().any(|aliased| *aliased == other),
         };
         self.enter(is_skipped)

@@ -12,7 +12,7 @@ use datafusion::{
 const FIELD_RUNS: [&[(&str, char)]; 2] =
     [&[("YEAR", ' '), ("MONTH", '-')], &[("DAY", ' '), ("HOUR", ' '), ("MINUTE", ':'), ("SECOND", ':')]];
 
-/// Longer than the calendar, and short enough that a double counts it exactly.
+/// The limit on one field of an interval, about 31,000 years. A double holds every whole number up to it exactly.
 const MAX_FIELD_MILLIS: f64 = 1e15;
 
 impl Rewriter<'_> {
@@ -71,7 +71,7 @@ fn trailing_interval(mut expr: &mut Expr) -> Option<&mut Interval> {
     }
 }
 
-/// As an ISO 8601 period. It has no days, since those of an interval last 24 hours in any zone.
+/// Writes a length as an ISO 8601 period. The period has no days, because an interval's days last 24 hours in any zone.
 fn period(Length { months, millis, .. }: Length, sign: i64) -> String {
     format!("P{}MT{}S", sign * months, (sign * millis) as f64 / 1e3)
 }

@@ -14,9 +14,10 @@ use datafusion::{
 pub const OPAQUE: &str = "ds_hll ds_theta ds_quantiles_sketch ds_quantile_summary hll_sketch_union hll_sketch_to_string \
     hll_sketch_estimate_with_error_bounds theta_sketch_union theta_sketch_intersect theta_sketch_not \
     theta_sketch_estimate_with_error_bounds tdigest_generate_sketch";
-/// A set expression is worked out over every subset of its sketches.
+/// The most sketches in one set expression. The limit is low because every subset of the sketches is enumerated.
 const MAX_SKETCHES: usize = 10;
-/// Each is a `COUNT(DISTINCT)`. This many serve an intersection of five sets.
+/// The most unions that one set expression may count, each with a `COUNT(DISTINCT)`. An intersection of five sets needs
+/// 31.
 const MAX_UNIONS: usize = 31;
 
 const QUANTILE: &str = "approx_percentile_cont($1, $2)";
@@ -51,7 +52,7 @@ impl Sketch {
 }
 
 enum Set {
-    /// By its place in a list of sketches.
+    /// A single sketch, by its index in the expression's list of sketches.
     Sketch(usize),
     Union(Vec<Set>),
     Intersection(Vec<Set>),
@@ -77,7 +78,7 @@ impl Set {
         if parts.is_empty() { Err(refusal()) } else { Ok(operation(parts)) }
     }
 
-    /// Whether it has a value that is in just the sketches whose bits are set in `members`.
+    /// Whether the set contains a value that is in exactly those sketches whose bits are set in `members`.
     fn has(&self, members: usize) -> bool {
         match self {
             Self::Sketch(place) => members >> place & 1 == 1,
@@ -87,7 +88,8 @@ impl Set {
         }
     }
 
-    /// Its size by inclusion and exclusion: the unions of sketches, as bits, and how often the size of each counts.
+    /// Expresses the set's size, by inclusion and exclusion, as a weighted sum of the sizes of unions of sketches.
+    /// Returns each union as a bit mask of its sketches, with its weight.
     fn as_unions(&self, sketch_count: usize) -> Vec<(usize, i64)> {
         let all = (1 << sketch_count) - 1;
         // A value is missed by exactly the unions of the sketches that lack it. So the weights of all unions within

@@ -66,7 +66,8 @@ impl Rewriter<'_> {
         Ok(())
     }
 
-    /// The first members that differ decide, by `strict`. The last ones are compared by `last`, which may allow equality.
+    /// Builds a lexicographic comparison of two tuples. The first members that differ decide, by the operator `strict`.
+    /// The last members are compared by `last`, which may allow equality.
     fn ordered(&mut self, left: Expr, strict: BinaryOperator, last: BinaryOperator, right: Expr) -> Result<Expr> {
         let pairs: Vec<_> = pairs(left, right)?.collect();
         let mut alternatives = Vec::new();
