@@ -1,6 +1,6 @@
 //! PostgreSQL's text form of an array of one dimension, such as `{a,"b c",NULL}`.
 
-/// `None` if the text is not such an array, or has more than `most` elements.
+/// Parses an array's elements. Returns `None` if the text is not such an array, or has more than `most` elements.
 pub fn parse(text: &str, most: usize) -> Option<Vec<Option<String>>> {
     let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim_start();
     let (mut elements, mut rest) = (Vec::new(), inside);
@@ -15,7 +15,7 @@ pub fn parse(text: &str, most: usize) -> Option<Vec<Option<String>>> {
     Some(elements)
 }
 
-/// Also gives the text after the element.
+/// Parses the first element, and returns it with the text that follows it.
 fn first_element(text: &str) -> Option<(Option<String>, &str)> {
     let Some(quoted) = text.strip_prefix('"') else {
         let (bare, rest) = text.split_at(text.find(',').unwrap_or(text.len()));

@@ -14,14 +14,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Everything belongs to this role. schema.sql has its id too.
 const OWNER: (u32, &str) = (10, "baton");
-/// Clients take lower ids for those of the system's own objects.
+/// The lowest id of a user's table. Clients take lower ids to be those of system objects.
 const FIRST_USER_ID: u32 = 16_384;
-/// Some clients read ids as signed numbers.
+/// The highest id. It fits an `i32`, since some clients read ids as signed numbers.
 const LAST_ID: u32 = i32::MAX as u32;
 const FIRST_SYSTEM_RELATION_ID: u32 = 12_000;
 const FIRST_FUNCTION_ID: u32 = 7_000;
 const NAMESPACES: [(u32, &str); 4] = [(11, CATALOG), (2_200, DATABASE), (13_000, INFORMATION), (13_001, "sys")];
-/// Each type has a function for each of these columns of `pg_type`, whose name ends so.
+/// The columns of `pg_type` that name a function of the type, each with the suffix of that function's name.
 const TYPE_FUNCTIONS: [(&str, &str); 4] =
     [("typinput", "in"), ("typoutput", "out"), ("typreceive", "recv"), ("typsend", "send")];
 const ARRAY_FUNCTION_PREFIX: &str = "array_";
@@ -31,7 +31,7 @@ type Relations = BTreeMap<u32, Table>;
 pub struct Catalog {
     pub session: Session,
     pub changes: Mutex<Vec<SettingChange>>,
-    /// Made on first use. The queries of connection pools do not need them.
+    /// The relations are listed on first use, since the queries of connection pools do not need them.
     relations: LazyLock<Relations, Box<dyn FnOnce() -> Relations + Send>>,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{Category, Result, Type, Value, arrays, contents::Catalog, invalid};
 
-/// A value of the type `from` as one of the type `to`. A string may stand for a value of any type.
+/// Casts a value from the type `from` to the type `to`. A string may stand for a value of any type.
 pub fn cast(catalog: &Catalog, value: &Value, from: Type, to: Type) -> Result<Value> {
     let converted = match (value, to.category()) {
         (Value::Null, _) => Some(Value::Null),

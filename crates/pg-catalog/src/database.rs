@@ -41,7 +41,7 @@ impl From<Error> for rusqlite::Error {
 }
 
 impl Statement {
-    /// `tables` lists those that the user may see. It is called only if the query needs them.
+    /// Runs the query. `tables` lists the tables that the user may see, and is called only if the query needs them.
     pub fn run(
         &self,
         parameters: &[Value],
@@ -69,7 +69,8 @@ impl Statement {
     }
 }
 
-/// The table at this place in the schema is `table{place}`, and its columns are `c0`, `c1` and so on.
+/// Creates the schema's table at position `place`. In SQLite it is called `table{place}`, and its columns are `c0`,
+/// `c1` and so on.
 fn create_table(database: &Connection, place: usize, catalog: &Catalog) -> Result<()> {
     let CatalogTable { table, defaults } = &SCHEMA.tables[place];
     let columns: Vec<_> = defaults.iter().enumerate().map(|(i, default)| format!("c{i} DEFAULT {default}")).collect();

@@ -19,20 +19,20 @@ const OID: Type = Type::OID;
 const TEXT: Type = Type::TEXT;
 const TEXTS: Type = Type::TEXT_ARRAY;
 
-/// These are called without brackets.
+/// The functions that are called without brackets.
 pub const KEYWORDS: [&str; 5] = ["current_catalog", "current_role", "current_schema", "current_user", "session_user"];
 
 pub enum Body {
-    /// In SQLite's dialect, with `$1` and so on for the arguments, and `$*` for all of them.
+    /// An expression in SQLite's dialect, with `$1` and so on for the arguments, and `$*` for all of them.
     Sql(&'static str),
-    /// It is not called if its first argument is null: the result is then null.
+    /// A Rust function. It is not called if its first argument is null: the result is then null.
     Native(fn(&Catalog, &[Value]) -> Result<Value>),
 }
 
 pub struct Function {
-    /// Separated by spaces.
+    /// The function's names, separated by spaces.
     pub names: &'static str,
-    /// The last type goes for any further arguments too.
+    /// The parameters' types. The last type also applies to any further arguments.
     pub parameters: &'static [Type],
     pub result: Type,
     pub body: Body,
@@ -136,7 +136,7 @@ const GENERAL: &[Function] = &[
     define("row_number", &[], Type::INT8, Sql("row_number()$#")),
     define("rank", &[], Type::INT8, Sql("rank()$#")),
     define("dense_rank", &[], Type::INT8, Sql("dense_rank()$#")),
-    // What operators and the functions that return sets are written with.
+    // Helpers that the translations of operators and of set-returning functions call.
     define(
         "like_as_regex",
         &[TEXT],
@@ -161,7 +161,7 @@ impl Function {
         self.names.split(' ').any(|it| it == name)
     }
 
-    /// What SQLite knows a [`Body::Native`] as.
+    /// The name under which a [`Body::Native`] is registered in SQLite.
     pub fn native_name(&self) -> String {
         format!("pg_{}", self.names.split(' ').next().unwrap_or_default())
     }
@@ -175,7 +175,7 @@ pub fn is_about_the_catalog(name: &str) -> bool {
     ABOUT_THE_CATALOG.iter().any(|it| it.is_called(name))
 }
 
-/// Empty if the argument is null or missing.
+/// The argument at `place` as text. It is empty if the argument is null or missing.
 fn text(arguments: &[Value], place: usize) -> &str {
     arguments.get(place).and_then(Value::as_str).unwrap_or_default()
 }
@@ -212,7 +212,8 @@ fn set_config(catalog: &Catalog, arguments: &[Value]) -> Result<Value> {
     Ok(value.clone().into())
 }
 
-/// Whatever is listed can be read, and nothing can be written. The privileges that are asked about come last.
+/// Answers the privilege functions: every listed object can be read, and none can be written. The last argument names
+/// the privileges that are asked about.
 fn has_privilege(_: &Catalog, arguments: &[Value]) -> Result<Value> {
     let asked = text(arguments, arguments.len().saturating_sub(1)).to_ascii_lowercase();
     Ok(asked.split(',').any(|it| ["select", "usage", "connect"].contains(&it.trim())).into())

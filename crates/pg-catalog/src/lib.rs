@@ -66,7 +66,7 @@ pub struct Table {
 pub struct Session {
     pub user: String,
     pub process_id: i32,
-    /// Names and values.
+    /// The session's settings, as pairs of name and value.
     pub settings: Vec<(String, String)>,
 }
 

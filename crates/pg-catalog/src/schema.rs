@@ -59,7 +59,7 @@ impl Schema {
     }
 }
 
-/// The schema and the name. PostgreSQL looks for a bare name in its catalog first.
+/// Splits a relation's name into its schema and its own name. PostgreSQL looks for a bare name in its catalog first.
 pub fn qualified(name: &ObjectName) -> (String, String) {
     let mut parts = name_parts(name);
     let name = parts.pop().unwrap_or_default();

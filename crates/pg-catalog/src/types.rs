@@ -23,13 +23,13 @@ pub enum Category {
 
 pub(crate) struct Definition {
     pub id: u32,
-    /// Zero if it has no array type.
+    /// The id of the type's array type, or zero if it has none.
     pub array_id: u32,
     pub name: &'static str,
     pub sql_name: &'static str,
     /// The names of its input and output functions start with this. Some drivers know a type by those.
     pub function_prefix: &'static str,
-    /// -1 if that varies.
+    /// The size of a value, or -1 if the size varies.
     pub bytes: i16,
     pub category: Category,
 }
@@ -112,7 +112,7 @@ impl Type {
         self.0
     }
 
-    /// For an array, that of its elements.
+    /// The type's definition. For an array type, this is the definition of its element type.
     pub(crate) fn definition(self) -> &'static Definition {
         DEFINITIONS.iter().find(|it| it.id == self.0 || it.array_id == self.0).expect("only listed types are made")
     }
@@ -121,7 +121,7 @@ impl Type {
         self != self.element()
     }
 
-    /// A type that is no array is its own element.
+    /// The type of an array's elements. Any other type is returned unchanged.
     pub fn element(self) -> Self {
         Self(self.definition().id)
     }

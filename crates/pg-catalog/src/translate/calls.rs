@@ -11,7 +11,7 @@ use sqlparser::ast::{
     WindowSpec, WindowType,
 };
 
-/// The arguments of a call. The `*` of `count(*)` is none.
+/// The expressions among a call's arguments. The `*` of `count(*)` is left out.
 pub fn plain(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
     let expressions = arguments.iter().filter_map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(Ok(expr)),
@@ -101,7 +101,7 @@ impl Translator {
             Body::Native(_) => return Ok(Term::new(format!("{}({all})", function.native_name()), kind)),
             Body::Sql(form) => form,
         };
-        // One pass, since an argument may have a dollar sign of its own.
+        // The placeholders are replaced in one pass, since an argument may contain a dollar sign of its own.
         let mut pieces = form.split('$');
         let mut sql = pieces.next().unwrap_or_default().to_owned();
         for (mark, rest) in pieces.map(|piece| piece.split_at(1)) {

@@ -170,7 +170,7 @@ impl Translator {
         }
     }
 
-    /// As in `t.list[1]` and `(pair).x`.
+    /// Translates subscripts and field accesses, as in `t.list[1]` and `(pair).x`.
     fn access(&mut self, root: &Expr, mut steps: &[AccessExpr]) -> Result<Term> {
         let mut term = match root {
             Expr::Identifier(first) => {
@@ -271,7 +271,7 @@ impl Translator {
         boolean(format!("{}pg_matches({}, {regex})", not_if(negated), self.cast(text, Type::TEXT).sql))
     }
 
-    /// `left op ANY (right)`, or else `ALL`.
+    /// Translates `left op ANY (right)` if `is_any`, and otherwise `left op ALL (right)`.
     fn quantified(&mut self, left: &Expr, operator: &BinaryOperator, right: &Expr, is_any: bool) -> Result<Term> {
         let left = self.term(left)?;
         let array = if let Expr::Subquery(query) = right { self.array_of(query)? } else { self.term(right)? };
@@ -305,7 +305,7 @@ impl Translator {
         Ok((rows.sql, kind.or_text()))
     }
 
-    /// `ARRAY(query)`
+    /// Translates `ARRAY(query)`.
     pub(super) fn array_of(&mut self, query: &Query) -> Result<Term> {
         let (sql, kind) = self.one_column(query)?;
         Ok(Term::new(format!("(SELECT json_group_array(c0) FROM ({sql}))"), kind.array()))

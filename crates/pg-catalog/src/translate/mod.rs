@@ -27,15 +27,16 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::LazyLock};
 
 /// The deepest nesting of brackets and subqueries. The tools' queries reach about 25.
 const MAX_NESTING: usize = 100;
-/// Of names, keywords and operators. A chain such as `1 + 1 + 1` is as deep as it is long, and must fit the stack.
+/// The most names, keywords and operators in a query. A chain such as `1 + 1 + 1` is as deep as it is long, and must
+/// fit the stack.
 const MAX_WORDS: usize = 20_000;
-/// Of expressions and set operations, in which `a + b + c` is two deep.
+/// The greatest depth of expressions and set operations, where `a + b + c` is two deep.
 const MAX_DEPTH: usize = 400;
 
 /// A query of the catalog, ready to run.
 pub struct Statement {
     pub columns: Vec<Column>,
-    /// `None` where the query does not tell.
+    /// The parameters' types, with `None` where the query does not determine one.
     pub parameters: Vec<Option<Type>>,
     pub(crate) sql: String,
     /// The places in the schema of the tables that it reads.
@@ -43,7 +44,7 @@ pub struct Statement {
 }
 
 impl Statement {
-    /// `None` for a text that is not a query of the catalog alone.
+    /// Parses and translates a query. Returns `None` for a text that is not a query of the catalog alone.
     pub fn prepare(text: &str) -> Result<Option<Self>> {
         let dialect = PostgreSqlDialect {};
         let Ok(mut tokens) = Tokenizer::new(&dialect, text).tokenize() else { return Ok(None) };
@@ -88,7 +89,7 @@ pub static VIEWS: LazyLock<Vec<Table>> = LazyLock::new(|| {
     SCHEMA.views.iter().map(describe).collect()
 });
 
-/// Stops at the first table that is neither the catalog's nor defined by a `WITH`.
+/// A visitor that stops at the first table that is neither the catalog's nor defined by a `WITH`.
 #[derive(Default)]
 struct OtherTables {
     defined: BTreeSet<String>,
@@ -156,7 +157,7 @@ struct Rows {
 }
 
 impl Rows {
-    /// Its columns, where it goes by `alias`.
+    /// The query's columns as terms, for use where the query has the alias `alias`.
     fn terms(&self, alias: &str) -> Vec<(String, Term)> {
         let term = |(place, (name, kind)): (usize, &(String, Type))| {
             (name.clone(), Term::new(format!("{alias}.c{place}"), *kind))
@@ -182,7 +183,7 @@ struct Scope {
 
 #[derive(Default)]
 struct Translator {
-    /// The innermost is last.
+    /// The scopes of the enclosing `SELECT`s, the innermost last.
     scopes: Vec<Scope>,
     /// What each `WITH` in force defines. Here the `sql` of the rows is only a name.
     defined: Vec<(String, Rows)>,
@@ -314,7 +315,7 @@ impl Translator {
 
         let mut sql = format!("SELECT {distinct}{}{}", outputs.join(", "), clause(" FROM ", &from));
         sql += &self.condition(" WHERE ", select.selection.as_ref())?;
-        // Unlike `ORDER BY`, it prefers a column of the input to one of the result with the same name.
+        // Unlike `ORDER BY`, `GROUP BY` prefers a column of the input to one of the result with the same name.
         let mut group = |key| self.term(key).map(|it| it.sql).or_else(|why| result_column(key, &columns).ok_or(why));
         sql += &clause(" GROUP BY ", &groups.iter().map(&mut group).collect::<Result<Vec<_>>>()?);
         sql += &self.condition(" HAVING ", select.having.as_ref())?;
@@ -338,7 +339,7 @@ impl Translator {
         if columns.is_empty() { invalid(format!("{item} names no columns")) } else { Ok(columns) }
     }
 
-    /// Empty if there is no condition.
+    /// Translates a condition and puts `keyword` before it. The result is empty if there is no condition.
     fn condition(&mut self, keyword: &str, condition: Option<&Expr>) -> Result<String> {
         condition.map_or(Ok(String::new()), |it| Ok(format!("{keyword}{}", self.term_as(it, Type::BOOL)?)))
     }
@@ -369,7 +370,7 @@ impl Translator {
     }
 }
 
-/// Empty if there are no items.
+/// Joins the items with commas after `keyword`. The result is empty if there are no items.
 fn clause(keyword: &str, items: &[String]) -> String {
     if items.is_empty() { String::new() } else { format!("{keyword}{}", items.join(", ")) }
 }

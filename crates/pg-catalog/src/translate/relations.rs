@@ -95,7 +95,7 @@ impl Translator {
         Ok(())
     }
 
-    /// The `sql` of the result can follow `FROM`.
+    /// Resolves the name of a `WITH` query, a table or a view. The `sql` of the result can follow `FROM`.
     fn named_rows(&mut self, written: &ObjectName) -> Result<Rows> {
         if let Some((_, rows)) = self.defined.iter().rfind(|(it, _)| name_parts(written) == [it.as_str()]) {
             return Ok(rows.clone());
@@ -137,7 +137,7 @@ impl Translator {
         Ok(format!("json_each({array}) AS {own_alias}"))
     }
 
-    /// `names` end with the column's, which may follow that of its relation.
+    /// Resolves a column. The last of `names` is the column's name, and the one before it, if any, is its relation's.
     pub(super) fn column(&self, names: &[String]) -> Result<Option<Term>> {
         let (column, relation) = (names.last(), names.iter().nth_back(1));
         for scope in self.scopes.iter().rev() {
