@@ -84,6 +84,10 @@ The price is that one model now judges everything, so a mistake in it has no sec
 - `check/` gave each row a random 40-bit weight. The audit's census has the count, the largest and the sum of the offsets, and the sum of a random value of 11 bits.
   Listings compare single rows in both.
 - `check/` falsified answers of every run's record. The audit's plants have a run of their own, `--plants`.
+- A deletion that matches no row is not sent, since no probe could show whether it happened. `check/` sent those too.
+- A cut is made host by host, where `check/` made it at once, and a request for the status may take 10 s, not 7.
+- An independent reading found more that the merge had loosened, which is restored: overlapping faults aim at a leader's successor, the probe
+  after a change uses caches and summaries, and the timeouts and paces of queries, appends and loads are those of `check/`.
 - Timings are on in a long run, unless `--no-timings` is given. `check/` had them off unless asked.
 - `--only` takes the names of drills, and no longer a role. `--pace` is gone, though `--rate` still sets the events.
 

@@ -81,7 +81,7 @@ class Changer:
             times = self.numbers.choice(starts, n) + self.numbers.integers(0, 20 * SECOND, n)
         rows = data.generate(self.numbers, np.sort(times), self.src)
         self.table.record.rows(self.table.name, rows)
-        timeout = self.rng.uniform(.05, .4) if is_killed else None
+        timeout = self.rng.uniform(.001 if self.table.is_drilled else .05, .4) if is_killed else None
         made = self.make("replace" if replace else "load", window, [], self.src,
                          lambda: self.send_rows(rows, replace and window, timeout), lambda before, after: self.src in after)
         if made and self.table.cluster.options.estimates:
@@ -118,7 +118,7 @@ class Changer:
         argv = [binary, "load", self.table.name, file, "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
         try:
             ran = subprocess.run(argv + (["--replace", questions.interval(replace)] if replace else []),
-                                 capture_output=True, text=True, timeout=timeout or 200, env=cluster.env)
+                                 capture_output=True, text=True, timeout=timeout or self.table.load_timeout_seconds, env=cluster.env)
         except subprocess.TimeoutExpired:
             return "unknown", None, "killed"
         finally:
@@ -136,7 +136,8 @@ class Changer:
     def probe(self, window, where):
         """An answer about those rows, and the first `seq` that each `src` has there."""
         q = questions.question("probe", ["src"], [["MIN", "seq", None]], window=window, where=where)
-        entry = self.table.insist(q, cache=False, summaries=False)
+        # In drills it may use caches and summaries, so that a stale one is caught right after each change.
+        entry = self.table.insist(q, cache=self.table.is_drilled, summaries=self.table.is_drilled)
         return entry, dict(json.loads(entry["rows"]))
 
     def make(self, verb, window, where, src, send, shows, **facts):

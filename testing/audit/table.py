@@ -18,6 +18,11 @@ def now_ms():
 class Table:
     is_drilled = False  # Whether the stricter rules of `drills.rules` hold for it too.
     bad_share = .0005  # Of its events, which must be rejected.
+    batch_gap_seconds = .1, .7  # The least and the most between two batches of one producer.
+    resend_share = .03  # Of its batches, after which an earlier one is sent again.
+    append_timeout_seconds = 4
+    query_timeout_ms = 20_000
+    load_timeout_seconds = 200
 
     def __init__(self, cluster, record, name, chunk, sort_by, on_kafka=False, **definition):
         self.cluster, self.record, self.name, self.chunk = cluster, record, name, chunk
@@ -48,7 +53,7 @@ class Table:
         """Appends one batch at a time, each until it is acknowledged. A batch's number is the second in which it was made."""
         rng, recent = np.random.default_rng(seed), collections.deque(maxlen=500)
         last = self.record.now()
-        while not stop.wait(rng.uniform(.1, .7)):
+        while not stop.wait(rng.uniform(*self.batch_gap_seconds)):
             now = self.record.now()
             n, last = 1 + int(rate * min(now - last, 3)), now
             first, number = self.sent[partition], int(now) + 1
@@ -60,7 +65,7 @@ class Table:
             self.unsaved[partition].append((first + n, number))
             recent.append((first, self.lines(rows)))
             self.append(partition, *recent[-1])
-            if rng.random() < .03 and not self.on_kafka:
+            if rng.random() < self.resend_share and not self.on_kafka:
                 self.append(partition, *random.choice(recent))
 
     def append(self, partition, first, lines):
@@ -69,7 +74,7 @@ class Table:
                 offset = kafka.append(self.cluster.kafka_hosts(), self.name, partition, self.producer, first, lines)
                 return offset is not None and [offset, offset + len(lines)]
             path = f"/v1/tables/{self.name}/events?partition={partition}&producer=p{partition}&sequence={first}"
-            status, reply = web.call(random.choice(self.cluster.brokers), path, b"\n".join(lines), timeout=4)
+            status, reply = web.call(random.choice(self.cluster.brokers), path, b"\n".join(lines), timeout=self.append_timeout_seconds)
             if status != 200:
                 self.record.add("refused", table=self.name, status=status, error=reply)
             return status == 200 and [reply["from"], reply["to"]]
@@ -85,7 +90,8 @@ class Table:
             return next((number for end, number in batches if end > self.saved[partition]), batches[-1][1])
         return min(map(of, range(self.partitions)))
 
-    def ask(self, q, host=None, via="v1", cache=True, summaries=True, partial=False, timeout=20_000, port=web.HTTP):
+    def ask(self, q, host=None, via="v1", cache=True, summaries=True, partial=False, timeout=None, port=web.HTTP):
+        timeout = timeout or self.query_timeout_ms
         if not host or self.cluster.options.upgrade_from and host not in self.cluster.brokers:  # It is out of rotation.
             host = random.choice(self.cluster.brokers)
         sql, context = questions.sql(self.name, q), dict(useCache=cache, useSummaries=summaries, timeout=timeout)

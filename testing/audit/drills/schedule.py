@@ -112,7 +112,7 @@ class Drills(Nemesis):
         on_all("kill_all", faults.kill, roles)
         on_all("kill_all", faults.kill, ["server", "ingester"])
         on_all("empty_all_disks", storm_faults.empty_disk, ["server"])
-        deck += [Drill("overlap", self.overlap, lambda: self.pick_several(roles), False)] * 8
+        deck += [Drill("overlap", lambda cluster, rng, nodes: self.overlap(cluster, rng, nodes, roles), list, False)] * 8
         for _ in range(3 * self.has_cuts):
             deck.append(Drill("split", faults.split, lambda: self.rng.sample(cluster.nodes, len(cluster.nodes) // 2), False))
             on_all("lose_acknowledgement", faults.lose_acknowledgement, ["coordinator"], is_single=True, awaits_change=True)
@@ -136,14 +136,14 @@ class Drills(Nemesis):
             leaders = [node for node in nodes if "\netcd_server_is_leader 1" in web.call(node.host, "/metrics", timeout=1, port=PEER)[1]["message"]]
         return self.rng.choice(leaders if leaders and self.rng.random() < .8 else nodes)
 
-    def pick_several(self, roles):
-        return [self.pick(self.rng.choice(roles + ["server", "ingester", "coordinator"])) for _ in range(self.rng.randint(2, 4))]
-
-    def overlap(self, cluster, rng, nodes):
-        """A fault in which each node gets a simple fault, one soon after the other. A node that is named twice gets two."""
+    def overlap(self, cluster, rng, nodes, roles):
+        """Several simple faults, one soon after the other. Each victim is added to `nodes`, and is picked only once the fault
+        before has begun, so that it can be a leader's successor. A node that is picked twice gets two."""
         with contextlib.ExitStack() as under_way:
             chosen = []
-            for node in nodes:
+            for _ in range(rng.randint(2, 4)):
+                node = self.pick(rng.choice(roles + ["server", "ingester", "coordinator"]))
+                nodes.append(node)
                 fault = rng.choice(self.simple_faults())
                 if node.process or fault not in (faults.kill, storm_faults.pause):  # A dead node can only be cut off.
                     under_way.enter_context(faults.during(fault(cluster, rng, [node])))
@@ -169,12 +169,13 @@ class Drills(Nemesis):
             workload.CHANGE_IS_SENT.wait(10)
             if drill.fault is faults.kill:  # A cut takes about as long to make as a change takes to arrive.
                 time.sleep(self.rng.uniform(0, self.rng.choice([.005, .1])))
-        start, names = self.record.now(), [node.name for node in nodes]
+        start = self.record.now()
         try:
             with faults.during(drill.fault(self.cluster, self.rng, nodes)) as note:
                 time.sleep(self.rng.choice([.2, 1, 3, 7]))
         except Breach as breach:
             self.record.broken(breach.promise, f"{what}: {breach}")
+        names = [node.name for node in nodes]
         self.record.add("fault", start, what=what, nodes=names, note=note)
         print(f"[{start:.0f} s] {what}: {' '.join(names)}" + f" ({note})" * bool(note), flush=True)
         try:

@@ -23,6 +23,11 @@ class GrowingTable(Table):
 
     is_drilled = True
     bad_share = .01
+    batch_gap_seconds = .05, .35
+    resend_share = .05
+    append_timeout_seconds = 2  # Shorter than most faults, so that they provoke retries.
+    query_timeout_ms = QUERY_TIMEOUT_MS
+    load_timeout_seconds = 90
 
     def __init__(self, cluster, record, name, topics=None):
         """With `topics`, the table reads from Kafka."""
