@@ -58,9 +58,10 @@ fn reference(spec: &TableSpec, record: &[u8]) -> Option<Row> {
             };
         let text = json.as_str().or(json.is_boolean().then_some(raw.get()));
         row[i] = match spec.columns[i].kind {
+            // Of a repeated member the last counts, so even a null time rejects nothing yet.
+            _ if json.is_null() => Value::Null,
             ColumnType::Timestamp if raw.get().starts_with('"') => Value::Long(convert::time_of_text(text?).ok()?),
             ColumnType::Timestamp => Value::Long(convert::time_of_number(text?).ok()?),
-            _ if json.is_null() => Value::Null,
             ColumnType::Long => Value::Long(convert::long(text?).ok()?),
             ColumnType::Double => Value::Double(convert::double(text?).ok()? + 0.0),
             ColumnType::Boolean => Value::Boolean(convert::boolean(text?).ok()?),
@@ -125,6 +126,15 @@ fn it_agrees_with_serde_json_and_rejects_leave_no_trace() {
         assert!((300..2_700).contains(&expected.len()));
         assert!(rows.write(&Split::default()).unwrap()[0].bytes() == model::write(&spec, &expected).bytes());
     });
+}
+
+#[test]
+fn the_last_of_two_times_counts() {
+    let spec = model::spec(&[]);
+    for (record, is_accepted) in [(r#"{"__time":null,"__time":7}"#, true), (r#"{"__time":7,"__time":null}"#, false)] {
+        let outcome = baton_decode::push_json(&mut Rows::new(&spec), &spec, record, Offset(0));
+        assert_eq!((outcome.is_ok(), reference(&spec, record.as_bytes()).is_some()), (is_accepted, is_accepted));
+    }
 }
 
 #[test]
