@@ -194,6 +194,7 @@ Each run had `--estimates`, and none gave a wrong answer or estimate. The first 
 | cf13758 | Seed 901 again | 114 | 12,494; 1,817 | passed |
 | fd6eef2 | Seed 9102 again | 222 | 34,540; 4,859 | **failed** `honest-errors` once |
 | 2bbaff0 | Seed 9102, after the fix for that | 242 | 35,954; 5,206 | passed, with timings, on a shared machine with a load average of 60 to 140 on 32 cores |
+| e7b4ea6 | The flags of seed 9102, with `--seed 9301 --shaping 2` | 364 | 57,279; 8,566 | passed |
 
 - **A coordinator panicked** when a heartbeat reached it before it had worked out what the servers hold. It now answers without knowing that.
 - **An asynchronous query's result was gone** 0.2 s after all clocks had leapt a year, since its day was counted by the wall clock alone. A leader now also measures an hour.
