@@ -234,3 +234,12 @@ query whose lease still covered the file failed as unavailable. Files that a run
 
 Found by reading. The extraction `timeFormat` checked that its column was `__time` by a prefix of the generated SQL. Once tables could have further timestamps and dates, those passed the
 check too, and the query formatted `__time` in their place. That was a wrong answer, in no release. The value now carries its column.
+
+## One partition starved another while memory was full
+
+Found by seed 900067, in which a backlog took over 15 s to be read after the faults had stopped. A partition that found the ingester's memory full looked again after 200 ms, while one
+that had just read looked at once, and so took all the room that handoffs freed. The pause is now 20 ms, or a millisecond for each partition. The seed failed in 3 of 32 runs before, and in none
+of 96 after. Partitions still do not queue for room, which would be the fair way.
+
+**That seed does not give the same run each time**, which is a fault of its own and is not fixed. Other seeds with mirrors may not either. We suspect the order in which tokio wakes several
+tasks that wait on one `watch` channel, as brokers now do for a partition's next checkpoint. The test that runs are repeatable covers only the seeds 0 to 11.

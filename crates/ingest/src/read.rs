@@ -34,6 +34,11 @@ const ENCODING_COPIES: u64 = 4;
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
 /// with the fetch that takes it beyond that.
 const EXPECTED_GROWTH: usize = 2;
+/// While memory is full, a partition looks for room this often. A handoff frees some every few tens of milliseconds. With
+/// a longer pause that room would lie unused, or always go to the partition that has just read, which starves the others.
+const SHORTEST_ROOM_PAUSE: Duration = Duration::from_millis(20);
+/// Each look visits all of the node's partitions, so the pause grows with their number.
+const ROOM_PAUSE_PER_PARTITION: Duration = Duration::from_millis(1);
 
 /// A checkpoint that has been encoded, and not yet written or committed.
 pub struct UnsavedCheckpoint<'a> {
@@ -123,7 +128,8 @@ impl Checkpointer {
                 }
                 let why = "the ingester's memory is full, until what it holds is sealed and handed to servers";
                 state.status.lock().reading = Some(Ingestion::Full(why.into()));
-                sleep(RETRY_PAUSE).await;
+                let partitions = self.context.partitions.read().len() as u32;
+                sleep((ROOM_PAUSE_PER_PARTITION * partitions).clamp(SHORTEST_ROOM_PAUSE, RETRY_PAUSE)).await;
                 continue;
             }
             let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_TIMEOUT };
