@@ -17,7 +17,7 @@ use std::{
     process::Command,
 };
 
-const RELEASES: [(&str, Format); 1] = [("0.2", Format::V0_2)];
+const RELEASES: [(&str, Format); 2] = [("0.2", Format::V0_2), ("0.3", Format::V0_3)];
 
 fn sample(release: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(release).join(name)

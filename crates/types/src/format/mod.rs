@@ -21,10 +21,15 @@ impl Format {
     /// Before the first release, files and messages were numbered separately, up to 5.
     pub const V0_2: Self = Self(6);
     pub const V0_3: Self = Self(7);
+    pub const V0_3_1: Self = Self(8);
 
     /// This build reads every format from the oldest to the newest.
     pub const OLDEST: Self = Self::V0_2;
-    pub const NEWEST: Self = Self::V0_3;
+    pub const NEWEST: Self = Self::V0_3_1;
+
+    /// What this build names when it greets another node. A release goes on only with a format that is next to its
+    /// own, and this build works with every release from the oldest on, so it names the format after that one.
+    pub const GREETING: Self = Self(Self::OLDEST.0 + 1);
 
     pub fn readable(self) -> Result<Self, FormatError> {
         match self {
@@ -34,9 +39,9 @@ impl Format {
         }
     }
 
-    /// Whether a node with this as its newest format can be in one cluster with this build.
+    /// Whether a node that greets with this format can be in one cluster with this build.
     pub fn is_neighbour(self) -> bool {
-        self >= Self::OLDEST && self.0.abs_diff(Self::NEWEST.0) <= 1
+        self.0.abs_diff(Self::GREETING.0) <= 1
     }
 }
 
@@ -116,6 +121,7 @@ pub fn stable_hash(value: &impl Serialize) -> u64 {
 pub struct Since<const FORMAT: u8>;
 
 pub type Since0_3 = Since<{ Format::V0_3.0 }>;
+pub type Since0_3_1 = Since<{ Format::V0_3_1.0 }>;
 
 impl<const FORMAT: u8> Since<FORMAT> {
     pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {

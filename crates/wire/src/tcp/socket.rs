@@ -64,18 +64,18 @@ pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled:
 /// Exchanges greetings. Both ends send one, so both can tell what is wrong. Returns whether the peer is a member of any
 /// cluster.
 async fn greet(stream: &mut impl Stream, ours: [u8; 6], is_member: bool) -> io::Result<bool> {
-    stream.write_all(&[&ours[..], &[Format::NEWEST.0, is_member.into()]].concat()).await?;
+    stream.write_all(&[&ours[..], &[Format::GREETING.0, is_member.into()]].concat()).await?;
     stream.flush().await?;
     let mut greeting = [0; 8];
     stream.read_exact(&mut greeting).await?;
-    let [magic @ .., newest, peer_is_member] = greeting;
-    let mismatch = match Format(newest) {
+    let [magic @ .., format, peer_is_member] = greeting;
+    let mismatch = match Format(format) {
         _ if !MAGIC.contains(&magic) => "it is not a Baton node's internal port; check the address".into(),
         _ if magic != ours => "only one of the two nodes uses TLS; give --tls to all or to none".into(),
         theirs if theirs.is_neighbour() => return Ok(peer_is_member != 0),
         other => format!(
             "it speaks protocol {other} and this node {}; only neighbouring releases of Baton work together, from 0.2 on",
-            Format::NEWEST
+            Format::GREETING
         ),
     };
     Err(io::Error::new(io::ErrorKind::InvalidData, mismatch))
