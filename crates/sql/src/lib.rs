@@ -26,6 +26,7 @@ mod explain;
 mod formulas;
 mod functions;
 mod grammar;
+mod inference;
 mod information;
 mod nested;
 mod parse;
@@ -104,6 +105,12 @@ pub enum Parameter {
     Value(Value),
     Timestamp(Millis),
     Array(Vec<Value>),
+    /// A null whose client has declared its type.
+    Null(ColumnType),
+    /// A number whose double would not compare with every long as its digits do. See [`Self::decimal`].
+    Decimal(String),
+    /// The text of a time that has a fraction of a millisecond. See [`Self::time`].
+    FineTime(String),
 }
 
 /// A query as its client sent it.
@@ -162,6 +169,6 @@ impl Rows {
 #[derive(Clone, Debug)]
 pub struct Description {
     pub schema: SchemaRef,
-    /// The type of each parameter, or `None` where it cannot be inferred.
-    pub parameters: Vec<Option<ColumnType>>,
+    /// The type of each parameter as PostgreSQL's clients are told it, or `None` where it cannot be inferred.
+    pub parameters: Vec<Option<baton_pg_catalog::Type>>,
 }

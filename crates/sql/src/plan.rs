@@ -13,14 +13,16 @@ use crate::{
     exact,
     execute::DirectProjection,
     functions::Library,
-    nested,
+    inference, nested,
     parse::{self, Mode},
+    pg_catalog::{own_type, postgres_type},
     pitfalls,
     pushdown::{self, FormatGuard, Translator},
     rewrite::{self, Now},
     shape::{Argument, Shape},
     subqueries, values,
 };
+use baton_pg_catalog::Type;
 use baton_types::{
     ColumnType, DRAW, Millis, Snapshot, TableSpec,
     scan::{self, Filter},
@@ -159,11 +161,19 @@ impl Planner {
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
         let mut query = Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None };
-        let inferred = self.resolve(&query, Some(0), snapshot)?.logical.get_parameter_types()?;
-        let kind =
-            |number| inferred.get(&format!("${number}"))?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
-        let parameters: Vec<_> = (0..count).map(|place| known(place).or_else(|| kind(place + 1))).collect();
-        query.parameters = parameters.iter().map(|kind| Argument::Slot(*kind)).collect();
+        let logical = self.resolve(&query, Some(0), snapshot)?.logical;
+        let (inferred, finer) = (logical.get_parameter_types()?, inference::finer_types(&logical)?);
+        let infer = |id: String| {
+            let kind = inferred.get(&id)?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
+            match (kind, finer.get(&id).copied().flatten()) {
+                (None | Some(ColumnType::Long), Some(Type::NUMERIC)) => Some(Type::NUMERIC),
+                (None | Some(ColumnType::Timestamp), Some(day @ (Type::DATE | Type::TIMESTAMP))) => Some(day),
+                _ => kind.map(postgres_type),
+            }
+        };
+        let kind = |place| known(place).map(postgres_type).or_else(|| infer(format!("${}", place + 1)));
+        let parameters: Vec<_> = (0..count).map(kind).collect();
+        query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(own_type))).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
             Mode::Run => self.analyze(resolved.logical, None)?.1,
@@ -252,7 +262,11 @@ impl Planner {
             let given = query.parameters.len();
             return Err(invalid(format!("the query has {} parameters, but {given} were given", parsed.parameters)));
         }
-        let given = query.parameters.iter().map(|it| if let Argument::Slot(kind) = it { *kind } else { None });
+        let given = query.parameters.iter().map(|it| match it {
+            Argument::Slot(kind) => *kind,
+            Argument::TimeText => Some(ColumnType::String),
+            Argument::Known(_) => None,
+        });
         let kinds = given.chain(parsed.lifted.into_iter().chain([ColumnType::Timestamp]).map(Some));
         let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
         rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known))?;

@@ -78,6 +78,8 @@ const OTHER_INTEGERS: [&str; 6] = ["row_number", "rank", "dense_rank", "ntile", 
 /// position appended, and the planner removes both from the result's schema.
 pub const REPEATED: char = '\0';
 
+const TIMESTAMP: DataType = DataType::Timestamp(None, ast::TimezoneInfo::None);
+
 /// What `NOW()` becomes.
 #[derive(Clone, Copy)]
 pub enum Now {
@@ -170,6 +172,7 @@ impl Rewriter<'_> {
                     let index = name.get(1..).and_then(|digits| digits.parse::<usize>().ok()?.checked_sub(1));
                     match index.and_then(|index| self.parameters.get(index)) {
                         Some(Argument::Known(parameter)) => self.literal(parameter),
+                        Some(Argument::TimeText) => self.cast(CastKind::Cast, expr, TIMESTAMP),
                         _ => Ok(expr),
                     }
                 }
@@ -273,6 +276,12 @@ impl Rewriter<'_> {
                 let array = nested::syntax::array(values.iter().map(element).collect::<Result<_>>()?);
                 return self.copy(&array);
             }
+            Parameter::FineTime(text) => return self.cast(CastKind::Cast, string(text.clone()), TIMESTAMP),
+            Parameter::Null(kind) => {
+                let name = if *kind == baton_types::ColumnType::Timestamp { "TIMESTAMP(3)" } else { kind.sql_name() };
+                return self.expand(&format!("named(CAST(NULL AS {name}), 'CAST {name}')"), []);
+            }
+            Parameter::Decimal(digits) => number(digits.clone()),
             Parameter::Value(Value::Null) => Expr::value(ast::Value::Null),
             Parameter::Value(Value::Boolean(it)) => Expr::value(ast::Value::Boolean(*it)),
             Parameter::Value(Value::Long(it)) => number(it.to_string()),

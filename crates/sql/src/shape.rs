@@ -46,6 +46,8 @@ pub enum Argument {
     Known(Parameter),
     /// Only the parameter's type, if that is known. Its value is supplied when the plan is bound.
     Slot(Option<ColumnType>),
+    /// A slot for the text of a [`Parameter::FineTime`].
+    TimeText,
 }
 
 /// The letters that give a lifted literal's type, as in `$s`. They are numbered in the order of the text.
@@ -76,6 +78,7 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it)) => {
             Argument::Known(parameter.clone())
         }
+        _ if matches!(parameter, Parameter::FineTime(_)) => Argument::TimeText,
         Some(kind) if lift == Lift::Values || kind == ColumnType::Timestamp => Argument::Slot(Some(kind)),
         _ => Argument::Known(parameter.clone()),
     };

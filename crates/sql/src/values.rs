@@ -1,7 +1,8 @@
 //! Conversions between Baton's stored types and values and those of Arrow and DataFusion.
 
-use crate::Parameter;
+use crate::{Parameter, decimals::Neighbours, functions::calendar::read_time};
 use baton_types::{ColumnType, Value};
+use chrono_tz::Tz;
 use datafusion::{
     arrow::{
         array::{ArrayRef, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMillisecondArray},
@@ -69,21 +70,45 @@ pub fn array(values: impl Iterator<Item = Result<Value>>, kind: ColumnType) -> R
 }
 
 impl Parameter {
+    /// Reads a decimal number, which is a double, but is compared with longs by all its digits, as a literal is.
+    pub fn decimal(text: &str) -> Option<Self> {
+        let double = text.parse().ok()?;
+        let point = if text.contains(['.', 'e', 'E']) { "" } else { ".0" };
+        let literal = format!("{}{point}", text.trim_start_matches('+'));
+        Some(if Neighbours::of(&literal).is_some() {
+            Self::Decimal(literal)
+        } else {
+            Self::Value(Value::Double(double))
+        })
+    }
+
+    /// Reads a time, which is compared by all its digits, as a literal is. `zone` must be that of the query.
+    pub fn time(text: &str, zone: Option<Tz>) -> Option<Self> {
+        let (time, is_finer) = read_time(text, zone)?;
+        Some(if is_finer { Self::FineTime(text.into()) } else { Self::Timestamp(time) })
+    }
+
+    /// A null of a declared type. Text stays without one, since a string literal also takes its type from its place.
+    pub fn null(kind: ColumnType) -> Self {
+        if kind == ColumnType::String { Self::Value(Value::Null) } else { Self::Null(kind) }
+    }
+
     /// The length of a string, about that of an array written out, and 0 for any other parameter.
     pub fn text_bytes(&self) -> usize {
         match self {
             Self::Value(value) => value.text_bytes(),
-            Self::Timestamp(_) => 0,
+            Self::Timestamp(_) | Self::Null(_) => 0,
+            Self::Decimal(text) | Self::FineTime(text) => text.len(),
             Self::Array(values) => values.iter().map(|value| value.text_bytes() + size_of::<Value>()).sum(),
         }
     }
 
-    /// Returns the parameter's type. A null has no type, and neither has an array, which is written into the query
-    /// instead.
+    /// Returns the type of the slot that can stand for the parameter, or `None` if it must be written into the query.
     pub(crate) fn kind(&self) -> Option<ColumnType> {
         Some(match self {
             Self::Timestamp(_) => ColumnType::Timestamp,
-            Self::Value(Value::Null) | Self::Array(_) => return None,
+            Self::Value(Value::Null) | Self::Array(_) | Self::Null(_) | Self::Decimal(_) => return None,
+            Self::FineTime(_) => ColumnType::String,
             Self::Value(Value::Boolean(_)) => ColumnType::Boolean,
             Self::Value(Value::Long(_)) => ColumnType::Long,
             Self::Value(Value::Double(_)) => ColumnType::Double,
@@ -95,7 +120,9 @@ impl Parameter {
         match self {
             Self::Timestamp(time) => Value::Long(*time),
             Self::Value(value) => value.clone(),
-            Self::Array(_) => Value::Null,
+            Self::Array(_) | Self::Null(_) => Value::Null,
+            Self::Decimal(digits) => digits.parse().map_or(Value::Null, Value::Double),
+            Self::FineTime(text) => Value::String(text.clone()),
         }
     }
 }

@@ -63,7 +63,7 @@ pub enum Outcome {
     Ran(Accuracy),
     FoundRowWiseScan(Option<TableScan>),
     /// The frame has the result's schema, and these are the types of the parameters.
-    Described(Vec<Option<ColumnType>>, Duration),
+    Described(Vec<Option<baton_pg_catalog::Type>>, Duration),
     Filtered(Filter),
     Valued(Expr),
     /// The frame has the result. `None` says that the query is not one of the catalog.

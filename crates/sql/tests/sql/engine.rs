@@ -61,6 +61,7 @@ async fn describes_without_running() {
         let description = ENGINE.describe(sql, &[], fixture.clone()).await.unwrap();
         let types: Vec<_> = description.schema.fields().iter().map(|field| field.data_type().clone()).collect();
         assert_eq!(types, columns.iter().map(|kind| kind.arrow()).collect::<Vec<_>>(), "{sql}");
+        let parameters: Vec<_> = parameters.iter().map(|it| it.map(baton_sql::pg_catalog::postgres_type)).collect();
         assert_eq!(description.parameters, parameters, "{sql}");
         assert!(fixture.scans.lock().is_empty());
     }

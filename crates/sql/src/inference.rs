@@ -1,0 +1,156 @@
+//! The types of parameters that PostgreSQL would infer otherwise than DataFusion does.
+//!
+//! A driver converts its value to the type that it is told, without a word. To DataFusion a date is an instant, so a
+//! driver would send the midnight of its own zone. A sum of longs is a long, so a driver would cut 0.5 to 0.
+
+use crate::nested::dates;
+use baton_pg_catalog::Type;
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::{
+        Column,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
+    logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator},
+};
+use std::collections::BTreeMap;
+
+/// The functions and aggregates that return one of their arguments, or one value of their first.
+const PICKING: &str = "coalesce nullif greatest least min max first_value last_value nth_value lag lead";
+
+/// For each placeholder that meets another value, by its id: `DATE`, `TIMESTAMP` or `NUMERIC` if that is PostgreSQL's type
+/// for the first such value, and otherwise `None`.
+pub fn finer_types(plan: &LogicalPlan) -> Result<BTreeMap<String, Option<Type>>> {
+    let mut walk = Walk::default();
+    walk.columns(plan)?;
+    Ok(walk.placeholders)
+}
+
+#[derive(Default)]
+struct Walk<'a> {
+    /// The inputs of the node that is being visited and of those around its subquery, with their columns' types.
+    scopes: Vec<(&'a LogicalPlan, Vec<Option<Type>>)>,
+    placeholders: BTreeMap<String, Option<Type>>,
+}
+
+impl<'a> Walk<'a> {
+    /// Visits a plan from the bottom up, and returns the finer types of its columns.
+    fn columns(&mut self, plan: &'a LogicalPlan) -> Result<Vec<Option<Type>>> {
+        let inputs = plan.inputs().into_iter().map(|input| Ok((input, self.columns(input)?)));
+        let (inputs, outer) = (inputs.collect::<Result<Vec<_>>>()?, self.scopes.len());
+        self.scopes.extend(inputs);
+        let mut computed = BTreeMap::new();
+        plan.apply_expressions(|expr| {
+            // The expressions are lent only for this call, so the scopes are too.
+            let mut inner = Walk { scopes: self.scopes.clone(), placeholders: std::mem::take(&mut self.placeholders) };
+            computed.insert(expr.qualified_name(), inner.visit(expr)?);
+            self.placeholders = inner.placeholders;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let column = |(place, column): (usize, Column)| match plan {
+            LogicalPlan::TableScan(_) => dates::is_date(plan, place).then_some(Type::DATE),
+            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
+                agreed(self.scopes[outer..].iter().map(|(_, types)| types[place]))
+            }
+            _ => match computed.get(&(column.relation.clone(), column.name.clone())) {
+                Some(kind) => *kind,
+                None => self.column(&column),
+            },
+        };
+        let columns = plan.schema().columns().into_iter().enumerate().map(column).collect();
+        self.scopes.truncate(outer);
+        Ok(columns)
+    }
+
+    fn column(&self, column: &Column) -> Option<Type> {
+        let mut scopes = self.scopes.iter().rev();
+        scopes.find_map(|(plan, types)| Some(types[plan.schema().maybe_index_of_column(column)?]))?
+    }
+
+    /// Notes the placeholders in an expression, and returns its finer type.
+    fn visit(&mut self, expr: &'a Expr) -> Result<Option<Type>> {
+        let mut operands = Vec::new();
+        expr.apply_children(|operand| {
+            operands.push((operand, self.visit(operand)?));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let subquery = match expr {
+            Expr::ScalarSubquery(it) => Some(it),
+            Expr::Exists(it) => Some(&it.subquery),
+            Expr::InSubquery(it) => Some(&it.subquery),
+            Expr::SetComparison(it) => Some(&it.subquery),
+            _ => None,
+        };
+        let selected = subquery.map(|it| self.columns(&it.subquery)).transpose()?.and_then(|it| *it.first()?);
+        let first = operands.first().and_then(|(_, kind)| *kind);
+        let name = match expr {
+            Expr::ScalarFunction(call) => call.name(),
+            Expr::AggregateFunction(call) => call.func.name(),
+            Expr::WindowFunction(call) => call.fun.name(),
+            _ => "",
+        };
+        Ok(match expr {
+            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.column(column),
+            Expr::ScalarSubquery(_) => selected,
+            Expr::Alias(_) | Expr::Negative(_) => first,
+            Expr::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators() => {
+                let has = |wanted| operands.iter().any(|(_, kind)| *kind == Some(wanted));
+                let is_shift = matches!(op, Operator::Plus | Operator::Minus) && self.is_time(expr);
+                match () {
+                    () if is_shift => (has(Type::DATE) || has(Type::TIMESTAMP)).then_some(Type::TIMESTAMP),
+                    () => self.unify(&operands).filter(|kind| *kind == Type::NUMERIC),
+                }
+            }
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => self.unify(&operands).and(None),
+            Expr::InSubquery(_) | Expr::SetComparison(_) => {
+                operands.push((expr, selected));
+                self.unify(&operands).and(None)
+            }
+            Expr::Case(case) => {
+                let is_among = |list: &[&Expr], it: &Expr| list.iter().any(|other| std::ptr::eq(*other, it));
+                let results: Vec<_> =
+                    case.when_then_expr.iter().map(|(_, then)| &**then).chain(case.else_expr.as_deref()).collect();
+                let (results, tests): (Vec<_>, Vec<_>) = operands.into_iter().partition(|it| is_among(&results, it.0));
+                if case.expr.is_some() {
+                    self.unify(&tests);
+                }
+                self.unify(&results)
+            }
+            _ if name == "sum" => Some(Type::NUMERIC),
+            // This is how `CAST(x AS DATE)` is rewritten. A cast that the query itself spells out is wrapped in a call.
+            _ if name == "date_trunc" && matches!(operands[..], [_, (Expr::Cast(_) | Expr::TryCast(_), _), ..]) => {
+                Some(Type::DATE)
+            }
+            _ if name == crate::functions::NAMED => first,
+            Expr::ScalarFunction(_) if PICKING.split(' ').any(|it| it == name) => self.unify(&operands),
+            _ if PICKING.split(' ').any(|it| it == name) => first,
+            Expr::ScalarFunction(_) => first.filter(|kind| *kind == Type::NUMERIC),
+            _ => None,
+        })
+    }
+
+    fn is_time(&self, expr: &Expr) -> bool {
+        let inputs: Vec<_> = self.scopes.iter().rev().map(|(plan, _)| plan.schema()).collect();
+        matches!(inputs.iter().find_map(|schema| expr.get_type(schema).ok()), Some(DataType::Timestamp(..)))
+    }
+
+    /// Gives the placeholders among values of one type the finer type of the others, and returns that.
+    fn unify(&mut self, values: &[(&Expr, Option<Type>)]) -> Option<Type> {
+        let is_typed = |value: &Expr| !matches!(value, Expr::Placeholder(_) | Expr::Literal(..));
+        let types: Vec<_> = values.iter().filter(|(value, _)| is_typed(value)).map(|(_, kind)| *kind).collect();
+        let kind = agreed(types.iter().copied());
+        for (value, _) in values {
+            if let (Expr::Placeholder(placeholder), false) = (value, types.is_empty()) {
+                self.placeholders.entry(placeholder.id.clone()).or_insert(kind);
+            }
+        }
+        kind
+    }
+}
+
+/// The type that holds values of all these types. An instant holds a date, and `numeric` holds a long.
+fn agreed(types: impl Iterator<Item = Option<Type>>) -> Option<Type> {
+    let widest_first = [Some(Type::NUMERIC), None, Some(Type::TIMESTAMP), Some(Type::DATE)];
+    types.min_by_key(|kind| widest_first.iter().position(|it| it == kind)).flatten()
+}
