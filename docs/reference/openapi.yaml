@@ -117,7 +117,7 @@ paths:
       requestBody: *table_body
       responses: {"200": {$ref: "#/components/responses/Destroyed"}, default: *error}
     delete:
-      summary: Drops a table
+      summary: Drops a table. It takes `If-Match` as an update does
       parameters: &dry_run [{name: dry_run, in: query, schema: {type: boolean, default: false}}]
       responses: &destroyed {"200": {$ref: "#/components/responses/Destroyed"}, default: *error}
   /v1/tables/{table}/advice:
@@ -321,7 +321,9 @@ paths:
     parameters: [*table]
     delete:
       summary: Deletes the rejected events that are kept
-      parameters: *dry_run
+      parameters:
+        - {name: dry_run, in: query, schema: {type: boolean, default: false}}
+        - {name: before, in: query, description: "From a dry run's reply; events that were rejected since are kept", schema: {type: integer}}
       responses: *destroyed
   /v1/tables/{table}/rollback:
     parameters: [*table]
@@ -425,7 +427,7 @@ components:
             type: object
             properties: {version: *integer, rows: *integer, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string,
                          still_counted_in: {type: [string, "null"]}, dropped_summaries: {type: array, items: *string}, events: *integer,
-                         dropped_columns: {type: array, items: *string}, widened_columns: {type: array, items: *string}}
+                         before: *integer, dropped_columns: {type: array, items: *string}, widened_columns: {type: array, items: *string}}
     Error:
       description: api.md lists the codes and their statuses
       content:

@@ -121,7 +121,9 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             (format!("updated from {}", file.display()), update(client, &file, if_revision, yes).await?)
         }
         Command::Drop { table } => {
-            let request = client.request(Method::DELETE, &["tables", &table]);
+            // With the revision, a table that takes this name while the user is asked is not dropped.
+            let revision = format!("\"{}\"", read_table(client, &table).await?.1);
+            let request = client.request(Method::DELETE, &["tables", &table]).header("If-Match", revision);
             let says = |count: &Value| format!("This drops {table} and its {}, for good.", rows(count));
             (format!("dropped {table}"), destroy(client, request, yes, says).await?)
         }
@@ -254,7 +256,9 @@ async fn destroy(
     let consequence =
         client.send(dry_run).await.map_err(|failure| anyhow::anyhow!("{failure}\nnothing was changed"))?;
     terminal::confirm(&says(&consequence), yes)?;
-    Ok(client.change(request).await?)
+    // Rejected events that have come since they were counted are not covered by the confirmation.
+    let bound = consequence["before"].as_i64().map(|before| ("before", before));
+    Ok(client.change(request.query(bound.as_slice())).await?)
 }
 
 /// What the dry run of a deletion with columns to forget says of the rows that it cannot delete.

@@ -2,7 +2,7 @@
 
 use super::{
     guard::TableAdmin,
-    message::{self, Json, Options, Reply},
+    message::{self, IfMatch, Json, Options, Reply},
 };
 use crate::{ApiError, Code, Query};
 use arrow_array::{cast::AsArray, types::Int64Type};
@@ -68,7 +68,8 @@ pub(super) async fn count(
     Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
 }
 
-pub async fn drop(access: TableAdmin, Options(mode): Options<Mode>) -> Reply {
+pub async fn drop(access: TableAdmin, revision: IfMatch, Options(mode): Options<Mode>) -> Reply {
+    revision.require(&access.table)?;
     if mode.dry_run {
         if let Ok(Ok(rows)) = timeout(DROP_COUNT_TIMEOUT, count(&access, Interval::ALL, Filter::TRUE)).await {
             return Ok(json!({"rows": rows}).into());
@@ -83,6 +84,9 @@ pub async fn drop(access: TableAdmin, Options(mode): Options<Mode>) -> Reply {
 pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what): Json<Delete>) -> Reply {
     if what.interval.is_none() && what.condition.is_none() {
         return Err(Code::BadRequest.because("say which rows to delete, with an interval, a condition or both"));
+    }
+    if what.drop_summaries && what.forget.is_none() {
+        return Err(Code::BadRequest.because("drop_summaries goes with forget"));
     }
     let interval = what.interval.as_deref().map_or(Ok(Interval::ALL), message::interval)?;
     let filter = match &what.condition {

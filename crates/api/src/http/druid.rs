@@ -16,7 +16,7 @@ use axum::{
     http::{HeaderName, HeaderValue},
     response::Response,
 };
-use baton_sql::{Parameter, Rows, parse_time, parse_zone};
+use baton_sql::{Parameter, Rows, parse_zone};
 use baton_types::{ColumnType, Value};
 use chrono_tz::Tz;
 use serde::Deserialize;
@@ -96,7 +96,8 @@ impl Context {
     }
 }
 
-fn lenient<T: serde::de::DeserializeOwned>(value: &Json) -> Option<T> {
+/// Reads a value that may also be written as a string, in any case.
+pub(crate) fn lenient<T: serde::de::DeserializeOwned>(value: &Json) -> Option<T> {
     T::deserialize(value).ok().or_else(|| serde_json::from_str(&value.as_str()?.to_lowercase()).ok())
 }
 
@@ -106,19 +107,26 @@ fn setting<T: serde::de::DeserializeOwned>(name: &str, value: &Option<Json>) -> 
 }
 
 fn parameter(i: usize, typed: &Option<Typed>, zone: Option<Tz>) -> Result<Parameter, ApiError> {
-    let Some(Typed { kind, value }) = typed.as_ref().filter(|typed| !typed.value.is_null()) else {
-        return Ok(Parameter::Value(Value::Null));
-    };
+    let Some(Typed { kind, value }) = typed else { return Ok(Parameter::Value(Value::Null)) };
+    let text = || value.as_str().map_or_else(|| value.to_string(), Into::into);
     let plain = |value: Option<Value>| value.map(Parameter::Value);
-    let parameter = match kind.to_uppercase().as_str() {
-        "CHAR" | "VARCHAR" => plain(Some(Value::String(value.as_str().map_or_else(|| value.to_string(), Into::into)))),
-        "TINYINT" | "SMALLINT" | "INTEGER" | "BIGINT" => plain(lenient(value).map(Value::Long)),
-        "FLOAT" | "REAL" | "DOUBLE" | "DECIMAL" => plain(lenient(value).map(Value::Double)),
-        "BOOLEAN" => plain(lenient(value).map(Value::Boolean)),
-        "TIMESTAMP" | "DATE" => value.as_i64().or_else(|| parse_time(value.as_str()?, zone)).map(Parameter::Timestamp),
+    let (own_kind, parameter) = match kind.to_uppercase().as_str() {
+        "CHAR" | "VARCHAR" => (ColumnType::String, plain(Some(Value::String(text())))),
+        "TINYINT" | "SMALLINT" | "INTEGER" | "BIGINT" => (ColumnType::Long, plain(lenient(value).map(Value::Long))),
+        "FLOAT" | "REAL" | "DOUBLE" => (ColumnType::Double, plain(lenient(value).map(Value::Double))),
+        "DECIMAL" => (ColumnType::Double, Parameter::decimal(text().trim())),
+        "BOOLEAN" => (ColumnType::Boolean, plain(lenient(value).map(Value::Boolean))),
+        "TIMESTAMP" | "DATE" => {
+            let written = || Parameter::time(value.as_str()?, zone);
+            (ColumnType::Timestamp, value.as_i64().map(Parameter::Timestamp).or_else(written))
+        }
         "ARRAY" | "OTHER" => return sql::parameter(value),
+        _ if value.is_null() => return Ok(Parameter::Value(Value::Null)),
         _ => return Err(Code::Unsupported.because(format!("parameters[{i}]: the type {kind} is not supported"))),
     };
+    if value.is_null() {
+        return Ok(Parameter::null(own_kind));
+    }
     parameter.ok_or_else(|| Code::BadRequest.because(format!("parameters[{i}]: {value} is not a {kind}")))
 }
 

@@ -8,7 +8,8 @@ use axum::{
     http::{HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
-use baton_types::{Budget, Interval, Millis, Missing, QueryError, in_flight::Reservation, time};
+use baton_catalog::Table;
+use baton_types::{Budget, Interval, Millis, Missing, QueryError, Version, in_flight::Reservation, time};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -129,6 +130,28 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
         Query::try_from_uri(&parts.uri).map(|it| Self(it.0)).map_err(|it| Code::BadRequest.because(it.body_text()))
+    }
+}
+
+/// The revision of a table that `If-Match` names. `None` without that header, or for `*`.
+pub struct IfMatch(pub Option<Version>);
+
+impl<S: Sync> FromRequestParts<S> for IfMatch {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let Some(tag) = parts.headers.get(header::IF_MATCH).filter(|tag| *tag != "*") else { return Ok(Self(None)) };
+        let revision = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
+        let malformed = || Code::BadRequest.because("If-Match: give the one ETag that reading the table returned");
+        Ok(Self(Some(Version(revision.ok_or_else(malformed)?))))
+    }
+}
+
+impl IfMatch {
+    pub fn require(&self, table: &Table) -> Result<(), ApiError> {
+        let Some(expected) = self.0.filter(|expected| *expected != table.declared_at) else { return Ok(()) };
+        let name = &table.spec.name;
+        Err(Code::Conflict.because(format!("table {name} has been changed since revision {expected}; read it again")))
     }
 }
 

@@ -17,6 +17,7 @@ mod message;
 mod replay;
 mod sample;
 mod sql;
+mod strict;
 mod table_file;
 mod tables;
 mod takeover;
@@ -24,6 +25,7 @@ mod timeline;
 mod users;
 
 pub use cluster::gauges;
+pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use infer::read_file_in_worker;
 pub use listen::{Site, serve};
@@ -34,9 +36,10 @@ use axum::{
     Router,
     http::{HeaderMap, Method, Uri},
     middleware::{from_fn_with_state, map_response},
-    routing::{MethodRouter, delete, get, post},
+    routing,
 };
 use std::sync::Arc;
+use strict::{Route, delete, get, post, put};
 
 const START_QUERY: &str = "/v1/queries";
 
@@ -56,9 +59,9 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
         Ok::<_, ApiError>(metrics().await)
     };
     others
-        .route("/health", get(async || "ok\n"))
-        .route("/ready", get(async move || if ready() { Ok("ready\n") } else { Err(starting()) }))
-        .route("/metrics", get(metrics))
+        .route("/health", routing::get(async || "ok\n"))
+        .route("/ready", routing::get(async move || if ready() { Ok("ready\n") } else { Err(starting()) }))
+        .route("/metrics", routing::get(metrics))
         .fallback(async |uri: Uri| -> ApiError {
             Code::NotFound
                 .because(format!("this node has no route {}; brokers have those of docs/reference/api.md", uri.path()))
@@ -69,22 +72,22 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
 }
 
 /// All routes of a broker. The type of each handler's first argument (see `guard`) says who may call it. A test calls
-/// every route without rights.
-fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
+/// every route without rights. Methods are joined by `merge`, so that each goes through [`strict`].
+fn routes() -> Vec<(&'static str, Route)> {
     let mut routes = vec![
         ("/v1/sql", post(sql::query)),
         ("/v1/export", post(export::export)),
         (START_QUERY, post(long_queries::start)),
-        ("/v1/queries/{id}", get(long_queries::show).delete(long_queries::cancel)),
+        ("/v1/queries/{id}", get(long_queries::show).merge(delete(long_queries::cancel))),
         ("/v1/queries/{id}/result", get(long_queries::result)),
         ("/v1/status", get(cluster::status)),
         ("/v1/nodes/{node}", delete(cluster::forget)),
-        ("/v1/nodes/{node}/drain", post(cluster::drain).delete(cluster::drain)),
+        ("/v1/nodes/{node}/drain", post(cluster::drain).merge(delete(cluster::drain))),
         ("/v1/upgrade/finish", post(cluster::finish_upgrade)),
         ("/v1/sample", post(sample::sample)),
         ("/v1/infer", post(infer::infer)),
-        ("/v1/tables", get(tables::list).post(tables::create)),
-        ("/v1/tables/{table}", get(tables::show).put(tables::update).delete(changes::drop)),
+        ("/v1/tables", get(tables::list).merge(post(tables::create))),
+        ("/v1/tables/{table}", get(tables::show).merge(put(tables::update)).merge(delete(changes::drop))),
         ("/v1/tables/{table}/offsets", get(tables::offsets)),
         ("/v1/tables/{table}/timeline", get(timeline::show)),
         ("/v1/tables/{table}/advice", get(tables::advice)),
@@ -100,7 +103,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/tables/{table}/give-up", post(changes::give_up)),
         ("/v1/tables/{table}/replay", post(replay::replay)),
         ("/v1/tables/{table}/rejected", delete(replay::discard)),
-        ("/v1/users", get(users::list).post(users::create)),
+        ("/v1/users", get(users::list).merge(post(users::create))),
         ("/v1/users/{user}", delete(users::drop)),
         ("/v1/users/{user}/token", post(users::new_token)),
         ("/v1/users/{user}/grants", post(users::grant)),
@@ -112,7 +115,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/druid/v2/sql/", post(druid::query)),
         ("/druid/v2/sql/{id}", delete(sql::cancel)),
         ("/status", get(druid::status)),
-        ("/status/health", get(async || axum::Json(true))),
+        ("/status/health", routing::get(async || axum::Json(true))),
     ];
     routes.extend(console::routes());
     routes

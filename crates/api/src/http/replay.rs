@@ -1,7 +1,6 @@
 //! Replays a table's rejected events, a batch for each request, or discards them.
 
 use super::{
-    changes::Mode,
     guard::TableAdmin,
     message::{Json, Options, Reply},
 };
@@ -43,10 +42,22 @@ pub async fn replay(access: TableAdmin, Json(Batch { up_to }): Json<Batch>) -> R
     committed
 }
 
-pub async fn discard(access: TableAdmin, Options(mode): Options<Mode>) -> Reply {
-    let reply = json!({"events": access.table.replayable()});
-    if mode.dry_run {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Discard {
+    #[serde(default)]
+    dry_run: bool,
+    /// The value from a dry run's reply. Events that were rejected after that dry run are then kept.
+    before: Option<Millis>,
+}
+
+pub async fn discard(access: TableAdmin, Options(Discard { dry_run, before }): Options<Discard>) -> Reply {
+    let before = before.unwrap_or(Millis::MAX);
+    let files = access.table.record_files.iter().take_while(|file| file.at < before);
+    let mut reply = json!({"events": files.clone().map(|file| u64::from(file.records.events)).sum::<u64>()});
+    if dry_run {
+        reply["before"] = files.map(|file| file.at + 1).max().unwrap_or(0).into();
         return Ok(reply.into());
     }
-    access.change_with_reply("discarding the rejected events", TableOp::ForgetRejects(Millis::MAX), reply).await
+    access.change_with_reply("discarding the rejected events", TableOp::ForgetRejects(before), reply).await
 }

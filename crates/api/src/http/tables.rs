@@ -4,16 +4,13 @@ use super::{
     backlog::wait_until_saved,
     changes,
     guard::{Admin, Known, TableAdmin, TableViewer},
-    message::{Json, Options, Reply},
+    message::{IfMatch, Json, Options, Reply},
     table_file,
 };
-use crate::{ApiError, Code};
-use axum::{
-    http::{HeaderMap, header},
-    response::IntoResponse,
-};
+use crate::Code;
+use axum::{http::header, response::IntoResponse};
 use baton_catalog::{Op, TableOp, Tail, raw_from};
-use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, Version, scan::Filter, shaping::LastingChanges};
+use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, scan::Filter, shaping::LastingChanges};
 use baton_wire::CallError;
 use serde_json::{Value, json};
 
@@ -34,14 +31,6 @@ pub struct ShowMode {
 pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> impl IntoResponse {
     let spec = if mode.tuned_layout { json!(access.table.physical.spec) } else { json!(access.table.spec.as_file()) };
     ([(header::ETAG, format!("\"{}\"", access.table.declared_at))], axum::Json(spec))
-}
-
-/// The revision that `If-Match` names. `None` without that header, or for `*`.
-fn expected_revision(headers: &HeaderMap) -> Result<Option<Version>, ApiError> {
-    let Some(tag) = headers.get(header::IF_MATCH).filter(|tag| *tag != "*") else { return Ok(None) };
-    let revision = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
-    let malformed = || Code::BadRequest.because("If-Match: give the one ETag that reading the table returned");
-    Ok(Some(Version(revision.ok_or_else(malformed)?)))
 }
 
 pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
@@ -67,12 +56,12 @@ pub struct UpdateMode {
 
 pub async fn update(
     access: TableAdmin,
-    headers: HeaderMap,
+    revision: IfMatch,
     Options(mode): Options<UpdateMode>,
     Json(spec): Json<TableSpec>,
 ) -> Reply {
     // Without If-Match, the update still depends on the definition that the checks below have seen.
-    let declared_at = expected_revision(&headers)?.unwrap_or(access.table.declared_at);
+    let declared_at = revision.0.unwrap_or(access.table.declared_at);
     if table_file::connects_differently(&access.table.spec, &spec) {
         access.caller.require_admin()?;
     }
@@ -80,6 +69,7 @@ pub async fn update(
     access.caller.catalog.check_update(&access.table, &spec).map_err(CallError::from)?;
     let lasting = LastingChanges::between(&access.table.spec, &spec);
     if mode.dry_run {
+        revision.require(&access.table)?;
         let now = SystemEnv.now();
         let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&spec, now));
         let mut reply = json!(lasting);

@@ -5,9 +5,14 @@ use super::{
     parts::{self, Extraction, Term, joined, text},
     unsupported,
 };
-use baton_types::ColumnType;
+use baton_sql::Parameter;
+use baton_types::{ColumnType, Value, time::DAY};
 use serde::Deserialize;
 use serde_json::Value as Json;
+
+/// A number that is compared with a column of times is milliseconds. One nearer to zero than this, which is in March 1973,
+/// is more likely seconds, a year or a date without dashes.
+const LEAST_MILLIS: f64 = 1e11;
 
 /// Resolves a name to a column or, in `having`, to a dimension or an aggregate.
 pub type Names<'a> = &'a dyn Fn(&str) -> Result<Term>;
@@ -65,8 +70,7 @@ pub enum Filter {
     },
     ArrayContainsElement {
         column: String,
-        #[serde(rename = "elementMatchValueType")]
-        _element_type: Option<String>,
+        element_match_value_type: Option<String>,
         #[serde(default)]
         element_match_value: Json,
     },
@@ -162,48 +166,73 @@ impl Search {
 
 /// Writes `value` as a SQL literal of type `kind`, or gives `None` if it is null or not of that type. Clients may write
 /// numbers as strings.
-fn literal(value: &Json, kind: ColumnType) -> Option<String> {
+fn literal(value: &Json, kind: ColumnType) -> Result<Option<String>> {
     let written = value.as_str().map_or_else(|| value.to_string(), Into::into);
-    match (kind, written.as_str()) {
+    Ok(match (kind, written.as_str()) {
+        _ if value.is_array() || value.is_object() => return Err(invalid(format!("{value} is not a single value"))),
         _ if value.is_null() => None,
         (ColumnType::String, _) => Some(text(&written)),
         (ColumnType::Boolean, "true" | "1") => Some("true".into()),
         (ColumnType::Boolean, "false" | "0") => Some("false".into()),
         (ColumnType::Boolean, _) => None,
-        _ => written.parse::<i64>().map(|long| long.to_string()).ok().or_else(|| {
-            written.parse::<f64>().ok().filter(|double| double.is_finite()).map(|double| format!("{double:?}"))
-        }),
+        _ if let Ok(long) = written.parse::<i64>() => Some(long.to_string()),
+        _ => match Parameter::decimal(&written) {
+            Some(Parameter::Decimal(digits)) => Some(digits),
+            Some(Parameter::Value(Value::Double(double))) if double.is_finite() => Some(format!("{double:?}")),
+            _ => None,
+        },
+    })
+}
+
+/// The time that a string stands for, if it has at least a year, a month and a day.
+fn written_time(value: &Json) -> Option<Parameter> {
+    Parameter::time(value.as_str().filter(|text| text.len() >= "2027-01-04".len())?, None)
+}
+
+/// Writes `value` as a literal to compare `term` with, as [`literal`] does. Beside times it is a date, a time or
+/// milliseconds, and anything else is refused, since it would silently match nothing.
+fn operand(term: &Term, value: &Json) -> Result<Option<String>> {
+    let Some(times) = term.times.as_ref().filter(|_| !value.is_null()) else { return literal(value, term.kind) };
+    let is_likely = |millis: f64| times.pattern.is_none() || millis.abs() >= LEAST_MILLIS || millis % DAY as f64 == 0.0;
+    match (written_time(value), literal(value, term.kind)?) {
+        (Some(Parameter::Timestamp(millis)), _) => Ok(Some(millis.to_string())),
+        (_, Some(number)) if number.parse().is_ok_and(is_likely) => Ok(Some(number)),
+        _ => Err(invalid(format!("{value} is no time; write it like 2027-01-04 or 2027-01-04T08:00:00.000Z"))),
     }
 }
 
 /// Writes a SQL array of those `values` that can be elements of this type.
-fn array(values: &[Json], element: ColumnType) -> String {
-    let literal = |value: &Json| literal(value, element).or_else(|| value.is_null().then(|| "NULL".into()));
-    format!("ARRAY[{}]", values.iter().filter_map(literal).collect::<Vec<_>>().join(", "))
+fn array(values: &[Json], element: ColumnType) -> Result<String> {
+    let literal = |value: &Json| if value.is_null() { Ok(Some("NULL".into())) } else { literal(value, element) };
+    let literals: Vec<_> = values.iter().map(literal).filter_map(Result::transpose).collect::<Result<_>>()?;
+    Ok(format!("ARRAY[{}]", literals.join(", ")))
 }
 
 /// The condition that `term` is one of `values`. An array matches if any of its elements does, like a multi-value
 /// string in Druid.
-fn one_of(term: &Term, values: &[Json]) -> String {
-    if let Some(element) = term.kind.element() {
-        let has_one = format!("ARRAY_OVERLAP({}, {})", term.sql, array(values, element));
-        let is_empty = format!("COALESCE(ARRAY_LENGTH({}), 0) = 0", term.sql);
-        return if values.contains(&Json::Null) { format!("({has_one} OR {is_empty})") } else { has_one };
+fn one_of(term: &Term, values: &[Json]) -> Result<String> {
+    if values.is_empty() {
+        return Ok("false".into());
     }
-    let list: Vec<_> = values.iter().filter_map(|value| literal(value, term.kind)).collect();
+    if let Some(element) = term.kind.element() {
+        let has_one = format!("ARRAY_OVERLAP({}, {})", term.sql, array(values, element)?);
+        let is_empty = format!("COALESCE(ARRAY_LENGTH({}), 0) = 0", term.sql);
+        return Ok(if values.contains(&Json::Null) { format!("({has_one} OR {is_empty})") } else { has_one });
+    }
+    let list: Vec<_> = values.iter().filter_map(|value| operand(term, value).transpose()).collect::<Result<_>>()?;
     let listed = match list.is_empty() {
         true => format!("{0} <> {0}", term.sql), // false, or for null unknown
         false => format!("{} IN ({})", term.sql, list.join(", ")),
     };
-    match (values.contains(&Json::Null), list.is_empty()) {
+    Ok(match (values.contains(&Json::Null), list.is_empty()) {
         (true, true) => format!("{} IS NULL", term.sql),
         (true, false) => format!("({} IS NULL OR {listed})", term.sql),
         (false, _) => listed,
-    }
+    })
 }
 
 fn compare(term: &Term, sign: &str, value: &Json) -> Result<String> {
-    let value = literal(value, term.kind).ok_or_else(|| invalid(format!("{value} is not a {}", term.kind)))?;
+    let value = operand(term, value)?.ok_or_else(|| invalid(format!("{value} is not a {}", term.kind)))?;
     Ok(format!("{} {sign} {value}", term.sql))
 }
 
@@ -214,27 +243,43 @@ fn between(term: &Term, lower: (&Option<Json>, bool), upper: (&Option<Json>, boo
     Ok(joined([(lower, [">=", ">"]), (upper, ["<=", "<"])].into_iter().filter_map(side).collect::<Result<_>>()?, "AND"))
 }
 
-/// Applies a filter's `matchValueType` to `term`. A number stays a number, and a string is cast to one if the given
+/// Makes `term` one that is compared with numbers. A string is not cast, since SQL then compares it by all its digits.
+fn beside_numbers(term: Term) -> Term {
+    if term.kind == ColumnType::String { Term::new(term.sql, ColumnType::Double) } else { term.number() }
+}
+
+/// Applies a filter's `matchValueType` to `term`. A number stays a number, and a string is read as one if the given
 /// type is numeric.
 fn typed(term: Term, given: &str) -> Result<Term> {
     let term = term.scalar()?;
     match given.to_uppercase().as_str() {
-        "LONG" | "FLOAT" | "DOUBLE" if term.kind == ColumnType::String => Ok(term.number()),
+        "LONG" | "FLOAT" | "DOUBLE" if term.kind == ColumnType::String => Ok(beside_numbers(term)),
         "LONG" | "FLOAT" | "DOUBLE" | "STRING" => Ok(term),
         _ => Err(unsupported(format!("the matchValueType {given}"))),
     }
 }
 
-/// What to compare or to sort, for one of Druid's orderings.
-pub fn ordered(term: &Term, ordering: Option<&str>) -> Result<Term> {
+/// Whether one of Druid's orderings is `numeric`, and not `lexicographic`.
+pub fn is_numeric(ordering: Option<&str>) -> Result<bool> {
     match ordering.unwrap_or("lexicographic").to_lowercase().as_str() {
-        "lexicographic" => Ok(term.to(ColumnType::String)),
-        "numeric" => Ok(term.number()),
+        "lexicographic" => Ok(false),
+        "numeric" => Ok(true),
         other => Err(unsupported(format!("the ordering {other}"))),
     }
 }
 
 impl Filter {
+    /// The condition of a `having`. Its tests are never unknown, so `not` keeps each group that the inner test does not.
+    pub fn having_sql(&self, names: Names) -> Result<String> {
+        let each = |tests: &[Self]| tests.iter().map(|test| test.having_sql(names)).collect::<Result<_>>();
+        Ok(match self {
+            Self::And { fields } => joined(each(fields)?, "AND"),
+            Self::Or { fields } => joined(each(fields)?, "OR"),
+            Self::Not { field } => format!("(({}) IS NOT TRUE)", field.having_sql(names)?),
+            other => other.sql(names)?,
+        })
+    }
+
     pub fn sql(&self, names: Names) -> Result<String> {
         let each = |filters: &[Self]| filters.iter().map(|filter| filter.sql(names)).collect::<Result<_>>();
         let value = |name, extraction| Extraction::apply(extraction, names(name)?.scalar()?);
@@ -251,32 +296,47 @@ impl Filter {
             Self::Not { field } => format!("NOT ({})", field.sql(names)?),
             Self::Wrapped { filter } => filter.sql(names)?,
             Self::Selector { dimension, value: one, extraction_fn } => {
-                one_of(&listed(dimension, extraction_fn)?, std::slice::from_ref(one))
+                one_of(&listed(dimension, extraction_fn)?, std::slice::from_ref(one))?
             }
-            Self::In { dimension, values, extraction_fn } => one_of(&listed(dimension, extraction_fn)?, values),
+            Self::In { dimension, values, extraction_fn } => one_of(&listed(dimension, extraction_fn)?, values)?,
             Self::Bound { alpha_numeric: true, .. } => return Err(unsupported("the ordering alphanumeric")),
             Self::Bound { dimension, lower, upper, lower_strict, upper_strict, ordering, extraction_fn, .. } => {
-                let term = ordered(&value(dimension, extraction_fn)?, ordering.as_deref())?;
+                let (term, is_numeric) = (value(dimension, extraction_fn)?, is_numeric(ordering.as_deref())?);
+                let has_written_time = lower.iter().chain(upper).any(|bound| written_time(bound).is_some());
+                let term = match &term.times {
+                    Some(times) if is_numeric || has_written_time || times.pattern.is_some() => term,
+                    _ if is_numeric => beside_numbers(term),
+                    _ => term.to(ColumnType::String),
+                };
                 between(&term, (lower, *lower_strict), (upper, *upper_strict))?
             }
             Self::Null { column } => format!("{} IS NULL", names(column)?.sql),
-            Self::ArrayContainsElement { column, element_match_value, .. } => {
-                let term = names(column)?;
-                let wanted = array(std::slice::from_ref(element_match_value), term.kind.element().unwrap_or(term.kind));
-                format!("ARRAY_OVERLAP({}, {wanted})", term.sql)
+            Self::ArrayContainsElement { column, element_match_value_type, element_match_value } => {
+                let (term, wanted) = (names(column)?, std::slice::from_ref(element_match_value));
+                let given = element_match_value_type.as_deref().unwrap_or("STRING");
+                let element = Term::new(term.sql.clone(), term.kind.element().unwrap_or(term.kind));
+                typed(element.clone(), given)?;
+                match term.times {
+                    Some(_) => one_of(&term, wanted)?,
+                    None => format!("ARRAY_OVERLAP({}, {})", term.sql, array(wanted, element.kind)?),
+                }
             }
-            Self::Equals { column, match_value: Json::Array(values), .. } => {
+            Self::Equals { column, match_value_type, match_value: Json::Array(values) } => {
+                if !match_value_type.to_uppercase().starts_with("ARRAY<") {
+                    return Err(invalid(format!("a list is not of the matchValueType {match_value_type}")));
+                }
                 let term = names(column)?;
                 let element = term.kind.element().ok_or_else(|| invalid(format!("{column} is not an array")))?;
-                let fits = values.iter().all(|value| value.is_null() || literal(value, element).is_some());
+                let fits =
+                    values.iter().all(|value| value.is_null() || literal(value, element).is_ok_and(|it| it.is_some()));
                 if fits {
-                    format!("{} = {}", term.sql, array(values, element))
+                    format!("{} = {}", term.sql, array(values, element)?)
                 } else {
                     format!("{0} <> {0}", term.sql)
                 }
             }
             Self::Equals { column, match_value_type, match_value } => {
-                one_of(&typed(names(column)?, match_value_type)?, std::slice::from_ref(match_value))
+                one_of(&typed(names(column)?, match_value_type)?, std::slice::from_ref(match_value))?
             }
             Self::Range { column, match_value_type, lower, upper, lower_open, upper_open } => {
                 between(&typed(names(column)?, match_value_type)?, (lower, *lower_open), (upper, *upper_open))?

@@ -2,9 +2,9 @@
 
 use super::{
     Result, Table, Translation, Tree, check_sql, check_wrappings,
-    filter::{Filter, ordered},
-    invalid, name_bytes, object,
-    parts::{Clock, Outputs, PostAggregator, Scope, Term, place, spelled_out},
+    filter::{Filter, is_numeric},
+    flag, invalid, name_bytes, object,
+    parts::{Clock, Outputs, PostAggregator, Scope, Term, place, spelled_out, type_name},
     unsupported,
 };
 use baton_types::{ColumnType, TableSpec};
@@ -79,6 +79,17 @@ fn directed(sql: &str, descending: bool) -> String {
     format!("{sql} {}", if descending { "DESC" } else { "ASC" })
 }
 
+/// The keys that sort a dimension in one of Druid's orderings. In the numeric one, strings that are no numbers are less
+/// than all numbers, and the text decides between those that have the same double.
+fn sort_keys(dimension: &Term, ordering: Option<&str>) -> Result<Vec<String>> {
+    let text = dimension.to(ColumnType::String).sql;
+    Ok(match is_numeric(ordering)? {
+        true if dimension.kind == ColumnType::String => vec![dimension.number().sql, text],
+        true => vec![dimension.number().sql],
+        false => vec![text],
+    })
+}
+
 fn is_empty(row: &[Json]) -> bool {
     row.last().is_some_and(|count| *count == 0)
 }
@@ -106,14 +117,15 @@ pub struct Timeseries {
     aggregations: Vec<Json>,
     #[serde(default)]
     post_aggregations: Vec<PostAggregator>,
-    descending: Option<Json>,
+    #[serde(default)]
+    descending: Json,
     limit: Option<usize>,
 }
 
 impl Timeseries {
     pub fn translate(&self, scope: Scope, skip_empty: bool) -> Result<Translation> {
         let select = Select::new(scope, &[], &self.aggregations, &self.post_aggregations)?;
-        let descending = self.descending.as_ref().is_some_and(|it| *it == true || *it == "true");
+        let descending = flag("descending", &self.descending)?.unwrap_or(false);
         let (names, clock, limit) = (select.names(), select.scope.clock.clone(), self.limit.filter(|it| *it > 0));
         let mut statements = vec![select.sql("", Vec::new(), "")];
         if clock.grain.is_some() && !skip_empty {
@@ -182,27 +194,32 @@ enum Metric {
 }
 
 impl TopN {
-    /// Returns the term to sort by, and whether the order is descending.
-    fn order(metric: &Json, select: &Select) -> Result<(Term, bool)> {
+    /// Returns the keys to sort by. The order is reversed if `is_inverted`.
+    fn order(metric: &Json, select: &Select, is_inverted: bool) -> Result<Vec<String>> {
         check_wrappings(metric, "metric")?;
         Ok(match spelled_out(metric, "numeric", "metric")? {
-            Metric::Numeric { metric } => (select.find(&metric)?, true),
-            Metric::Inverted { metric } => {
-                Self::order(&metric, select).map(|(term, descending)| (term, !descending))?
+            Metric::Numeric { metric } => vec![directed(&select.find(&metric)?.sql, !is_inverted)],
+            Metric::Inverted { metric } => Self::order(&metric, select, !is_inverted)?,
+            // Druid puts a null dimension first even when the order is inverted.
+            Metric::Dimension { ordering } => {
+                let dimension = &select.outputs[0].1;
+                match &sort_keys(dimension, ordering.as_deref())?[..] {
+                    [key] => vec![directed(key, is_inverted) + " NULLS FIRST"],
+                    keys => {
+                        let nulls = directed(&format!("({} IS NULL)", dimension.sql), true);
+                        [nulls].into_iter().chain(keys.iter().map(|key| directed(key, is_inverted))).collect()
+                    }
+                }
             }
-            Metric::Dimension { ordering } => (ordered(&select.outputs[0].1, ordering.as_deref())?, false),
         })
     }
 
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
         let select =
             Select::new(scope, std::slice::from_ref(&self.dimension), &self.aggregations, &self.post_aggregations)?;
-        let ((term, descending), max_items) = (Self::order(&self.metric, &select)?, self.threshold.get() as usize);
-        // Druid puts a null dimension first even when the order is inverted.
-        let nulls =
-            if select.outputs[1..].iter().any(|(_, metric)| metric.sql == term.sql) { "" } else { " NULLS FIRST" };
+        let (order, max_items) = (Self::order(&self.metric, &select, false)?, self.threshold.get() as usize);
         let limit = if select.scope.floor.is_none() { format!("LIMIT {max_items}") } else { String::new() };
-        let statements = vec![select.sql("", vec![directed(&term.sql, descending) + nulls], &limit)];
+        let statements = vec![select.sql("", order, &limit)];
         let (names, clock) = (select.names(), select.scope.clock);
         let name_bytes = name_bytes(&names);
         let reply = move |mut results: Vec<Table>| {
@@ -230,7 +247,7 @@ pub struct GroupBy {
 #[serde(deny_unknown_fields)]
 struct Limit {
     #[serde(rename = "type")]
-    _type: Option<String>,
+    kind: Option<String>,
     limit: Option<u32>,
     offset: Option<u32>,
     #[serde(default)]
@@ -249,26 +266,33 @@ pub fn limit(limit: Option<u64>, offset: Option<u64>) -> String {
 }
 
 impl GroupBy {
-    fn order(column: &Json, select: &Select) -> Result<String> {
+    fn order(column: &Json, select: &Select) -> Result<Vec<String>> {
         let Order::Default { dimension, direction, dimension_order } = spelled_out(column, "default", "dimension")?;
         let descending = match direction.unwrap_or("asc".into()).to_lowercase().as_str() {
             "asc" | "ascending" => false,
             "desc" | "descending" => true,
             other => return Err(unsupported(format!("the direction {other}"))),
         };
-        let (term, ordering) = (select.find(&dimension)?, dimension_order.unwrap_or_default());
+        let (term, ordering) = (select.find(&dimension)?, dimension_order.as_ref().map(type_name).transpose()?);
         let is_dimension = place(&select.outputs, &dimension)? < select.dimensions;
-        let ordering = ordering.as_str().or(ordering["type"].as_str());
-        let term = if is_dimension || term.kind == ColumnType::String { ordered(&term, ordering)? } else { term };
-        Ok(directed(&term.sql, descending))
+        // As in Druid, an aggregate that is a number sorts as one in any ordering.
+        let ordering =
+            if is_dimension || term.kind == ColumnType::String { ordering.as_deref() } else { Some("numeric") };
+        Ok(sort_keys(&term, ordering)?.iter().map(|key| directed(key, descending)).collect())
     }
 
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
         let select = Select::new(scope, &self.dimensions, &self.aggregations, &self.post_aggregations)?;
-        let having = self.having.as_ref().map(|having| having.sql(&|name| select.find(name))).transpose()?;
+        let having = self.having.as_ref().map(|having| having.having_sql(&|name| select.find(name))).transpose()?;
         let having = having.map_or(String::new(), |condition| format!("HAVING {condition}"));
-        let order = self.limit_spec.columns.iter().map(|column| Self::order(column, &select)).collect::<Result<_>>()?;
-        let limit = limit(self.limit_spec.limit.map(Into::into), self.limit_spec.offset.map(Into::into));
+        let Limit { kind, limit: rows, offset, columns } = &self.limit_spec;
+        match kind.as_deref().unwrap_or("default") {
+            "default" => {}
+            "noop" | "NoopLimitSpec" if rows.is_none() && offset.is_none() && columns.is_empty() => {}
+            other => return Err(unsupported(format!("a limitSpec of the type {other}, with these fields,"))),
+        }
+        let order = columns.iter().map(|column| Self::order(column, &select)).collect::<Result<Vec<_>>>()?.concat();
+        let limit = limit(rows.map(Into::into), offset.map(Into::into));
         let statements = vec![select.sql(&having, order, &limit)];
         let (names, clock) = (select.names(), select.scope.clock);
         let name_bytes = name_bytes(&names);

@@ -12,6 +12,9 @@ use baton_types::{ColumnType, TIME, TableSpec, time};
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, json};
 
+/// The name of an array's element in a search. Its space keeps it apart from the names of tables.
+const ELEMENT: &str = "\"searched element\"";
+
 pub fn druid_type(kind: ColumnType) -> &'static str {
     match kind {
         ColumnType::String => "STRING",
@@ -90,33 +93,41 @@ pub struct Search {
 }
 
 #[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "camelCase")]
+#[serde(tag = "type", rename_all = "camelCase", deny_unknown_fields)]
 enum Sort {
     Lexicographic {},
 }
 
 impl Search {
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
-        let strings = scope.table.0.columns.queryable().filter(|column| column.kind == ColumnType::String);
+        let all = scope.table.0.columns.queryable().filter(|it| it.name != TIME && it.kind != ColumnType::Json);
         let dimensions: Vec<Json> =
-            self.search_dimensions.clone().unwrap_or_else(|| strings.map(|it| it.name.clone().into()).collect());
+            self.search_dimensions.clone().unwrap_or_else(|| all.map(|it| it.name.clone().into()).collect());
         if dimensions.is_empty() {
             return Ok(Translation::new(Vec::new(), 0, |_| Ok(json!([]))));
         }
         let (max_items, floor) = (self.limit.map_or(1_000, |it| it.get() as usize), scope.floor.as_ref());
         let (bucket, by_bucket_first) = floor.map_or((String::new(), ""), |floor| (format!("{floor} AS t, "), "t, "));
         let mut bytes = 0;
-        let one = |dimension| {
-            let (name, term) = scope.table.dimension(dimension)?;
-            let (name, value) = (text(&name), term.to(ColumnType::String).sql);
+        let one = |dimension: &Json| {
+            let column = dimension.as_str().and_then(|it| scope.table.0.columns.find(it));
+            let (label, value, rows) = match column.filter(|it| it.kind.element().is_some()) {
+                // An array's elements are searched, like the values of a multi-value string in Druid.
+                Some(array) => {
+                    let elements = format!("CROSS JOIN UNNEST({}) AS {ELEMENT}({ELEMENT})", name(&array.name));
+                    (array.name.clone(), format!("CAST({ELEMENT} AS VARCHAR)"), scope.rows_joined(&elements))
+                }
+                None => {
+                    let (label, term) = scope.table.dimension(dimension)?;
+                    (label, term.scalar()?.to(ColumnType::String).sql, scope.rows.clone())
+                }
+            };
+            let name = text(&label);
             let matches = self.query.as_ref().map_or("true".into(), |query| query.sql(&value));
-            bytes += scope.rows.len() + matches.len();
+            bytes += rows.len() + matches.len();
             check_sql(bytes)?;
             let groups = floor.map_or(String::new(), |floor| format!("{floor}, ")) + &value;
-            Ok(format!(
-                "SELECT {bucket}{name} AS d, {value} AS v, COUNT(*) {} AND {matches} GROUP BY {groups}",
-                scope.rows
-            ))
+            Ok(format!("SELECT {bucket}{name} AS d, {value} AS v, COUNT(*) {rows} AND {matches} GROUP BY {groups}"))
         };
         let each = dimensions.iter().map(one).collect::<Result<Vec<_>>>()?.join(" UNION ALL ");
         let limit = limit(floor.is_none().then_some(max_items as u64), None);

@@ -37,9 +37,15 @@ pub const REQUEST_COPIES: usize = MAX_WRAPPINGS + 2;
 /// The limit on the generated SQL. A named expression is inlined wherever it is used, so a short request could
 /// otherwise expand without bound.
 const MAX_SQL_BYTES: usize = 4 << 20;
-/// Context flags that would change the reply's layout, and so are refused rather than ignored.
-const UNSUPPORTED_CONTEXT: [&str; 5] =
-    ["bySegment", "grandTotal", "resultAsArray", "serializeDateTimeAsLong", "sortByDimsFirst"];
+/// Context flags that would change the reply's layout, each with the only value that is not refused.
+const LAYOUT_FLAGS: [(&str, bool); 6] = [
+    ("bySegment", false),
+    ("finalize", true),
+    ("grandTotal", false),
+    ("resultAsArray", false),
+    ("serializeDateTimeAsLong", false),
+    ("sortByDimsFirst", false),
+];
 
 type Result<T> = std::result::Result<T, QueryError>;
 type Table = Vec<Vec<Json>>;
@@ -103,8 +109,12 @@ enum Kind {
     Search(listed::Search),
     TimeBoundary(listed::TimeBoundary),
     SegmentMetadata(listed::SegmentMetadata),
-    DataSourceMetadata {},
+    DataSourceMetadata(NoFields),
 }
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoFields {}
 
 /// A parsed native query.
 pub struct Request {
@@ -128,6 +138,12 @@ fn read<T: serde::de::DeserializeOwned>(value: Json) -> Result<T> {
         unknown if unknown.starts_with("unknown") => QueryError::Unsupported(unknown.replacen("variant", "type", 1)),
         other => invalid(other),
     })
+}
+
+/// Reads a flag, which may also be written as a string. A null is `None`.
+fn flag(name: &str, value: &Json) -> Result<Option<bool>> {
+    let refusal = || invalid(format!("{name} must be true or false, not {value}"));
+    (!value.is_null()).then(|| crate::http::lenient(value).ok_or_else(refusal)).transpose()
 }
 
 /// Removes the fields that are null or an empty list, which is how clients write those that they leave unset. An empty
@@ -156,26 +172,31 @@ impl Request {
         drop_unset(&mut query);
         let Json::Object(mut fields) = query else { return Err(invalid("a query is a JSON object")) };
         let context = fields.remove("context").unwrap_or_default();
-        let is = |name: &str, value: bool| {
-            context[name] == value || context[name].as_str().map(str::parse) == Some(Ok(value))
-        };
-        if let Some(name) = UNSUPPORTED_CONTEXT.into_iter().find(|name| is(name, true)) {
-            return Err(unsupported(format!("context.{name}")));
+        let setting = |name: &str| flag(&format!("context.{name}"), &context[name]);
+        for (name, usual) in LAYOUT_FLAGS {
+            if setting(name)?.is_some_and(|given| given != usual) {
+                return Err(unsupported(format!("context.{name}")));
+            }
         }
-        if is("finalize", false) {
-            return Err(unsupported("context.finalize"));
+        if !context["timestampResultField"].is_null() {
+            return Err(unsupported("context.timestampResultField"));
         }
         let common: Map<_, _> = parts::Common::FIELDS.iter().filter_map(|name| fields.remove_entry(*name)).collect();
         Ok(Self {
             common: read(common.into())?,
             kind: read(fields.into())?,
-            skip_empty: is("skipEmptyBuckets", true),
+            skip_empty: setting("skipEmptyBuckets")?.unwrap_or(false),
             held,
         })
     }
 
     fn translate(&self, table: &TableSpec) -> Result<Translation> {
         let scope = Scope::new(&self.common, table)?;
+        let has_buckets = matches!(self.kind, Kind::Timeseries(_) | Kind::TopN(_) | Kind::GroupBy(_) | Kind::Search(_));
+        // Druid's tools give a scan the granularity `none`, which leaves each time as it is.
+        if !has_buckets && scope.clock.grain.as_ref().is_some_and(|grain| grain.bucket(0).length() > 1) {
+            return Err(unsupported("a granularity in this type of query"));
+        }
         match &self.kind {
             Kind::Timeseries(query) => query.translate(scope, self.skip_empty),
             Kind::TopN(query) => query.translate(scope),
@@ -184,7 +205,7 @@ impl Request {
             Kind::Search(query) => query.translate(scope),
             Kind::TimeBoundary(query) => Ok(query.translate(scope)),
             Kind::SegmentMetadata(query) => query.translate(scope),
-            Kind::DataSourceMetadata {} => Ok(listed::newest_event(scope)),
+            Kind::DataSourceMetadata(NoFields {}) => Ok(listed::newest_event(scope)),
         }
     }
 
@@ -199,7 +220,7 @@ impl Request {
         let options = Options { time_zone: None, estimate, ..query.sql_options() };
         let work = |snapshot: Arc<dyn Snapshot>| async move {
             let name = self.common.table()?;
-            let table = snapshot.table(name).ok_or_else(|| invalid(format!("there is no table {name:?}")))?;
+            let table = snapshot.table(&name).ok_or_else(|| invalid(format!("there is no table {name:?}")))?;
             let translation = off_network_thread(self.held.bytes(), || self.translate(&table))?;
             let mut held = Reservation::new(translation.statements.iter().map(String::len).sum())?;
             let mut results = Vec::new();

@@ -1,7 +1,7 @@
 //! Translates the building blocks of native queries: the table, intervals, the granularity, dimensions and aggregators.
 
 use super::{Result, check_sql, check_wrappings, filter::Filter, invalid, read, unsupported};
-use baton_types::{ColumnType, Grain, Interval, Intervals, Millis, TableSpec, Value};
+use baton_types::{ColumnType, Grain, Interval, Intervals, Millis, TIME, TableSpec, Value};
 use chrono::{DateTime, SecondsFormat};
 use chrono_tz::Tz;
 use serde::Deserialize;
@@ -44,15 +44,36 @@ pub struct Common {
 impl Common {
     pub const FIELDS: [&str; 4] = ["dataSource", "intervals", "granularity", "filter"];
 
-    pub fn table(&self) -> Result<&str> {
-        let source = &self.data_source;
-        let name = if source["type"] == "table" { &source["name"] } else { source };
-        name.as_str().ok_or_else(|| unsupported(format!("a dataSource of the type {}", source["type"])))
+    pub fn table(&self) -> Result<String> {
+        spelled_out(&self.data_source, "table", "name").map(|DataSource::Table { name }| name)
     }
 }
 
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", deny_unknown_fields)]
+enum DataSource {
+    Table { name: String },
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", deny_unknown_fields)]
+enum IntervalList {
+    Intervals { intervals: Json },
+}
+
+/// A name that is written as a string, or as an object that has nothing but its `type`.
+pub fn type_name(given: &Json) -> Result<String> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Named {
+        #[serde(rename = "type")]
+        name: String,
+    }
+    given.as_str().map_or_else(|| read(given.clone()).map(|Named { name }| name), |name| Ok(name.into()))
+}
+
 pub fn intervals(given: &Json) -> Result<Intervals> {
-    let given = if given["type"] == "intervals" { &given["intervals"] } else { given };
+    let IntervalList::Intervals { intervals: given } = &spelled_out(given, "intervals", "intervals")?;
     let list = given.as_array().map_or(std::slice::from_ref(given), Vec::as_slice);
     let one =
         |it: &Json| baton_sql::parse_interval(it.as_str().ok_or_else(|| invalid(format!("{it} is no interval")))?);
@@ -88,8 +109,8 @@ fn buckets(given: &Json) -> Result<Option<(String, Grain)>> {
     let word = given.as_str().or(given["type"].as_str()).unwrap_or_default().to_lowercase();
     let simple = GRANULARITIES.split(' ').find_map(|it| it.strip_prefix(&word)?.strip_prefix('='));
     let (period, zone, origin) = match simple {
-        _ if word == "all" => return Ok(None),
-        Some(period) => (period.to_owned(), None, None),
+        _ if word == "all" => return type_name(given).map(|_| None),
+        Some(period) => type_name(given).map(|_| (period.to_owned(), None, None))?,
         None if given.is_string() => return Err(unsupported(format!("the granularity {given}"))),
         None => match read(given.clone())? {
             Granularity::Period { period, time_zone, origin } => (period, time_zone, origin),
@@ -150,6 +171,11 @@ impl<'a> Scope<'a> {
         let (floor, grain) = common.granularity.as_ref().map(buckets).transpose()?.flatten().unzip();
         Ok(Self { table, rows, floor, clock: Clock { grain, intervals } })
     }
+
+    /// [`Self::rows`], with a join after the table.
+    pub fn rows_joined(&self, join: &str) -> String {
+        self.rows.replacen(" WHERE ", &format!(" {join} WHERE "), 1)
+    }
 }
 
 /// SQL for a value, and its type. Times count as longs.
@@ -157,13 +183,21 @@ impl<'a> Scope<'a> {
 pub struct Term {
     pub sql: String,
     pub kind: ColumnType,
-    /// If it is the milliseconds of a column of times, the SQL for that column.
-    time_column: Option<String>,
+    /// Set if it is the milliseconds of a column of times or dates.
+    pub times: Option<Times>,
+}
+
+#[derive(Clone)]
+pub struct Times {
+    /// The SQL for the column.
+    column: String,
+    /// The pattern of a value as a string. `__time` has none, since Druid writes it as milliseconds.
+    pub pattern: Option<&'static str>,
 }
 
 impl Term {
     pub fn new(sql: String, kind: ColumnType) -> Self {
-        Self { sql, kind, time_column: None }
+        Self { sql, kind, times: None }
     }
 
     /// Refuses an array or JSON, whose text is not what a query means.
@@ -178,6 +212,9 @@ impl Term {
         let cast = if self.kind == ColumnType::String { "TRY_CAST" } else { "CAST" };
         let sql = match kind {
             _ if kind == self.kind => self.sql.clone(),
+            ColumnType::String if let Some(Times { column, pattern: Some(pattern) }) = &self.times => {
+                format!("TIME_FORMAT({column}, {})", text(pattern))
+            }
             ColumnType::String => format!("CAST({} AS VARCHAR)", self.sql),
             ColumnType::Double => format!("{cast}({} AS DOUBLE)", self.sql),
             _ => format!("{cast}({} AS BIGINT)", self.sql),
@@ -197,9 +234,11 @@ pub struct Columns<'a>(pub &'a TableSpec);
 impl Columns<'_> {
     pub fn column(self, wanted: &str) -> Result<Term> {
         match self.0.columns.find(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?.kind {
-            ColumnType::Timestamp | ColumnType::Date => {
+            kind @ (ColumnType::Timestamp | ColumnType::Date) => {
+                let pattern = if kind == ColumnType::Date { "yyyy-MM-dd" } else { "yyyy-MM-dd'T'HH:mm:ss.SSS'Z'" };
+                let times = Times { column: name(wanted), pattern: (wanted != TIME).then_some(pattern) };
                 let millis = Term::new(format!("TIMESTAMP_TO_MILLIS({})", name(wanted)), ColumnType::Long);
-                Ok(Term { time_column: Some(name(wanted)), ..millis })
+                Ok(Term { times: Some(times), ..millis })
             }
             kind => Ok(Term::new(name(wanted), kind)),
         }
@@ -246,7 +285,8 @@ impl Columns<'_> {
             .into_iter()
             .find_map(|(prefix, to)| Some((kind.strip_prefix(prefix)?, to)));
         let (function, to) = match (kind.as_str(), typed) {
-            ("count", _) => return Ok((name, Term::new("COUNT(*)".into(), Long))),
+            // pydruid gives every count a `fieldName`, and Druid counts rows all the same.
+            ("count", _) if fields.is_empty() => return Ok((name, Term::new("COUNT(*)".into(), Long))),
             ("cardinality" | "hyperUnique" | "thetaSketch" | "HLLSketchBuild", _) => {
                 return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({})", input()?.sql), Long)));
             }
@@ -259,7 +299,7 @@ impl Columns<'_> {
             (_, Some(("Any", to))) => ("ANY_VALUE", to),
             _ => return Err(unsupported(format!("the aggregator {kind}"))),
         };
-        Ok((name, Term::new(format!("{function}({})", input()?.to(to).sql), to)))
+        Ok((name, Term::new(format!("{function}({})", input()?.scalar()?.to(to).sql), to)))
     }
 }
 
@@ -307,8 +347,8 @@ impl Extraction {
             }
             Self::TimeFormat { format, time_zone } => {
                 let [format, zone] = [format, time_zone].map(|it| it.as_deref().map_or("NULL".into(), text));
-                let column =
-                    value.time_column.ok_or_else(|| unsupported("timeFormat of a column that has no times"))?;
+                let Times { column, .. } =
+                    value.times.ok_or_else(|| unsupported("timeFormat of a column that has no times"))?;
                 format!("TIME_FORMAT({column}, {format}, {zone})")
             }
         };
@@ -377,6 +417,10 @@ impl PostAggregator {
                 operands.try_fold(first, |sql, next| check_sql(sql.len()).and(next).map(|next| form(sql, next)))?;
             check_sql(sql.len()).map(|()| Term::new(sql, kind))
         };
+        let given = [self.field_name.is_some(), self.value.is_some(), !self.fields.is_empty()];
+        if given.into_iter().filter(|it| *it).count() > 1 || self.operator.is_some() && self.kind != "arithmetic" {
+            return Err(unsupported(format!("the post-aggregator {}, with these fields,", self.kind)));
+        }
         match (self.kind.as_str(), &self.field_name, &self.value, self.operator.as_deref()) {
             ("fieldAccess" | "finalizingFieldAccess" | "hyperUniqueCardinality", Some(name), ..) => {
                 Ok(known[place(known, name)?].1.clone())

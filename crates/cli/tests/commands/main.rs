@@ -8,6 +8,7 @@ mod identity;
 mod infer;
 mod kafka;
 mod long_queries;
+mod native;
 mod problems;
 mod repeats;
 mod routes;

@@ -176,3 +176,42 @@ fn a_native_query_formats_the_time_column_that_it_names() {
     let (_, reply) = cluster.post("/druid/v2", &query.to_string());
     assert_eq!(reply[0]["event"], json!({"__time": "2020", "paid": "2021", "born": "1999"}), "{reply}");
 }
+
+#[test]
+fn every_route_refuses_what_it_does_not_read() {
+    let cluster = loaded(&[]);
+    let paths = baton_api::http::paths().into_iter().filter(|it| it.starts_with("/v1/") || it.starts_with("/druid/"));
+    for (path, method) in paths.flat_map(|path| ["GET", "POST", "PUT", "DELETE"].map(|method| (path, method))) {
+        let target = path.replace("{table}", "t").replace("{node}", "server-0").replace(['{', '}'], "");
+        let (status, reply) = cluster.request(method, &format!("{target}?dryrun=true"), &[], b"");
+        assert!(status == 405 || status == 400 && reply.contains("dryrun"), "{method} {path}: {status} {reply}");
+    }
+    for (method, path) in [("DELETE", "/v1/tables/t"), ("POST", "/v1/nodes/server-0/drain")] {
+        assert_eq!(cluster.request(method, path, &[], br#"{"dry_run": true}"#).0, 400, "{path}");
+    }
+    let stale = [("If-Match", "\"0\"")];
+    assert_eq!(cluster.request("POST", "/v1/tables/t/delete", &stale, br#"{"where": "b"}"#).0, 400);
+    assert_eq!(cluster.request("DELETE", "/v1/tables/t", &stale, b"").0, 409);
+    assert_eq!(cluster.post("/v1/tables/t/delete", r#"{"where": "b", "drop_summaries": true}"#).0, 400);
+    assert_eq!(
+        cluster.post("/druid/v2/sql?pretty", r#"{"query": "SELECT COUNT(*) AS n FROM t"}"#).1,
+        json!([{"n": 2}])
+    );
+}
+
+#[test]
+fn a_discard_spares_the_events_that_were_rejected_after_its_dry_run() {
+    let cluster = cluster(&[]);
+    let discard = |options: &str| -> Value {
+        serde_json::from_str(&cluster.request("DELETE", &format!("/v1/tables/t/rejected?{options}"), &[], b"").1)
+            .unwrap()
+    };
+    let reject = |kept: u64| {
+        assert_eq!(cluster.post("/v1/tables/t/events?partition=0", "bad").0, 200);
+        wait_for("a rejected event", || Some(discard("dry_run=true")).filter(|counted| counted["events"] == kept))
+    };
+    let before = reject(1)["before"].clone();
+    reject(2);
+    assert_eq!(discard(&format!("before={before}"))["events"], 1);
+    assert_eq!(discard("dry_run=true")["events"], 1);
+}
