@@ -9,9 +9,10 @@ use super::{
 };
 use crate::{ApiError, Code};
 use baton_pg_catalog::{Category, Type, arrays};
-use baton_sql::Parameter;
-use baton_types::{Millis, Value, time::DAY};
+use baton_sql::{Parameter, pg_catalog::own_type};
+use baton_types::{Value, time::DAY};
 use bytes::Buf;
+use chrono::{DateTime, TimeDelta};
 use chrono_tz::Tz;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +47,7 @@ fn is_readable(kind: Type) -> bool {
 
 impl Argument {
     pub fn read(bytes: Option<&[u8]>, kind: Type, is_binary: bool, zone: Option<Tz>) -> Result<Self, ApiError> {
-        let Some(bytes) = bytes else { return Ok(Self::One(NULL)) };
+        let Some(bytes) = bytes else { return Ok(Self::One(Parameter::null(own_type(kind)))) };
         let reader = Reader { kind: kind.element(), is_binary, zone };
         let argument = match kind {
             Type::INTERVAL => reader.interval(bytes).map(Self::Interval),
@@ -104,20 +105,16 @@ struct Reader {
 
 impl Reader {
     fn value(&self, bytes: &[u8]) -> Option<Parameter> {
-        let category = self.kind.category();
-        let value = match self.is_binary && category != Category::Text {
-            true => self.binary(bytes)?,
-            false => self.text(str::from_utf8(bytes).ok()?)?,
-        };
-        Some(match value {
-            Value::Long(time) if category == Category::Time => Parameter::Timestamp(time),
-            value => Parameter::Value(value),
-        })
+        match self.is_binary && self.kind.category() != Category::Text {
+            true => self.binary(bytes),
+            false => self.text(str::from_utf8(bytes).ok()?),
+        }
     }
 
-    fn text(&self, text: &str) -> Option<Value> {
-        Some(match self.kind.category() {
-            Category::Time => Value::Long(baton_sql::parse_time(text, self.zone)?),
+    fn text(&self, text: &str) -> Option<Parameter> {
+        Some(Parameter::Value(match self.kind.category() {
+            Category::Time => return self.time(text.trim()),
+            Category::Float if self.kind == Type::NUMERIC => return Parameter::decimal(text.trim()),
             Category::Integer => Value::Long(text.trim().parse().ok()?),
             Category::Float => Value::Double(text.trim().parse().ok()?),
             Category::Boolean => match text.trim().to_lowercase().as_str() {
@@ -128,22 +125,37 @@ impl Reader {
             // In its binary form, `jsonb` is its text after a version number.
             _ if self.is_binary && self.kind == Type::JSONB => Value::String(text.strip_prefix('\u{1}')?.into()),
             _ => Value::String(text.into()),
-        })
+        }))
     }
 
-    fn binary(&self, bytes: &[u8]) -> Option<Value> {
-        let on_the_wall =
-            |time: Millis| baton_sql::parse_time(baton_types::time::format(time).trim_end_matches('Z'), self.zone);
-        Some(match self.kind {
+    /// As in PostgreSQL, a date is the day that is written, whatever time or offset a driver adds to it.
+    fn time(&self, text: &str) -> Option<Parameter> {
+        let (whole, (day, rest)) = (Parameter::time(text, self.zone)?, split_after_day(text));
+        let is_day = self.kind == Type::DATE || self.kind == Type::TIMESTAMP && rest.trim().starts_with(['+', '-']);
+        if is_day { Parameter::time(day, self.zone) } else { Some(whole) }
+    }
+
+    fn binary(&self, bytes: &[u8]) -> Option<Parameter> {
+        let time = |since_epoch: TimeDelta, offset: &str| {
+            let time = DateTime::from_timestamp_millis(EPOCH)?.checked_add_signed(since_epoch)?;
+            Parameter::time(&format!("{}{offset}", time.format("%Y-%m-%dT%H:%M:%S%.f")), self.zone)
+        };
+        Some(Parameter::Value(match self.kind {
+            Type::DATE => return time(TimeDelta::try_milliseconds(integer(bytes)?.checked_mul(DAY)?)?, ""),
+            Type::TIMESTAMP => return time(TimeDelta::microseconds(integer(bytes)?), ""),
+            Type::TIMESTAMPTZ => match integer(bytes)? {
+                // The least and the greatest value are PostgreSQL's infinities.
+                micros if micros % 1_000 == 0 || micros == i64::MIN || micros == i64::MAX => {
+                    return Some(Parameter::Timestamp(micros.div_euclid(1_000) + EPOCH));
+                }
+                micros => return time(TimeDelta::microseconds(micros), "Z"),
+            },
+            Type::NUMERIC => return Parameter::decimal(&numeric(bytes)?),
             Type::BOOL => Value::Boolean(integer(bytes)? != 0),
-            Type::DATE => Value::Long(on_the_wall(integer(bytes)?.checked_mul(DAY)?.checked_add(EPOCH)?)?),
-            Type::TIMESTAMP => Value::Long(on_the_wall(integer(bytes)?.div_euclid(1_000) + EPOCH)?),
-            Type::TIMESTAMPTZ => Value::Long(integer(bytes)?.div_euclid(1_000) + EPOCH),
-            Type::NUMERIC => Value::Double(numeric(bytes)?),
             Type::FLOAT4 => Value::Double(f32::from_be_bytes(bytes.try_into().ok()?).into()),
             Type::FLOAT8 => Value::Double(f64::from_be_bytes(bytes.try_into().ok()?)),
             _ => Value::Long(integer(bytes)?),
-        })
+        }))
     }
 
     fn interval(&self, mut bytes: &[u8]) -> Option<String> {
@@ -158,7 +170,7 @@ impl Reader {
             return Some(format!("{units} {hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"));
         }
         let (micros, days, months) = (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
-        Some(format!("{months} months {days} days {} milliseconds", micros.div_euclid(1_000)))
+        Some(format!("{months} months {days} days {micros} microseconds"))
     }
 
     fn array(&self, mut bytes: &[u8]) -> Option<Vec<Parameter>> {
@@ -190,13 +202,19 @@ fn integer(bytes: &[u8]) -> Option<i64> {
     Some(rest.iter().fold(i64::from(*first as i8), |sum, byte| sum << 8 | i64::from(*byte)))
 }
 
-/// Decodes a binary `numeric`: a digit count, a weight, a sign, a scale, and then digits in base 10,000.
-fn numeric(bytes: &[u8]) -> Option<f64> {
+/// Writes out a binary `numeric`: a digit count, a weight, a sign, a scale, and then digits in base 10,000.
+fn numeric(bytes: &[u8]) -> Option<String> {
     let words: Vec<_> = bytes.chunks(2).map(integer).collect::<Option<_>>()?;
     let ([count, weight, sign @ (0 | 0x4000), _], digits) = words.split_first_chunk()? else { return None };
     let digits: String = digits.iter().map(|digit| format!("{digit:04}")).collect();
     let sign = if *sign == 0 { "" } else { "-" };
-    format!("{sign}0{digits}e{}", 4 * (weight + 1 - count)).parse().ok()
+    Some(format!("{sign}0{digits}e{}", 4 * (weight + 1 - count)))
+}
+
+/// Splits the text of a time after its year, month and day.
+fn split_after_day(text: &str) -> (&str, &str) {
+    let third_separator = text.match_indices(|it: char| !it.is_ascii_digit()).nth(2);
+    text.split_at(third_separator.map_or(text.len(), |(at, _)| at))
 }
 
 /// A query whose array and interval arguments have been written out, so that the engine can run it.
@@ -325,9 +343,18 @@ impl Expander<'_> {
     }
 }
 
-/// The types that casts give to parameters, as in `$1::bigint[]` and `CAST($2 AS date)`.
-pub fn cast_types(sql: &str) -> BTreeMap<usize, Type> {
-    let (mut types, mut tokens) = (BTreeMap::new(), Tokens::new(sql));
+/// The first cast of a parameter.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cast {
+    pub kind: Type,
+    /// Whether it settles the parameter's type. As in PostgreSQL, an earlier use without a cast has the first say. A type
+    /// that is written out cannot be inferred, so its cast always settles it.
+    pub is_final: bool,
+}
+
+/// The casts of parameters, as in `$1::bigint[]` and `CAST($2 AS date)`.
+pub fn casts(sql: &str) -> BTreeMap<usize, Cast> {
+    let (mut casts, mut used, mut tokens) = (BTreeMap::new(), BTreeSet::new(), Tokens::new(sql));
     while tokens.peek().is_some() {
         let operator = if tokens.eat("cast (") { "as" } else { ": :" };
         let Some(place) = tokens.clone().next().and_then(|token| token.parameter()) else {
@@ -338,9 +365,14 @@ pub fn cast_types(sql: &str) -> BTreeMap<usize, Type> {
             continue;
         };
         tokens.next();
-        types.extend(cast(sql, operator, &mut tokens).filter(|kind| is_readable(*kind)).map(|kind| (place, kind)));
+        let is_first = used.insert(place);
+        if let Some(kind) = cast(sql, operator, &mut tokens).filter(|kind| is_readable(*kind)) {
+            casts
+                .entry(place)
+                .or_insert(Cast { kind, is_final: is_first || kind.is_array() || kind == Type::INTERVAL });
+        }
     }
-    types
+    casts
 }
 
 /// The places of the parameters that are a whole argument of a function of arrays, without a cast.
@@ -420,7 +452,10 @@ mod tests {
         let sql =
             "$1::timestamp with time zone AND CAST(CAST($2 AS int8[]) AS text), $3::varchar(9), ($4 AS name), $5::x";
         let types = [(0, Type::TIMESTAMPTZ), (1, Type::INT8.array()), (2, Type::VARCHAR)];
-        assert_eq!(cast_types(sql), types.into());
+        assert_eq!(casts(sql), types.map(|(place, kind)| (place, Cast { kind, is_final: true })).into());
+        let cast = |sql| casts(sql)[&0];
+        assert_eq!(cast("$1::timestamptz, $1::date"), Cast { kind: Type::TIMESTAMPTZ, is_final: true });
+        assert_eq!(cast("a > $1 AND b = $1::date"), Cast { kind: Type::DATE, is_final: false });
     }
 
     #[test]

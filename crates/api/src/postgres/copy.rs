@@ -125,9 +125,9 @@ pub async fn send(
     format: &Format,
     link: &mut Link,
 ) -> Result<usize, Failure> {
-    let rows = link.unless_disconnected(runner.run(sql, arguments)).await??;
+    let (rows, rights) = link.unless_disconnected(runner.run(sql, arguments)).await??;
     let mut sender = Sender { format, zone: runner.settings.current.zone, link, pending: None, rows: 0 };
-    sender.send(&rows).await?;
+    sender.send(&rows, || runner.require_unchanged(rights)).await?;
     Ok(sender.finish()?)
 }
 
@@ -142,7 +142,7 @@ struct Sender<'a> {
 
 impl Sender<'_> {
     /// Sends each row as a message of its own, as drivers expect.
-    async fn send(&mut self, rows: &Rows) -> Result<(), Failure> {
+    async fn send(&mut self, rows: &Rows, require_rights: impl Fn() -> Result<(), ApiError>) -> Result<(), Failure> {
         let _held = Reservation::new(rows.bytes() + rows.widest_row() * ROW_COPIES).map_err(ApiError::from)?;
         let code = if self.format.is_binary() { BINARY } else { 0 };
         if self.pending.is_none() {
@@ -154,6 +154,7 @@ impl Sender<'_> {
             }
         }
         for batch in &rows.batches {
+            require_rights()?;
             let cells = Cells::new(&rows.schema, batch, &[code], self.zone);
             for row in 0..batch.num_rows() {
                 self.format.row(&cells, row, self.pending.get_or_insert_default());

@@ -34,6 +34,8 @@ pub enum Failure {
     /// There is no portal or cursor of this name. The session goes on. Drivers recognise this error by its own
     /// SQLSTATE.
     NoPortal(String),
+    /// A result does not have the columns that the client was told. The session goes on.
+    ChangedColumns,
     Connection(io::Error),
 }
 
@@ -182,17 +184,24 @@ impl Link {
             Code::MissingData | Code::Unavailable => "58000",
             _ => "XX000",
         };
-        self.send_error(severity, state, &error.message)
+        self.send_error(severity, state, &error.message, None)
     }
 
     pub fn fail_for_lack_of_portal(&mut self, name: &str) -> io::Result<()> {
-        self.send_error("ERROR", "34000", &format!("there is no cursor or portal {name:?}"))
+        self.send_error("ERROR", "34000", &format!("there is no cursor or portal {name:?}"), None)
     }
 
-    fn send_error(&mut self, severity: &str, state: &str, message: &str) -> io::Result<()> {
+    /// Drivers recognise this error by the name of PostgreSQL's routine, and then prepare the statement again.
+    pub fn fail_for_changed_columns(&mut self) -> io::Result<()> {
+        let message = "cached plan must not change result type; prepare the statement again";
+        self.send_error("ERROR", "0A000", message, Some("RevalidateCachedQuery"))
+    }
+
+    fn send_error(&mut self, severity: &str, state: &str, message: &str, routine: Option<&str>) -> io::Result<()> {
         let message: String = message.chars().filter(|c| *c != '\0').take(4_000).collect();
         let fields = [(b'S', severity), (b'V', severity), (b'C', state), (b'M', &message)];
-        self.send(ErrorResponse::new(fields.map(|(tag, text)| (tag, text.to_owned())).into()))
+        let fields = fields.into_iter().chain(routine.map(|name| (b'R', name)));
+        self.send(ErrorResponse::new(fields.map(|(tag, text)| (tag, text.to_owned())).collect()))
     }
 
     pub async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {

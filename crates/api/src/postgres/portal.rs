@@ -1,13 +1,14 @@
 //! Prepared statements and portals. A portal is a statement with its arguments and, once it has run, its rows. A cursor
 //! is a portal too.
 
-use super::{arguments::Argument, commands::Command};
-use crate::{ApiError, Code, buffer::off_network_thread};
+use super::{arguments::Argument, commands::Command, link::Failure, runner::Rights};
+use crate::{ApiError, buffer::off_network_thread};
 use arrow_array::RecordBatch;
-use arrow_schema::SchemaRef;
+use arrow_schema::{FieldRef, SchemaRef};
 use baton_pg_catalog::Type;
 use baton_sql::{Rows, pg_catalog::type_of};
 use baton_types::in_flight::Reservation;
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 /// What a prepared statement, or a column of its result, takes beside its text.
@@ -21,8 +22,11 @@ pub struct Statement {
     pub command: Command,
     /// The parameters' types. Until the statement is described, some may be unknown and some missing.
     pub types: Vec<Option<Type>>,
-    /// The result's columns as they were described to the client. A later result must match them.
+    /// The result's columns as the statement was described to the client. Every later result must match them.
     pub promised: Option<SchemaRef>,
+    /// The columns as one of its portals was last described. Drivers read the later portals by those too, so a result
+    /// that is not described itself must match them. The statement shares this with its portals.
+    last_described: Arc<Mutex<Option<(SchemaRef, Reservation)>>>,
     pub bytes: usize,
     _held: Arc<Reservation>,
 }
@@ -32,15 +36,34 @@ impl Statement {
     pub fn new(text: &str, types: Vec<Option<Type>>, bytes: usize) -> Result<Self, ApiError> {
         let held = Arc::new(Reservation::new(bytes + ENTRY_BYTES)?);
         let command = off_network_thread(text.len(), || Command::read(text))?;
-        Ok(Self { command, types, promised: None, bytes, _held: held })
+        Ok(Self { command, types, promised: None, last_described: Arc::default(), bytes, _held: held })
+    }
+
+    /// A copy of a `DECLARE` for its cursor, which is not bound by what was said of an earlier cursor.
+    pub fn for_new_cursor(&self) -> Self {
+        Self { last_described: Arc::default(), ..self.clone() }
     }
 
     pub fn described(self, types: Vec<Option<Type>>, promised: Option<SchemaRef>) -> Result<Self, ApiError> {
-        let fields = promised.iter().flat_map(|schema| schema.fields());
-        let schema_bytes: usize = fields.map(|field| field.name().len() + ENTRY_BYTES).sum();
+        let schema_bytes = promised.as_ref().map_or(0, schema_bytes);
         let held = Arc::new(Reservation::new(self.bytes + ENTRY_BYTES + schema_bytes + size_of_val(&types[..]))?);
         Ok(Self { types, promised, _held: held, ..self })
     }
+}
+
+fn schema_bytes(schema: &SchemaRef) -> usize {
+    schema.fields().iter().map(|field| field.name().len() + ENTRY_BYTES).sum()
+}
+
+/// Whether a client that was told of the columns `told` reads `rows` rightly.
+fn has_columns(rows: &Rows, told: &SchemaRef) -> bool {
+    let fits = |(place, (field, told)): (usize, (&FieldRef, &FieldRef))| {
+        // A null is the same in every type, and some null parameters have none.
+        let all_null = || rows.batches.iter().all(|batch| batch.column(place).null_count() == batch.num_rows());
+        field.name() == told.name() && (type_of(field) == type_of(told) || all_null())
+    };
+    rows.schema.fields().len() == told.fields().len()
+        && rows.schema.fields().iter().zip(told.fields()).enumerate().all(fits)
 }
 
 pub struct Portal {
@@ -49,13 +72,25 @@ pub struct Portal {
     pub formats: Vec<i16>,
     /// Once it has run, the rows not yet sent, with the next batch last. The result is whole before its first row is sent.
     rows: Option<Rows>,
+    /// The rights that the rows were read with.
+    pub rights: Option<Rights>,
+    /// The columns as this portal was described to the client.
+    described: Option<SchemaRef>,
     /// The memory reserved for the portal's statement and arguments, and for its rows until all have been sent.
     held: Reservation,
 }
 
 impl Portal {
     pub fn new(statement: Statement, arguments: Vec<Argument>, formats: Vec<i16>) -> Result<Self, ApiError> {
-        let mut portal = Self { statement, arguments, formats, rows: None, held: Reservation::default() };
+        let mut portal = Self {
+            statement,
+            arguments,
+            formats,
+            rows: None,
+            rights: None,
+            described: None,
+            held: Reservation::default(),
+        };
         portal.held.grow(portal.bytes_without_rows())?;
         Ok(portal)
     }
@@ -78,38 +113,54 @@ impl Portal {
         if let Command::Declare { is_held, .. } = self.statement.command { Some(is_held) } else { None }
     }
 
-    pub fn fill(&mut self, mut rows: Rows) -> Result<(), ApiError> {
-        // A null parameter has no type, so a column of only nulls may differ from the type that was described.
-        let is_promised = |(place, field): (usize, &arrow_schema::FieldRef)| {
-            let all_null = || rows.batches.iter().all(|batch| batch.column(place).null_count() == batch.num_rows());
-            rows.schema.fields().get(place).is_some_and(|it| type_of(it) == type_of(field) || all_null())
-        };
-        if self.statement.promised.as_ref().is_some_and(|promised| {
-            promised.fields().len() != rows.schema.fields().len()
-                || !promised.fields().iter().enumerate().all(is_promised)
-        }) {
-            return Err(Code::Unsupported.because("the result's columns have changed; prepare the statement again"));
-        }
-        self.held.grow(rows.bytes())?;
-        self.held.grow(rows.widest_row() * ROW_COPIES)?;
-        rows.batches.reverse();
-        self.rows = Some(rows);
+    /// Records that the client is told of these columns.
+    pub fn describe(&mut self, schema: &SchemaRef) -> Result<(), ApiError> {
+        let held = Reservation::new(schema_bytes(schema))?;
+        *self.statement.last_described.lock() = Some((schema.clone(), held));
+        self.described = Some(schema.clone());
         Ok(())
     }
 
-    /// Takes at most `max_rows` of the next rows. They count against memory until [`Self::release_if_sent`].
-    pub fn take(&mut self, mut max_rows: usize) -> Vec<RecordBatch> {
-        let (Some(Rows { batches, .. }), mut taken) = (&mut self.rows, Vec::new()) else { return Vec::new() };
+    /// Fails unless the rows have the columns that the client has been told, in whichever way.
+    pub fn require_described_columns(&self) -> Result<(), Failure> {
+        let Statement { promised, last_described, .. } = &self.statement;
+        let latest = self.described.clone().or_else(|| Some(last_described.lock().as_ref()?.0.clone()));
+        let fits = self.rows.iter().all(|rows| promised.iter().chain(&latest).all(|told| has_columns(rows, told)));
+        fits.then_some(()).ok_or(Failure::ChangedColumns)
+    }
+
+    pub fn fill(&mut self, mut rows: Rows, rights: Option<Rights>) -> Result<(), ApiError> {
+        self.held.grow(rows.bytes())?;
+        self.held.grow(rows.widest_row() * ROW_COPIES)?;
+        rows.batches.reverse();
+        (self.rows, self.rights) = (Some(rows), rights);
+        Ok(())
+    }
+
+    /// At most `max_rows` of the next rows, which stay in the portal until they are [skipped](Self::skip).
+    pub fn peek(&self, mut max_rows: usize) -> Vec<RecordBatch> {
+        let next = |batch: &RecordBatch| {
+            let rows = batch.num_rows().min(max_rows);
+            let part = (max_rows > 0).then(|| batch.slice(0, rows));
+            max_rows -= rows;
+            part
+        };
+        self.rows.iter().flat_map(|rows| rows.batches.iter().rev()).map_while(next).collect()
+    }
+
+    /// Moves past at most `max_rows`, and returns how many those were. They count against memory until
+    /// [`Self::release_if_sent`].
+    pub fn skip(&mut self, max_rows: usize) -> usize {
+        let (Some(Rows { batches, .. }), mut skipped) = (&mut self.rows, 0) else { return 0 };
         while let Some(batch) = batches.pop() {
-            if batch.num_rows() > max_rows {
-                taken.push(batch.slice(0, max_rows));
-                batches.push(batch.slice(max_rows, batch.num_rows() - max_rows));
+            let rows = batch.num_rows().min(max_rows - skipped);
+            skipped += rows;
+            if rows < batch.num_rows() {
+                batches.push(batch.slice(rows, batch.num_rows() - rows));
                 break;
             }
-            max_rows -= batch.num_rows();
-            taken.push(batch);
         }
-        taken
+        skipped
     }
 
     pub fn release_if_sent(&mut self) {

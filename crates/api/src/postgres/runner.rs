@@ -5,12 +5,13 @@ use super::{
     commands::Sql,
     settings::Settings,
 };
-use crate::{ApiError, Credential, Query, Service, buffer::off_network_thread};
+use crate::{ApiError, Caller, Code, Credential, Query, Service, buffer::off_network_thread};
 use arrow_schema::SchemaRef;
+use baton_broker::Answer;
 use baton_pg_catalog::Type;
 use baton_sql::{
     Parameter, Rows,
-    pg_catalog::{Findings, Question, own_type, postgres_type},
+    pg_catalog::{Findings, Question, own_type},
 };
 use baton_types::in_flight::Reservation;
 use std::sync::Arc;
@@ -22,6 +23,17 @@ pub struct Client {
     pub process_id: i32,
     /// The label of the session's queries, by which they are cancelled.
     pub label: String,
+}
+
+/// The [`Caller::rights_tag`] that a result was read with. Its rows are sent only while the client still has those rights.
+#[derive(Clone, Copy)]
+pub struct Rights(u64);
+
+impl Rights {
+    fn require_of(self, caller: &Caller) -> Result<(), ApiError> {
+        let refusal = || Code::Forbidden.because("your rights have changed since the query ran; run it again");
+        (caller.rights_tag() == self.0).then_some(()).ok_or_else(refusal)
+    }
 }
 
 pub struct Runner {
@@ -50,34 +62,65 @@ impl Runner {
 
     /// Returns the result's columns, and the types of all parameters. The client has `declared` some of those types.
     pub async fn describe(&self, sql: &Sql, declared: &[Option<Type>]) -> Result<(SchemaRef, Vec<Type>), ApiError> {
-        let casts = off_network_thread(sql.text.len(), || arguments::cast_types(&sql.text));
-        let known = |place| declared.get(place).copied().flatten().or(casts.get(&place).copied());
-        let count = declared.len().max(casts.last_key_value().map_or(0, |(place, _)| place + 1));
-        let examples: Vec<_> = (0..count).map(known).map(Argument::example).collect();
+        let casts = off_network_thread(sql.text.len(), || arguments::casts(&sql.text));
+        let mut known = declared.to_vec();
+        known.resize(declared.len().max(casts.last_key_value().map_or(0, |(place, _)| place + 1)), None);
+        for (place, cast) in casts.iter().filter(|(_, cast)| cast.is_final) {
+            known[*place].get_or_insert(cast.kind);
+        }
+        let (mut schema, mut types) = self.infer(sql, &known).await?;
+        let left_open: Vec<_> = casts.into_iter().filter(|(place, _)| types[*place].is_none()).collect();
+        if !left_open.is_empty() {
+            left_open.into_iter().for_each(|(place, cast)| known[place] = Some(cast.kind));
+            (schema, types) = self.infer(sql, &known).await?;
+        }
+        Ok((schema, types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT)).collect()))
+    }
+
+    /// Returns the result's columns, and the parameters' types as far as they are `known` or can be inferred.
+    async fn infer(&self, sql: &Sql, known: &[Option<Type>]) -> Result<(SchemaRef, Vec<Option<Type>>), ApiError> {
+        let examples: Vec<_> = known.iter().copied().map(Argument::example).collect();
         let (Expanded { sql: text, arrays, .. }, _held) = expand(sql, &examples)?;
-        let (schema, inferred) = match self.ask_catalog(sql, &text, None).await? {
+        let (schema, inferred) = match self.ask_catalog(sql, &text, None).await?.map(|answer| answer.value) {
             Some((findings, rows)) => (rows.schema, findings.parameters),
             None => {
-                let kinds: Vec<_> = (0..count).map(|place| known(place).map(|it| own_type(it.element()))).collect();
+                let kinds: Vec<_> = known.iter().map(|kind| kind.map(|it| own_type(it.element()))).collect();
                 let describe = |snapshot| self.service.engine.describe(&text, &kinds, snapshot);
                 let description = self.service.run(&self.query(&text), describe).await?.value;
-                (description.schema, description.parameters.into_iter().map(|it| it.map(postgres_type)).collect())
+                (description.schema, description.parameters)
             }
         };
         let kind = |place| {
-            let inferred = inferred.get(place).copied().flatten().unwrap_or(Type::TEXT);
-            known(place).unwrap_or(if arrays.contains(&place) { inferred.array() } else { inferred })
+            let inferred = inferred.get(place).copied().flatten();
+            let inferred =
+                if arrays.contains(&place) { Some(inferred.unwrap_or(Type::TEXT).array()) } else { inferred };
+            known.get(place).copied().flatten().or(inferred)
         };
-        Ok((schema, (0..count.max(inferred.len())).map(kind).collect()))
+        Ok((schema, (0..known.len().max(inferred.len())).map(kind).collect()))
     }
 
-    pub async fn run(&mut self, sql: &Sql, arguments: &[Argument]) -> Result<Rows, ApiError> {
+    /// Returns a query's rows, and the rights that they were read with.
+    pub async fn run(&mut self, sql: &Sql, arguments: &[Argument]) -> Result<(Rows, Rights), ApiError> {
         let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, arguments)?;
-        let Some((findings, rows)) = self.ask_catalog(sql, &text, Some(&parameters)).await? else {
-            return Ok(self.service.sql(&self.query(&text), &parameters).await?.value);
+        let (rows, as_of) = match self.ask_catalog(sql, &text, Some(&parameters)).await? {
+            Some(Answer { value: (findings, rows), as_of, .. }) => {
+                findings.changes.iter().try_for_each(|change| self.settings.change(change))?;
+                (rows, as_of)
+            }
+            None => self.service.sql(&self.query(&text), &parameters).await.map(|it| (it.value, it.as_of))?,
         };
-        findings.changes.iter().try_for_each(|change| self.settings.change(change))?;
-        Ok(rows)
+        Ok((rows, Rights(self.service.authenticator.identify(&self.client.credential, as_of.catalog)?.rights_tag())))
+    }
+
+    /// Fails if the client's rights have changed, as far as this broker has heard. That costs no read of the catalog.
+    pub fn require_unchanged(&self, rights: Rights) -> Result<(), ApiError> {
+        let Service { authenticator, broker, .. } = &*self.service;
+        rights.require_of(&authenticator.identify(&self.client.credential, broker.newest())?)
+    }
+
+    /// Fails if the client's rights have changed by the catalog's head.
+    pub async fn require_current(&self, rights: Rights) -> Result<(), ApiError> {
+        rights.require_of(&self.service.identify(&self.client.credential).await?)
     }
 
     /// Answers a query of `pg_catalog`, or returns `None` if the query is not one. `text` is `sql` after [`expand`].
@@ -86,7 +129,7 @@ impl Runner {
         sql: &Sql,
         text: &str,
         parameters: Option<&[Parameter]>,
-    ) -> Result<Option<(Findings, Rows)>, ApiError> {
+    ) -> Result<Option<Answer<(Findings, Rows)>>, ApiError> {
         if !sql.may_be_for_catalog {
             return Ok(None);
         }
@@ -95,6 +138,7 @@ impl Runner {
         let question = Question { sql: text.into(), parameters: parameters.map(Vec::from), session };
         let ask = |snapshot| self.service.engine.ask_catalog(&question, snapshot);
         // Boxed, so that the future of every other query stays small.
-        Ok(Box::pin(self.service.run(&self.query(text), ask)).await?.value)
+        let Answer { value, missing, as_of, stats } = Box::pin(self.service.run(&self.query(text), ask)).await?;
+        Ok(value.map(|value| Answer { value, missing, as_of, stats }))
     }
 }

@@ -11,7 +11,6 @@ use super::{
     values::{self, BINARY, Cells},
 };
 use crate::{ApiError, Code, buffer::off_network_thread};
-use arrow_array::RecordBatch;
 use baton_pg_catalog::Type;
 use baton_sql::Rows;
 use baton_types::Value;
@@ -39,6 +38,9 @@ pub struct Session {
     statements: BTreeMap<Name, Statement>,
     portals: BTreeMap<Name, Portal>,
     in_transaction: bool,
+    /// The portal that has run for its description, with nothing flushed or executed since. To execute it is part of the
+    /// same request, so its rights need no second look at the catalog's head.
+    just_run: Option<Name>,
     /// The time zone that the client was last told of, or `None` before the first report.
     reported: Option<Option<chrono_tz::Tz>>,
 }
@@ -49,7 +51,14 @@ fn unknown_statement(name: &Name) -> ApiError {
 
 impl Session {
     pub fn new(runner: Runner) -> Self {
-        Self { runner, statements: BTreeMap::new(), portals: BTreeMap::new(), in_transaction: false, reported: None }
+        Self {
+            runner,
+            statements: BTreeMap::new(),
+            portals: BTreeMap::new(),
+            in_transaction: false,
+            just_run: None,
+            reported: None,
+        }
     }
 
     /// Sends `ReadyForQuery`, after reporting the settings if the time zone has changed.
@@ -90,12 +99,16 @@ impl Session {
             match &outcome {
                 Err(Failure::Statement(error)) => link.fail(error, "ERROR")?,
                 Err(Failure::NoPortal(name)) => link.fail_for_lack_of_portal(name)?,
+                Err(Failure::ChangedColumns) => link.fail_for_changed_columns()?,
                 Err(Failure::Connection(error)) => return Err(error.kind().into()),
                 Ok(()) => {}
             }
             skipping = (skipping || outcome.is_err()) && !ends_turn;
             if ends_turn {
                 self.ready(&mut link)?;
+            }
+            if flushes {
+                self.just_run = None;
             }
             if flushes || outcome.is_err() { link.flush().await? } else { link.flush_if_full().await? }
         }
@@ -120,16 +133,19 @@ impl Session {
             }
             Front::Describe(it) => {
                 let mut portal = self.take_portal(&it.name)?;
-                link.unless_disconnected(self.run(&mut portal)).await??;
-                match portal.schema() {
-                    Some(schema) => link.send(values::describe(schema, &portal.formats))?,
-                    None => link.send(NoData::new())?,
+                self.just_run = portal.schema().is_none().then(|| it.name.clone());
+                if !self.describe(&mut portal, link).await? {
+                    link.send(NoData::new())?;
                 }
                 self.portals.insert(it.name, portal);
             }
             Front::Execute(it) => {
                 let mut portal = self.take_portal(&it.name)?;
-                link.unless_disconnected(self.run(&mut portal)).await??;
+                if self.just_run.take().as_ref() != Some(&it.name)
+                    && let Some(rights) = portal.rights
+                {
+                    link.unless_disconnected(self.runner.require_current(rights)).await??;
+                }
                 let max_rows = usize::try_from(it.max_rows).ok().filter(|rows| *rows > 0).unwrap_or(usize::MAX);
                 self.execute(&mut portal, max_rows, link).await?;
                 self.portals.entry(it.name).or_insert(portal);
@@ -157,8 +173,7 @@ impl Session {
             if let Command::Fetch { cursor, .. } = &portal.statement.command {
                 portal.formats = self.cursor(cursor)?.formats.clone();
             }
-            link.unless_disconnected(self.run(&mut portal)).await??;
-            portal.schema().into_iter().try_for_each(|schema| link.send(values::describe(schema, &portal.formats)))?;
+            self.describe(&mut portal, link).await?;
             self.execute(&mut portal, usize::MAX, link).await?;
             link.flush_if_full().await?;
             next = next_text();
@@ -258,57 +273,87 @@ impl Session {
         Ok(self.add_portal(bind.portal_name, Portal::new(statement, arguments, bind.result_column_format_codes)?)?)
     }
 
-    /// Computes the portal's rows, unless its statement gives none or it has already run.
+    /// Tells the client the portal's columns, and returns whether it has any. A `FETCH` takes no rows for that.
+    async fn describe(&mut self, portal: &mut Portal, link: &mut Link) -> Result<bool, Failure> {
+        let schema = match &portal.statement.command {
+            Command::Fetch { cursor, .. } if portal.schema().is_none() => {
+                link.unless_disconnected(self.run_cursor(cursor)).await??.schema().cloned()
+            }
+            _ => link.unless_disconnected(self.run_query(portal)).await?.map(|()| portal.schema().cloned())?,
+        };
+        let Some(schema) = schema else { return Ok(false) };
+        portal.describe(&schema)?;
+        link.send(values::describe(&schema, &portal.formats))?;
+        Ok(true)
+    }
+
+    /// Computes the portal's rows, unless its statement gives none or it has already run, and checks their columns.
     async fn run(&mut self, portal: &mut Portal) -> Result<(), Failure> {
-        if let Command::Fetch { cursor, rows } = &portal.statement.command
-            && portal.schema().is_none()
-        {
-            let rows = self.advance(cursor, *rows).await?;
-            return Ok(portal.fill(rows)?);
-        }
-        Ok(self.run_query(portal).await?)
+        let (cursor, max_rows) = match &portal.statement.command {
+            Command::Fetch { cursor, rows } if portal.schema().is_none() => (self.open_cursor(cursor).await?, *rows),
+            _ => {
+                self.run_query(portal).await?;
+                return portal.require_described_columns();
+            }
+        };
+        let schema = cursor.schema().expect("an open cursor has run").clone();
+        portal.fill(Rows::exact(schema, cursor.peek(max_rows)), cursor.rights)?;
+        portal.require_described_columns()?;
+        // The cursor moves last, so that a fetch which is refused can be sent again.
+        cursor.skip(max_rows);
+        cursor.release_if_sent();
+        Ok(())
     }
 
     async fn run_query(&mut self, portal: &mut Portal) -> Result<(), ApiError> {
         let Some(sql) = self.query_of(&portal.statement.command)?.filter(|_| portal.schema().is_none()) else {
             return Ok(());
         };
-        let rows = self.runner.run(&sql, &portal.arguments).await?;
-        portal.fill(rows)
+        let (rows, rights) = self.runner.run(&sql, &portal.arguments).await?;
+        portal.fill(rows, Some(rights))
     }
 
-    /// Takes the next rows of a cursor, which may also be a portal that was bound and has not run.
-    async fn advance(&mut self, name: &str, max_rows: usize) -> Result<Rows, Failure> {
+    /// Returns a cursor with its rows. It may also be a portal that was bound and has not run.
+    async fn run_cursor(&mut self, name: &str) -> Result<&mut Portal, Failure> {
         let mut cursor = self.take_portal(&Some(name.into()))?;
         self.run_query(&mut cursor).await?;
-        let schema = cursor.schema().cloned().ok_or_else(|| Failure::NoPortal(name.into()))?;
-        let rows = Rows::exact(schema, cursor.take(max_rows));
-        cursor.release_if_sent();
-        self.portals.insert(Some(name.into()), cursor);
-        Ok(rows)
+        if cursor.schema().is_none() {
+            return Err(Failure::NoPortal(name.into()));
+        }
+        Ok(self.portals.entry(Some(name.into())).or_insert(cursor))
+    }
+
+    /// Returns a cursor whose next rows the client may have.
+    async fn open_cursor(&mut self, name: &str) -> Result<&mut Portal, Failure> {
+        if let Some(rights) = self.cursor(name)?.rights {
+            self.runner.require_current(rights).await?;
+        }
+        let cursor = self.run_cursor(name).await?;
+        cursor.require_described_columns().map(|()| cursor)
     }
 
     async fn execute(&mut self, portal: &mut Portal, max_rows: usize, link: &mut Link) -> Result<(), Failure> {
+        link.unless_disconnected(self.run(portal)).await??;
         let Some(schema) = portal.schema().cloned() else {
             return match self.perform(portal, link).await? {
                 Some(tag) => Ok(link.send(CommandComplete::new(tag))?),
                 None => Ok(link.send(EmptyQueryResponse::new())?),
             };
         };
-        let batches = portal.take(max_rows);
-        for batch in &batches {
+        for batch in &portal.peek(max_rows) {
+            portal.rights.into_iter().try_for_each(|rights| self.runner.require_unchanged(rights))?;
             let cells = Cells::new(&schema, batch, &portal.formats, self.runner.settings.current.zone);
             for row in 0..batch.num_rows() {
                 link.send(cells.message(row))?;
                 link.flush_if_full().await?;
             }
         }
+        let sent = portal.skip(max_rows);
         if !portal.has_sent_all() {
             return Ok(link.send(PortalSuspended::new())?);
         }
         portal.release_if_sent();
         let verb = if matches!(portal.statement.command, Command::Fetch { .. }) { "FETCH" } else { "SELECT" };
-        let sent: usize = batches.iter().map(RecordBatch::num_rows).sum();
         Ok(link.send(CommandComplete::new(format!("{verb} {sent}")))?)
     }
 
@@ -324,13 +369,17 @@ impl Session {
                     return Err(Code::InvalidQuery.because(format!("there is a cursor {name:?} already")).into());
                 }
                 let formats = if *is_binary { vec![BINARY] } else { Vec::new() };
-                let mut cursor = Portal::new(portal.statement.clone(), Vec::new(), formats)?;
-                cursor.fill(link.unless_disconnected(self.runner.run(query, &portal.arguments)).await??)?;
+                let mut cursor = Portal::new(portal.statement.for_new_cursor(), Vec::new(), formats)?;
+                let (rows, rights) = link.unless_disconnected(self.runner.run(query, &portal.arguments)).await??;
+                cursor.fill(rows, Some(rights))?;
                 self.add_portal(Some(name.clone()), cursor)?;
                 "DECLARE CURSOR".into()
             }
             Command::Move { cursor, rows } => {
-                format!("MOVE {}", link.unless_disconnected(self.advance(cursor, *rows)).await??.count())
+                let cursor = link.unless_disconnected(self.open_cursor(cursor)).await??;
+                let moved = cursor.skip(*rows);
+                cursor.release_if_sent();
+                format!("MOVE {moved}")
             }
             Command::Close(name @ Some(_)) => self.take_portal(name).map(|_| "CLOSE CURSOR".into())?,
             Command::Close(None) => {

@@ -84,6 +84,19 @@ fn postgres_drivers_read_and_send_arrays_json_and_dates() {
 }
 
 #[test]
+fn parameters_and_prepared_results_keep_their_types() {
+    run_on_empty_cluster("postgres/prepared.py");
+}
+
+#[test]
+fn the_jdbc_driver_reads_prepared_results_rightly_when_their_types_change() {
+    let (jars, (cluster, port)) = (install::jars("jdbc", include_str!("jdbc.pom.xml")), start());
+    let url = format!("jdbc:postgresql://127.0.0.1:{port}/druid?user=anyone");
+    let mut java = Command::new("java");
+    run(java.args([OsStr::new("-cp"), jars.join("*").as_ref()]).args(["JdbcPrepared.java", &url, cluster.url()]));
+}
+
+#[test]
 fn the_jdbc_driver_works() {
     let (jars, (_cluster, port)) = (install::jars("jdbc", include_str!("jdbc.pom.xml")), start());
     let url = format!("jdbc:postgresql://127.0.0.1:{port}/druid?user=anyone");

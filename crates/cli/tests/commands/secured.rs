@@ -309,6 +309,21 @@ fn postgres_clients_need_tls_and_a_token_and_get_only_their_rows() {
     assert!(psql(format!("user=admin password={tenant}"), count).contains("FATAL"));
 }
 
+#[test]
+fn a_cursor_ends_when_its_users_rights_change() {
+    let port = free_port().to_string();
+    let it = Guarded::start(certs(), &["--pg-port", &port]);
+    it.rule(&["load", "t", &file(&it.cluster, "a.ndjson", events(0..30))]);
+    let target = format!("host=127.0.0.1 port={port} user=reader password={}", it.user("reader", &["t", "read"]));
+    let narrow = format!("\\! {BATON} user grant reader t read --where false >&2");
+    let statements = ["DECLARE c CURSOR WITH HOLD FOR SELECT 7 FROM t", "FETCH c", &narrow, "FETCH c", "MOVE ALL c"];
+    let mut psql = Command::new("psql");
+    psql.envs([("BATON_URL", it.cluster.url()), ("BATON_TOKEN", &it.admin)]).args([&target, "-wXAtq"]);
+    let output = psql.args(statements.iter().flat_map(|statement| ["-c", statement])).output().unwrap();
+    let [rows, errors] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert_eq!((&*rows, errors.matches("your rights have changed").count()), ("7\n", 2), "{errors}");
+}
+
 fn assert_nowhere(path: &Path, secrets: &[&str]) {
     fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| assert_nowhere(&entry.path(), secrets));
     let bytes = fs::read(path).unwrap_or_default();
