@@ -177,7 +177,7 @@ async function send(method: string, path: string, body?: unknown, signal?: Abort
 
 export const call = async <T>(...request: Parameters<typeof send>): Promise<T> => (await send(...request)).reply;
 
-export async function readTable(name: string, signal: AbortSignal): Promise<{ table: Table; revision: string }> {
+export async function readTable(name: string, signal?: AbortSignal): Promise<{ table: Table; revision: string }> {
   const { reply, etag } = await send("GET", `tables/${name}`, undefined, signal);
   if (!etag) throw new ApiError("internal", "The reply has no ETag. Does a proxy remove it?");
   return { table: reply, revision: etag };

@@ -325,6 +325,26 @@ test("Table changes a table, unless somebody else has, asks before it expires ro
   assert.equal((await cluster.call("tables/edited")).code, "not_found");
 });
 
+test("Table confirms only the draft that it has counted", async () => {
+  const columns = [
+    { name: "__time", type: "timestamp" },
+    { name: "cost", type: "long" },
+  ];
+  await cluster.call("tables", { name: "raced", columns });
+  await open("table?table=raced");
+  await page.getByLabel("Keep rows for").fill("30d");
+  const held = new Promise((hold) => page.route("**/v1/tables/raced?dry_run=true", hold, { times: 1 }));
+  await button("Save").click();
+  const dryRun = await held;
+  await button("Drop cost").click();
+  await dryRun.continue();
+  await see("You edited the table meanwhile");
+  await button("Save").click();
+  await see("This drops cost for good");
+  assert.equal((await cluster.call("tables/raced")).retention, undefined);
+  cluster.run(["table", "drop", "raced", "--yes"]);
+});
+
 test("Table renames, widens and drops columns, and replays the events that were rejected", async () => {
   const columns = Object.entries({ __time: "timestamp", town: "string", price: "long", junk: "string" });
   await cluster.call("tables", {

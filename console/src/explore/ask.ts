@@ -1,9 +1,9 @@
 // The queries behind a view of Explore, and their answers in the shapes that its panels draw.
 
-import { longSql, quoted, sql, type Answer, type ApiError, type Bounds, type Value } from "../api";
+import { longSql, quoted, sql, type Answer, type ApiError, type Bounds, type Missing, type Value } from "../api";
 import { MAX_SERIES, type Series } from "../charts";
 import { SECOND, condition, parseDuration, parseInterval, roundStep, widen, type Interval } from "../time";
-import { isSame, type Filter, type Measure, type View } from "./view";
+import { isSame, isSearch, type Filter, type Measure, type View } from "./view";
 
 /** The most buckets in a chart: enough for a week of hours. */
 const BUCKETS = 180;
@@ -23,14 +23,26 @@ export type Group = { name: Value; amounts: Amount[] };
 export type List = { column: string; groups?: Group[]; answer?: Answer; error?: ApiError };
 export type Findings = Awaited<ReturnType<typeof ask>>;
 
-/** `shift` is how much earlier "the period before" is. */
-type Window = Interval & { step: number; shift: number };
+/** `shift` is how much earlier "the period before" is. `missing` belongs to the range, but reaches beyond the window. */
+type Window = Interval & { step: number; shift: number; missing?: Missing[] };
 
-/** The times of a table's first and last rows, which are NaN if it has none, and the cluster's clock. */
+/**
+ * A table's first and last times, which are infinite if it has no rows, and the cluster's clock. Time whose raw rows
+ * cannot be read is the table's too. What of that has no end that could be drawn is `unbounded`.
+ */
 async function extentOf(table: string, signal: AbortSignal) {
   const answer = await sql(`SELECT MIN(__time), MAX(__time) FROM ${quoted(table)}`, { allow_partial: true }, signal);
-  const [first, last, now] = [...answer.rows[0], answer.as_of.now].map((it) => Date.parse(it as string));
-  return { first, last, now };
+  const isBounded = ({ from, to }: Missing) => [from, to].every((end) => /^(?!000|9999)\d{4}-/.test(end));
+  const times = [
+    ...answer.rows[0].flatMap((it) => (it === null ? [] : Date.parse(it as string))),
+    ...answer.missing.filter(isBounded).flatMap(({ from, to }) => [Date.parse(from), Date.parse(to) - 1]),
+  ];
+  return {
+    first: times.reduce((a, b) => Math.min(a, b), Infinity),
+    last: times.reduce((a, b) => Math.max(a, b), -Infinity),
+    now: Date.parse(answer.as_of.now),
+    unbounded: answer.missing.filter((it) => !isBounded(it)),
+  };
 }
 
 /** The longest range up to a week that the table fills, or all of its time if its rows have stopped coming. */
@@ -38,23 +50,29 @@ export async function openingRange(table: string, signal: AbortSignal) {
   const { first, last, now } = await extentOf(table, signal);
   const isFilled = (length: number) => first <= now - length && last >= now - length / 10;
   const shortest = OPENING_RANGES.at(-1)!;
-  const isOld = last < now - parseDuration(shortest);
+  const isOld = isFinite(last) && last < now - parseDuration(shortest);
   return OPENING_RANGES.find((it) => isFilled(parseDuration(it))) ?? (isOld ? "All" : shortest);
 }
 
 /** By the cluster's clock, not the browser's. */
 export async function windowOf({ table, range }: Question, signal: AbortSignal): Promise<Window> {
   const fixed = (it: Interval) => ({ ...it, step: roundStep(it, BUCKETS), shift: it.to - it.from });
+  async function recent(length: string) {
+    const to = Date.parse((await sql("SELECT 1", {}, signal)).as_of.now);
+    const window = fixed({ from: to - parseDuration(length), to });
+    // It starts with a whole bucket, since a part of one would look like a dip.
+    return { ...window, from: Math.ceil(window.from / window.step) * window.step };
+  }
   const given = parseInterval(range);
   if (given) return fixed(given);
   if (range === "All") {
-    const { first, last } = await extentOf(table, signal);
-    if (first <= last) return fixed({ from: first, to: last + 1 });
+    const { first, last, unbounded } = await extentOf(table, signal);
+    return {
+      ...(first <= last ? fixed({ from: first, to: last + 1 }) : await recent(OPENING_RANGES.at(-1)!)),
+      missing: unbounded,
+    };
   }
-  const to = Date.parse((await sql("SELECT 1", {}, signal)).as_of.now);
-  const window = fixed({ from: to - parseDuration(range === "All" ? OPENING_RANGES.at(-1)! : range), to });
-  // It starts with a whole bucket, since a part of one would look like a dip.
-  return { ...window, from: Math.ceil(window.from / window.step) * window.step };
+  return recent(range);
 }
 
 /** Runs a question's queries as asynchronous ones, a few at a time, and reports the progress of them all. */
@@ -81,8 +99,7 @@ function predicate({ column, kind, values }: Filter) {
   const name = quoted(column);
   const marks = values.filter((it) => it !== null).map(() => "?");
   const contains = () => `ICONTAINS_STRING(CAST(${name} AS VARCHAR), ?)`;
-  const isSearch = kind === "has" || kind === "lacks";
-  const matches = !marks.length ? "FALSE" : isSearch ? marks.map(contains).join(" OR ") : `${name} IN (${marks})`;
+  const matches = !marks.length ? "FALSE" : isSearch(kind) ? marks.map(contains).join(" OR ") : `${name} IN (${marks})`;
   const hasNull = values.includes(null);
   if (kind === "is" || kind === "has") return hasNull ? `(${matches} OR ${name} IS NULL)` : `(${matches})`;
   return `(${name} IS ${hasNull ? "NOT NULL AND" : "NULL OR"} NOT (${matches}))`;
@@ -209,7 +226,8 @@ export async function ask(question: Question, window: Window, run: Run) {
     split ? splitCharts(split) : wholeCharts(),
     ...question.lists.map(list),
   ]);
-  const missing = [...new Map(answers.flatMap((it) => it.missing).map((it) => [it.from + it.to, it])).values()];
+  const gaps = [...answers, window].flatMap((it) => it.missing ?? []);
+  const missing = [...new Map(gaps.map((it) => [it.from + it.to, it])).values()];
   const estimate = answers.find((it) => !it.exact);
   return { question, window, times, total, charts, groups, lists, missing, estimate };
 }

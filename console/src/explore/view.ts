@@ -17,6 +17,7 @@ export type Measure = { name: string; sql: string; adds: boolean; column?: strin
 export type FilterKind = "is" | "not" | "has" | "lacks";
 export type Filter = { column: string; kind: FilterKind; values: Value[] };
 const FILTER_KINDS: FilterKind[] = ["is", "not", "has", "lacks"];
+export const isSearch = (kind: FilterKind) => kind === "has" || kind === "lacks";
 
 export type View = {
   /** One of RANGES, or an interval. Without it, Explore picks one that the table fills. */
@@ -54,8 +55,11 @@ export const dimensionsOf = ({ columns }: Table) =>
 
 /** The `=` keeps the string "null" apart from null, and the empty string apart from no value. */
 const writeValue = (value: Value) => (value === null ? "null" : `=${value}`);
-const readValue = (text: string, { type }: Column) =>
-  text[0] !== "=" ? null : type === "boolean" ? text === "=true" : text.slice(1);
+function readValue(text: string, { type }: Column, kind: FilterKind) {
+  if (text[0] !== "=") return null;
+  const isBoolean = type === "boolean" && !isSearch(kind) && (text === "=true" || text === "=false");
+  return isBoolean ? text === "=true" : text.slice(1);
+}
 
 /** A value in the address is text, where the same one in an answer may be a number. */
 export const isSame = (a: Value, b: Value) => writeValue(a) === writeValue(b);
@@ -69,7 +73,7 @@ export function readView(fields: URLSearchParams, table: Table): View {
   const [range, split, compare] = ["range", "split", "compare"].map((name) => fields.get(name) ?? "");
   const filters = dimensions.flatMap((column) =>
     FILTER_KINDS.map((kind) => {
-      const values = fields.getAll(`${kind}.${column.name}`).map((text) => readValue(text, column));
+      const values = fields.getAll(`${kind}.${column.name}`).map((text) => readValue(text, column, kind));
       return { column: column.name, kind, values };
     }),
   );

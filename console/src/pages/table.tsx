@@ -1,8 +1,8 @@
 // Change a table's definition, replay its rejected events, or drop the table.
 
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
-import { call, change, readTable, type Table } from "../api";
+import { useRef, useState } from "preact/hooks";
+import { ApiError, call, change, readTable, type Table } from "../api";
 import * as format from "../format";
 import { link, useAction, useLoad } from "../hooks";
 import { Rejecting } from "../rejecting";
@@ -59,10 +59,13 @@ type EditorProps = { table: Table; revision: string; wasSaved: boolean; onDone: 
 /** The text of the table file is the one draft. The forms read it and rewrite it. */
 function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
   const [text, setText] = useState(tableFileText(table));
-  const [losses, setLosses] = useState<Losses>();
+  const [counted, setCounted] = useState<{ text: string; losses: Losses }>();
   const { busy, error, act } = useAction();
   const draft = parseTableFile(text);
-  const write = (text: string) => (setText(text), setLosses(undefined));
+  // A warning is about the draft that was counted, and confirms no other.
+  const losses = counted?.text === text ? counted.losses : undefined;
+  const latest = useRef(text);
+  const write = (text: string) => (setText((latest.current = text)), setCounted(undefined));
   const edit = (changes: Partial<Table>) => write(tableFileText({ ...draft!, ...changes }));
   const isChanged = text !== tableFileText(table);
 
@@ -76,7 +79,8 @@ function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
   };
   const save = act(async () => {
     const found = await call<Losses>("PUT", `${path}?dry_run=true`, draft);
-    if (warnings(found).length) setLosses(found);
+    if (latest.current !== text) throw new ApiError("conflict", "You edited the table meanwhile, so save it again.");
+    if (warnings(found).length) setCounted({ text, losses: found });
     else await commit();
   });
   return (
@@ -151,17 +155,21 @@ function Settings({ draft, edit }: Editing) {
 }
 
 function Drop({ name }: { name: string }) {
-  const [rows, setRows] = useState<number>();
+  const [counted, setCounted] = useState<{ rows: number; revision: string }>();
   const [typed, setTyped] = useState("");
   const { busy, error, act } = useAction();
-  const count = act(async () => setRows((await call<{ rows: number }>("DELETE", `tables/${name}?dry_run=true`)).rows));
+  const count = act(async () => {
+    const { revision } = await readTable(name);
+    setCounted({ revision, ...(await call<{ rows: number }>("DELETE", `tables/${name}?dry_run=true`)) });
+  });
   const drop = act(async () => {
-    await change("DELETE", `tables/${name}`);
+    // With the revision, a table that has taken this name since the count is not dropped.
+    await change("DELETE", `tables/${name}`, undefined, { "If-Match": counted!.revision });
     location.hash = link("cluster");
   });
   return (
     <Card title="Drop the table">
-      {rows === undefined ? (
+      {!counted ? (
         <div class="fields">
           <button disabled={busy} onClick={count}>
             Drop {name}…
@@ -169,13 +177,15 @@ function Drop({ name }: { name: string }) {
         </div>
       ) : (
         <form class="fields" onSubmit={drop}>
-          <Field label={`This drops ${name} and its ${format.count(rows, "row")}, for good. Type its name to go on.`}>
+          <Field
+            label={`This drops ${name} and its ${format.count(counted.rows, "row")}, for good. Type its name to go on.`}
+          >
             <input value={typed} onInput={(event) => setTyped(event.currentTarget.value)} />
           </Field>
           <button class="danger" disabled={busy || typed !== name}>
             Drop for good
           </button>
-          <button type="button" onClick={() => (setRows(undefined), setTyped(""))}>
+          <button type="button" onClick={() => (setCounted(undefined), setTyped(""))}>
             Keep it
           </button>
         </form>

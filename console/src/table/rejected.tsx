@@ -29,8 +29,9 @@ export function Rejected({ table }: { table: string }) {
   const [isDiscarding, setDiscarding] = useState(false);
   const { busy, error, act } = useAction();
   const path = `tables/${table}/rejected`;
-  const count = (signal: AbortSignal) => call<{ events: number }>("DELETE", `${path}?dry_run=true`, undefined, signal);
-  const kept = useLoad(count, [busy], REFRESH_INTERVAL_MS).value?.events;
+  const count = (signal: AbortSignal) =>
+    call<{ events: number; before: number }>("DELETE", `${path}?dry_run=true`, undefined, signal);
+  const { events: kept, before } = useLoad(count, [busy], REFRESH_INTERVAL_MS).value ?? {};
   // The reasons are read from deep storage, so they are not refreshed.
   const reasons = useLoad(async (signal) => kept && sql(REASONS, { parameters: [table] }, signal), [!kept, busy]).value;
 
@@ -39,7 +40,10 @@ export function Rejected({ table }: { table: string }) {
     setBatches([]);
     for (let batch; !(batch = await replayBatch(table, all[0]?.up_to)).done; setBatches([...all])) all.push(batch);
   });
-  const discard = act(() => change("DELETE", path).then(() => (setDiscarding(false), setBatches(undefined))));
+  // Only the events that the button has counted are discarded.
+  const discard = act(() =>
+    change("DELETE", `${path}?before=${before}`).then(() => (setDiscarding(false), setBatches(undefined))),
+  );
   if (!kept && !batches) return null;
   return (
     <Card title="Rejected events" aside={`${format.count(kept ?? 0, "event")} can be replayed`}>
