@@ -1,0 +1,12 @@
+# JDBC read a double's bits as a long
+
+**How it showed.** After a column was widened, a prepared sum of 5 came as 4617315517961601024.
+
+**Cause.** The driver describes one portal and reads all later ones by that, but only a statement's description was recorded.
+
+**Fix.** A statement remembers how its portals were last described. Before any row is sent, the result is checked against all that
+the client was told. The error is PostgreSQL's, so drivers prepare again by themselves.
+
+**Test.** The script, and `crates/cli/tests/clients/JdbcPrepared.java` with the real driver.
+
+**Cost.** A new error 0A000, and a comparison of columns for each execution. Not measured.
