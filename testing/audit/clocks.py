@@ -1,4 +1,4 @@
-"""A wall clock for each of Baton's nodes, through clock.c. Their monotonic clocks are left alone."""
+"""A wall clock for each of Baton's nodes and for S3, through clock.c. Their monotonic clocks are left alone."""
 
 import contextlib
 import struct
@@ -12,7 +12,7 @@ JUMPS = [3, 50, 600, 7200, 40 * 86_400]  # Seconds ahead or behind.
 def install(cluster):
     library = cluster.dir / "disks/clock.so"
     subprocess.run(["cc", "-O", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock.c"), "-ldl"], check=True)
-    for node in cluster.baton:
+    for node in cluster.baton + cluster.of("s3"):
         file(node).write_bytes(bytes(8))
         node.argv[:0] = ["env", f"LD_PRELOAD={library}", f"AUDIT_CLOCK={file(node)}"]
 

@@ -30,18 +30,20 @@ def leap(nemesis, restart):
 def confirm_ahead(nemesis):
     """A first retention is confirmed while every clock is a year ahead, and they stay so for three undo periods."""
     cluster = nemesis.cluster
+    # S3 refuses requests that were signed a year from its own time. If it holds the catalog, a commit can come only if it is ahead too.
+    ahead = cluster.baton + ([] if cluster.options.etcd else cluster.of("s3"))
     with SideTable(nemesis, "ahead") as table:
         table.create()
         table.append(*table.batch(100))
         before, start = table.counts(), nemesis.record.now()
-        for node in cluster.baton:
+        for node in ahead:
             clocks.set_clock(node, YEAR_SECONDS)
         time.sleep(2)  # Clocks reach the coordinators with the heartbeats.
         status, reply = definite(cluster, f"{table.path}?confirm=true", table.file | dict(retention=RETENTION), method="PUT")
         time.sleep(3 * UNDO_SECONDS)
-        for node in cluster.baton:
+        for node in ahead:
             clocks.set_clock(node, 0)
-        nemesis.record.add("fault", start, what="a retention is set while all clocks are ahead", nodes=[node.name for node in cluster.baton])
+        nemesis.record.add("fault", start, what="a retention is set while all clocks are ahead", nodes=[node.name for node in ahead])
         require(status == 200, "honest-errors", f"a confirmed retention got {reply}")
         try:
             wait("the rows are back", lambda: table.counts() == before, 30)
