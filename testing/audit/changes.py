@@ -21,6 +21,10 @@ from .waiting import wait
 GIVE_UP_SECONDS, GIVE_UP_SECONDS_WITH_OUTAGES = 30, 90
 
 
+def deletion(window, where):
+    return dict(interval=questions.interval(window), **{"where": questions.sql_condition(*c) for c in where})
+
+
 class Changer:
     give_up_seconds = GIVE_UP_SECONDS
 
@@ -101,8 +105,7 @@ class Changer:
                               positions=[seq for seq, _ in rows], draws=[draw for _, draw in rows])
 
     def delete(self, window, where):
-        body = dict(interval=questions.interval(window), **{"where": questions.sql_condition(*c) for c in where})
-        return self.make("delete", window, where, None, lambda: self.post("delete", body),
+        return self.make("delete", window, where, None, lambda: self.post("delete", deletion(window, where)),
                          lambda before, after: any(after.get(src, first + 1) > first for src, first in before.items()))
 
     def rollback(self, made):
@@ -143,7 +146,7 @@ class Changer:
     def make(self, verb, window, where, src, send, shows, **facts):
         """Sends a change, and records it if it was made. Without a reply, `shows` tells that from the probes before and after."""
         before, firsts = self.probe(window, where)
-        if verb == "delete" and not firsts:
+        if verb == "delete" and shows and not firsts:
             return None
         start = self.table.record.now()
         outcome, version, said = send()

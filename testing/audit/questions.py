@@ -30,6 +30,11 @@ def census(**more):
     return question("census", ["src"], [COUNT, ["MAX", "seq", None], ["SUM", "seq", None], SUM_V], **more)
 
 
+def weighed_census(**more):
+    """A census in which each row weighs some 50 random bits, and not 11. No declared summary answers it."""
+    return census(**more) | dict(aggs=census()["aggs"] + [["SUM", column, None] for column in ("uid", "z", "d")])
+
+
 def listing(more_columns, **more):
     """Raw rows. To the model each row is a group of its own, whose maximum of a column is the row's value."""
     return question("listing", ["src", "seq"], [["MAX", column, None] for column in ["__time", "country", "uid", "v", *more_columns]], **more)

@@ -3,11 +3,12 @@
 import json
 import threading
 import time
+import uuid
 
 import numpy as np
 
 from .. import data, questions, web
-from ..changes import Changer
+from ..changes import Changer, deletion
 from ..data import DAY, HOUR, MINUTE, SECOND
 from ..episodes.side_table import definite
 from ..table import Table, now_ms
@@ -97,7 +98,7 @@ def draw_question(table, rng):
                          [rng.choice(table.old_minutes) + rng.randrange(MINUTE), rng.randint(table.began, now)]])
     if kind == "druid-sql":
         return questions.census(window=window), "druid-sql"
-    q = (questions.census() if kind == "census" else questions.draw(rng)) | dict(window=window)
+    q = (rng.choice([questions.census(), questions.weighed_census()]) if kind == "census" else questions.draw(rng)) | dict(window=window)
     if rng.random() < .3:
         q |= dict(relative=True, window=[-rng.choice([3, 20, 90, 3 * 3600]) * SECOND, 0])
     return q, "v1"
@@ -116,7 +117,7 @@ class DrillChanger(Changer):
 
     def run(self, stop):
         steps = [self.add_rows, self.replace, self.undo, self.delete_some, self.update, self.replace, self.erase_country,
-                 self.slow_empty_replace, self.undo, self.rival_replacements, self.bad_load, self.bad_update]
+                 self.slow_empty_replace, self.undo, self.rival_replacements, self.bad_load, self.bad_update, self.delete_nothing]
         while True:
             for step in steps:
                 window = self.choose_focus()
@@ -186,17 +187,21 @@ class DrillChanger(Changer):
         self.table.focus = made["window"]
         if made["src"] in self.probe(made["window"], [])[1]:
             self.rollback(made)
-        else:  # No query can show whether this rollback was made, so it is repeated with one key until a reply says.
-            self.make("rollback", made["window"], [], made["src"], lambda: self.insist_on_rollback(made), None)
+        else:
+            self.make("rollback", made["window"], [], made["src"], lambda: self.insist("rollback", dict(version=made["version"])), None)
 
-    def insist_on_rollback(self, made):
+    def insist(self, verb, body):
+        """No query can show whether this change was made, so it is repeated with one key until a reply says."""
         CHANGE_IS_SENT.set()
-        key = {"Idempotency-Key": f"{self.table.name}-{made['version']}"}
-        status, reply = definite(self.table.cluster, f"{self.path}/rollback", dict(version=made["version"]), headers=key)
+        status, reply = definite(self.table.cluster, f"{self.path}/{verb}", body, headers={"Idempotency-Key": str(uuid.uuid4())})
         return "done" if status == 200 else "refused", reply.get("version"), json.dumps(reply)
 
     def delete_some(self, window):
         self.delete([window[0] + self.rng.choice([0, 1234]), window[1]], self.rng.choice([[], [["w", "=", 1]]]))
+
+    def delete_nothing(self, window):
+        where = [["v", "=", 5000]]  # No row has that value, but it lies within the bounds of many files.
+        self.make("delete", window, where, None, lambda: self.insist("delete", deletion(window, where)), None)
 
     def erase_country(self, _window):
         self.delete(questions.ALL_TIME, [["country", "=", self.rng.randrange(8, 24)]])

@@ -1,6 +1,6 @@
 """Bits flip in servers' files after queries have read them, and nothing in the file system shows it.
 
-docs/guides/failures.md allows wrong answers for a few seconds after that. So this has a table of its own, and the judge excuses nothing.
+No answer may be wrong after that. One that is still wrong some seconds later, and damage that a job has copied, are reported apart.
 """
 
 import contextlib
@@ -65,7 +65,8 @@ def rot(nemesis, then):
             load_of_nulls = [b'{"__time": %d}' % hour]
             require(table.load(load_of_nulls).returncode == 0, "recovers", "a load failed")
             definite_change(table, f"{table.path}/delete", dict(where="v IS NULL"))
-        wrong_answers()  # Scans read the rotten bytes, and brokers may cache what they give.
+        if wrong := wrong_answers():  # Scans read the rotten bytes, and brokers may cache what they give.
+            table.broken("exact-despite-rot", f"just after bits had rotted: {wrong[0]}")
         time.sleep(WRONG_SECONDS)
         if cluster.options.timings and (wrong := wrong_answers()):
             nemesis.record.broken("rot-is-found", f"{table.name}, {WRONG_SECONDS} s after bits had rotted and been read: {wrong[0]}")

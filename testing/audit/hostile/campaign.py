@@ -24,7 +24,6 @@ from . import attacks, events, honest
 from .meter import KILL_FACTOR, Meter
 
 MEMORY_BYTES = 2**30
-MEMORY_TOLERANCE = 1.1
 # Limits keep their defaults. Only what frees the disk, or brings merges about, happens sooner.
 SETTINGS = f"""--memory={MEMORY_BYTES >> 20}MiB --threads=2 --seal-lag=3s --fan-in=4 --release-after=2s --release-delay=1s
     --garbage-grace=90s --allow-unauthenticated-network""".split()
@@ -99,7 +98,7 @@ class Campaign:
             with self.restart_lock:
                 for node, (peak, own) in self.meter.take_peaks().items():
                     self.note_highest(f"most MiB on any {node.role}", peak >> 20)
-                    if peak <= MEMORY_TOLERANCE * MEMORY_BYTES:
+                    if peak <= MEMORY_BYTES:
                         over.discard(node)
                     elif node not in over:
                         over.add(node)
