@@ -11,13 +11,13 @@ import threading
 import traceback
 from pathlib import Path
 
-from . import askers, ending, judge, lost_log, network, questions, s3_proxy, upgrade
+from . import askers, ending, judge, lost_log, network, questions, s3_proxy, upgrade, web
 from .changes import Changer, redefine
 from .cluster import SETTINGS, Cluster
 from .data import MINUTE, SECOND
 from .drills import plants as drill_plants
 from .drills import schedule
-from .episodes import intruders, retention, roll_up, shaping
+from .episodes import awkward_files, intruders, prepared, relational, replays, retention, roll_up, shaping, tenants
 from .hostile import campaign
 from .nemesis import Nemesis
 from .plants import PLANTS
@@ -69,6 +69,7 @@ def parse_options():
     add("--no-conditional-writes", dest="conditional_writes", action="store_false", help="S3 answers them with 501; needs --s3 and --etcd")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it. With --drills: their names, with commas")
+    add("--without", type=lambda names: names.split(","), default=[], metavar="NAMES", help="faults and kinds of episode to leave out, by their functions, with commas")
     add("--set", action="append", default=[], metavar="SETTING=VALUE", help="for every node")
     add("--no-timings", dest="timings", action="store_false", help="for a machine that is busy with other things")
     for name, default, meaning in [
@@ -87,6 +88,12 @@ def parse_options():
             ("roll-ups", 0, "times a round that a table's old days are rolled up during a storm"),
             ("erasures", 0, "times a round that one row is erased, to see which files are rewritten"),
             ("shaping", 0, "times a round that nested records are exploded and filtered during a storm, by a definition that keeps changing"),
+            ("relational", 0, "times a round that joins, subqueries and windows are asked during a storm"),
+            ("prepared", 0, "times a round that prepared statements are kept during a storm, while their table's columns change"),
+            ("files", 0, "times a round that awkward and flawed files are loaded during a storm"),
+            ("replays", 0, "times a round that rejected events are replayed beside deletions and replacements"),
+            ("users", 0, "times a round that several users share a table during a storm; the cluster then asks for tokens"),
+            ("disk-faults", 0, "times a round that a mount is lost, a disk is full or reads fail, as also happens in storms; not with --s3"),
             ("keep-local", 0, "seconds after which the tables' raw rows are in deep storage alone; 0 for never"),
             ("erasure-gap", 0.0, "mean seconds between deletions of a few rows from all of a table's time; 0 for none"),
             ("redefine-gap", 0.0, "mean seconds between changes to a table's definition; 0 for none"),
@@ -117,6 +124,8 @@ def parse_options():
             parser.error(f"--{flag} needs --{' and --'.join(needs)}")
     if options.keep_local and (options.blackouts or options.losses):
         parser.error("--keep-local leaves the only copy of cold rows in deep storage, which --blackouts and --losses take away")
+    if options.disk_faults and options.s3:
+        parser.error("--disk-faults needs deep storage in a folder")
     return options
 
 
@@ -193,6 +202,8 @@ class Run:
         if options.timings:
             ending.two_copies(nemesis)
             lost_log.check(nemesis)
+        if options.disk_faults and nemesis.is_wanted(lost_log.disk_comes_back):
+            lost_log.disk_comes_back(nemesis)
         if options.intruders:
             intruders.take_over(nemesis)
 
@@ -220,6 +231,9 @@ def needed_evidence(options):
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
     needed += ["right answers from a table that is rolled up", "refusals as rows_gone", "right answers about a forgotten value"] * bool(options.roll_ups)
     needed += (shaping.EVIDENCE + ["changes: definition, with SQL"] * bool(options.redefine_gap)) * bool(options.shaping)
+    for option, episode in dict(relational=relational, prepared=prepared, files=awkward_files, users=tenants).items():
+        needed += episode.EVIDENCE * bool(getattr(options, option))
+    needed += replays.EVIDENCE * (options.replays >= len(replays.KINDS))
     needed += ["erasures that rewrote one file"] * bool(options.erasures)
     needed += ["right answers by async", "right answers by export"] * options.long_queries
     needed += (ESTIMATE_EVIDENCE + LONG_ESTIMATE_EVIDENCE * (options.seconds >= 600)) * options.estimates
@@ -234,8 +248,8 @@ def main():
     keep = options.dir or options.judge
     if not options.judge:
         network.enter()
-        if (options.outages or options.blackouts) and network.INSIDE not in os.environ:
-            sys.exit("--outages and --blackouts need network namespaces")
+        if (options.outages or options.blackouts or options.disk_faults) and network.INSIDE not in os.environ:
+            sys.exit("--outages, --blackouts and --disk-faults need namespaces")
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)
@@ -245,7 +259,7 @@ def main():
         with Cluster(options, settings + ["--sample-rows=10000"] * options.estimates) as cluster:
             if not cluster.network.private:
                 print("no network namespaces here, so no partitions")
-            run = Run(cluster)
+            web.admin_token, run = cluster.admin_token, Run(cluster)
             if options.hostile:
                 run.guarded(campaign.Campaign(run).conduct)
             elif options.drills:

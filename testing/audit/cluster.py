@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import shutil
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from .network import Network
 from .s3_proxy import S3Proxy
 
 PEER, HTTP, PG = 7100, 7101, 7102
+DISK_BYTES = 8 << 30
 
 # With these settings, everything that is rare in production happens every few seconds.
 SETTINGS = """--checkpoint-interval=400ms --seal-rows=2500 --seal-lag=5s --merge-after=2s --linger=1s --release-after=60s
@@ -27,14 +29,15 @@ class Node:
     def __init__(self, cluster, role, index, host=None):
         self.cluster, self.role, self.name = cluster, role, f"{role}-{index}"
         self.host = host or cluster.network.add()
-        self.dir = (role == "server" and cluster.tmpfs or cluster.dir / "disks") / self.name
+        self.dir = (role == "server" and cluster.tmpfs or cluster.disk(self.name, role)) / self.name
         self.dir.mkdir(parents=True)
         self.log = cluster.dir / "logs" / f"{self.name}.log"
         self.argv = self.process = None
 
-    def start(self):
-        with open(self.log, "a") as log:
-            self.process = subprocess.Popen([*self.cluster.network.on(self.host), *map(str, self.argv)],
+    def start(self, output=None):
+        own_mounts = ["unshare", "--mount"] * bool(self.cluster.options.disk_faults)
+        with open(output or self.log, "a") as log:
+            self.process = subprocess.Popen([*self.cluster.network.on(self.host), *own_mounts, *map(str, self.argv)],
                                             stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self.cluster.env)
 
     def send(self, number):
@@ -55,7 +58,9 @@ class Cluster:
     def __init__(self, options, settings):
         self.options, self.dir, self.network = options, options.dir, Network()
         (self.dir / "logs").mkdir(parents=True)
-        self.tmpfs = options.rot and Path(tempfile.mkdtemp(prefix="baton-audit-", dir="/dev/shm"))  # Only there can bits flip without a trace.
+        # Only on a tmpfs can bits flip without a trace. With --disk-faults, each server has one of its own.
+        self.tmpfs = options.rot and not options.disk_faults and Path(tempfile.mkdtemp(prefix="baton-audit-", dir="/dev/shm"))
+        self.mounts = []
         self.spare_hosts = {}
         self.damaged_snapshot = None  # The last snapshot of the catalog that a drill has damaged for good.
         self.is_upgrading = bool(options.upgrade_from)  # Until it is finished, nothing that is new in this release may be used.
@@ -65,7 +70,7 @@ class Cluster:
                       ingester=options.ingesters, server=options.servers, broker=options.brokers)
         self.nodes = [Node(self, role, i) for role, count in counts.items() for i in range(count)]
         self.env = {k: v for k, v in os.environ.items() if not k.startswith(("BATON_", "AWS_")) and "proxy" not in k.lower()}
-        self.deep = self.dir / "disks/deep"
+        self.deep = self.disk("deep", "deep") / "deep"
         shared = ["--deep-storage", self.deep]
         for node in self.of("s3"):
             node.argv = [options.testkit, "s3", node.dir, "--listen", f"{node.host}:{PEER}"]
@@ -88,11 +93,26 @@ class Cluster:
             clocks.install(self)
         for node in self.of("broker"):
             node.argv += ["--pg-port", PG] + ["--stop-delay", "3s"] * bool(options.upgrade_from)
+        self.admin_token = secrets.token_hex(32) if options.users else None
+        if self.admin_token:
+            self.env["BATON_TOKEN_FILE"] = str(self.dir / "admin.token")
+            Path(self.env["BATON_TOKEN_FILE"]).write_text(self.admin_token)
+            for node in self.of("broker"):
+                node.argv += ["--admin-token-file", self.env["BATON_TOKEN_FILE"]]
         self.brokers = [node.host for node in self.of("broker")]
         # The last broker gives a query so little memory on each node that large group-bys are partitioned.
         self.small_broker = self.brokers[-1] if options.small_memory else None
         if options.small_memory:
             self.of("broker")[-1].argv += ["--node-memory", options.small_memory]
+
+    def disk(self, name, role):
+        """The folder that holds the folder of that node, or of deep storage. If it may be filled, it is a file system of its own."""
+        if not self.options.disk_faults or role not in ("server", "log", "deep"):
+            return self.dir / "disks"
+        self.mounts.append(self.dir / "disks" / f"{name}.disk")
+        self.mounts[-1].mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.mounts[-1]], check=True)
+        return self.mounts[-1]
 
     def of(self, *roles):
         return [node for node in self.nodes if node.role in roles]
@@ -160,3 +180,5 @@ class Cluster:
             self.s3_proxy.stop()
         if self.tmpfs:
             shutil.rmtree(self.tmpfs)
+        for disk in self.mounts:
+            subprocess.run(["umount", "--lazy", disk], check=True)

@@ -71,7 +71,7 @@ def two_copies(nemesis):
         return questions.census(window=[now_ms() - cluster.options.keep_local * SECOND, questions.ALL_TIME[1]])
 
     cluster = nemesis.cluster
-    segments, away = cluster.deep / "segments", cluster.dir / "disks/away"
+    segments, away = cluster.deep / "segments", cluster.deep.with_name("away")
     for server in cluster.of("server"):
         settle(nemesis)
         segments.rename(away)

@@ -1,15 +1,18 @@
 """The faults. Each is a generator: it does its harm, yields for as long as that lasts, and then mends it."""
 
 import contextlib
+import os
 import shutil
 import signal
+import subprocess
+import tempfile
 import time
 
 from . import web
-from .cluster import PEER
+from .cluster import DISK_BYTES, PEER
 from .waiting import wait
 
-FLIP, ZERO, TRUNCATE, DELETE = range(4)  # The ways to spoil a file.
+FLIP, ZERO, TRUNCATE, DELETE, UNREADABLE = range(5)  # The ways to spoil a file. The last is used only where it is asked for.
 
 
 def kill(cluster, rng, nodes):
@@ -99,8 +102,41 @@ def deep_is_unreachable(cluster, rng, nodes):
         cluster.network.ip(node.host, f"route del {route}")
 
 
+def lose_mount(cluster, rng, nodes):
+    """Each of the nodes sees an empty folder in place of deep storage."""
+    def on(node, *command):
+        mounts = f"/proc/{node.process.pid}/ns/mnt"
+        with contextlib.suppress(FileNotFoundError):  # A node that has died is noticed later.
+            wait("a node that has just started has mounts of its own", lambda: os.readlink(mounts) != os.readlink("/proc/self/ns/mnt"))
+            subprocess.run(["nsenter", f"--mount={mounts}", *command, cluster.deep], check=True)
+
+    mount_point = tempfile.mkdtemp(prefix="mount-point-", dir=cluster.dir / "disks")
+    for node in nodes:
+        on(node, "mount", "--bind", mount_point)
+    yield
+    for node in nodes:
+        on(node, "umount", "--lazy")
+
+
+def fill_disk(cluster, rng, nodes):
+    """Leaves no room on the nodes' disks or, without nodes, in deep storage. What is deleted meanwhile makes room."""
+    def resize(disk, size):
+        return subprocess.run(["mount", "-o", f"remount,size={size}", disk], capture_output=True).returncode == 0
+
+    disks = [node.dir.parent for node in nodes] or [cluster.deep.parent]
+    for disk in disks:
+        wait("a disk is shrunk", lambda: resize(disk, shutil.disk_usage(disk).used + (1 << 20)))
+        with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(4096))
+    yield
+    for disk in disks:
+        (disk / "filler").unlink()
+        wait("a disk is enlarged", lambda: resize(disk, DISK_BYTES))
+
+
 def spoil(rng, file, how=None):
-    """Flips a bit, zeroes a stretch, cuts the file short or deletes it. It may be gone already."""
+    """Flips a bit, zeroes a stretch, cuts the file short, deletes it, or makes its reads fail with EIO. It may be gone already."""
     with contextlib.suppress(FileNotFoundError), open(file, "r+b") as handle:
         content, how = handle.read(), rng.randrange(4) if how is None else how
         at = handle.seek(rng.randrange(len(content) or 1))
@@ -110,6 +146,9 @@ def spoil(rng, file, how=None):
             handle.write(bytes(min(512, len(content) - at)))
         elif how == TRUNCATE:
             handle.truncate(at)
+        elif how == UNREADABLE:
+            file.with_suffix(".link").symlink_to("/proc/self/mem")  # No process has its first page mapped.
+            file.with_suffix(".link").rename(file)
         else:
             file.unlink()
 
@@ -133,13 +172,13 @@ def put_back(file, content):
     file.with_suffix(".restored").rename(file)
 
 
-def spoil_for_a_while(rng, files):
+def spoil_for_a_while(rng, files, how=None):
     """Spoils the files, and puts them back afterwards as if from a backup, because other faults may take the last good copy meanwhile."""
     backup = {}
     for file in files:
         with contextlib.suppress(FileNotFoundError):
             backup[file] = file.read_bytes()
-            spoil(rng, file)
+            spoil(rng, file, how)
     yield
     for file, content in backup.items():
         put_back(file, content)
@@ -161,11 +200,21 @@ def damage_every_copy(cluster, rng, nodes):
         yield
 
 
+def recent_commits(cluster, rng):
+    """One of the two copies of each."""
+    return [file.with_suffix(rng.choice([".claim", ".commit"])) for file in sorted(cluster.deep.glob("sequence/commits/*.commit"))[-20:]]
+
+
 def damage_catalog(cluster, rng, nodes):
     """Damages the catalog's newest snapshot, and one of the two copies of recent commits."""
-    commits = sorted(cluster.deep.glob("sequence/commits/*.commit"))[-20:]
     snapshots = sorted(file for file in cluster.deep.glob("catalog/snapshots/*") if file.name.isdigit())
-    return spoil_for_a_while(rng, snapshots[1:][-1:] + [file.with_suffix(rng.choice([".claim", ".commit"])) for file in commits])
+    return spoil_for_a_while(rng, snapshots[1:][-1:] + recent_commits(cluster, rng))
+
+
+def fail_reads(cluster, rng, nodes):
+    """Reads fail for some of the newest files in deep storage, and for one copy of recent commits."""
+    files = [file for file in segments(cluster.deep)[-200:] if rng.random() < .2]
+    return spoil_for_a_while(rng, files + recent_commits(cluster, rng), UNREADABLE)
 
 
 def replace_member(cluster, rng, nodes):

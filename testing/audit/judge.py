@@ -10,7 +10,7 @@ import re
 
 import numpy as np
 
-from . import estimates, questions, record
+from . import estimates, postgres, questions, record
 from .data import LOADED
 from .drills import expiry, rules
 from .model import NEVER, Model, differs, millis, parse
@@ -18,7 +18,6 @@ from .model import NEVER, Model, differs, millis, parse
 ANSWERS, MODELS, PLAUSIBLE_SAMPLES = [], {}, {}  # Shared with the processes that judge answers.
 EXPECTED_ERRORS = {"no_reply", "overloaded", "missing_data", "unavailable", "outcome_unknown", "deadline", "export_failed"}
 CLAIM = r"about (\d+) groups and (\d+) distinct"
-PG_FAULTS = ("pg_08", "pg_53", "pg_57", "pg_58")  # Connections, resources, cancellation and the system.
 
 
 class Progress:
@@ -76,7 +75,7 @@ def check_refusal(e, model, version, offsets):
 def check_errors(entries):
     for e in entries:
         error = e.get("error")
-        if error and not (error.get("code") in EXPECTED_ERRORS or str(error.get("code")).startswith(PG_FAULTS) or too_large(e)
+        if error and not (error.get("code") in EXPECTED_ERRORS or str(error.get("code")).startswith(postgres.FAULTS) or too_large(e)
                           or estimates.may_be_refused(e)):
             yield "honest-errors", e, f"{e['status']} {error}"
         if error and error.get("code") == "missing_data" and e.get("via") == "v1" and not error.get("missing"):

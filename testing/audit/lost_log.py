@@ -1,11 +1,13 @@
-"""The built-in log on an old disk, and on an empty one. Offsets go back after that, so this comes last and has its own table."""
+"""The built-in log on an old disk, on an empty one, and on its own again. Offsets go back after that, so this comes last and has its own tables."""
 
 import json
 import shutil
+import time
 
 from . import faults, questions, web
+from .episodes.side_table import SideTable, definite, require
 from .table import now_ms
-from .waiting import wait
+from .waiting import poll, wait
 
 
 def check(nemesis):
@@ -49,3 +51,54 @@ def check(nemesis):
             table.insist(questions.census(), cache=False)
         wait("the skip is made", lambda: web.call(broker, "/v1/tables/lost/skip", dict(partition=0))[0] == 200)
         wait("what came after the loss is saved", lambda: counted() == len(appended))
+
+
+def disk_comes_back(nemesis):
+    """The log runs on an empty folder, as when its volume was not mounted, and then on its disk again. One table is skipped meanwhile."""
+    def swap_disks():
+        for _ in faults.kill(cluster, None, [log]):
+            log.dir.rename(spare := log.dir.with_suffix(".spare"))
+            aside.rename(log.dir)
+            spare.rename(aside)
+        nemesis.record.add("fault", what="the log's disk is swapped", nodes=[log.name])
+        wait("the log is up", lambda: web.call(log.host, "/ready")[0] == 200)
+
+    def partition(table):
+        return table.status()["partitions"][0]
+
+    def try_append(table, seconds):
+        """The batch's number, and whether it was acknowledged."""
+        number, lines = table.batch(10)
+        path = f"{table.path}/events?partition=0&producer=p&sequence={number}"
+        return number, poll(lambda: web.call(cluster.brokers[0], path, b"\n".join(lines))[0] == 200, seconds)
+
+    def skip(table):
+        """What the operator was told before."""
+        said = partition(table)["reason"]
+        definite(cluster, f"{table.path}/skip", dict(partition=0, at_most_once=True))
+        return said or ""
+
+    def reads_on(table):
+        number, _ = try_append(table, 300)
+        wait("the partition reads on after its skip", lambda: number in table.counts())
+
+    cluster, (log,) = nemesis.cluster, nemesis.cluster.of("log")
+    (aside := log.dir.with_suffix(".aside")).mkdir()
+    with SideTable(nemesis, "waited") as waited, SideTable(nemesis, "skipped") as skipped:
+        for table in waited, skipped:
+            table.create()
+            table.append(*table.batch(10))
+        swap_disks()
+        wait("both partitions have stopped", lambda: partition(waited)["state"] == partition(skipped)["state"] == "stopped")
+        meanwhile, is_acknowledged = try_append(waited, 2)
+        skip(skipped)
+        reads_on(skipped)
+        swap_disks()
+        wait("the skipped partition has stopped again", lambda: partition(skipped)["state"] == "stopped")
+        time.sleep(8)  # The status says "within seconds" what a skip would now lose.
+        for table in skipped, waited:
+            said = skip(table)
+            reads_on(table)
+            counts = table.counts()
+            require(counts.get(0) and (set(counts.values()) == {10} or "twice" in said), "lost-log", f"{table.name} has the batches {counts}, after: {said}")
+        require(meanwhile in counts or not is_acknowledged or "loses nothing" not in said, "lost-log", f"an acknowledged batch is lost, after: {said}")

@@ -9,13 +9,16 @@ import threading
 import time
 
 from . import clocks, faults, losses, outages, questions, web
-from .episodes import erasure, intruders, kafka_faults, repeats, retention, roll_up, rot, s3_faults, shaping
+from .episodes import (awkward_files, disks, erasure, intruders, kafka_faults, prepared, relational, repeats, replays, retention, roll_up, rot,
+                       s3_faults, shaping, tenants)
 from .waiting import wait
 
 NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
 # The kinds of each episode, by the option that says how many a round has. A kind is a function and its further arguments.
 EPISODES = dict(intruders=intruders.KINDS, kafka_faults=kafka_faults.KINDS, s3_faults=s3_faults.KINDS, rot=rot.KINDS,
-                retention=retention.KINDS, repeats=repeats.KINDS, roll_ups=roll_up.KINDS, erasures=erasure.KINDS, shaping=shaping.KINDS)
+                retention=retention.KINDS, repeats=repeats.KINDS, roll_ups=roll_up.KINDS, erasures=erasure.KINDS, shaping=shaping.KINDS,
+                relational=relational.KINDS, prepared=prepared.KINDS, files=awkward_files.KINDS, replays=replays.KINDS, users=tenants.KINDS,
+                disk_faults=disks.KINDS)
 
 
 class Nemesis:
@@ -30,9 +33,15 @@ class Nemesis:
         self.menu = [(fault, role) for role, choices in menu.items() if cluster.of(role) for fault in choices]
         self.menu += [(fault, "deep") for fault in (faults.damage_deep, faults.damage_every_copy, faults.damage_catalog)] * 2
         self.menu += [(fault, role) for role in ("ingester", "server") for fault in self.deep_cuts]
-        self.menu = [(fault, role) for fault, role in self.menu if cluster.options.only in (None, fault.__name__)]
+        if cluster.options.disk_faults:
+            self.menu += [(faults.lose_mount, role) for role in ("coordinator", "ingester", "server", "broker")] * 2
+            self.menu += [(faults.fill_disk, "log"), (faults.fill_disk, "deep"), (faults.fail_reads, "deep")] * 2
+        self.menu = [(fault, role) for fault, role in self.menu if cluster.options.only in (None, fault.__name__) and self.is_wanted(fault)]
         self.lengths = [.1, .5] if cluster.options.only else [.1, .5, 1.5, 3, 5, 8]
         self.episodes = {option: self.deal(kinds) for option, kinds in EPISODES.items()}
+
+    def is_wanted(self, fault):
+        return fault.__name__ not in self.cluster.options.without
 
     def deal(self, cards):
         """Yields all the cards in a random order, again and again."""
@@ -122,7 +131,8 @@ class Nemesis:
     def run_episodes(self):
         for option, kinds in self.episodes.items():
             for episode, *arguments in itertools.islice(kinds, getattr(self.cluster.options, option)):
-                episode(self, *arguments)
+                if self.is_wanted(episode):
+                    episode(self, *arguments)
 
     def run(self, seconds):
         end, rounds = time.monotonic() + seconds, 0

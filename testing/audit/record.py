@@ -23,7 +23,7 @@ class Record:
 
     def broken(self, promise, what, **fields):
         """Records a broken promise that is evident at once, without the judge's model."""
-        print(f"[{self.now():.0f} s] BROKEN {promise}: {what}", flush=True)
+        print(f"[{self.now():.0f} s] BROKEN {promise}: {what}"[:1000], flush=True)
         self.add("broken", promise=promise, what=what, **fields)
 
     def rows(self, table, rows):

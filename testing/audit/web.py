@@ -6,6 +6,8 @@ import socket
 
 from .cluster import HTTP
 
+admin_token = None  # If the cluster asks for tokens, a request that brings none of its own gets this.
+
 
 def listens(host, port):
     with socket.socket() as probe:
@@ -15,11 +17,12 @@ def listens(host, port):
 
 def call(host, path, body=None, timeout=40, port=HTTP, method=None, headers=None, reply_headers=None):
     """The status and the reply. The status is 0 if no whole reply came. The reply's headers are put in `reply_headers`, in lower case."""
+    login = {"Authorization": f"Bearer {admin_token}"} if admin_token else {}
     connection = http.client.HTTPConnection(host, port, timeout=timeout)
     try:
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body).encode()
-        connection.request(method or ("GET" if body is None else "POST"), path, body, headers or {})
+        connection.request(method or ("GET" if body is None else "POST"), path, body, login | (headers or {}))
         response = connection.getresponse()
         content = response.read()
     except (OSError, http.client.HTTPException) as error:

@@ -7,7 +7,6 @@ replayed. `shaping_model` says what is right.
 import collections
 import contextlib
 import random
-import threading
 import time
 import uuid
 
@@ -17,7 +16,7 @@ from ..model import millis
 from ..table import now_ms
 from ..waiting import wait
 from . import shaping_model as model
-from .side_table import Breach, SideTable, definite, require
+from .side_table import Breach, SideTable, answer_in_a_storm, definite, in_a_storm, require
 
 EVIDENCE = ["right answers from a table of shaped records", "records that gave many rows", "records that were filtered",
             "definitions that shaped rows", "tails that were rebuilt by an earlier definition", "rows of replayed records"]
@@ -40,27 +39,6 @@ class Clients:
         self.replayed_batches, self.replayed_totals = [], []  # Each is a version and a number of rows.
         self.counts = collections.Counter()
 
-    def repeat(self, step, seed, stop, *arguments):
-        rng = random.Random(seed)
-        try:
-            while not stop.wait(rng.uniform(.05, .5)):
-                step(rng, *arguments)
-        except Breach as breach:
-            self.nemesis.record.broken(breach.promise, f"{self.table.name}: {breach}")
-
-    @contextlib.contextmanager
-    def in_a_storm(self, seconds, steps):
-        """Starts a storm and gives its thread. Until the block ends, each of `steps` is repeated: a function and its further arguments."""
-        nemesis, stop = self.nemesis, threading.Event()
-        threads = [nemesis.spawn(self.repeat, step, self.rng.random(), stop, *arguments) for step, *arguments in steps]
-        storm = nemesis.spawn(nemesis.storm, seconds, nemesis.deal(nemesis.menu), nemesis.lengths)
-        try:
-            yield storm
-        finally:
-            stop.set()
-            for thread in [storm, *threads]:
-                thread.join()
-
     def append(self, rng, partition):
         records = self.history.records[partition]
         first = len(records)
@@ -78,8 +56,7 @@ class Clients:
     def query(self, rng, sql):
         """The request and its reply, which is None if a fault has kept it from being answered."""
         request = dict(query=sql, cache=rng.random() < .7, summaries=rng.random() < .7, timeout_ms=20_000)
-        status, reply = web.call(rng.choice(self.cluster.brokers), "/v1/sql", request)
-        return request, None if status == 0 or status == 429 or status > 500 else reply
+        return request, answer_in_a_storm(web.call(rng.choice(self.cluster.brokers), "/v1/sql", request))
 
     def ask(self, rng):
         history = self.history
@@ -112,16 +89,10 @@ class Clients:
         self.history.readings.append(reading)
         self.read_up_to[partition] = reading.offsets[partition]
 
-    def change(self, path, body, method):
-        """Returns the change's version. A copy that is sent after a lost reply gets the same one."""
-        status, reply = definite(self.cluster, path, body, method=method, headers={"Idempotency-Key": str(uuid.uuid4())})
-        require(status == 200, "honest-errors", f"{method} {path} {body} got {reply}")
-        return reply["version"]
-
     def define(self, definition):
         file = self.table.file | definition.table_file(self.history.definitions[-1])
         self.history.definitions.append(definition)
-        self.history.versions.append(self.change(f"{self.table.path}?confirm=true", file, "PUT"))
+        self.history.versions.append(self.table.change("?confirm=true", file, "PUT")["version"])
 
     def redefine(self):
         self.define(self.history.definitions[-1].random_next(self.rng))
@@ -132,7 +103,7 @@ class Clients:
         end = self.read_up_to[partition]
         first = max(0, end - self.rng.choice([20, 1000]))
         where = f"part = {partition} AND seq >= {first} AND seq < {end} AND n = {n}"
-        version = self.change(f"{self.table.path}/delete", dict(where=where), "POST")
+        version = self.table.change("/delete", dict(where=where))["version"]
         self.history.deletions.append(model.Deletion(version, partition, first, end, n))
 
     def offsets(self, which):
@@ -183,7 +154,7 @@ class Clients:
         """Returns what the table holds afterwards, once every answer has been held against that."""
         history, partitions = self.history, range(model.PARTITIONS)
         steps = [(self.ask,)] * ASKERS + [(step, partition) for step in (self.append, self.read_new_rows) for partition in partitions]
-        with self.in_a_storm(STORM_SECONDS, steps) as storm:
+        with in_a_storm(self.table, STORM_SECONDS, steps) as storm:
             while storm.is_alive():
                 time.sleep(self.rng.uniform(0, 2))
                 self.rng.choice([self.redefine] * 3 + [self.delete])()
@@ -233,7 +204,7 @@ class Clients:
         last = self.history.definitions[-1]
         mended = last.next(field=last.other_field(), least=-500, extras=())
         self.define(mended)
-        with self.in_a_storm(REPLAY_STORM_SECONDS, [(self.replay_later,)] * REPLAYERS + [(self.count_replayed_rows,)]) as storm:
+        with in_a_storm(self.table, REPLAY_STORM_SECONDS, [(self.replay_later,)] * REPLAYERS + [(self.count_replayed_rows,)]) as storm:
             storm.join()
         self.nemesis.recover()
         wait("a replay comes to its end", self.replay_all)

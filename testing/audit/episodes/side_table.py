@@ -1,11 +1,14 @@
 """A small table for one episode, whose rules differ from those of the judge's model. Its rows come in numbered batches."""
 
+import contextlib
 import itertools
 import json
 import random
 import subprocess
+import threading
+import uuid
 
-from .. import web
+from .. import postgres, web
 from ..table import now_ms
 from ..waiting import wait
 
@@ -35,6 +38,34 @@ def definite(cluster, path, body=None, **how):
     return wait(f"{path} is answered", attempt)
 
 
+def answer_in_a_storm(outcome):
+    """The reply of a request's status and reply, or None if a fault has kept it from being answered."""
+    status, reply = outcome
+    is_fault = status in (0, 429) or status > 500 or status < 0 and reply["code"].startswith(postgres.FAULTS)
+    return None if is_fault else reply
+
+
+@contextlib.contextmanager
+def in_a_storm(table, seconds, steps):
+    """Starts a storm and gives its thread. Until the block ends, each of `steps` is repeated: a function and its further arguments."""
+    def repeat(rng, step, *arguments):
+        try:
+            while not stop.wait(rng.uniform(.05, .5)):
+                step(rng, *arguments)
+        except Breach as breach:
+            table.broken(breach.promise, breach)
+
+    nemesis, stop = table.nemesis, threading.Event()
+    threads = [nemesis.spawn(repeat, random.Random(table.values.random()), *step) for step in steps]
+    storm = nemesis.spawn(nemesis.storm, seconds, nemesis.deal(nemesis.menu), nemesis.lengths)
+    try:
+        yield storm
+    finally:
+        stop.set()
+        for thread in [storm, *threads]:
+            thread.join()
+
+
 class SideTable:
     """Leaving a `with` block drops the table, and records a `Breach` that ended the block."""
 
@@ -51,9 +82,22 @@ class SideTable:
 
     def __exit__(self, _kind, error, _traceback):
         if isinstance(error, Breach):
-            self.nemesis.record.broken(error.promise, f"{self.name}: {error}")
+            self.broken(error.promise, error)
         definite(self.cluster, self.path, method="DELETE")
         return isinstance(error, Breach)
+
+    def broken(self, promise, what):
+        self.nemesis.record.broken(promise, f"{self.name}: {what}")
+
+    def change_cluster(self, path, body=None, method=None):
+        """The reply to a change that must succeed. A copy that is sent after a lost reply gets the same one."""
+        status, reply = definite(self.cluster, path, body, method=method, headers={"Idempotency-Key": str(uuid.uuid4())})
+        require(status == 200, "honest-errors", f"{method or 'POST'} {path} {body} got {reply}")
+        return reply
+
+    def change(self, path, body, method=None):
+        """The same for a path below the table's own."""
+        return self.change_cluster(self.path + path, body, method)
 
     def create(self):
         status, reply = definite(self.cluster, "/v1/tables", self.file)
@@ -77,14 +121,20 @@ class SideTable:
     def await_saved(self, offset):
         wait("a batch is saved", lambda: definite(self.cluster, f"{self.path}/offsets")[1].get("0", {}).get("saved", 0) >= offset)
 
-    def load(self, lines, url=None):
-        """The finished `baton load`."""
-        file = self.cluster.dir / f"{self.name}.ndjson"
-        file.write_bytes(b"\n".join(lines))
+    def run(self, *arguments, url=None):
+        """The finished command of `baton`."""
         url = url or f"http://{random.choice(self.cluster.brokers)}:{web.HTTP}"
-        ran = subprocess.run([self.cluster.options.baton, "load", self.name, file, "--url", url], capture_output=True, text=True, env=self.cluster.env)
+        return subprocess.run([self.cluster.options.baton, *arguments, "--url", url], capture_output=True, text=True, env=self.cluster.env)
+
+    def load_file(self, ending, content, *flags, url=None):
+        file = self.cluster.dir / f"{self.name}.{ending}"
+        file.write_bytes(content)
+        ran = self.run("load", self.name, file, *flags, url=url)
         file.unlink()
         return ran
+
+    def load(self, lines, url=None):
+        return self.load_file("ndjson", b"\n".join(lines), url=url)
 
     def rows(self, sql, **how):
         status, reply = definite(self.cluster, "/v1/sql", dict(query=sql, **how))

@@ -11,7 +11,7 @@ import time
 
 from .. import web
 from ..cluster import HTTP, PG
-from ..postgres import STARTUP, message
+from ..postgres import message, startup
 from . import native
 from .sql import Grammar, scale
 
@@ -98,7 +98,7 @@ class PostgresClient:
         self.host = host
         self.socket = socket.create_connection((host, PG), STUCK_SECONDS)
         self.replies = self.socket.makefile("rb")
-        self.socket.sendall(STARTUP)
+        self.socket.sendall(startup())
         self.read()
         self.socket.sendall(message(b"Q", f"SET statement_timeout = {int(attack['timeout'] * 1000)}\0".encode()))
         self.read()
