@@ -60,6 +60,7 @@ impl TableSource for PlanSource {
 pub struct NameResolver<'a> {
     pub library: &'a Library,
     pub options: &'a ConfigOptions,
+    pub relation_planners: [Arc<dyn RelationPlanner>; 2],
     pub zone: Option<Tz>,
     pub snapshot: Option<&'a dyn Snapshot>,
     /// Whether tables have their hidden column of draws, which they do only for a query that names it.
@@ -106,7 +107,7 @@ impl ContextProvider for NameResolver<'_> {
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        &self.library.relation_planners
+        &self.relation_planners
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

@@ -11,7 +11,7 @@ use crate::{
     },
     pitfalls,
     pushdown::project_as,
-    subqueries, values,
+    values,
 };
 use baton_types::{ColumnType, time::DAY};
 use chrono_tz::Tz;
@@ -109,7 +109,6 @@ impl Rewriter<'_> {
         {
             **value = cast(std::mem::take(value), DataType::Int64);
         }
-        subqueries::rename_cast_column(&mut expr)?;
         Ok(decimals::exact_comparison(&expr, self.schema).unwrap_or(expr))
     }
 

@@ -21,10 +21,10 @@ use datafusion::{
     },
     logical_expr::{Expr, FetchType, LogicalPlan, SkipType, execution_props::ExecutionProps},
     physical_expr::{PhysicalExpr, create_physical_expr},
-    physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream_partitioned},
+    physical_plan::execute_stream,
     physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner},
 };
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use std::sync::Arc;
 use tokio::sync::mpsc::Receiver;
 
@@ -145,23 +145,14 @@ pub async fn operators(
     };
     let logical = plan.logical.clone().transform_up_with_subqueries(fill).data()?;
     let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, &planner.state).await?;
-    // A join can make billions of rows from one batch. It must yield between them, or it could not be cancelled.
-    let yielding = |node: Arc<dyn ExecutionPlan>| {
-        Ok(if node.name().contains("Join") {
-            Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)
-        } else {
-            Transformed::no(node)
-        })
-    };
-    let physical = physical.transform_up(yielding)?.data.transform_up(|node| windows::bound(node, memory))?.data;
+    let physical = physical.transform_up(|node| windows::bound(node, memory))?.data;
 
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).with_disk_manager_builder(no_disk).build_arc()?;
     let batch_rows = (memory / 4 / widest.max(1)).clamp(1, planner.state.config().batch_size());
     let config = planner.state.config().clone().with_batch_size(batch_rows);
     let context = TaskContext::from(&planner.state).with_session_config(config).with_runtime(runtime);
-    // The parts of a `UNION ALL` follow each other in the query's order, as in Druid, where they cannot be sorted.
-    let mut stream = futures::stream::iter(execute_stream_partitioned(physical, Arc::new(context))?).flatten();
+    let mut stream = execute_stream(physical, Arc::new(context))?;
     let mut batches = Vec::new();
     while let Some(rows) = stream.try_next().await? {
         held.try_grow(bytes(&rows))?;

@@ -56,7 +56,7 @@ fn operator(node: &LogicalPlan, depth: usize, describe: Describe, lines: &mut Ve
     if let LogicalPlan::TableScan(table) = node
         && let Some(details) = PlanSource::of(table).and_then(|source| describe(&source))
     {
-        lines.push(format!("{indent}Scan: {}", table.table_name));
+        lines.push(format!("{indent}Scan: {}", table.table_name.table()));
         lines.extend(details.iter().map(|line| format!("{indent}  {line}")));
         return Ok(());
     }

@@ -9,7 +9,7 @@ use baton_types::Value;
 use datafusion::{
     common::{
         ScalarValue::Utf8,
-        tree_node::{Transformed, TreeNode, TreeNodeContainer, TreeNodeRecursion},
+        tree_node::{TreeNode, TreeNodeContainer, TreeNodeRecursion},
     },
     error::{DataFusionError, Result},
     logical_expr::{
@@ -17,7 +17,6 @@ use datafusion::{
         WindowFrameBound::{self, Following, Preceding},
         expr::{NullTreatment, WindowFunction},
     },
-    optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule, push_down_filter::PushDownFilter},
     sql::sqlparser::ast::{
         self, BinaryOperator, Distinct, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
         SetQuantifier, TableFactor, TableWithJoins, Visit, Visitor,
@@ -137,33 +136,4 @@ pub fn refuse_ranges(plan: &LogicalPlan) -> Result<()> {
         })
     };
     plan.apply_with_subqueries(check).map(drop)
-}
-
-/// DataFusion's filter pushdown, except that a condition is never moved below a grand total or grouping sets. A total
-/// has its row even over no input, so a condition that names no column, such as one on a constant label, would make it
-/// a total of nothing where it should remove the row.
-#[derive(Debug)]
-pub struct PushDownFilterToTotals;
-
-impl OptimizerRule for PushDownFilterToTotals {
-    fn name(&self) -> &str {
-        "push_down_filter"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::TopDown)
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let mut below = &plan;
-        while let LogicalPlan::Filter(filter) = below {
-            below = &filter.input;
-        }
-        match below {
-            LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
-                Ok(Transformed::no(plan))
-            }
-            _ => PushDownFilter::new().rewrite(plan, config),
-        }
-    }
 }

@@ -12,12 +12,15 @@ use crate::{
     estimate::{Estimable, Obstacle, marks},
     exact,
     execute::DirectProjection,
+    from_clause::{self, Relations},
     functions::Library,
     inference, nested,
+    optimizer::{LogicalOptimizer, physical},
     parse::{self, Mode},
     pg_catalog::{own_type, postgres_type},
     pitfalls,
     pushdown::{self, FormatGuard, Translator},
+    relations::DruidRelations,
     rewrite::{self, Now},
     shape::{Argument, Shape},
     subqueries, values,
@@ -37,7 +40,7 @@ use datafusion::{
     error::Result,
     execution::{SessionState, SessionStateBuilder},
     logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, Projection, cast},
-    optimizer::{Analyzer, Optimizer, OptimizerContext, OptimizerRule, simplify_expressions::SimplifyExpressions},
+    optimizer::{Analyzer, OptimizerContext, OptimizerRule, simplify_expressions::SimplifyExpressions},
     prelude::SessionConfig,
     sql::{
         planner::{PlannerContext, SqlToRel},
@@ -45,27 +48,6 @@ use datafusion::{
     },
 };
 use std::sync::Arc;
-
-/// The rules of DataFusion's optimizer that we run. Its other rules either gain nothing here or, like the one that
-/// splits `COUNT(DISTINCT)` in two, hide what could be pushed down.
-const OPTIMIZER_RULES: [&str; 16] = [
-    "rewrite_set_comparison",
-    "optimize_unions",
-    "simplify_expressions",
-    "replace_distinct_aggregate",
-    "decorrelate_predicate_subquery",
-    "scalar_subquery_to_join",
-    "decorrelate_lateral_join",
-    "extract_equijoin_predicate",
-    "eliminate_duplicated_expr",
-    "eliminate_filter",
-    "eliminate_cross_join",
-    "eliminate_limit",
-    "eliminate_outer_join",
-    "push_down_limit",
-    "push_down_filter",
-    "optimize_projections",
-];
 
 /// A planned query. It holds no rows and its scans are templates, so it can be cached and bound to other values.
 pub struct QueryPlan {
@@ -94,7 +76,7 @@ pub struct Planner {
     pub state: SessionState,
     library: Library,
     analyzer: Analyzer,
-    optimizer: Optimizer,
+    optimizer: LogicalOptimizer,
     simplifier: SimplifyExpressions,
 }
 
@@ -122,18 +104,15 @@ impl Planner {
         // Top-K aggregation sizes its hash table by the `LIMIT` and not by the rows, so a large limit on a few rows
         // would be refused for lack of memory.
         options.optimizer.enable_topk_aggregation = false;
-        let mut optimizer = Optimizer::new();
-        optimizer.rules.retain(|rule| OPTIMIZER_RULES.contains(&rule.name()));
-        assert_eq!(optimizer.rules.len(), OPTIMIZER_RULES.len(), "DataFusion has renamed a rule");
-        for rule in optimizer.rules.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
-            *rule = Arc::new(pitfalls::PushDownFilterToTotals);
-        }
-        let state = SessionStateBuilder::new().with_config(config).build();
+        // A subquery's order can show in the result. The optimizer drops it where it cannot.
+        options.sql_parser.enable_subquery_sort_elimination = false;
+        let state =
+            SessionStateBuilder::new().with_config(config).with_physical_optimizer_rules(physical::rules()).build();
         Self {
             state,
             library: Library::new(),
             analyzer: Analyzer::new(),
-            optimizer,
+            optimizer: LogicalOptimizer::new(),
             simplifier: SimplifyExpressions::new(),
         }
     }
@@ -233,7 +212,16 @@ impl Planner {
 
     fn names<'a>(&'a self, zone: Option<Tz>, snapshot: Option<&'a dyn Snapshot>) -> NameResolver<'a> {
         let (library, options) = (&self.library, self.state.config_options());
-        NameResolver { library, options, zone, snapshot, shows_draws: false, used: Default::default() }
+        let relation_planners = [Arc::new(Relations::default()) as _, Arc::new(DruidRelations) as _];
+        NameResolver {
+            library,
+            options,
+            relation_planners,
+            zone,
+            snapshot,
+            shows_draws: false,
+            used: Default::default(),
+        }
     }
 
     /// Parses the query and resolves its names. `now` is `None` when a shape is planned: the time is then a
@@ -271,6 +259,7 @@ impl Planner {
         let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
         rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known))?;
         let is_plain = parse::is_plain(&parsed.query);
+        from_clause::bracket_merging_joins(&mut parsed.query)?;
         let names = NameResolver { shows_draws: query.text.contains(DRAW), ..self.names(query.zone, Some(snapshot)) };
         let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
         let logical =
@@ -321,7 +310,7 @@ impl Planner {
         let (logical, schema) = self.analyze(logical, query.zone)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
-            let marked = self.optimizer.optimize(logical.clone(), &self.context(), |_, _| {})?;
+            let marked = self.optimizer.optimize(logical.clone(), &self.context())?;
             (marks::remove(logical)?, Some(Estimable::of(&marked, query.allows_estimate).map(Arc::new)))
         } else {
             (logical, None)
@@ -329,7 +318,7 @@ impl Planner {
         let (logical, direct, regroups) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
             Some((logical, direct)) => (logical, Some(direct), false),
             None => {
-                let logical = self.optimizer.optimize(logical, &self.context(), |_, _| {})?;
+                let logical = self.optimizer.optimize(logical, &self.context())?;
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_regroup)?;
                 let logical = exact::operators(logical)?;
                 let direct = DirectProjection::of(&logical);

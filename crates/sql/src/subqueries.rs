@@ -1,21 +1,20 @@
 //! Keeps `IN`, `EXISTS`, `ANY`, `ALL`, `INTERSECT` and `EXCEPT` linear in their inputs.
 //!
-//! DataFusion turns each into a join that asks whether a row has a partner in the subquery, and then visits every
+//! Each becomes a join that asks whether a row has a partner in the subquery, and DataFusion then visits every
 //! partner. We group the subquery by the join's keys first, so that a row has one partner at most. Null is a group like
 //! any other, so `NOT IN` still sees it. Most often the grouping is then pushed down into the subquery's scan.
 
 use crate::pushdown::place_in;
 use datafusion::{
     common::{
-        Column, DFSchema, Dependency, NullEquality, TableReference,
+        Column, DFSchema, NullEquality, TableReference,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
     functions_aggregate::expr_fn::{max, min},
     logical_expr::{
-        Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+        Aggregate, BinaryExpr, Expr, FetchType, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
         binary_expr,
-        expr::{InSubquery, SetComparison},
         expr_rewriter::NamePreserver,
         utils::{conjunction, split_conjunction_owned},
     },
@@ -34,10 +33,14 @@ pub fn group(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(node).data()
 }
 
+/// Whether `term` asks about a subquery's rows, with `IN`, `EXISTS`, `ANY` or `ALL`.
+pub fn is_test(term: &Expr) -> bool {
+    matches!(term, Expr::InSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_))
+}
+
 /// Computes the tests of subqueries that a `GROUP BY` holds, as in `COUNT(*) FILTER (WHERE x IN (SELECT ...))`, in a
-/// projection below it. DataFusion makes joins of them there, and nowhere else.
+/// projection below it. They become joins there.
 pub fn move_below_aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let is_test = |term: &Expr| matches!(term, Expr::InSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_));
     let node = |node: LogicalPlan| {
         let has_test = |expr: &Expr| expr.exists(|term| Ok(is_test(term))).unwrap_or(false);
         if !matches!(&node, LogicalPlan::Aggregate(it) if it.group_expr.iter().chain(&it.aggr_expr).any(has_test)) {
@@ -67,24 +70,6 @@ pub fn move_below_aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(node).data()
 }
 
-/// Renames the column of a correlated subquery, if DataFusion has cast it to compare it. The cast would go by the name of
-/// its input, so that a correlation on that input could not be planned.
-pub fn rename_cast_column(predicate: &mut Expr) -> Result<()> {
-    let (Expr::InSubquery(InSubquery { subquery, .. }) | Expr::SetComparison(SetComparison { subquery, .. })) =
-        predicate
-    else {
-        return Ok(());
-    };
-    if let LogicalPlan::Projection(Projection { expr, input, .. }) = &*subquery.subquery
-        && let [cast @ Expr::Cast(_)] = &expr[..]
-        && !subquery.outer_ref_columns.is_empty()
-    {
-        let renamed = Projection::try_new(vec![cast.clone().alias("__compared")], input.clone())?;
-        subquery.subquery = Arc::new(LogicalPlan::Projection(renamed));
-    }
-    Ok(())
-}
-
 /// Whether the join only asks if a matching row exists. It then neither returns its right input's columns nor counts
 /// that input's rows.
 fn tests_existence(join: &Join) -> bool {
@@ -93,10 +78,34 @@ fn tests_existence(join: &Join) -> bool {
 
 /// Whether the subquery is grouped by the keys already. Grouping it again would hold groups that can now stream past.
 fn has_unique_keys(join: &Join) -> bool {
-    let schema = join.right.schema();
-    let keys: Vec<_> = join.on.iter().filter_map(|(_, key)| schema.maybe_index_of_column(key.try_as_col()?)).collect();
-    let mut unique = schema.functional_dependencies().iter().filter(|it| it.mode == Dependency::Single);
-    !keys.is_empty() && unique.any(|it| it.source_indices.iter().all(|place| keys.contains(place)))
+    let keys: Vec<_> = join.on.iter().map(|(_, key)| key.clone()).collect();
+    !keys.is_empty() && is_unique_by(&join.right, &keys)
+}
+
+/// Whether no two rows of `plan` can agree in all of `keys`, since it is grouped by those or has only one row.
+pub fn is_unique_by(plan: &LogicalPlan, keys: &[Expr]) -> bool {
+    let places = || keys.iter().filter_map(|key| plan.schema().maybe_index_of_column(key.try_as_col()?));
+    let passed_on = |input, values: &[Expr]| {
+        is_unique_by(
+            input,
+            &places().filter_map(|place| Some(values.get(place)?.clone().unalias())).collect::<Vec<_>>(),
+        )
+    };
+    let columns = |input: &LogicalPlan| input.schema().columns().into_iter().map(Expr::Column).collect::<Vec<_>>();
+    match plan {
+        LogicalPlan::Aggregate(it) if !matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
+            (0..it.schema.fields().len() - it.aggr_expr.len()).all(|key| places().any(|place| place == key))
+        }
+        LogicalPlan::Limit(it) if matches!(it.get_fetch_type(), Ok(FetchType::Literal(Some(0 | 1)))) => true,
+        LogicalPlan::EmptyRelation(_) => true,
+        LogicalPlan::Projection(it) => passed_on(&it.input, &it.expr),
+        LogicalPlan::Filter(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Window(_) => plan.inputs().into_iter().all(|input| passed_on(input, &columns(input))),
+        _ => false,
+    }
 }
 
 fn group_subquery(mut join: Join) -> Result<Join> {

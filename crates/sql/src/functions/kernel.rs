@@ -107,6 +107,17 @@ pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>
     Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
 }
 
+/// The literal that a call of literals gives, or `None` if it fails. Any other expression is returned as it is.
+pub fn fold(value: Expr) -> Option<Expr> {
+    match &value {
+        Expr::Call(call) if call.arguments.iter().all(|argument| matches!(argument, Expr::Literal(..))) => {
+            let result = BoundCall::new(call).ok()?.invoke(Vec::new(), 1).ok()?;
+            Some(Expr::Literal(values::value(&ScalarValue::try_from_array(&result, 0).ok()?)?, call.kind))
+        }
+        _ => Some(value),
+    }
+}
+
 /// Strips from `value` the calls that return null exactly when their argument is null. If a column is left, a null
 /// check can read it without computing anything.
 pub fn null_source(value: &Expr) -> &Expr {
@@ -174,14 +185,21 @@ impl BoundCall {
         match &self.body {
             Body::Cast(options) => Ok(cast_with_options(&args[0].to_array(rows)?, self.result.data_type(), options)?),
             Body::Function(function) => {
+                // Given only scalars, some functions return an array of one row, whatever the number of rows.
+                let is_constant = self.literals.iter().all(Option::is_some);
                 let call = ScalarFunctionArgs {
                     args,
                     arg_fields: self.arguments.clone(),
-                    number_rows: rows,
+                    number_rows: if is_constant { 1 } else { rows },
                     return_field: self.result.clone(),
                     config_options: OPTIONS.clone(),
                 };
-                function.invoke_with_args(call)?.into_array(rows)
+                match function.invoke_with_args(call)? {
+                    ColumnarValue::Array(one) if is_constant => {
+                        ScalarValue::try_from_array(&one, 0)?.to_array_of_size(rows)
+                    }
+                    result => result.into_array_of_size(rows),
+                }
             }
         }
     }

@@ -22,7 +22,7 @@ pub use numeric::CHECKED;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::{EMPTY_TO_NULL, GROWING};
 
-use crate::{conversions, error::unsupported, estimate::marks::MARKS, relations};
+use crate::{conversions, error::unsupported, estimate::marks::MARKS};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::DataType,
@@ -31,9 +31,7 @@ use datafusion::{
     execution::SessionStateDefaults,
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-        Signature, TypeSignature, Volatility, WindowUDF,
-        function::AccumulatorArgs,
-        planner::{ExprPlanner, RelationPlanner},
+        Signature, TypeSignature, Volatility, WindowUDF, function::AccumulatorArgs, planner::ExprPlanner,
     },
 };
 use scalar::Definition;
@@ -67,7 +65,6 @@ pub struct Library {
     pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
     pub windows: BTreeMap<String, Arc<WindowUDF>>,
     pub planners: Vec<Arc<dyn ExprPlanner>>,
-    pub relation_planners: Vec<Arc<dyn RelationPlanner>>,
 }
 
 macro_rules! by_name {
@@ -100,7 +97,6 @@ impl Library {
                 .into_iter()
                 .chain(SessionStateDefaults::default_expr_planners())
                 .collect(),
-            relation_planners: vec![Arc::new(relations::DruidRelations)],
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use baton_types::ColumnType;
 use chrono_tz::Tz;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit, utils::grouping_set_to_exprlist};
 
 /// The aggregates that return one of the values of their first argument, and so return a date for a date.
 const PICKING_AGGREGATES: [&str; 4] = ["min", "max", "first_value", "last_value"];
@@ -36,10 +36,14 @@ pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
             table.columns.find(scan.projected_schema.field(place).name()).is_some_and(|it| it.kind == ColumnType::Date)
         }),
         LogicalPlan::Projection(it) => passes_on(&it.expr[place], &it.input),
-        LogicalPlan::Aggregate(it) if !matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
-            let mut columns = it.group_expr.iter().chain(&it.aggr_expr);
-            columns.clone().count() == it.schema.fields().len()
-                && columns.nth(place).is_some_and(|expr| passes_on(expr, &it.input))
+        LogicalPlan::Aggregate(it) => {
+            // Grouping sets have one more column between the keys and the aggregates, which says what is grouped.
+            let keys = grouping_set_to_exprlist(&it.group_expr).unwrap_or_default();
+            let value = match place.checked_sub(it.schema.fields().len() - it.aggr_expr.len()) {
+                Some(call) => it.aggr_expr.get(call),
+                None => keys.get(place).copied(),
+            };
+            value.is_some_and(|value| passes_on(value, &it.input))
         }
         LogicalPlan::Union(union) => union.inputs.iter().all(|input| is_date(input, place)),
         LogicalPlan::SubqueryAlias(it) => is_date(&it.input, place),

@@ -24,7 +24,7 @@ use baton_types::{
 };
 use datafusion::{
     common::{
-        Column, DFSchema,
+        Column, DFSchema, TableReference,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
@@ -38,15 +38,16 @@ use std::sync::Arc;
 /// Replaces each table in `plan` with a scan. If `may_regroup` is set, an aggregation that cannot be pushed whole may
 /// be split in two steps (see [`regroup`]). The returned flag says whether that happened.
 pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, bool)> {
-    let mut regrouped = false;
+    let (mut regrouped, mut scans) = (false, 0);
     let plan = plan.transform_down_with_subqueries(|node| {
         let pushed = match (OperatorChain::of(&node), &node) {
-            (Some(chain), _) => Some(chain.finish(node.schema())?),
+            (Some(chain), _) => Some(chain.finish(node.schema(), scans)?),
             (None, LogicalPlan::Aggregate(aggregate)) if may_regroup => {
-                regroup::in_two_steps(aggregate)?.inspect(|_| regrouped = true)
+                regroup::in_two_steps(aggregate, scans)?.inspect(|_| regrouped = true)
             }
             _ => None,
         };
+        scans += usize::from(pushed.is_some());
         Ok(pushed.map_or(Transformed::no(node), Transformed::yes))
     })?;
     Ok((plan.data, regrouped))
@@ -305,7 +306,7 @@ impl OperatorChain {
     }
 
     /// Builds the plan that replaces the chain: its scan, and a projection to the columns of `schema`.
-    fn finish(mut self, schema: &DFSchema) -> Result<LogicalPlan> {
+    fn finish(mut self, schema: &DFSchema, number: usize) -> Result<LogicalPlan> {
         let mut columns = std::mem::take(&mut self.columns);
         if !self.grouped {
             columns = columns.into_iter().map(|it| self.row_output(it)).collect::<Result<_>>()?;
@@ -314,7 +315,7 @@ impl OperatorChain {
                 self.inputs_of(if self.earlier.is_empty() { column(TIME) } else { output(0) })?;
             }
         }
-        project_as(self.scan()?, columns, schema)
+        project_as(self.scan(number)?, columns, schema)
     }
 
     /// Has the scan compute an output column. If a residual condition, an offset or a limit will drop rows, the scan
@@ -342,8 +343,8 @@ impl OperatorChain {
     }
 
     /// Builds the scan and the operators that stay above it: `UNNEST`, the residual conditions, and the offset and
-    /// limit.
-    fn scan(mut self) -> Result<LogicalPlan> {
+    /// limit. No other scan of the plan may have the same `number`.
+    fn scan(mut self, number: usize) -> Result<LogicalPlan> {
         // Each of the scan's rows gives at least one when it is unnested, so its limit is enough, but must be applied again.
         let limit = self.top.as_ref().and_then(|top| top.limit).filter(|_| !self.unnested.is_empty());
         let fetch = limit.map(|rows| (rows as usize).saturating_sub(self.skip));
@@ -354,7 +355,13 @@ impl OperatorChain {
         let later = |(condition, scan): (Condition, Scan)| Ok(Arc::new(Scan { filter: condition.bind(&[])?, ..scan }));
         let later = stages.map(later).collect::<Result<_>>()?;
         let origin = SourceKind::Scan(Box::new(Template::new(self.table.name.clone(), condition, first, later)));
-        let name = datafusion::common::TableReference::bare(self.table.name.as_str());
+        // DataFusion compares scans by their names and columns alone, and computes subqueries that are equal only once.
+        let table = self.table.name.as_str();
+        let name = if number == 0 {
+            TableReference::bare(table)
+        } else {
+            TableReference::partial(format!("#{number}"), table)
+        };
         let mut plan = LogicalPlanBuilder::scan(name, Arc::new(PlanSource { origin, schema }), None)?;
         plan = unnest::above(plan, self.unnested)?;
         if let Some(residual) = conjunction(self.residual) {

@@ -32,8 +32,9 @@ enum Step {
     ByTime(AggregateFunction),
 }
 
-/// Plans `aggregate` in two steps, or returns `None` if its input or one of its aggregates does not allow that.
-pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
+/// Plans `aggregate` in two steps, or returns `None` if its input or one of its aggregates does not allow that. Its
+/// scan gets `scan_number`.
+pub fn in_two_steps(aggregate: &Aggregate, scan_number: usize) -> Result<Option<LogicalPlan>> {
     let Some(mut chain) = OperatorChain::of(&aggregate.input).filter(OperatorChain::is_rows) else { return Ok(None) };
     let inline =
         |list: &[Expr]| list.iter().map(|it| chain.inline(it, aggregate.input.schema())).collect::<Option<Vec<_>>>();
@@ -61,7 +62,7 @@ pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
 
     // The keys get names of their own, since two that differed may now be the same expression.
     let key = |place: usize| format!("k{place}");
-    let scan = second.chain.scan()?;
+    let scan = second.chain.scan(scan_number)?;
     let named = keys.into_iter().enumerate().map(|(place, it)| it.alias(key(place)));
     let finer = Projection::try_new(
         scan.schema().columns().into_iter().map(Expr::Column).chain(named).collect(),

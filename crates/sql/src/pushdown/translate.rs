@@ -233,7 +233,8 @@ impl Translator<'_> {
         let kind = values::kind(call.func.return_field_from_args(types).ok()?.data_type())?;
         let name = call.name();
         let zone = Scalar::of(call).filter(|_| time::defines(name)).and_then(Scalar::zone);
-        Some(kernel::call(name, arguments, kind, zone))
+        // A subquery's constant column can leave a call of literals, which nodes of 0.3.0 compute for one row of a batch.
+        kernel::fold(kernel::call(name, arguments, kind, zone))
     }
 
     fn case(self, case: &Case) -> Option<scan::Expr> {

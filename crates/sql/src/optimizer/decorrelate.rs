@@ -1,0 +1,318 @@
+//! Turns subqueries into joins: `IN`, `EXISTS`, `ANY`, `ALL`, `LATERAL`, and the scalar ones that are correlated.
+//!
+//! DataFusion's rules for this find columns by their bare names, and lose the row that a total has over no input. Here
+//! a subquery is first [`Detached`] from the outer row, and its columns get names of their own before it is joined.
+//! Inner subqueries go first. A reference that skips a level stays an outer one, for the next level to take up.
+
+use super::{
+    columns,
+    detach::{Detached, Need, is_correlated, refusal},
+};
+use crate::{
+    error::unsupported,
+    pushdown::project_as,
+    subqueries::{is_test, is_unique_by},
+};
+use datafusion::{
+    common::{
+        Column, DFSchema, NullEquality, ScalarValue,
+        alias::AliasGenerator,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::Result,
+    logical_expr::{
+        BinaryExpr, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection, binary_expr,
+        expr::{InSubquery, SetComparison, SetQuantifier},
+        lit,
+        utils::{conjunction, split_conjunction_owned},
+        when,
+    },
+    optimizer::OptimizerConfig,
+};
+use std::{mem, sync::Arc};
+
+pub fn subqueries_as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let plan = plan.transform_up_with_subqueries(|node| rewrite(node, config.alias_generator()))?;
+    if is_correlated(&plan.data) {
+        return Err(unsupported("a subquery cannot read this column of an outer query; write it as a join"));
+    }
+    Ok(plan)
+}
+
+fn needs_join(term: &Expr) -> bool {
+    is_test(term) || matches!(term, Expr::ScalarSubquery(it) if is_correlated(&it.subquery))
+}
+
+fn has_subquery(expr: &Expr) -> bool {
+    expr.exists(|term| Ok(needs_join(term))).unwrap_or(true)
+}
+
+fn is_lateral(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::SubqueryAlias(it) => is_lateral(&it.input),
+        other => matches!(other, LogicalPlan::Subquery(_)),
+    }
+}
+
+fn rewrite(node: LogicalPlan, names: &AliasGenerator) -> Result<Transformed<LogicalPlan>> {
+    let has_any = node.expressions().iter().any(has_subquery);
+    Ok(Transformed::yes(match node {
+        LogicalPlan::Join(join) if has_any => {
+            return without_subqueries_in_condition(join, names).map(Transformed::yes);
+        }
+        LogicalPlan::Join(join) if is_lateral(&join.right) => lateral(join, names)?,
+        _ if !has_any => return Ok(Transformed::no(node)),
+        LogicalPlan::Filter(filter) => filtered(filter.input, filter.predicate, names)?,
+        LogicalPlan::Projection(Projection { expr, input, schema, .. }) => {
+            let mut outer = Outer { rows: input, names };
+            let values = expr.into_iter().map(|it| outer.value(it.unalias())).collect::<Result<_>>()?;
+            project_as(Arc::unwrap_or_clone(outer.rows), values, &schema)?
+        }
+        _ => {
+            return Err(unsupported("this subquery must be in the SELECT list, WHERE or HAVING; give it a name there"));
+        }
+    }))
+}
+
+fn filtered(input: Arc<LogicalPlan>, condition: Expr, names: &AliasGenerator) -> Result<LogicalPlan> {
+    let (kept, mut outer, mut rest) = (columns(&input), Outer { rows: input, names }, Vec::new());
+    for part in split_conjunction_owned(condition) {
+        rest.extend(outer.keep(part)?);
+    }
+    outer.filter(rest)?;
+    Projection::try_new(kept, outer.rows).map(LogicalPlan::Projection)
+}
+
+/// Moves the subqueries of `ON` into a filter: above an inner join, or on the side that an outer join makes null.
+fn without_subqueries_in_condition(mut join: Join, names: &AliasGenerator) -> Result<LogicalPlan> {
+    let parts = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
+    let (moved, kept): (Vec<_>, _) = parts.into_iter().partition(has_subquery);
+    join.filter = conjunction(kept);
+    let refused = || unsupported("a subquery in the ON of an outer join may only read the side that can be null");
+    let moved = conjunction(moved).ok_or_else(refused)?;
+    let (side, other) = match join.join_type {
+        JoinType::Inner => return filtered(Arc::new(rewrite(LogicalPlan::Join(join), names)?.data), moved, names),
+        JoinType::Left if !is_lateral(&join.right) => (&mut join.right, &join.left),
+        JoinType::Right => (&mut join.left, &join.right),
+        _ => return Err(refused()),
+    };
+    if !moved.column_refs().into_iter().all(|column| side.schema().has_column(column)) {
+        return Err(refused());
+    }
+    *side = Arc::new(filtered(side.clone(), moved, names)?);
+    let is_other = |it: &Expr| matches!(it, Expr::OuterReferenceColumn(_, column) if other.schema().has_column(column));
+    if side.all_out_ref_exprs().iter().any(is_other) { Err(refused()) } else { Ok(LogicalPlan::Join(join)) }
+}
+
+fn lateral(join: Join, names: &AliasGenerator) -> Result<LogicalPlan> {
+    if !matches!(join.join_type, JoinType::Inner | JoinType::Left) {
+        return Err(unsupported("LATERAL takes a comma, an inner join or a left join"));
+    }
+    let mut subquery = Detached::of(&join.right, Need::All, names)?;
+    let keys = join.on.into_iter().map(|(left, right)| left.eq(right));
+    if let Some(condition) = conjunction(keys.chain(join.filter)) {
+        let inline = |term: Expr| match term.try_as_col().and_then(|it| join.right.schema().maybe_index_of_column(it)) {
+            Some(place) => Ok(Transformed::yes(subquery.columns[place].clone())),
+            None => as_outer(term, join.left.schema()),
+        };
+        let condition = condition.transform_up(inline).data()?;
+        subquery = subquery.filter(condition)?;
+    }
+    let (mut values, mut outer) = (columns(&join.left), Outer { rows: join.left, names });
+    if join.join_type == JoinType::Left {
+        values.extend(outer.columns_or_nulls(subquery)?);
+    } else {
+        let join_type = if subquery.total.is_some() { JoinType::Left } else { JoinType::Inner };
+        let joined = outer.join(subquery, join_type)?;
+        outer.filter(joined.total.unwrap_or_default())?;
+        values.extend(joined.columns);
+    }
+    project_as(Arc::unwrap_or_clone(outer.rows), values, &join.schema)
+}
+
+/// Makes a column of `schema` an outer reference, for use inside a subquery.
+fn as_outer(term: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::Column(column) = term else { return Ok(Transformed::no(term)) };
+    let (table, field) = schema.qualified_field_from_column(&column)?;
+    Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), Column::from((table, field)))))
+}
+
+/// The outer query's rows, to which one subquery after another is joined.
+struct Outer<'a> {
+    rows: Arc<LogicalPlan>,
+    names: &'a AliasGenerator,
+}
+
+impl Outer<'_> {
+    fn filter(&mut self, conditions: Vec<Expr>) -> Result<()> {
+        if let Some(condition) = conjunction(conditions) {
+            self.rows = Arc::new(LogicalPlan::Filter(Filter::try_new(condition, self.rows.clone())?));
+        }
+        Ok(())
+    }
+
+    /// Drops the rows for which `condition` is not true by a join, if that is possible. Otherwise returns the condition
+    /// that is left to check.
+    fn keep(&mut self, condition: Expr) -> Result<Option<Expr>> {
+        let (subquery, join_type, compared) = match condition {
+            Expr::Exists(ref it) => {
+                let subquery = Detached::of(&it.subquery.subquery, Need::Existence, self.names)?;
+                (subquery, if it.negated { JoinType::LeftAnti } else { JoinType::LeftSemi }, None)
+            }
+            Expr::InSubquery(ref it) if !has_subquery(&it.expr) => {
+                let subquery = self.values_of(&it.subquery.subquery)?;
+                match it.negated {
+                    false => (self.matching(subquery, &it.expr, Operator::Eq, |it| it)?, JoinType::LeftSemi, None),
+                    true if has_own_values(&subquery) => (subquery, JoinType::LeftAnti, Some(*it.expr.clone())),
+                    true => return self.truth(condition).map(Some),
+                }
+            }
+            _ => return self.truth(condition).map(Some),
+        };
+        if subquery.total.is_some() {
+            return self.truth(condition).map(Some);
+        }
+        self.join_comparing(subquery, join_type, compared).map(|_| None)
+    }
+
+    /// Like [`Self::value`], where null may be given as false. That makes `IN` and `ANY` cheaper.
+    fn truth(&mut self, condition: Expr) -> Result<Expr> {
+        let (value, operator, subquery) = match condition {
+            Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+                return Ok(binary_expr(self.truth(*left)?, op, self.truth(*right)?));
+            }
+            Expr::InSubquery(InSubquery { expr, subquery, negated: false }) => (expr, Operator::Eq, subquery),
+            Expr::SetComparison(SetComparison { expr, subquery, op, quantifier: SetQuantifier::Any }) => {
+                (expr, op, subquery)
+            }
+            other => return self.value(other),
+        };
+        let value = self.value(*value)?;
+        self.exists(self.matching(self.values_of(&subquery.subquery)?, &value, operator, |it| it)?)
+    }
+
+    /// Joins the subqueries of `expr`, and returns it in terms of the columns that this adds.
+    fn value(&mut self, expr: Expr) -> Result<Expr> {
+        let negate = |value: Expr, is_negated| if is_negated { !value } else { value };
+        let replace = |term: Expr| {
+            Ok(Transformed::yes(match term {
+                Expr::Exists(it) => {
+                    negate(self.exists(Detached::of(&it.subquery.subquery, Need::Existence, self.names)?)?, it.negated)
+                }
+                Expr::InSubquery(it) => negate(self.is_in(*it.expr, &it.subquery.subquery)?, it.negated),
+                Expr::SetComparison(it) => {
+                    let subquery = self.values_of(&it.subquery.subquery)?;
+                    self.quantified(&it.expr, it.op, it.quantifier, subquery)?
+                }
+                Expr::ScalarSubquery(it) if needs_join(&term) => self.scalar(&it.subquery)?,
+                other => return Ok(Transformed::no(other)),
+            }))
+        };
+        expr.transform_up(replace).data()
+    }
+
+    /// Detaches the subquery of an `IN`, an `ANY` or an `ALL`.
+    fn values_of(&self, subquery: &LogicalPlan) -> Result<Detached> {
+        if subquery.schema().fields().len() != 1 {
+            return Err(unsupported("the subquery of IN, ANY or ALL must have one column; use EXISTS"));
+        }
+        Detached::of(subquery, Need::Set, self.names)
+    }
+
+    /// Keeps the subquery's rows whose comparison with the outer row's `value` passes `test`.
+    fn matching(&self, rows: Detached, value: &Expr, operator: Operator, test: fn(Expr) -> Expr) -> Result<Detached> {
+        let value = value.clone().transform_up(|term| as_outer(term, self.rows.schema())).data()?;
+        let comparison = binary_expr(value, operator, rows.columns[0].clone());
+        rows.filter(test(comparison))
+    }
+
+    fn scalar(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
+        let subquery = Detached::of(subquery, Need::All, self.names)?;
+        if subquery.total.is_none() && !is_unique_by(&subquery.rows, &subquery.keys()) {
+            return Err(refusal("several rows for one outer row, if it is used as a value"));
+        }
+        Ok(self.columns_or_nulls(subquery)?.swap_remove(0))
+    }
+
+    fn exists(&mut self, subquery: Detached) -> Result<Expr> {
+        if subquery.total.is_none() {
+            self.join(subquery, JoinType::LeftMark)?;
+            return Ok(self.last_column());
+        }
+        let having = self.join(subquery, JoinType::Left)?.total.and_then(conjunction);
+        Ok(having.map_or(lit(true), Expr::is_true))
+    }
+
+    fn is_in(&mut self, value: Expr, subquery: &LogicalPlan) -> Result<Expr> {
+        let subquery = self.values_of(subquery)?;
+        if !has_own_values(&subquery) {
+            return self.quantified(&value, Operator::Eq, SetQuantifier::Any, subquery);
+        }
+        self.join_comparing(subquery, JoinType::LeftMark, Some(value))?;
+        Ok(self.last_column())
+    }
+
+    /// One true comparison decides `ANY`, and one false one `ALL`. Failing that, one that is null makes the result null.
+    fn quantified(&mut self, value: &Expr, op: Operator, quantifier: SetQuantifier, rows: Detached) -> Result<Expr> {
+        let is_any = quantifier == SetQuantifier::Any;
+        let deciding = self.matching(rows.clone(), value, op, if is_any { Expr::is_true } else { Expr::is_false })?;
+        let unknown = self.matching(rows, value, op, Expr::is_null)?;
+        when(self.exists(deciding)?, lit(is_any))
+            .when(self.exists(unknown)?, lit(ScalarValue::Boolean(None)))
+            .otherwise(lit(!is_any))
+    }
+
+    /// Joins the subquery, and returns its columns, which are null for an outer row for which it has no row.
+    fn columns_or_nulls(&mut self, subquery: Detached) -> Result<Vec<Expr>> {
+        let Detached { columns, total, .. } = self.join(subquery, JoinType::Left)?;
+        let is_total = total.is_some();
+        let has_row = total.map_or(Some(self.last_column().is_not_null()), conjunction);
+        let guard = |column: Expr| match &has_row {
+            Some(has_row) if is_total || column.try_as_col().is_none() => when(has_row.clone(), column).end(),
+            _ => Ok(column),
+        };
+        columns.into_iter().map(guard).collect()
+    }
+
+    fn last_column(&self) -> Expr {
+        columns(&self.rows).pop().expect("a join has just added a column")
+    }
+
+    fn join(&mut self, subquery: Detached, join_type: JoinType) -> Result<Detached> {
+        self.join_comparing(subquery, join_type, None)
+    }
+
+    /// Joins the subquery's rows by its ties, and returns it with expressions over the joined rows. If a value is
+    /// `compared`, the join tests whether it is `IN` the subquery's column, by the rules for nulls that `IN` has.
+    fn join_comparing(&mut self, subquery: Detached, join_type: JoinType, compared: Option<Expr>) -> Result<Detached> {
+        let mut subquery = subquery.renamed(self.names)?;
+        let bind = |term| match term {
+            Expr::OuterReferenceColumn(_, column) if self.rows.schema().has_column(&column) => {
+                Ok(Transformed::yes(Expr::Column(column)))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        for expr in subquery.ties.iter_mut().chain(&mut subquery.columns).chain(subquery.total.iter_mut().flatten()) {
+            *expr = mem::take(expr).transform_up(bind).data()?;
+        }
+        let mut on = Vec::new();
+        if let Some(value) = compared {
+            // Only a join's first key has these rules, and it must be a column, or later rules would take it apart.
+            let with_value = columns(&self.rows).into_iter().chain([value.alias(self.names.next("__compared"))]);
+            self.rows =
+                Arc::new(LogicalPlan::Projection(Projection::try_new(with_value.collect(), self.rows.clone())?));
+            on.push((self.last_column(), subquery.columns[0].clone()));
+        }
+        let (right, is_null_aware) = (Arc::new(subquery.rows.clone()), !on.is_empty());
+        let filter = conjunction(subquery.ties.clone()).or_else(|| on.is_empty().then(|| lit(true)));
+        let (constraint, nulls) = (JoinConstraint::On, NullEquality::NullEqualsNothing);
+        let join = Join::try_new(self.rows.clone(), right, on, filter, join_type, constraint, nulls, is_null_aware)?;
+        self.rows = Arc::new(LogicalPlan::Join(join));
+        Ok(subquery)
+    }
+}
+
+/// Whether the values of the subquery's only column are computed from its rows alone, so that they can be a join's key.
+fn has_own_values(subquery: &Detached) -> bool {
+    subquery.total.is_none() && !subquery.columns[0].contains_outer()
+}

@@ -1,0 +1,282 @@
+//! Separates a correlated subquery into rows that are the same for every outer row, and the conditions that tie those
+//! to one outer row. A form for which that is not known to be right is refused.
+
+use super::columns;
+use crate::{
+    error::unsupported,
+    functions::APPROX_DISTINCT,
+    pushdown::{place_in, substitute},
+};
+use datafusion::{
+    common::{
+        Column, DFSchema, NullEquality,
+        alias::AliasGenerator,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::{DataFusionError, Result},
+    logical_expr::{
+        Aggregate, BinaryExpr, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, Limit, LogicalPlan,
+        LogicalPlanBuilder, Operator, Projection, SkipType, Window, binary_expr, lit,
+        utils::{conjunction, split_conjunction_owned},
+        when,
+    },
+};
+use std::{mem, sync::Arc};
+
+/// What the outer query can tell about a subquery's rows.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Need {
+    /// Only whether there are any.
+    Existence,
+    /// Which rows there are, but not how often.
+    Set,
+    All,
+}
+
+/// A subquery, in parts. In its expressions, a column is one of `rows`, and an outer reference is the outer row's.
+#[derive(Clone)]
+pub struct Detached {
+    /// Has no outer references.
+    pub rows: LogicalPlan,
+    /// The conditions that select one outer row's partners among `rows`.
+    pub ties: Vec<Expr>,
+    /// The subquery's columns, computed from a partner.
+    pub columns: Vec<Expr>,
+    /// Set for a grand total, with the conditions of its `HAVING`. An outer row then has at most one partner. If it has
+    /// none, these conditions and the columns are computed from a row of nulls, which stands for the total of nothing.
+    pub total: Option<Vec<Expr>>,
+}
+
+/// The error for a correlated subquery that has `what`.
+pub fn refusal(what: &str) -> DataFusionError {
+    unsupported(format!("a correlated subquery cannot have {what}; write it as a join"))
+}
+
+pub fn is_correlated(plan: &LogicalPlan) -> bool {
+    plan.exists(|node| Ok(node.contains_outer_reference())).unwrap_or(true)
+}
+
+impl Detached {
+    /// The subqueries inside `plan` must be joins by now, unless they are scalar and uncorrelated.
+    pub fn of(plan: &LogicalPlan, need: Need, names: &AliasGenerator) -> Result<Self> {
+        if !is_correlated(plan) {
+            return Ok(Self { rows: plan.clone(), ties: Vec::new(), columns: columns(plan), total: None });
+        }
+        let of = |input, need| Self::of(input, need, names);
+        match plan {
+            LogicalPlan::Subquery(it) => of(&it.subquery, need),
+            LogicalPlan::SubqueryAlias(it) => of(&it.input, need),
+            LogicalPlan::Sort(it) if it.fetch.is_none() => of(&it.input, need),
+            LogicalPlan::Projection(it) => {
+                let input = of(&it.input, need)?;
+                Ok(Self { columns: input.inline_all(&it.expr, it.input.schema())?, ..input })
+            }
+            LogicalPlan::Filter(it) => {
+                let input = of(&it.input, if need == Need::All { need } else { Need::Set })?;
+                let condition = input.inline(&it.predicate, it.input.schema())?;
+                input.filter(condition)
+            }
+            LogicalPlan::Limit(it) => {
+                let input = of(&it.input, need)?;
+                let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || input.total.is_some());
+                if has_no_effect { Ok(input) } else { Err(refusal("LIMIT or OFFSET")) }
+            }
+            // Grouping without aggregates only removes duplicates.
+            LogicalPlan::Aggregate(it) if need < Need::All && it.aggr_expr.is_empty() && has_plain_keys(it) => {
+                let input = of(&it.input, need)?;
+                Ok(Self { columns: input.inline_all(&it.group_expr, it.input.schema())?, ..input })
+            }
+            LogicalPlan::Aggregate(it) => of(&it.input, Need::All)?.without_total()?.aggregate(it, names),
+            LogicalPlan::Window(it) => of(&it.input, Need::All)?.without_total()?.window(it, names),
+            LogicalPlan::Join(it) => Self::join(it, names),
+            _ => Err(refusal("a set operation, VALUES or UNNEST that depends on the outer row")),
+        }
+    }
+
+    /// Keeps the subquery's rows that meet `condition`, which is written like [`Self::columns`].
+    pub fn filter(mut self, condition: Expr) -> Result<Self> {
+        if let Some(having) = &mut self.total {
+            having.push(condition);
+            return Ok(self);
+        }
+        let (ties, own): (Vec<_>, _) = split_conjunction_owned(condition).into_iter().partition(Expr::contains_outer);
+        self.ties.extend(ties);
+        if let Some(own) = conjunction(own) {
+            self.rows = LogicalPlan::Filter(Filter::try_new(own, Arc::new(self.rows))?);
+        }
+        Ok(self)
+    }
+
+    /// Gives the columns of `rows` a table's name that nothing else in the query has. After them
+    /// comes one more column, which is true, and so tells a partner from the nulls of an outer join.
+    pub fn renamed(self, names: &AliasGenerator) -> Result<Self> {
+        let (table, schema) = (names.next("__subquery"), self.rows.schema().clone());
+        let name = |place: usize| format!("{table}_{place}");
+        let named = columns(&self.rows).into_iter().chain([lit(true)]).enumerate();
+        let named = Projection::try_new(named.map(|(place, it)| it.alias(name(place))).collect(), Arc::new(self.rows))?;
+        let rows = LogicalPlanBuilder::from(LogicalPlan::Projection(named)).alias(table.as_str())?.build()?;
+        let new = columns(&rows);
+        let rename = |list: Vec<Expr>| {
+            let rename = |expr| substitute(expr, |column| Ok(new[schema.index_of_column(column)?].clone()));
+            list.into_iter().map(rename).collect::<Result<Vec<_>>>()
+        };
+        let total = self.total.map(rename).transpose()?;
+        Ok(Self { rows, ties: rename(self.ties)?, columns: rename(self.columns)?, total })
+    }
+
+    /// The values of `rows` that are the same in all partners of one outer row.
+    pub fn keys(&self) -> Vec<Expr> {
+        self.ties.iter().filter_map(|tie| Some(as_equality(tie)?.0.clone())).collect()
+    }
+
+    /// Rewrites an expression over the subquery's columns, which `schema` names, like [`Self::columns`].
+    fn inline(&self, expr: &Expr, schema: &DFSchema) -> Result<Expr> {
+        substitute(expr.clone(), |column| Ok(self.columns[schema.index_of_column(column)?].clone()))
+    }
+
+    fn inline_all(&self, list: &[Expr], schema: &DFSchema) -> Result<Vec<Expr>> {
+        list.iter().map(|expr| self.inline(expr, schema)).collect()
+    }
+
+    /// Like [`Self::inline_all`], for what is computed once for all outer rows.
+    fn inline_uncorrelated(&self, list: &[Expr], schema: &DFSchema) -> Result<Vec<Expr>> {
+        let list = self.inline_all(list, schema)?;
+        if list.iter().any(Expr::contains_outer) {
+            return Err(refusal("a column of the outer row in an aggregate, a GROUP BY, a window or an outer join"));
+        }
+        Ok(list)
+    }
+
+    fn without_total(self) -> Result<Self> {
+        if self.total.is_some() { Err(refusal("a join, an aggregate or a window above its total")) } else { Ok(self) }
+    }
+
+    /// Groups by the keys of the ties as well, so that a group's rows are all partners of an outer row, or none is.
+    fn aggregate(self, aggregate: &Aggregate, names: &AliasGenerator) -> Result<Self> {
+        if !aggregate.group_expr.is_empty() && !has_plain_keys(aggregate) {
+            return Err(refusal("grouping sets"));
+        }
+        let (schema, name) = (aggregate.input.schema(), names.next("__group"));
+        let own_keys = self.inline_uncorrelated(&aggregate.group_expr, schema)?;
+        let calls = self.inline_uncorrelated(&aggregate.aggr_expr, schema)?;
+        let (key_name, call_name) = (|place| format!("{name}_key{place}"), |place| format!("{name}_value{place}"));
+        let mut keys = Vec::new();
+        let mut key = |expr: &Expr| Expr::Column(Column::from_name(key_name(place_in(&mut keys, expr.clone()))));
+
+        let mut columns: Vec<_> = own_keys.iter().map(&mut key).collect();
+        let mut ties = Vec::new();
+        for tie in &self.ties {
+            ties.push(match as_equality(tie) {
+                Some((inner, operator, outer)) => binary_expr(key(inner), operator, outer.clone()),
+                None if tie.column_refs().into_iter().all(|it| own_keys.contains(&Expr::Column(it.clone()))) => {
+                    let replace = |term: Expr| match term {
+                        Expr::Column(_) => Ok(Transformed::yes(key(&term))),
+                        _ => Ok(Transformed::no(term)),
+                    };
+                    tie.clone().transform_up(replace).data()?
+                }
+                None => return Err(refusal("an aggregate or DISTINCT unless only equalities tie it to the outer row")),
+            });
+        }
+        let is_total = own_keys.is_empty();
+        for (place, call) in calls.iter().enumerate() {
+            let value = Expr::Column(Column::from_name(call_name(place)));
+            columns.push(match of_nothing(call, self.rows.schema())? {
+                Some(nothing) if is_total => when(value.clone().is_null(), nothing).otherwise(value)?,
+                _ => value,
+            });
+        }
+        let keys = keys.into_iter().enumerate().map(|(place, it)| it.alias(key_name(place))).collect();
+        let calls = calls.into_iter().enumerate().map(|(place, it)| it.alias(call_name(place))).collect();
+        let rows = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(self.rows), keys, calls)?);
+        Ok(Self { rows, ties, columns, total: is_total.then(Vec::new) })
+    }
+
+    /// Partitions by the keys of the ties as well.
+    fn window(mut self, window: &Window, names: &AliasGenerator) -> Result<Self> {
+        if self.ties.iter().any(|tie| tie.any_column_refs() && as_equality(tie).is_none()) {
+            return Err(refusal("a window unless only equalities tie it to the outer row"));
+        }
+        let mut calls = self.inline_uncorrelated(&window.window_expr, window.input.schema())?;
+        for call in &mut calls {
+            let Expr::WindowFunction(function) = call else { return Err(refusal("this window")) };
+            function.params.partition_by.extend(self.keys());
+            let name = names.next("__window");
+            *call = mem::take(call).alias(&name);
+            self.columns.push(Expr::Column(Column::from_name(name)));
+        }
+        Ok(Self { rows: LogicalPlan::Window(Window::try_new(calls, Arc::new(self.rows))?), ..self })
+    }
+
+    /// The ties of a side can wait until after the join, unless the join may replace that side's rows with nulls or
+    /// only tests for them.
+    fn join(join: &Join, names: &AliasGenerator) -> Result<Self> {
+        use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
+        let is_inner = join.join_type == Inner && join.null_equality == NullEquality::NullEqualsNothing;
+        let keeps_left = matches!(join.join_type, Left | LeftSemi | LeftAnti | LeftMark);
+        if !(is_inner || keeps_left && !is_correlated(&join.right)) {
+            return Err(refusal("an outer join, INTERSECT or EXCEPT that depends on the outer row"));
+        }
+        let side = |input| Self::of(input, Need::All, names)?.without_total()?.renamed(names);
+        let (left, right) = (side(&join.left)?, side(&join.right)?);
+        let inputs = join.left.schema().join(join.right.schema())?;
+        let rows = LogicalPlanBuilder::from(left.rows.clone()).cross_join(right.rows.clone())?.build()?;
+        let (ties, all) = ([left.ties, right.ties].concat(), [left.columns.clone(), right.columns].concat());
+        let pairs = Self { rows, ties, columns: all, total: None };
+        if is_inner {
+            let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
+            let condition = conjunction(keys.chain(join.filter.clone())).unwrap_or(lit(true));
+            let condition = pairs.inline(&condition, &inputs)?;
+            return pairs.filter(condition);
+        }
+        let inline = |expr| pairs.inline_uncorrelated(std::slice::from_ref(expr), &inputs).map(|mut it| it.remove(0));
+        let on = join.on.iter().map(|(left, right)| Ok((inline(left)?, inline(right)?))).collect::<Result<_>>()?;
+        let filter = join.filter.as_ref().map(inline).transpose()?;
+        let (left_rows, right_rows) = (Arc::new(left.rows), Arc::new(right.rows));
+        let rows = LogicalPlan::Join(Join { left: left_rows, right: right_rows, on, filter, ..join.clone() });
+        let rows = rows.recompute_schema()?;
+        let columns = match join.join_type {
+            // The right side is uncorrelated, so its columns are plain ones, which are null in a row without a match.
+            Left => pairs.columns,
+            LeftMark => left.columns.into_iter().chain(columns(&rows).pop()).collect(),
+            _ => left.columns,
+        };
+        Ok(Self { rows, ties: pairs.ties, columns, total: None })
+    }
+}
+
+/// Whether the aggregate has keys, with one column for each, and no grouping sets.
+fn has_plain_keys(aggregate: &Aggregate) -> bool {
+    let Aggregate { group_expr, aggr_expr, schema, .. } = aggregate;
+    !matches!(group_expr[..], [] | [Expr::GroupingSet(_)])
+        && group_expr.len() + aggr_expr.len() == schema.fields().len()
+}
+
+fn keeps_first_row(limit: &Limit) -> Result<bool> {
+    let bounds = (limit.get_skip_type()?, limit.get_fetch_type()?);
+    Ok(matches!(bounds, (SkipType::Literal(0), FetchType::Literal(None | Some(1..)))))
+}
+
+/// Matches an equality of a value of the subquery's rows and one of the outer row, and returns them in that order.
+fn as_equality(tie: &Expr) -> Option<(&Expr, Operator, &Expr)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Eq | Operator::IsNotDistinctFrom), right }) = tie
+    else {
+        return None;
+    };
+    let fits =
+        |inner: &Expr, outer: &Expr| inner.any_column_refs() && !inner.contains_outer() && !outer.any_column_refs();
+    [(left, right), (right, left)]
+        .into_iter()
+        .find(|it| fits(it.0, it.1))
+        .map(|(inner, outer)| (&**inner, *op, &**outer))
+}
+
+/// What an aggregate gives for no rows, unless that is null.
+fn of_nothing(call: &Expr, input: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::AggregateFunction(aggregate) = call else { return Err(refusal("this aggregate")) };
+    if aggregate.func.name() == APPROX_DISTINCT {
+        return Ok(Some(lit(0_i64)));
+    }
+    let value = aggregate.func.default_value(&call.get_type(input)?)?;
+    Ok((!value.is_null()).then(|| lit(value)))
+}

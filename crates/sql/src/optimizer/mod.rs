@@ -1,0 +1,182 @@
+//! The rules that rewrite a plan, and those that choose its operators. Both are listed by hand, so a rule that a new
+//! release of DataFusion brings does not run until somebody has checked it.
+//!
+//! DataFusion infers much about a plan, and drops work that seems needless: which columns determine others, how rows
+//! are sorted, which columns are constant, and their extremes. Each of these has been wrong, and the scans do the heavy
+//! work anyway. So we hide the first from the rules here, and the others from the operators in [`physical`].
+
+mod decorrelate;
+mod detach;
+pub mod physical;
+
+use datafusion::{
+    common::{
+        DFSchemaRef, FunctionalDependencies, NullEquality,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::Result,
+    logical_expr::{Aggregate, Distinct, Expr, LogicalPlan},
+    optimizer::{
+        ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule, eliminate_cross_join::EliminateCrossJoin,
+        eliminate_duplicated_expr::EliminateDuplicatedExpr, eliminate_filter::EliminateFilter,
+        eliminate_limit::EliminateLimit, eliminate_outer_join::EliminateOuterJoin,
+        extract_equijoin_predicate::ExtractEquijoinPredicate, optimize_projections::OptimizeProjections,
+        optimize_unions::OptimizeUnions, push_down_filter::PushDownFilter, push_down_limit::PushDownLimit,
+        simplify_expressions::SimplifyExpressions,
+    },
+};
+use std::sync::Arc;
+
+/// The aggregates whose result shows the order in which they were given their rows.
+const ORDERED_AGGREGATES: [&str; 2] = ["array_agg", "string_agg"];
+
+/// Rewrites logical plans.
+pub struct LogicalOptimizer(Optimizer);
+
+impl LogicalOptimizer {
+    /// DataFusion's other rules can be wrong, gain nothing here or, like the one that splits `COUNT(DISTINCT)` in two,
+    /// hide what could be pushed down.
+    pub fn new() -> Self {
+        let rule = |name, order, rewrite| Arc::new(Rule { name, order, rewrite });
+        Self(Optimizer::with_rules(vec![
+            Arc::new(OptimizeUnions::new()),
+            Arc::new(SimplifyExpressions::new()),
+            rule("distinct_as_groups", Some(ApplyOrder::BottomUp), distinct_as_groups as Rewrite),
+            rule("decorrelate", None, decorrelate::subqueries_as_joins),
+            rule("extract_join_keys", Some(ApplyOrder::BottomUp), extract_join_keys),
+            rule("drop_repeated_keys", None, drop_repeated_keys),
+            Arc::new(EliminateFilter::new()),
+            Arc::new(EliminateCrossJoin::new()),
+            Arc::new(EliminateLimit::new()),
+            Arc::new(EliminateOuterJoin::new()),
+            Arc::new(PushDownLimit::new()),
+            rule("push_down_filter", Some(ApplyOrder::TopDown), push_down_filter),
+            rule("drop_unused_columns", None, drop_unused_columns),
+        ]))
+    }
+
+    pub fn optimize(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+        let plan = self.0.optimize(drop_unseen_sorts(plan, true)?.data, config, |_, _| {})?;
+        // No condition moves any more, so `IS NOT DISTINCT FROM` can become the key of a join that has no other.
+        let null_safe_keys = |node| match &node {
+            LogicalPlan::Join(join) if join.on.is_empty() => ExtractEquijoinPredicate::new().rewrite(node, config),
+            _ => Ok(Transformed::no(node)),
+        };
+        plan.transform_up_with_subqueries(null_safe_keys).data()
+    }
+}
+
+type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
+
+/// A function as one of the optimizer's rules.
+#[derive(Debug)]
+struct Rule {
+    name: &'static str,
+    /// The order in which the function is given the plan's nodes. Without one it is given the whole plan.
+    order: Option<ApplyOrder>,
+    rewrite: Rewrite,
+}
+
+impl OptimizerRule for Rule {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.order
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        (self.rewrite)(plan, config)
+    }
+}
+
+/// Removes DataFusion's claims that some columns determine others. After a join it makes claims that are false, and
+/// then leaves keys out of a sort or a group-by, or adds keys to one. It makes them anew whenever it rebuilds a node.
+pub fn forget_dependencies(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let forget = |mut node: LogicalPlan| {
+        let schema: &mut DFSchemaRef = match &mut node {
+            LogicalPlan::Aggregate(it) => &mut it.schema,
+            LogicalPlan::Join(it) => &mut it.schema,
+            LogicalPlan::Projection(it) => &mut it.schema,
+            LogicalPlan::SubqueryAlias(it) => &mut it.schema,
+            LogicalPlan::Union(it) => &mut it.schema,
+            LogicalPlan::Unnest(it) => &mut it.schema,
+            LogicalPlan::Window(it) => &mut it.schema,
+            LogicalPlan::EmptyRelation(it) => &mut it.schema,
+            _ => return Ok(Transformed::no(node)),
+        };
+        if schema.functional_dependencies().is_empty() {
+            return Ok(Transformed::no(node));
+        }
+        *schema = Arc::new((**schema).clone().with_functional_dependencies(FunctionalDependencies::empty())?);
+        Ok(Transformed::yes(node))
+    };
+    plan.transform_up_with_subqueries(forget).data()
+}
+
+fn drop_repeated_keys(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    forget_dependencies(plan)?
+        .transform_down_with_subqueries(|node| EliminateDuplicatedExpr::new().rewrite(node, config))
+}
+
+fn drop_unused_columns(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    OptimizeProjections::new().rewrite(forget_dependencies(plan)?, config)
+}
+
+fn distinct_as_groups(plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Distinct(Distinct::All(input)) = plan else { return Ok(Transformed::no(plan)) };
+    let keys = columns(&input);
+    Ok(Transformed::yes(LogicalPlan::Aggregate(Aggregate::try_new(input, keys, Vec::new())?)))
+}
+
+fn columns(plan: &LogicalPlan) -> Vec<Expr> {
+    plan.schema().columns().into_iter().map(Expr::Column).collect()
+}
+
+/// Makes keys of a join's `=`. Null equals null in all keys of a join or in none, so a join must not get one kind of
+/// key while it may still get the other.
+fn extract_join_keys(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let is_null_safe =
+        |plan: &LogicalPlan| matches!(plan, LogicalPlan::Join(it) if it.null_equality == NullEquality::NullEqualsNull);
+    if !matches!(plan, LogicalPlan::Join(_)) || is_null_safe(&plan) {
+        return Ok(Transformed::no(plan));
+    }
+    let extracted = ExtractEquijoinPredicate::new().rewrite(plan.clone(), config)?;
+    Ok(if is_null_safe(&extracted.data) { Transformed::no(plan) } else { extracted })
+}
+
+/// DataFusion's filter pushdown, except that a condition is never moved below a grand total or grouping sets. A total
+/// has its row even over no input, so a condition that names no column, such as one on a constant label, would make it
+/// a total of nothing where it should remove the row.
+fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let mut below = &plan;
+    while let LogicalPlan::Filter(filter) = below {
+        below = &filter.input;
+    }
+    match below {
+        LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
+            Ok(Transformed::no(plan))
+        }
+        _ => PushDownFilter::new().rewrite(plan, config),
+    }
+}
+
+/// Removes each `ORDER BY` of a subquery whose order nothing above it can show, since it would hinder pushdown.
+/// `is_seen` says whether the order of the rows of `plan` can show.
+fn drop_unseen_sorts(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<LogicalPlan>> {
+    let is_ordered = |call: &Expr| {
+        call.exists(|it| Ok(matches!(it, Expr::AggregateFunction(it) if ORDERED_AGGREGATES.contains(&it.func.name()))))
+    };
+    let is_input_seen = match plan {
+        LogicalPlan::Sort(sort) if !is_seen && sort.fetch.is_none() => {
+            return drop_unseen_sorts(Arc::unwrap_or_clone(sort.input), false).map(|it| Transformed::yes(it.data));
+        }
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
+        LogicalPlan::Aggregate(ref it) => it.aggr_expr.iter().any(|call| is_ordered(call).unwrap_or(true)),
+        LogicalPlan::Sort(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_) => false,
+        _ => is_seen,
+    };
+    plan.map_subqueries(|subquery| drop_unseen_sorts(subquery, false))?
+        .transform_data(|plan| plan.map_children(|input| drop_unseen_sorts(input, is_input_seen)))
+}
