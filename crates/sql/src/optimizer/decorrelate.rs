@@ -6,7 +6,7 @@
 
 use super::{
     columns,
-    detach::{Detached, Need, is_correlated, refusal},
+    detach::{Detached, Need, is_correlated, is_lateral, refusal},
 };
 use crate::{
     error::unsupported,
@@ -21,8 +21,9 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection, binary_expr,
-        expr::{InSubquery, SetComparison, SetQuantifier},
+        BinaryExpr, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection, Subquery,
+        binary_expr,
+        expr::{InSubquery, SetComparison, SetQuantifier, in_subquery_tuple_values},
         lit,
         utils::{conjunction, split_conjunction_owned},
         when,
@@ -32,26 +33,31 @@ use datafusion::{
 use std::{mem, sync::Arc};
 
 pub fn subqueries_as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let plan = plan.transform_up_with_subqueries(|node| rewrite(node, config.alias_generator()))?;
+    let plan =
+        plan.transform_up_with_subqueries(|node| rewrite(with_true_correlations(node)?, config.alias_generator()))?;
     if is_correlated(&plan.data) {
         return Err(unsupported("a subquery cannot read this column of an outer query; write it as a join"));
     }
     Ok(plan)
 }
 
+/// A scalar subquery may still list an outer column that was simplified away, or that belongs to a `LATERAL` inside it.
+fn with_true_correlations(node: LogicalPlan) -> Result<LogicalPlan> {
+    let correct = |mut term: Expr| {
+        if let Expr::ScalarSubquery(it) = &mut term {
+            it.outer_ref_columns = it.subquery.all_out_ref_exprs();
+        }
+        Ok(Transformed::no(term))
+    };
+    node.map_expressions(|expr| expr.transform_up(correct)).data()
+}
+
 fn needs_join(term: &Expr) -> bool {
-    is_test(term) || matches!(term, Expr::ScalarSubquery(it) if is_correlated(&it.subquery))
+    is_test(term) || matches!(term, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty())
 }
 
 fn has_subquery(expr: &Expr) -> bool {
     expr.exists(|term| Ok(needs_join(term))).unwrap_or(true)
-}
-
-fn is_lateral(plan: &LogicalPlan) -> bool {
-    match plan {
-        LogicalPlan::SubqueryAlias(it) => is_lateral(&it.input),
-        other => matches!(other, LogicalPlan::Subquery(_)),
-    }
 }
 
 fn rewrite(node: LogicalPlan, names: &AliasGenerator) -> Result<Transformed<LogicalPlan>> {
@@ -154,16 +160,16 @@ impl Outer<'_> {
     /// Drops the rows for which `condition` is not true by a join, if that is possible. Otherwise returns the condition
     /// that is left to check.
     fn keep(&mut self, condition: Expr) -> Result<Option<Expr>> {
-        let (subquery, join_type, compared) = match condition {
-            Expr::Exists(ref it) => {
+        let (subquery, join_type, compared) = match &condition {
+            Expr::Exists(it) => {
                 let subquery = Detached::of(&it.subquery.subquery, Need::Existence, self.names)?;
-                (subquery, if it.negated { JoinType::LeftAnti } else { JoinType::LeftSemi }, None)
+                (subquery, if it.negated { JoinType::LeftAnti } else { JoinType::LeftSemi }, Vec::new())
             }
-            Expr::InSubquery(ref it) if !has_subquery(&it.expr) => {
-                let subquery = self.values_of(&it.subquery.subquery)?;
+            Expr::InSubquery(it) if !has_subquery(&it.expr) => {
+                let (values, rows) = self.operands(&it.expr, &it.subquery)?;
                 match it.negated {
-                    false => (self.matching(subquery, &it.expr, Operator::Eq, |it| it)?, JoinType::LeftSemi, None),
-                    true if has_own_values(&subquery) => (subquery, JoinType::LeftAnti, Some(*it.expr.clone())),
+                    false => (self.matching(&values, Operator::Eq, rows, |it| it)?, JoinType::LeftSemi, Vec::new()),
+                    true if has_own_values(&rows) => (rows, JoinType::LeftAnti, values),
                     true => return self.truth(condition).map(Some),
                 }
             }
@@ -188,7 +194,8 @@ impl Outer<'_> {
             other => return self.value(other),
         };
         let value = self.value(*value)?;
-        self.exists(self.matching(self.values_of(&subquery.subquery)?, &value, operator, |it| it)?)
+        let (values, rows) = self.operands(&value, &subquery)?;
+        self.exists(self.matching(&values, operator, rows, |it| it)?)
     }
 
     /// Joins the subqueries of `expr`, and returns it in terms of the columns that this adds.
@@ -199,10 +206,10 @@ impl Outer<'_> {
                 Expr::Exists(it) => {
                     negate(self.exists(Detached::of(&it.subquery.subquery, Need::Existence, self.names)?)?, it.negated)
                 }
-                Expr::InSubquery(it) => negate(self.is_in(*it.expr, &it.subquery.subquery)?, it.negated),
+                Expr::InSubquery(it) => negate(self.is_in(&it.expr, &it.subquery)?, it.negated),
                 Expr::SetComparison(it) => {
-                    let subquery = self.values_of(&it.subquery.subquery)?;
-                    self.quantified(&it.expr, it.op, it.quantifier, subquery)?
+                    let (values, rows) = self.operands(&it.expr, &it.subquery)?;
+                    self.quantified(&values, it.op, it.quantifier, rows)?
                 }
                 Expr::ScalarSubquery(it) if needs_join(&term) => self.scalar(&it.subquery)?,
                 other => return Ok(Transformed::no(other)),
@@ -211,19 +218,21 @@ impl Outer<'_> {
         expr.transform_up(replace).data()
     }
 
-    /// Detaches the subquery of an `IN`, an `ANY` or an `ALL`.
-    fn values_of(&self, subquery: &LogicalPlan) -> Result<Detached> {
-        if subquery.schema().fields().len() != 1 {
-            return Err(unsupported("the subquery of IN, ANY or ALL must have one column; use EXISTS"));
-        }
-        Detached::of(subquery, Need::Set, self.names)
+    /// The two sides of an `IN`, an `ANY` or an `ALL`: a value for each of the subquery's columns, and the subquery.
+    fn operands(&self, value: &Expr, subquery: &Subquery) -> Result<(Vec<Expr>, Detached)> {
+        let values =
+            in_subquery_tuple_values(value, &subquery.subquery)?.map_or_else(|| vec![value.clone()], Vec::from);
+        Ok((values, Detached::of(&subquery.subquery, Need::Set, self.names)?))
     }
 
-    /// Keeps the subquery's rows whose comparison with the outer row's `value` passes `test`.
-    fn matching(&self, rows: Detached, value: &Expr, operator: Operator, test: fn(Expr) -> Expr) -> Result<Detached> {
-        let value = value.clone().transform_up(|term| as_outer(term, self.rows.schema())).data()?;
-        let comparison = binary_expr(value, operator, rows.columns[0].clone());
-        rows.filter(test(comparison))
+    /// Keeps the subquery's rows whose comparison with the outer row's `values` passes `test`.
+    fn matching(&self, values: &[Expr], op: Operator, rows: Detached, test: fn(Expr) -> Expr) -> Result<Detached> {
+        let compare = |(value, column): (&Expr, &Expr)| {
+            let value = value.clone().transform_up(|term| as_outer(term, self.rows.schema())).data()?;
+            Ok(binary_expr(value, op, column.clone()))
+        };
+        let comparisons = values.iter().zip(&rows.columns).map(compare).collect::<Result<Vec<_>>>()?;
+        rows.filter(test(conjunction(comparisons).unwrap_or(lit(true))))
     }
 
     fn scalar(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
@@ -243,20 +252,20 @@ impl Outer<'_> {
         Ok(having.map_or(lit(true), Expr::is_true))
     }
 
-    fn is_in(&mut self, value: Expr, subquery: &LogicalPlan) -> Result<Expr> {
-        let subquery = self.values_of(subquery)?;
-        if !has_own_values(&subquery) {
-            return self.quantified(&value, Operator::Eq, SetQuantifier::Any, subquery);
+    fn is_in(&mut self, value: &Expr, subquery: &Subquery) -> Result<Expr> {
+        let (values, rows) = self.operands(value, subquery)?;
+        if !has_own_values(&rows) {
+            return self.quantified(&values, Operator::Eq, SetQuantifier::Any, rows);
         }
-        self.join_comparing(subquery, JoinType::LeftMark, Some(value))?;
+        self.join_comparing(rows, JoinType::LeftMark, values)?;
         Ok(self.last_column())
     }
 
     /// One true comparison decides `ANY`, and one false one `ALL`. Failing that, one that is null makes the result null.
-    fn quantified(&mut self, value: &Expr, op: Operator, quantifier: SetQuantifier, rows: Detached) -> Result<Expr> {
+    fn quantified(&mut self, values: &[Expr], op: Operator, quantifier: SetQuantifier, rows: Detached) -> Result<Expr> {
         let is_any = quantifier == SetQuantifier::Any;
-        let deciding = self.matching(rows.clone(), value, op, if is_any { Expr::is_true } else { Expr::is_false })?;
-        let unknown = self.matching(rows, value, op, Expr::is_null)?;
+        let deciding = self.matching(values, op, rows.clone(), if is_any { Expr::is_true } else { Expr::is_false })?;
+        let unknown = self.matching(values, op, rows, Expr::is_null)?;
         when(self.exists(deciding)?, lit(is_any))
             .when(self.exists(unknown)?, lit(ScalarValue::Boolean(None)))
             .otherwise(lit(!is_any))
@@ -279,12 +288,12 @@ impl Outer<'_> {
     }
 
     fn join(&mut self, subquery: Detached, join_type: JoinType) -> Result<Detached> {
-        self.join_comparing(subquery, join_type, None)
+        self.join_comparing(subquery, join_type, Vec::new())
     }
 
-    /// Joins the subquery's rows by its ties, and returns it with expressions over the joined rows. If a value is
-    /// `compared`, the join tests whether it is `IN` the subquery's column, by the rules for nulls that `IN` has.
-    fn join_comparing(&mut self, subquery: Detached, join_type: JoinType, compared: Option<Expr>) -> Result<Detached> {
+    /// Joins the subquery's rows by its ties, and returns it with expressions over the joined rows. If values are
+    /// `compared`, the join tests whether they are `IN` the subquery, by the rules for nulls that `IN` has.
+    fn join_comparing(&mut self, subquery: Detached, join_type: JoinType, compared: Vec<Expr>) -> Result<Detached> {
         let mut subquery = subquery.renamed(self.names)?;
         let bind = |term| match term {
             Expr::OuterReferenceColumn(_, column) if self.rows.schema().has_column(&column) => {
@@ -296,23 +305,23 @@ impl Outer<'_> {
             *expr = mem::take(expr).transform_up(bind).data()?;
         }
         let mut on = Vec::new();
-        if let Some(value) = compared {
-            // Only a join's first key has these rules, and it must be a column, or later rules would take it apart.
+        for (value, column) in compared.into_iter().zip(&subquery.columns) {
+            // Only a join's first keys have these rules. They are columns, so that no later rule takes them apart.
             let with_value = columns(&self.rows).into_iter().chain([value.alias(self.names.next("__compared"))]);
             self.rows =
                 Arc::new(LogicalPlan::Projection(Projection::try_new(with_value.collect(), self.rows.clone())?));
-            on.push((self.last_column(), subquery.columns[0].clone()));
+            on.push((self.last_column(), column.clone()));
         }
-        let (right, is_null_aware) = (Arc::new(subquery.rows.clone()), !on.is_empty());
+        let (right, values) = (Arc::new(subquery.rows.clone()), on.len());
         let filter = conjunction(subquery.ties.clone()).or_else(|| on.is_empty().then(|| lit(true)));
         let (constraint, nulls) = (JoinConstraint::On, NullEquality::NullEqualsNothing);
-        let join = Join::try_new(self.rows.clone(), right, on, filter, join_type, constraint, nulls, is_null_aware)?;
-        self.rows = Arc::new(LogicalPlan::Join(join));
+        let join = Join::try_new(self.rows.clone(), right, on, filter, join_type, constraint, nulls, values > 0)?;
+        self.rows = Arc::new(LogicalPlan::Join(join.with_null_aware_value_keys(values)));
         Ok(subquery)
     }
 }
 
-/// Whether the values of the subquery's only column are computed from its rows alone, so that they can be a join's key.
+/// Whether the subquery's columns are computed from its rows alone, so that they can be a join's keys.
 fn has_own_values(subquery: &Detached) -> bool {
-    subquery.total.is_none() && !subquery.columns[0].contains_outer()
+    subquery.total.is_none() && !subquery.columns.iter().any(Expr::contains_outer)
 }

@@ -56,10 +56,18 @@ pub fn is_correlated(plan: &LogicalPlan) -> bool {
     plan.exists(|node| Ok(node.contains_outer_reference())).unwrap_or(true)
 }
 
+/// Whether the plan is marked as that of a `LATERAL` subquery.
+pub fn is_lateral(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::SubqueryAlias(it) => is_lateral(&it.input),
+        other => matches!(other, LogicalPlan::Subquery(_)),
+    }
+}
+
 impl Detached {
     /// The subqueries inside `plan` must be joins by now, unless they are scalar and uncorrelated.
     pub fn of(plan: &LogicalPlan, need: Need, names: &AliasGenerator) -> Result<Self> {
-        if !is_correlated(plan) {
+        if !is_correlated(plan) && !is_lateral(plan) {
             return Ok(Self { rows: plan.clone(), ties: Vec::new(), columns: columns(plan), total: None });
         }
         let of = |input, need| Self::of(input, need, names);
@@ -142,7 +150,9 @@ impl Detached {
     fn inline_uncorrelated(&self, list: &[Expr], schema: &DFSchema) -> Result<Vec<Expr>> {
         let list = self.inline_all(list, schema)?;
         if list.iter().any(Expr::contains_outer) {
-            return Err(refusal("a column of the outer row in an aggregate, a GROUP BY, a window or an outer join"));
+            return Err(refusal(
+                "an outer column in an aggregate, a GROUP BY, a window, an outer join or a further subquery",
+            ));
         }
         Ok(list)
     }
