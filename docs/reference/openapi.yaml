@@ -113,6 +113,7 @@ paths:
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - {name: confirm, in: query, schema: {type: boolean, default: false}}
+        - {name: leave_unread, in: query, schema: {type: boolean, default: false}}
         - {name: If-Match, in: header, description: "The ETag from reading the table; 409 if it has changed since", schema: {type: string}}
       requestBody: *table_body
       responses: {"200": {$ref: "#/components/responses/Destroyed"}, default: *error}

@@ -27,6 +27,14 @@ pub enum Shape {
     Array,
     Object,
     Csv,
+    /// CSV in which an empty line marks the end, as Druid's clients expect. A lone null is therefore written as `""`.
+    CsvWithEndMark,
+}
+
+impl Shape {
+    pub fn is_csv(self) -> bool {
+        matches!(self, Self::Csv | Self::CsvWithEndMark)
+    }
 }
 
 /// How rows are encoded: their shape, their separator, and the time zone of their timestamps.
@@ -90,7 +98,7 @@ pub fn rows_with_strings(
     let (open, close, keys): (&[u8], &[u8], Vec<_>) = match layout.shape {
         Shape::Array => (b"[", b"]", Vec::new()),
         Shape::Object => (b"{", b"}", rows.schema.fields().iter().map(key).collect()),
-        Shape::Csv => (b"", b"", Vec::new()),
+        Shape::Csv | Shape::CsvWithEndMark => (b"", b"", Vec::new()),
     };
     for batch in &rows.batches {
         let columns = batch.columns().iter().zip(rows.schema.fields());
@@ -105,8 +113,8 @@ pub fn rows_with_strings(
                 out.extend_from_slice(keys.get(i).map_or(&[], |key| &key[..]));
                 match (nulls.is_some_and(|nulls| nulls.is_null(row)), layout.shape) {
                     (false, _) => values.write(row, layout, out),
-                    // A lone empty field would be an empty line, which marks the end.
-                    (true, Shape::Csv) => out.extend_from_slice(if columns.len() == 1 { b"\"\"" } else { b"" }),
+                    (true, Shape::CsvWithEndMark) if columns.len() == 1 => out.extend_from_slice(b"\"\""),
+                    (true, Shape::Csv | Shape::CsvWithEndMark) => {}
                     (true, _) => out.extend_from_slice(b"null"),
                 }
                 out.check()?;
@@ -181,13 +189,13 @@ impl<'a> Values<'a> {
     }
 
     fn write(&self, row: usize, layout: &Layout, out: &mut Vec<u8>) {
-        let string = if layout.shape == Shape::Csv { csv_string } else { json_string };
+        let string = if layout.shape.is_csv() { csv_string } else { json_string };
         match self {
             Self::Times(times) => match (layout.zone, DateTime::from_timestamp_millis(times[row])) {
                 (Some(zone), Some(at)) if Interval::ALL.contains(times[row]) => {
                     string(&at.with_timezone(&zone).to_rfc3339_opts(SecondsFormat::Millis, true), out);
                 }
-                _ if layout.shape == Shape::Csv => utc(times[row], out),
+                _ if layout.shape.is_csv() => utc(times[row], out),
                 _ => json_time(times[row], out),
             },
             Self::Longs(longs) => out.extend_from_slice(itoa::Buffer::new().format(longs[row]).as_bytes()),
@@ -199,7 +207,7 @@ impl<'a> Values<'a> {
             Self::Booleans(booleans) => out.extend_from_slice(if booleans.value(row) { b"true" } else { b"false" }),
             Self::Strings(strings) => string(strings.value(row), out),
             Self::Dates(dates) => string(&date(dates[row]), out),
-            Self::Nested(texts) if layout.shape == Shape::Csv => csv_string(texts.value(row), out),
+            Self::Nested(texts) if layout.shape.is_csv() => csv_string(texts.value(row), out),
             Self::Nested(texts) => out.extend_from_slice(texts.value(row).as_bytes()),
         }
     }

@@ -8,7 +8,7 @@ use crate::{
 };
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Format, Interval, LoadId, Millis, NodeId, Offset, Offsets, Partition, QueryId,
-    SegmentMeta, SummaryId, TableId, TableSpec, Version, scan::Filter,
+    SegmentMeta, SummaryId, TableId, TableSpec, Version, scan::Filter, shaping::Decoding,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -392,6 +392,7 @@ impl Catalog {
                 let id = self.last_table.0.checked_add(leap).map(TableId);
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
                 self.last_table = id;
+                let spec = crate::source::with_decoding(spec, self.format);
                 self.tables.insert(id, Arc::new(Table::new(id, spec, self.version)?));
             }
             Op::DropTable(id) => {
@@ -417,7 +418,16 @@ impl Catalog {
             }
             Op::Query(id, op) => self.change_long_query(id, op)?,
             Op::ColdScrubbed(table, segment) => self.cold_scrubbed = (table, segment),
-            Op::FinishUpgrade(format) => self.format = self.format.max(format),
+            Op::FinishUpgrade(format) => {
+                self.format = self.format.max(format);
+                let step = Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
+                for (id, mut table) in self.tables.clone() {
+                    if table.spec.decoding < Decoding::of(self.format) {
+                        Arc::make_mut(&mut table).upgrade_decoding(&step);
+                        self.tables.insert(id, table);
+                    }
+                }
+            }
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step =

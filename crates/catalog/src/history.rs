@@ -48,7 +48,7 @@ impl Table {
                 Refusal::Stale(format!("the load was finished at version {version}, with {files} files"))
             }
             Some(LoadEnd::Aborted { .. }) => Refusal::NotFound(
-                "the load was abandoned, or an overlapping replacement finished first; run it again".into(),
+                "the load was abandoned, or the table's columns changed, or an overlapping replacement finished first; run it again".into(),
             ),
             None => Refusal::NotFound(
                 "the table has no such load, or it ended too long ago to tell how; look for its rows".into(),

@@ -4,7 +4,7 @@ use crate::{
     Refusal, Table, Tail,
     commit::{Step, require},
 };
-use baton_types::{Format, Offset, Partition, TableSpec, Version};
+use baton_types::{Format, Offset, Partition, TableSpec, Version, shaping::Decoding};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -60,7 +60,33 @@ impl EarlierDefinition {
     }
 }
 
+/// `spec` with the decoding that a cluster of this format gives its tables.
+pub(crate) fn with_decoding(mut spec: Arc<TableSpec>, format: Format) -> Arc<TableSpec> {
+    if spec.decoding != Decoding::of(format) {
+        Arc::make_mut(&mut spec).decoding = Decoding::of(format);
+    }
+    spec
+}
+
 impl Table {
+    /// Has each partition read on from its saved offset with the decoding of the step's format.
+    pub(crate) fn upgrade_decoding(&mut self, step: &Step) {
+        let next = with_decoding(self.spec.clone(), step.format);
+        self.redefine(&next, step);
+        self.spec = next;
+        let physical = Arc::make_mut(&mut self.physical);
+        physical.spec = with_decoding(physical.spec.clone(), step.format);
+    }
+
+    /// Abandons the loads that are under way if `next` would make other rows of their files.
+    pub(crate) fn abort_outdated_loads(&mut self, next: &TableSpec, step: &mut Step) -> Result<(), Refusal> {
+        if step.format < Format::V0_3_1 || self.spec.loads_like(next) {
+            return Ok(());
+        }
+        let loads: Vec<_> = self.loads.keys().copied().collect();
+        loads.into_iter().try_for_each(|load| self.abort_load(load, step))
+    }
+
     /// Whether its partitions are those of its one log, number for number and from their beginning.
     pub fn has_plain_partitions(&self) -> bool {
         let is_plain = self.spec.topics().len() == 1 && self.spec.start_offsets.is_empty();

@@ -189,6 +189,8 @@ impl Table {
         match op {
             TableOp::Update(spec) => {
                 crate::sound::spec(&spec)?;
+                let spec = crate::source::with_decoding(spec, step.format);
+                self.abort_outdated_loads(&spec, step)?;
                 let list = self.summaries_to_keep();
                 self.physical = Arc::new(self.physical.redeclared(&spec)?);
                 self.redefine(&spec, step);

@@ -1,8 +1,9 @@
 //! Changes to columns, as far as other things in the catalog depend on them.
 
 use baton_catalog::{Catalog, Draft, Grant, Op, Refusal, Right, Table, TableOp, UserOp};
-use baton_types::{DeclaredSummary, Interval, TableSpec, scan::Filter};
+use baton_types::{DeclaredSummary, Format, Interval, LoadId, Offset, TableSpec, scan::Filter, shaping::Decoding};
 use serde_json::{Value, json};
+use std::sync::Arc;
 
 fn file(columns: Value, mut options: Value) -> TableSpec {
     let time = json!({"name": "__time", "type": "timestamp"});
@@ -94,4 +95,34 @@ fn a_rename_keeps_the_files_layout_and_summaries() {
     assert_eq!(spec.as_file().sort_by, ["owner"]);
     let declared = spec.columns.declared_summary(&after.summaries[0].definition).unwrap();
     assert_eq!(DeclaredSummary::of(&declared).by, ["owner"]);
+}
+
+#[test]
+fn a_change_of_columns_abandons_the_loads_that_are_under_way_and_no_other_update_does() {
+    let (mut rig, load) = (Rig::new(json!({})), LoadId(1));
+    rig.commit(Op::Table(rig.table().id, TableOp::BeginLoad { load, replace: None })).unwrap();
+    let mut columns = json!([{"name": "tenant", "type": "long"}, {"name": "cost", "type": "long"}]);
+    rig.update(columns.clone(), json!({"sort_by": ["tenant"], "source": {"partitions": 8}})).unwrap();
+    assert!(rig.table().loads.contains_key(&load));
+    columns[1]["from"] = "spend".into();
+    rig.update(columns, json!({"source": {"partitions": 8}})).unwrap();
+    assert!(rig.commit(Op::Table(rig.table().id, TableOp::FinishLoad { load, files: 0 })).is_err());
+}
+
+#[test]
+fn a_table_gets_the_new_decoding_when_the_upgrade_is_finished_and_its_tail_keeps_the_old() {
+    let mut rig = Rig::new(json!({}));
+    assert_eq!(rig.table().spec.decoding, Decoding::NEWEST);
+    rig.0.format = Format::V0_3;
+    rig.update(json!([]), json!({})).unwrap();
+    assert_eq!(rig.table().spec.decoding, Decoding::V0_3);
+    let id = rig.table().id;
+    Arc::make_mut(&mut Arc::make_mut(rig.0.tables.get_mut(&id).unwrap()).tails[0]).saved = Offset(5);
+    let epoch = rig.table().tails[0].epoch;
+
+    rig.commit(Op::FinishUpgrade(Format::V0_3_1)).unwrap();
+    let Table { spec, physical, earlier_definitions, tails, .. } = rig.table();
+    assert_eq!([spec.decoding, physical.spec.decoding], [Decoding::V0_3_1; 2]);
+    assert_eq!((earlier_definitions[0].spec.decoding, earlier_definitions[0].until[0]), (Decoding::V0_3, Offset(5)));
+    assert!(tails[0].epoch > epoch, "a checkpoint that was made by the old decoding must not be committed");
 }

@@ -62,10 +62,10 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     terminal::confirm(&effect, args.yes)?;
     snapshots(&takeover.next.snapshots).store(catalog.clone()).await?;
     takeover.commit(&*deep, &home).await?;
-    terminal::print(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));
+    terminal::report(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));
     // The former owner may have been deleting files until a moment ago.
     if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
-        terminal::print(&format!(
+        terminal::report(&format!(
             "{missing}\nCopy them from the backup, unless servers still have them, and run this again.\n"
         ));
     }

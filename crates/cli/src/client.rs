@@ -2,7 +2,8 @@
 
 use crate::security;
 use anyhow::Context;
-use reqwest::{Method, RequestBuilder, Response, Url, header::ETAG};
+use baton_api::Code;
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url, header::ETAG};
 use serde_json::Value;
 use std::{path::PathBuf, time::Duration};
 
@@ -31,12 +32,30 @@ pub enum Failure {
     /// Nothing happened, and asking again will not help.
     #[error("{0}")]
     Refused(String),
+    /// The sender may not do this. It says nothing of an earlier copy of the request, when the sender may have been allowed to.
+    #[error("{0}")]
+    Denied(String),
     /// Nothing happened; ask again.
     #[error("{0}")]
     Busy(String),
     /// The request may or may not have been carried out.
     #[error("{0}")]
     Unknown(String),
+}
+
+impl Failure {
+    /// Only a broker's own error, which has one of its codes with that code's status, says that nothing happened. A gateway
+    /// that has given up on a request cannot know.
+    fn of_reply(status: StatusCode, body: &Value) -> Self {
+        let message = body["message"].as_str().unwrap_or(status.as_str()).to_owned();
+        match body["code"].as_str().and_then(Code::named).filter(|code| code.http_status() == status.as_u16()) {
+            Some(Code::Overloaded | Code::Unavailable) => Self::Busy(message),
+            Some(Code::OutcomeUnknown | Code::Internal) | None => Self::Unknown(message),
+            Some(Code::Unauthenticated) => Self::Denied("give a valid token, by --token-file or BATON_TOKEN".into()),
+            Some(Code::Forbidden) => Self::Denied(message),
+            Some(_) => Self::Refused(message),
+        }
+    }
 }
 
 /// Ends the message of a change whose outcome stayed unknown. The command would draw a new key if it were run again.
@@ -46,7 +65,7 @@ pub const LOOK_FIRST: &str = "; the change may yet take effect, so look before y
 const TIMEOUT: Duration = Duration::from_secs(900);
 
 /// How long a change is sent again after its reply was lost. That is enough for a broker or a coordinator to restart.
-const CHANGE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+pub const CHANGE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Client {
@@ -102,7 +121,7 @@ impl Client {
         self.send_with_retries(CHANGE_RETRY_TIMEOUT, copy).await.map_err(|failure| match failure {
             Failure::Refused(_) => failure,
             // Even if no repeat reached a broker, the first copy may have.
-            Failure::Busy(why) | Failure::Unknown(why) => {
+            Failure::Denied(why) | Failure::Busy(why) | Failure::Unknown(why) => {
                 Failure::Unknown(why.replace(baton_api::MAY_YET_HAPPEN, "") + LOOK_FIRST)
             }
         })
@@ -126,14 +145,7 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        let body = self.json(response).await?;
-        let message = body["message"].as_str().unwrap_or(status.as_str()).to_owned();
-        Err(match body["code"].as_str() {
-            Some("overloaded" | "unavailable") => Failure::Busy(message),
-            Some("outcome_unknown" | "internal") | None => Failure::Unknown(message),
-            Some("unauthenticated") => Failure::Refused("give a valid token, by --token-file or BATON_TOKEN".into()),
-            Some(_) => Failure::Refused(message),
-        })
+        Err(Failure::of_reply(status, &self.json(response).await?))
     }
 
     async fn json(&self, response: Response) -> Result<Value, Failure> {
@@ -148,7 +160,7 @@ impl Client {
         let cause = error.root_cause();
         match unsent {
             true if cause.to_string().contains("certificate") => {
-                Failure::Refused(format!("cannot trust {broker} ({cause}); name the cluster's ca.pem with --ca"))
+                Failure::Denied(format!("cannot trust {broker} ({cause}); name the cluster's ca.pem with --ca"))
             }
             true => Failure::Busy(format!(
                 "cannot reach a broker at {broker} ({cause}); start one with `baton up`, or name another with --url"
@@ -173,10 +185,25 @@ impl Client {
                         return Err(if uncertain { Failure::Unknown(failure.to_string()) } else { failure });
                     }
                 }
+                Err(Failure::Denied(why)) if uncertain => return Err(Failure::Unknown(why)),
                 answered => return answered,
             }
             tokio::time::sleep(pause).await;
             pause = (pause * 2).min(Duration::from_secs(1));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_brokers_own_error_is_a_refusal() {
+        let failure = |status, code| Failure::of_reply(status, &serde_json::json!({"code": code}));
+        assert!(matches!(failure(StatusCode::CONFLICT, "conflict"), Failure::Refused(_)));
+        for code in ["GatewayTimeout", "unavailable", "conflict"] {
+            assert!(matches!(failure(StatusCode::GATEWAY_TIMEOUT, code), Failure::Unknown(_)), "{code}");
         }
     }
 }

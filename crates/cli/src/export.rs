@@ -14,9 +14,9 @@ use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterPr
 use serde_json::json;
 use std::{
     collections::BTreeSet,
-    fs::{File, Permissions},
-    io::Write,
-    os::unix::fs::PermissionsExt,
+    fs::{File, Metadata, Permissions},
+    io::{self, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -110,13 +110,16 @@ impl<'a> Writer<'a> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (format, client) = (Format::of(&args.file)?, Client::new(&args.connection)?);
-    let folder = args.file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    // A symbolic link stays, and the file that it leads to is replaced.
+    let target = args.file.canonicalize().unwrap_or_else(|_| args.file.clone());
+    let replaced = target.metadata().ok();
+    let folder = target.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     // The temporary file is removed when dropped. Even if this process is killed, no partial export is left under the
     // final name.
     let partial = tempfile::Builder::new()
         .prefix(".baton-export-")
         .suffix(".partial")
-        .permissions(Permissions::from_mode(0o666))
+        .permissions(Permissions::from_mode(if replaced.is_some() { 0o600 } else { 0o666 }))
         .tempfile_in(folder)
         .with_context(|| format!("cannot write in {}", folder.display()))?;
     let bar = terminal::progress_bar();
@@ -126,10 +129,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     bar.finish_and_clear();
     let (rows, version) = received.with_context(|| format!("{} was not written", args.file.display()))?;
+    if let Some(replaced) = target.metadata().ok().or(replaced) {
+        inherit_access(partial.as_file(), &replaced)?;
+    }
     partial.as_file().sync_all()?;
-    partial.persist(&args.file).with_context(|| format!("cannot write {}", args.file.display()))?;
+    partial.persist(&target).with_context(|| format!("cannot write {}", args.file.display()))?;
     eprintln!("exported {} as of version {version}", terminal::count(rows, "row"));
     Ok(())
+}
+
+/// Gives `file` the owner, the group and the mode of the one that it replaces, so that nobody new can read it.
+fn inherit_access(file: &File, replaced: &Metadata) -> io::Result<()> {
+    const GROUP_BITS: u32 = 0o070;
+    // Only root can give a file away. Anybody else stays its owner, and has read its rows anyway.
+    _ = fchown(file, Some(replaced.uid()), None);
+    let withheld = if fchown(file, None, Some(replaced.gid())).is_ok() { 0 } else { GROUP_BITS };
+    file.set_permissions(Permissions::from_mode(replaced.mode() & 0o777 & !withheld))
 }
 
 /// Writes the whole result to `file`. Returns its rows, and the version that they are from.

@@ -1,7 +1,7 @@
 //! `baton produce`: standard input into the built-in log, each line exactly once.
 
 use crate::{
-    client::{Client, Connection},
+    client::{Client, Connection, Failure},
     terminal,
 };
 use anyhow::{Context, bail, ensure};
@@ -67,6 +67,16 @@ impl Producer {
     }
 }
 
+/// Says what became of the input, after a batch of `in_batch` lines has failed.
+fn progress(appended: usize, in_batch: usize, is_unknown: bool) -> String {
+    let (first, last) = (appended + 1, appended + in_batch);
+    if is_unknown {
+        format!("lines {first} to {last} may or may not have been appended; those before them were, and no later one")
+    } else {
+        format!("the first {appended} lines were appended, but the batch after them failed")
+    }
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.connection)?;
     let mut producer = Producer::new(client, &args.table, args.partition, args.retry_for.duration()).await?;
@@ -84,8 +94,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let lines = buffer.split_to(if ended { buffer.len() } else { whole }).freeze();
         let count = lines.iter().filter(|&&byte| byte == b'\n').count();
         if !lines.trim_ascii().is_empty() {
-            let place = || format!("the first {lines_sent} lines were appended, but the batch after them failed");
-            events += producer.send(lines).await.with_context(place)?;
+            let in_batch = count + usize::from(!lines.ends_with(b"\n"));
+            events += producer.send(lines).await.map_err(|error| {
+                let progress =
+                    progress(lines_sent, in_batch, matches!(error.downcast_ref(), Some(Failure::Unknown(_))));
+                error.context(progress)
+            })?;
         }
         lines_sent += count;
         ensure!(

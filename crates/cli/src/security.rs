@@ -179,7 +179,7 @@ pub fn make_certs(CertsArgs { dir, hosts }: CertsArgs) -> anyhow::Result<()> {
     write("node.key", 0o600, key.serialize_pem())?;
     write("node.pem", 0o644, node.signed_by(&key, &issuer)?.pem())?;
     let dir = dir.display();
-    terminal::print(&format!(
+    terminal::report(&format!(
         "Nodes need ca.pem, node.pem and node.key, and brokers admin.token. Keep ca.key off them. Run this again \
          within {NODE_YEARS} years.\n\n  \
          nodes:    --tls {dir} --admin-token-file {dir}/admin.token\n  \

@@ -151,29 +151,28 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     };
     let (answer, elapsed) = (answer.map_err(|failure| anyhow::anyhow!("{failure}"))?, started.elapsed());
     let names: Vec<_> = items(&answer["columns"]).map(|column| column["name"].as_str().unwrap_or("")).collect();
-    let rows = |cell: fn(&Value) -> String| items(&answer["rows"]).map(move |row| items(row).map(cell).collect());
-    match args.format {
-        Format::Json => terminal::print(&format!("{answer}\n")),
-        Format::Csv => {
-            let header = names.iter().map(|name| csv_cell(&json!(name))).collect::<Vec<_>>();
-            terminal::print(
-                &[header].into_iter().chain(rows(csv_cell)).map(|row| row.join(",") + "\n").collect::<String>(),
-            );
-        }
+    let (text, footer) = match args.format {
+        Format::Json => (format!("{answer}\n"), None),
+        Format::Csv => (csv(&answer), None),
         Format::Table => {
-            let mut rows: Vec<Vec<_>> = rows(terminal::cell).collect();
+            let mut rows: Vec<Vec<_>> =
+                items(&answer["rows"]).map(|row| items(row).map(terminal::cell).collect()).collect();
             estimate::show_bounds(&answer, &mut rows);
-            terminal::print(&terminal::table(&names, &rows));
             let read = answer["stats"]["rows_read"].as_u64();
             let read = read.map(|rows| format!("; {} read", terminal::count(rows, "row"))).unwrap_or_default();
-            eprintln!("({} in {elapsed:.1?}{read})", terminal::count(rows.len() as u64, "row"));
+            let footer = format!("({} in {elapsed:.1?}{read})", terminal::count(rows.len() as u64, "row"));
+            (terminal::table(&names, &rows), Some(footer))
         }
-    }
+    };
+    // Even if only some rows could be written, the marks of an estimate or a partial answer must come with them.
+    let written = terminal::write(&text);
+    footer.iter().for_each(|footer| eprintln!("{footer}"));
     estimate::notes(&answer).iter().for_each(|note| eprintln!("{note}"));
     for gap in items(&answer["missing"]) {
         let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&gap[field]));
         eprintln!("PARTIAL: {from}/{to} is left out: {reason}");
     }
+    terminal::exit_unless_written(written);
     Ok(())
 }
 
@@ -211,18 +210,34 @@ pub fn items(list: &Value) -> impl Iterator<Item = &Value> {
     list.as_array().into_iter().flatten()
 }
 
-fn csv_cell(value: &Value) -> String {
-    let mut out = Vec::new();
-    match value {
-        Value::Null => {}
-        Value::String(text) => baton_api::csv_string(text, &mut out),
-        other => return other.to_string(),
-    }
-    String::from_utf8_lossy(&out).into()
+/// An answer as CSV, written as an export would be.
+fn csv(answer: &Value) -> String {
+    let cell = |(value, is_json): (&Value, bool)| {
+        let mut out = Vec::new();
+        match value {
+            Value::Null => {}
+            Value::String(text) if !is_json => baton_api::csv_string(text, &mut out),
+            other => baton_api::csv_string(&other.to_string(), &mut out),
+        }
+        out
+    };
+    let columns = || items(&answer["columns"]);
+    let header: Vec<_> = columns().map(|column| cell((&column["name"], false))).collect();
+    let row = |row| items(row).zip(columns().map(|column| column["type"] == "json")).map(cell).collect::<Vec<_>>();
+    let lines = [header].into_iter().chain(items(&answer["rows"]).map(row));
+    lines.map(|cells| String::from_utf8_lossy(&cells.join(&b',')).into_owned() + "\n").collect()
 }
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn arrays_and_json_are_one_cell_of_csv_each() {
+        let columns = [("a", "long[]"), ("j", "json"), ("s", "string")];
+        let columns = columns.map(|(name, kind)| serde_json::json!({"name": name, "type": kind}));
+        let answer = serde_json::json!({"columns": columns, "rows": [[[1, 2], "x", "x"], [null, null, ""]]});
+        assert_eq!(super::csv(&answer), "a,j,s\n\"[1,2]\",\"\"\"x\"\"\",x\n,,\"\"\n");
+    }
+
     #[test]
     fn quotes_and_comments_do_not_end_a_statement() {
         let text = "-- a;\nSELECT ';' /* ; */, \"é;\";; SELECT 'it''s;'; -- end";

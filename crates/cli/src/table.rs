@@ -136,7 +136,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             ("deleted".into(), destroy(client, request, yes, says).await?)
         }
         Command::Replay { table, discard: false } => {
-            terminal::print(&crate::replay::run(client, &table).await?);
+            terminal::report(&crate::replay::run(client, &table).await?);
             return Ok(());
         }
         Command::Replay { table, discard: true } => {
@@ -185,7 +185,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             (format!("gave up {}", loss(&reply)), reply)
         }
     };
-    terminal::print(&format!("{done}, at version {}\n", reply["version"]));
+    terminal::report(&format!("{done}, at version {}\n", reply["version"]));
     Ok(())
 }
 
@@ -270,7 +270,7 @@ fn in_rolled_up_days(dry_run: &Value) -> String {
 }
 
 /// The table's file and its revision.
-async fn read_table(client: &Client, table: &str) -> anyhow::Result<(Value, u64)> {
+pub async fn read_table(client: &Client, table: &str) -> anyhow::Result<(Value, u64)> {
     let (spec, etag) = client.send_for_etag(client.request(Method::GET, &["tables", table])).await?;
     Ok((spec, etag.and_then(|tag| tag.parse().ok()).context("the reply has no ETag; does a proxy remove it?")?))
 }
@@ -307,10 +307,17 @@ async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: boo
              for good, and only the summaries that the table file declares are left of them."
         ));
     }
+    let removed = current.topics().iter().filter(|it| current.source.kafka.is_some() && !next.topics().contains(it));
+    let removed: Vec<_> = removed.map(String::as_str).collect();
+    // An answer to a question confirms only what the question named, and none names events that are still unread.
+    let leave_unread = (yes && !removed.is_empty()).then_some(true);
+    if leave_unread.is_some() {
+        consequences.push(format!("This removes {}, even if some events there are unread.", removed.join(" and ")));
+    }
     if !consequences.is_empty() {
         terminal::confirm(&consequences.join(" "), yes)?;
     }
-    Ok(client.change(put().query(&[("confirm", true)])).await?)
+    Ok(client.change(put().query(&[("confirm", Some(true)), ("leave_unread", leave_unread)])).await?)
 }
 
 pub async fn advise(connection: &Connection, table: &str, budget: Option<f64>) -> anyhow::Result<()> {

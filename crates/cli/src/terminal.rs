@@ -6,10 +6,30 @@ use serde_json::Value;
 use std::io::{self, IsTerminal, Write};
 use unicode_width::UnicodeWidthStr;
 
-/// Writes to standard output. A reader that has left, such as `head`, ends the program quietly.
+/// Writes to standard output, and ends the program if that fails.
 pub fn print(text: &str) {
-    if io::stdout().lock().write_all(text.as_bytes()).is_err() {
+    exit_unless_written(write(text));
+}
+
+pub fn write(text: &str) -> io::Result<()> {
+    let mut output = io::stdout().lock();
+    output.write_all(text.as_bytes()).and_then(|()| output.flush())
+}
+
+/// A reader that has left, such as `head`, ends the program quietly, as SIGPIPE would. Any other error is a failure.
+pub fn exit_unless_written(written: io::Result<()>) {
+    let Err(error) = written else { return };
+    if error.kind() == io::ErrorKind::BrokenPipe {
         std::process::exit(141);
+    }
+    eprintln!("error: the output is incomplete: {error}");
+    std::process::exit(1);
+}
+
+/// Tells of a change that has been made. It must not look as if it had failed, so standard error is the fallback.
+pub fn report(text: &str) {
+    if write(text).is_err() {
+        _ = io::stderr().write_all(text.as_bytes());
     }
 }
 

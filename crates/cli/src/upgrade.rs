@@ -15,6 +15,6 @@ pub enum Command {
 pub async fn run(Command::Finish(connection): Command) -> anyhow::Result<()> {
     let client = Client::new(&connection)?;
     client.change(client.request(Method::POST, &["upgrade", "finish"])).await?;
-    terminal::print("The upgrade is finished.\n");
+    terminal::report("The upgrade is finished.\n");
     Ok(())
 }

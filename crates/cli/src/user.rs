@@ -77,10 +77,12 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
         Command::Drop { user } => client.change(client.request(Method::DELETE, &["users", &user])).await?,
         Command::List => return list(&client).await,
     };
-    terminal::print(&match reply["token"].as_str() {
-        Some(token) => format!("{token}\n"),
-        None => format!("done, at version {}\n", reply["version"]),
-    });
+    match reply["token"].as_str() {
+        Some(token) => terminal::write(&format!("{token}\n")).map_err(|error| {
+            anyhow::anyhow!("the change was made, but the new token could not be written ({error}); replace the token")
+        })?,
+        None => terminal::report(&format!("done, at version {}\n", reply["version"])),
+    }
     Ok(())
 }
 

@@ -1,10 +1,17 @@
 //! Reads the rows of an Arrow batch as records, so that a Parquet file is shaped as a stream would be.
 
-use crate::{MAX_RECORD_BYTES, rejection::Result, selection::Place, value::Value, writer::Writer};
+use crate::{
+    MAX_RECORD_BYTES,
+    rejection::{Rejection, Result},
+    selection::Place,
+    value::Value,
+    writer::Writer,
+};
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Float64Array, Int64Array, LargeBinaryArray, LargeStringArray, RecordBatch,
     StructArray, cast::AsArray,
 };
+use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{ArrowError, DataType};
 use baton_types::convert::TimeUnit;
 
@@ -32,6 +39,8 @@ enum Values {
     Bytes(LargeBinaryArray),
     Times(Int64Array, TimeUnit),
     Dates(Int64Array),
+    /// Arrow reads only a part of each of Parquet's intervals: its months, or all but them.
+    Intervals,
     Struct(Vec<(String, Column)>),
     /// The offsets at which each row's items start and end, and the items. `Map` has offsets, keys and values.
     List(Vec<usize>, Box<Column>),
@@ -50,7 +59,10 @@ impl BatchReader {
 
 impl Column {
     fn new(array: &dyn Array) -> std::result::Result<Self, ArrowError> {
-        use {DataType::*, arrow_cast::cast, arrow_schema::TimeUnit as ArrowUnit};
+        use {DataType::*, arrow_schema::TimeUnit as ArrowUnit};
+        // By default, a value that cannot be cast would become null.
+        let strict = CastOptions { safe: false, ..Default::default() };
+        let cast = |array: &dyn Array, to: &DataType| cast_with_options(array, to, &strict);
         let longs = || cast(array, &Int64).map(|it| it.as_primitive().clone());
         let strings = |array: &dyn Array| cast(array, &LargeUtf8).map(|it| it.as_string().clone());
         let values = match array.data_type() {
@@ -73,6 +85,7 @@ impl Column {
             Timestamp(ArrowUnit::Microsecond, _) => Values::Times(longs()?, TimeUnit::Micro),
             Timestamp(ArrowUnit::Nanosecond, _) => Values::Times(longs()?, TimeUnit::Nano),
             Date32 => Values::Dates(longs()?),
+            Interval(_) => Values::Intervals,
             Struct(fields) => {
                 let columns = fields.iter().zip(array.as_struct().columns());
                 let named = columns.map(|(field, array)| Ok((field.name().clone(), Self::new(array)?)));
@@ -103,7 +116,12 @@ impl Column {
             Values::Longs(values) => Value::Long(values.value(row)),
             Values::Doubles(values) => Value::Double(values.value(row)),
             Values::Decimals(values) => Value::Decimal(to.copy(values.value(row).as_bytes())?),
-            Values::Strings(values) => Value::String(to.copy(values.value(row).as_bytes())?),
+            Values::Strings(values) => return to.string_or_json(place, values.value(row)),
+            Values::Intervals => {
+                return Err(Rejection::new(
+                    "Parquet's INTERVAL cannot be read; write it as a number or as text, or leave it out",
+                ));
+            }
             Values::Bytes(values) => Value::Bytes(to.copy(values.value(row))?),
             Values::Times(values, unit) => Value::Time(values.value(row), *unit),
             Values::Dates(values) => Value::Date(values.value(row) as i32),
@@ -127,10 +145,11 @@ impl Column {
                 return Ok(());
             }
             Values::Map(starts, keys, values) => {
-                let open = to.open();
+                let mut open = to.open();
                 for entry in starts[row]..starts[row + 1] {
                     let key = to.copy(keys.value(entry).as_bytes())?;
                     let member = to.member(place, key);
+                    to.begin_member(&mut open, member)?;
                     values.read(entry, member, to)?;
                 }
                 to.close_object(open, place);

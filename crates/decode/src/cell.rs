@@ -2,14 +2,14 @@
 
 use crate::{
     rejection::{Rejection, Result},
-    value::{Text, Value, time_text, write_json},
+    value::{Text, Value, children, time_text, write_json},
 };
 use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_types::{
     ColumnType, Interval, Millis,
     convert::{self, Expected},
     json,
-    shaping::ValueFormat,
+    shaping::{Decoding, ValueFormat},
     time,
 };
 use std::borrow::Cow;
@@ -30,10 +30,20 @@ pub enum Cell {
     Fault(usize),
 }
 
+/// Where records come from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Provenance {
+    Kafka,
+    BuiltinLog,
+    Load,
+}
+
 /// What is needed of a declared column to convert a record's value for it.
 pub struct Input {
     pub kind: ColumnType,
     pub format: Option<ValueFormat>,
+    pub decoding: Decoding,
+    pub provenance: Provenance,
     /// The column's name in rejections, which is its path in the record.
     pub label: String,
 }
@@ -64,7 +74,11 @@ impl Input {
         }
         if self.kind.is_nested() {
             let mut text = Vec::with_capacity(TYPICAL_JSON_BYTES);
-            write_json(tokens, record, scratch, &mut text);
+            if self.kind.element().is_some() && self.decoding >= Decoding::V0_3_1 {
+                self.write_elements(tokens, record, scratch, &mut text)?;
+            } else {
+                write_json(tokens, record, scratch, &mut text);
+            }
             return self.of_json(&text, scratch);
         }
         let value = tokens[0];
@@ -74,12 +88,41 @@ impl Input {
             (ColumnType::Long, Value::Time(count, _)) => Ok(Cell::Long(count)),
             (ColumnType::Long, Value::Date(number) | Value::Symbol(_, number)) => Ok(Cell::Long(number.into())),
             (ColumnType::Long, _) => convert::long(&text()).map(Cell::Long),
-            (ColumnType::Double, _) => convert::double(&text()).map(Cell::Double),
+            (ColumnType::Double, _) => self.double(&text()).map(Cell::Double),
             (ColumnType::Boolean, Value::Long(bit @ (0 | 1))) => Ok(Cell::Long(bit)),
             (ColumnType::Boolean, _) => convert::boolean(&text()).map(|boolean| Cell::Long(boolean.into())),
             _ => self.time(value, text).and_then(|time| self.checked_time(time)).map(Cell::Long),
         };
         cell.map_err(Rejection::expected)
+    }
+
+    /// Writes an array, or a lone value as an array of one. A decimal is written as a string, so that it converts from
+    /// its digits as it would alone, and not from a double. So are a file's bytes, which old writers use for text.
+    fn write_elements(&self, tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<u8>) -> Result<()> {
+        let lone = (!matches!(tokens[0], Value::Array { .. })).then_some(tokens);
+        to.push(b'[');
+        for element in lone.into_iter().chain(children(tokens).filter(|_| lone.is_none())) {
+            match element[0] {
+                Value::Decimal(digits) => write_json(&[Value::String(digits)], record, scratch, to),
+                Value::Bytes(bytes) if self.provenance == Provenance::Load => {
+                    str::from_utf8(bytes.get(record, scratch))
+                        .map_err(|_| Rejection::expected("UTF-8; a json column takes any bytes, in Base64"))?;
+                    write_json(&[Value::String(bytes)], record, scratch, to);
+                }
+                _ => write_json(element, record, scratch, to),
+            }
+            to.push(b',');
+        }
+        to.pop_if(|last| *last == b',');
+        to.push(b']');
+        Ok(())
+    }
+
+    /// A load also takes the words with which an export writes the doubles that JSON has no numbers for.
+    fn double(&self, text: &str) -> std::result::Result<f64, Expected> {
+        convert::double(text).or_else(|expected| {
+            json::to_double(text).filter(|it| !it.is_finite() && self.provenance == Provenance::Load).ok_or(expected)
+        })
     }
 
     /// Converts JSON text to the canonical form that an array column or a `json` column stores.
@@ -112,7 +155,7 @@ impl Input {
                 pattern.read(&text(), None).ok_or("a time in the column's format")
             }
             (_, _, Value::Long(_) | Value::Double(_) | Value::Decimal(_)) => convert::time_of_number(&text()),
-            _ => convert::time_of_text(&text()),
+            _ => convert::time_of_text_by(self.decoding, &text()),
         }
     }
 

@@ -4,7 +4,7 @@
 
 use crate::{
     selection::Place,
-    value::{Value, children, members},
+    value::{Text, Value, children, members},
     writer::Writer,
 };
 use baton_types::convert;
@@ -22,13 +22,26 @@ impl Writer<'_> {
         found.map(|(_, value)| value)
     }
 
+    fn key_of(&self, pair: &[Value]) -> Option<Text> {
+        if let Value::String(key) = self.find(pair, &["key", "name"])?[0] { Some(key) } else { None }
+    }
+
+    /// Whether the member comes again among the `later` names, so that no column may take anything from this value.
+    fn is_superseded(&self, member: Place, name: Text, mut later: impl Iterator<Item = Text>) -> bool {
+        member.withdraws && later.any(|other| self.bytes(other) == self.bytes(name))
+    }
+
     /// Writes a list of key-value pairs as an object. An element without a string as its key is left out, like any
     /// field that no path can name.
     fn pairs(&mut self, list: &[Value], place: Place) {
         let open = self.open();
-        for pair in children(list) {
-            let Some(Value::String(key)) = self.find(pair, &["key", "name"]).map(|key| key[0]) else { continue };
-            let member = self.member(place, key);
+        let mut pairs = children(list);
+        while let Some(pair) = pairs.next() {
+            let Some(key) = self.key_of(pair) else { continue };
+            let mut member = self.member(place, key);
+            if self.is_superseded(member, key, pairs.clone().filter_map(|later| self.key_of(later))) {
+                member = Place::UNWANTED.under(place);
+            }
             match self.find(pair, &["value"]) {
                 _ if !member.is_wanted() => {}
                 Some(value) => self.unwrapped(value, member),
@@ -63,7 +76,8 @@ impl Writer<'_> {
         }
     }
 
-    fn plain(&mut self, value: &[Value], place: Place) {
+    /// Writes a value that was read whole, now that its place is known.
+    pub fn plain(&mut self, value: &[Value], place: Place) {
         self.again(value, place, Self::plain);
     }
 
@@ -72,9 +86,12 @@ impl Writer<'_> {
         match value[0] {
             Value::Object { .. } => {
                 let open = self.open();
-                for (name, value) in members(value) {
+                let mut all = members(value);
+                while let Some((name, value)) = all.next() {
                     let member = self.member(place, name);
-                    if member.is_wanted() {
+                    if self.is_superseded(member, name, all.clone().map(|(later, _)| later)) {
+                        self.plain(value, Place::UNWANTED.under(place));
+                    } else if member.is_wanted() {
                         inner(self, value, member);
                     }
                 }

@@ -27,6 +27,7 @@ mod stage;
 mod value;
 mod writer;
 
+pub use json::is_meant_as_json;
 pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;
 pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema};

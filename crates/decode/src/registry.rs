@@ -1,4 +1,5 @@
 //! Fetches schemas from a registry with Confluent's API. A schema never changes once it has an id, so each is fetched once.
+//! Only an answer that is of no use is asked for again, since the registry may have been mended.
 //!
 //! A record is rejected only on the registry's own word: it has no such schema, or gives one that cannot be used. Any other
 //! failure is an error, on which the partition waits, since the records are most likely sound.
@@ -17,11 +18,14 @@ use std::{
     error::Error,
     time::Duration,
 };
+use tokio::time::Instant;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 16;
 /// An id that the registry does not know is asked for again after this long, since a replica may lag behind its leader.
 const REPLICA_LAG: Duration = Duration::from_secs(1);
+/// An answer that is of no use is believed for this long. A schema that fails may take a second to compile.
+const UNUSABLE_KEPT_FOR: Duration = Duration::from_secs(10);
 /// The `error_code` with which a registry says that it has no such schema. A proxy's or a wrong path's 404 lacks it.
 const SCHEMA_NOT_FOUND: u32 = 40403;
 /// The size limit of a registry's reply. It exceeds a schema's, since the reply has the schema as an escaped JSON
@@ -41,7 +45,8 @@ pub struct RegistryError {
 /// A cache of the compiled schemas of any number of registries and table files.
 #[derive(Default)]
 pub struct Registry {
-    cache: Mutex<BTreeMap<CacheKey, Compiled>>,
+    /// Each schema, and when it expires if it does.
+    cache: Mutex<BTreeMap<CacheKey, (Compiled, Option<Instant>)>>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -103,7 +108,8 @@ impl Registry {
             let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
             while let Some((id, schema)) = fetched.try_next().await? {
                 if let Some(schema) = &schema {
-                    self.remember(key(id), schema.clone());
+                    let is_usable = schema.as_ref().is_ok_and(|it| it.format() == source.format);
+                    self.remember(key(id), schema.clone(), (!is_usable).then(|| Instant::now() + UNUSABLE_KEPT_FOR));
                 }
                 schemas.by_id.insert(id, schema);
             }
@@ -117,20 +123,21 @@ impl Registry {
             return schema;
         }
         let schema = compile(format, text).await;
-        self.remember(key, schema.clone());
+        self.remember(key, schema.clone(), None);
         schema
     }
 
     fn cached(&self, key: &CacheKey) -> Option<Compiled> {
-        self.cache.lock().get(key).cloned()
+        let (schema, expiry) = self.cache.lock().get(key)?.clone();
+        expiry.is_none_or(|expiry| Instant::now() < expiry).then_some(schema)
     }
 
-    fn remember(&self, key: CacheKey, schema: Compiled) {
+    fn remember(&self, key: CacheKey, schema: Compiled, expiry: Option<Instant>) {
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_SCHEMAS {
             cache.clear();
         }
-        cache.insert(key, schema);
+        cache.insert(key, (schema, expiry));
     }
 }
 

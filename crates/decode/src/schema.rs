@@ -11,7 +11,7 @@ use crate::{
     value::{Allowance, write_json},
     writer::Writer,
 };
-use baton_types::{RecordFormat, Source, SpecError, TableSpec, panics};
+use baton_types::{RecordFormat, Source, SpecError, TableSpec, panics, shaping::Decoding};
 use hashbrown::HashMap;
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -31,6 +31,8 @@ pub const MAX_NAME_BYTES: usize = 512;
 /// The stack size of the thread that compiles a schema. The compilers recurse into each import and each nested option,
 /// of which a schema can have some hundreds.
 const COMPILER_STACK_BYTES: usize = 256 << 20;
+
+const LACKS_COMMON_TYPES: &str = "it imports a file of google/type that does not come with it";
 
 /// A schema, and by name those that it refers to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +55,13 @@ pub enum Schema {
 }
 
 impl Schema {
+    pub fn format(&self) -> RecordFormat {
+        match self {
+            Self::Avro(_) => RecordFormat::Avro,
+            Self::Protobuf(_) => RecordFormat::Protobuf,
+        }
+    }
+
     pub fn parse(format: RecordFormat, text: &SchemaText) -> Result<Self, String> {
         if text.imports.len() > MAX_IMPORTS {
             return Err(format!("it refers to over {MAX_IMPORTS} other schemas"));
@@ -100,14 +109,17 @@ pub fn schema_id(record: &[u8]) -> Option<u32> {
 
 /// Chooses the decoder for a source: by each record's schema id if the source has a registry, by the table file's
 /// schema if there is one, and otherwise JSON.
-pub fn decoder(source: &Source, schemas: &Schemas) -> Result<Box<dyn Decoder>, SpecError> {
+pub fn decoder(source: &Source, schemas: &Schemas, decoding: Decoding) -> Result<Box<dyn Decoder>, SpecError> {
     if source.registry.is_some() {
-        return Ok(Box::new(ByRegistry::new(source.format, schemas)));
+        return Ok(Box::new(ByRegistry::new(source.format, schemas, decoding)));
     }
     let compile = || Some(Schema::parse(source.format, &SchemaText::of(source)?));
     let Some(schema) = schemas.of_source.clone().or_else(compile) else { return Ok(Box::<JsonDecoder>::default()) };
     Ok(match schema.map_err(|why| SpecError(format!("source.schema: {why}")))? {
         Schema::Avro(schema) => Box::new(AvroDecoder::new(schema)),
+        Schema::Protobuf(schema) if schema.lacks_common_types => {
+            return Err(SpecError(format!("source.schema: {LACKS_COMMON_TYPES}")));
+        }
         Schema::Protobuf(schema) => {
             let message = source.message.as_ref().map_or_else(|| schema.at(&[0]), |name| schema.named(name));
             let message = message.ok_or_else(|| SpecError("source.message: the schema has no such message".into()))?;
@@ -118,18 +130,23 @@ pub fn decoder(source: &Source, schemas: &Schemas) -> Result<Box<dyn Decoder>, S
 
 /// Whether the schema that a table file has, if any, can be used.
 pub fn validate_schema(source: &Source) -> Result<(), SpecError> {
-    decoder(source, &Schemas::default()).map(drop)
+    decoder(source, &Schemas::default(), Decoding::NEWEST).map(drop)
 }
 
 /// Reads records that each name their schema.
 struct ByRegistry(HashMap<u32, Result<Box<dyn Decoder>, Rejection>>);
 
 impl ByRegistry {
-    fn new(format: RecordFormat, schemas: &Schemas) -> Self {
+    fn new(format: RecordFormat, schemas: &Schemas, decoding: Decoding) -> Self {
         let decoder = |id, schema: Option<Compiled>| -> Result<Box<dyn Decoder>, _> {
             match (format, schema) {
                 (RecordFormat::Avro, Some(Ok(Schema::Avro(schema)))) => Ok(Box::new(AvroDecoder::new(schema))),
                 (RecordFormat::Protobuf, Some(Ok(Schema::Protobuf(schema)))) => {
+                    if schema.lacks_common_types && decoding < Decoding::V0_3_1 {
+                        return Err(Rejection::new(format_args!(
+                            "its schema {id} cannot be used: {LACKS_COMMON_TYPES}"
+                        )));
+                    }
                     Ok(Box::new(ProtobufDecoder::new(schema, Root::InRecord)))
                 }
                 (_, Some(Err(why))) => Err(Rejection::new(format_args!("its schema {id} cannot be used: {why}"))),
@@ -159,7 +176,7 @@ pub fn records_as_json<'a>(
     schemas: &Schemas,
     records: impl Iterator<Item = &'a [u8]>,
 ) -> Result<impl Iterator<Item = Result<String, Rejection>>, SpecError> {
-    let (mut decoder, selection) = (decoder(source, schemas)?, Selection::everything());
+    let (mut decoder, selection) = (decoder(source, schemas, Decoding::NEWEST)?, Selection::everything());
     Ok(records.map(move |record| {
         if source.format.is_json() {
             return Ok(String::from_utf8_lossy(record).into_owned());

@@ -1,7 +1,10 @@
 //! Which of a record's values a table wants: the paths of its columns, as a tree.
 
 use crate::cell::Input;
-use baton_types::{ColumnType, shaping::PathStep};
+use baton_types::{
+    ColumnType,
+    shaping::{Decoding, PathStep},
+};
 use hashbrown::HashMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -28,6 +31,8 @@ pub struct Node {
     /// One of the inputs whose paths go on through a member. If the record has an array here instead of an object, the
     /// rejection names this input.
     pub input_below: Option<usize>,
+    /// The inputs that take the value here or one inside it, in order.
+    pub inputs_within: Vec<usize>,
     /// An array or a `json` column takes the value, so all that is in it is wanted.
     is_whole: bool,
     /// The node's position on the path of `explode`, if it lies on that path. Each element of an array here is then
@@ -44,6 +49,11 @@ impl Node {
         self.inputs.is_empty() && self.elements.is_empty()
     }
 
+    /// Whether the table looks inside the value here.
+    pub fn has_parts(&self) -> bool {
+        !self.members.is_empty() || !self.elements.is_empty() || self.explode_depth.is_some() || self.is_key_value_list
+    }
+
     #[inline]
     fn element(&self, index: u32) -> Option<NodeId> {
         self.elements.iter().find(|(wanted, _)| *wanted == index).map(|(_, id)| *id)
@@ -58,12 +68,15 @@ pub struct Place {
     pub keeps_all: bool,
     /// An array here is to be exploded.
     pub explodes: bool,
+    /// A second value here need not overwrite all that the first gave, so that has to be withdrawn.
+    pub withdraws: bool,
     /// Set if all that a value here needs is to become a cell of this input, which is the usual case.
     pub only_input: Option<(u16, ColumnType)>,
 }
 
 impl Place {
-    pub const UNWANTED: Self = Self { node: NodeId::NONE, keeps_all: false, explodes: false, only_input: None };
+    pub const UNWANTED: Self =
+        Self { node: NodeId::NONE, keeps_all: false, explodes: false, withdraws: false, only_input: None };
     pub const ALL: Self = Self { keeps_all: true, ..Self::UNWANTED };
 
     #[inline(always)]
@@ -83,18 +96,17 @@ pub struct Selection {
     nodes: Vec<Node>,
     /// How many nodes the path of `explode` has. Each value at the last is a row.
     exploded_depths: usize,
-}
-
-impl Default for Selection {
-    fn default() -> Self {
-        Self { nodes: vec![Node::default(), Node::default()], exploded_depths: 0 }
-    }
+    decoding: Decoding,
 }
 
 impl Selection {
+    pub fn new(decoding: Decoding) -> Self {
+        Self { nodes: vec![Node::default(), Node::default()], exploded_depths: 0, decoding }
+    }
+
     /// A selection without inputs, which keeps the whole record as tokens.
     pub fn everything() -> Self {
-        let mut all = Self::default();
+        let mut all = Self::new(Decoding::NEWEST);
         all.node_mut(NodeId::ROOT).is_whole = true;
         all
     }
@@ -125,6 +137,7 @@ impl Selection {
                 self.node_mut(at).input_below.get_or_insert(input);
             }
             at = self.child(at, step);
+            self.node_mut(at).inputs_within.push(input);
         }
         let node = self.node_mut(at);
         node.inputs.push(input);
@@ -162,7 +175,14 @@ impl Selection {
     fn place(&self, id: NodeId) -> Place {
         let node = self.node(id);
         let explodes = node.explode_depth.is_some();
-        Place { node: id, keeps_all: node.is_whole, explodes, only_input: node.only_input.filter(|_| !explodes) }
+        let withdraws = self.decoding >= Decoding::V0_3_1 && node.has_parts();
+        Place {
+            node: id,
+            keeps_all: node.is_whole,
+            explodes,
+            withdraws,
+            only_input: node.only_input.filter(|_| !explodes),
+        }
     }
 
     pub fn root(&self) -> Place {

@@ -3,7 +3,7 @@
 use crate::{
     Decoder, MAX_RECORD_BYTES, Schemas,
     arrow::{self, BatchReader},
-    cell::{Cell, Input},
+    cell::{Cell, Input, Provenance},
     formulas::{Formulas, Located},
     json::JsonDecoder,
     rejection::{Rejection, Result},
@@ -18,7 +18,7 @@ use baton_segment::{Head, RowBuffer, RowValue, Rows};
 use baton_types::{
     Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
-    shaping::{DeclaredColumn, Envelope, EnvelopeField, Origin, PathStep, parse_path},
+    shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
 };
 
 /// Records are staged until they have this many rows, or bytes, and are then evaluated and stored together. More would not
@@ -32,6 +32,8 @@ pub struct Record<'a> {
     /// The record's offset, which is stored if the rows have `__offset`, and from which their draws are derived.
     pub offset: Offset,
     pub payload: &'a [u8],
+    /// Kafka's tombstones have none. In Protobuf an empty value is a message, so the payload does not tell.
+    pub has_value: bool,
     pub envelope: Option<&'a Envelope>,
     /// The record's rows with a time before this are too old to be stored.
     pub accepted_from: Millis,
@@ -39,7 +41,7 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     pub fn of(payload: &'a [u8]) -> Self {
-        Self { offset: Offset::default(), payload, envelope: None, accepted_from: Millis::MIN }
+        Self { offset: Offset::default(), payload, has_value: true, envelope: None, accepted_from: Millis::MIN }
     }
 }
 
@@ -48,7 +50,7 @@ impl<'a> Record<'a> {
 pub enum Outcome {
     /// `rows` of the record's rows were stored, and `too_old` were left out as too old. The sum is at least one.
     Kept { rows: u32, too_old: u32 },
-    /// The record had nothing to explode, or none of its rows met the `where`.
+    /// The record had no value or nothing to explode, or none of its rows met the `where`.
     Filtered,
     /// None of its rows were stored.
     Rejected(Rejection),
@@ -70,6 +72,7 @@ pub struct Shaper {
 struct Table {
     /// One for each declared column.
     inputs: Vec<Input>,
+    decoding: Decoding,
     /// By input: its position in `Rows`, unless it is not stored as it was read.
     fields: Vec<Option<u32>>,
     selection: Selection,
@@ -86,13 +89,19 @@ impl Shaper {
     /// that have the same columns. Those columns may be a later definition's. If the source has a registry, `schemas`
     /// must have those that the records name: see [`crate::Registry`].
     pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
-        Ok(Self { decoder: schema::decoder(&spec.source, schemas)?, table: Table::new(spec, rows, true)? })
+        let decoder = schema::decoder(&spec.source, schemas, spec.decoding)?;
+        Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka)? })
     }
 
     /// Creates a shaper for JSON or Arrow batches, whatever the format of the table's source. A column that would come
     /// from Kafka's envelope is read from the field with the column's name.
     pub fn for_files(spec: &TableSpec, rows: &Rows) -> std::result::Result<Self, SpecError> {
-        Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, false)? })
+        Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, Provenance::BuiltinLog)? })
+    }
+
+    /// As [`Self::for_files`], for rows that are never rebuilt from a log, and so get the newest decoding.
+    pub fn for_loads(spec: &TableSpec, rows: &Rows) -> std::result::Result<Self, SpecError> {
+        Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, Provenance::Load)? })
     }
 
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
@@ -146,23 +155,28 @@ pub fn push_json(rows: &mut Rows, spec: &TableSpec, event: impl AsRef<[u8]>, off
 }
 
 impl Table {
-    fn new(spec: &TableSpec, rows: &Rows, has_envelopes: bool) -> std::result::Result<Self, SpecError> {
+    fn new(spec: &TableSpec, rows: &Rows, provenance: Provenance) -> std::result::Result<Self, SpecError> {
         if spec.has_sql() && spec.formulas.is_empty() {
             return Err(SpecError("the table's as and where have not been compiled".into()));
         }
+        let decoding = if provenance == Provenance::Load { Decoding::NEWEST } else { spec.decoding };
         let positions: hashbrown::HashMap<_, _> = rows.fields().iter().map(|it| it.name.as_str()).zip(0..).collect();
         let field_of = |column: &DeclaredColumn| positions.get(column.stored_name()).copied().filter(|_| column.stored);
         let columns = spec.columns.declared();
         let formulas = Formulas::bind(&spec.formulas, columns, field_of)?;
-        let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::default(), Vec::new());
+        let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::new(decoding), Vec::new());
         for (input, column) in columns.iter().enumerate() {
             let is_computed = column.sql.is_some();
             let origin = match spec.origin_of(column)? {
-                Origin::Envelope(_) if !has_envelopes => Origin::Value(vec![PathStep::Member(column.name.clone())]),
+                Origin::Envelope(_) if provenance != Provenance::Kafka => {
+                    Origin::Value(vec![PathStep::Member(column.name.clone())])
+                }
                 origin => origin,
             };
             inputs.push(Input {
                 kind: column.kind,
+                decoding,
+                provenance,
                 format: column.value_format()?,
                 label: column.from.clone().unwrap_or_else(|| spec.field_of(&column.name).into()),
             });
@@ -184,6 +198,7 @@ impl Table {
         let (time, time_label) = (formulas.locate(time), inputs[time].label.clone());
         Ok(Self {
             inputs,
+            decoding,
             fields,
             selection,
             from_envelope,
@@ -242,6 +257,9 @@ impl Table {
     #[inline]
     fn stage_record(&mut self, record: &Record, allowance: Allowance, decode: impl FnOnce(&mut Writer) -> Result<()>) {
         let Self { inputs, selection, stage, from_envelope, .. } = self;
+        if !record.has_value && self.decoding >= Decoding::V0_3_1 {
+            return stage.add_record_without_rows(allowance);
+        }
         let first_cell = stage.cells.len();
         let mut to = Writer { record: record.payload, selection, inputs, stage, allowance };
         for (input, field) in from_envelope {

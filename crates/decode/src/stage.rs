@@ -79,6 +79,10 @@ impl Stage {
         self.records.push(StagedRecord { rows: first_row..self.rows.len(), rejection: staged.err(), allowance });
     }
 
+    pub fn add_record_without_rows(&mut self, allowance: Allowance) {
+        self.records.push(StagedRecord { rows: self.rows.len()..self.rows.len(), rejection: None, allowance });
+    }
+
     #[inline]
     fn end_row(&mut self, first_cell: usize) {
         let cells = first_cell..self.cells.len();

@@ -90,6 +90,12 @@ impl Text {
         (self.start & !Self::IN_SCRATCH) + shift..self.end + shift
     }
 
+    /// The same bytes, once the text that they were found in has been copied to the scratch buffer at `record_at`.
+    pub fn moved_to_scratch(self, record_at: u32) -> Self {
+        let Range { start, end } = self.in_scratch(record_at);
+        Self { start: start | Self::IN_SCRATCH, end }
+    }
+
     #[inline(always)]
     pub fn get<'a>(self, record: &'a [u8], scratch: &'a [u8]) -> &'a [u8] {
         let buffer = if self.start & Self::IN_SCRATCH == 0 { record } else { scratch };
@@ -148,13 +154,13 @@ impl Value {
 }
 
 /// The values directly inside the first of `tokens`, each with its tokens. In an object, names come between them.
-pub fn children(tokens: &[Value]) -> impl Iterator<Item = &[Value]> {
+pub fn children(tokens: &[Value]) -> impl Iterator<Item = &[Value]> + Clone {
     let mut rest = &tokens[1..tokens[0].extent()];
     std::iter::from_fn(move || rest.split_off(..rest.first()?.extent()))
 }
 
 /// The members of an object that was wanted whole.
-pub fn members(tokens: &[Value]) -> impl Iterator<Item = (Text, &[Value])> {
+pub fn members(tokens: &[Value]) -> impl Iterator<Item = (Text, &[Value])> + Clone {
     let mut children = children(tokens);
     std::iter::from_fn(move || match children.next()?[0] {
         Value::Name(name) => Some((name, children.next()?)),

@@ -25,6 +25,8 @@ pub struct Open {
     token: usize,
     cell: usize,
     scope: usize,
+    /// A bit for each member so far whose place [`Place::withdraws`]. Several members may share a bit.
+    seen: u64,
 }
 
 impl Writer<'_> {
@@ -67,7 +69,7 @@ impl Writer<'_> {
 
     #[inline(always)]
     fn here(&self) -> Open {
-        Open { token: self.stage.tokens.len(), cell: self.stage.cells.len(), scope: self.stage.scopes.len() }
+        Open { token: self.stage.tokens.len(), cell: self.stage.cells.len(), scope: self.stage.scopes.len(), seen: 0 }
     }
 
     /// Notes which cells belong to a value, if it lies on the way to the exploded rows.
@@ -116,6 +118,35 @@ impl Writer<'_> {
             self.stage.tokens.push(Value::Name(name));
         }
         self.selection.member(object.node, self.bytes(name)).under(object)
+    }
+
+    /// Makes the last value count if `object` names a member twice. A decoder calls this before it writes the value.
+    #[inline(always)]
+    pub fn begin_member(&mut self, object: &mut Open, member: Place) -> Result<()> {
+        if member.withdraws {
+            let bit = 1 << (member.node.index() % u64::BITS as usize);
+            if object.seen & bit != 0 {
+                self.withdraw(object, member)?;
+            }
+            object.seen |= bit;
+        }
+        Ok(())
+    }
+
+    /// Takes back the cells and the rows that the member has given so far, if any.
+    #[cold]
+    fn withdraw(&mut self, object: &Open, member: Place) -> Result<()> {
+        let inputs = &self.selection.node(member.node).inputs_within;
+        let Stage { cells, scopes, .. } = self.stage;
+        // A record that repeats a name very often would otherwise take quadratic time.
+        self.allowance.spend(cells.len() - object.cell + scopes.len() - object.scope)?;
+        for (_, cell) in cells[object.cell..].iter_mut().filter(|(input, _)| inputs.binary_search(input).is_ok()) {
+            *cell = Cell::Null;
+        }
+        if member.explodes {
+            scopes[object.scope..].iter_mut().for_each(|scope| scope.is_row = false);
+        }
+        Ok(())
     }
 
     /// Starts an object or an array, which [`Self::close_object`] or [`Self::close_array`] must end.

@@ -12,7 +12,7 @@ use baton_segment::{Rows, Split};
 use baton_types::{
     Column, ColumnType, Source, TableSpec,
     scan::{Expr, Filter, Output, Scan, Top},
-    shaping::Envelope,
+    shaping::{Decoding, Envelope},
 };
 use bytes::Bytes;
 use serde_json::{Value, json};
@@ -155,10 +155,10 @@ impl Sample {
         match self {
             Self::File { input, .. } if input.format() == Format::Parquet => {
                 let batch = input.first_rows(TRIED_RECORDS)?;
-                Shaper::for_files(spec, &rows)?.push_batch(&mut rows, &batch, |_, outcome| _ = tally.add(outcome))?;
+                Shaper::for_loads(spec, &rows)?.push_batch(&mut rows, &batch, |_, outcome| _ = tally.add(outcome))?;
             }
             Self::File { input, is_whole, nulls } => {
-                let (mut shaper, mut nulls) = (Shaper::for_files(spec, &rows)?, nulls.clone());
+                let (mut shaper, mut nulls) = (Shaper::for_loads(spec, &rows)?, nulls.clone());
                 nulls.learn(std::slice::from_ref(input), spec);
                 let read = input.read_events(0..u64::MAX, spec, &nulls, &mut |event| {
                     let goes_on = tally.add(shaper.push(&mut rows, Record::of(event))) && rows.memory() < TRIED_BYTES;
@@ -167,7 +167,8 @@ impl Sample {
                 unless_cut_off(read, *is_whole, tally.records > 0)?;
             }
             Self::Topic { schemas, records, .. } => {
-                let mut shaper = Shaper::new(spec, &rows, schemas)?;
+                let mut shaper =
+                    Shaper::new(&TableSpec { decoding: Decoding::NEWEST, ..spec.clone() }, &rows, schemas)?;
                 for (payload, envelope) in records {
                     let record = Record { envelope: Some(envelope), ..Record::of(payload) };
                     if !tally.add(shaper.push(&mut rows, record)) || rows.memory() >= TRIED_BYTES {

@@ -63,6 +63,18 @@ fn a_column_gets_the_narrowest_type_that_loses_nothing() {
         ("1/2/2027 3:04|13/1/2027 15:04", "timestamp d/M/yyyy H:mm"),
         ("1/2/2027", "string"),
         ("1.2.3", "string"),
+        ("01-01-2026|02-01-2026", "string"),
+        ("01.01.2026|02.01.2026", "string"),
+        ("01-13-2026|02-01-2026", "date M-d-yyyy"),
+        ("13.01.2026|02.01.2026", "date d.M.yyyy"),
+        ("2024-001|2024-002", "string"),
+        ("2024-W10|2024-W11", "string"),
+        ("2024-01|2024-02", "string"),
+        ("2024-01-05-01", "string"),
+        ("4711-1-2", "string"),
+        ("9999-12-31|2027/1/4", "date"),
+        ("0044-03-15 08:00:00+00 BC", "string"),
+        ("2310009E13|12E3", "string"),
     ] {
         assert_eq!(type_of(cells), expected, "{cells}");
     }
@@ -93,13 +105,16 @@ fn the_event_time_is_the_first_field_that_holds_times() {
 }
 
 #[test]
-fn a_marker_is_null_among_strings_only_if_the_file_uses_it_for_null_elsewhere() {
+fn a_marker_is_null_among_strings_only_if_it_cannot_be_a_value_and_the_file_uses_it_elsewhere() {
     let kept = describe("a.csv", "__time,country,n\n0,NA,1\n1,,\n2,DE,3\n");
     assert_eq!(kept[1..3], ["1970-01-01T00:00:00 NA 1", "1970-01-01T00:00:00.001 ∅ ∅"]);
     assert!(kept[4].contains("NA is kept as text in country"));
-    let missing = describe("a.csv", "__time,tail,n\n0,NA,1\n1,N1,NA\n");
+    let namibia = describe("a.csv", "__time,country,n\n0,NA,1\n1,\"\",NA\n");
+    assert_eq!(namibia[1..3], ["1970-01-01T00:00:00 NA 1", "1970-01-01T00:00:00.001  ∅"]);
+    assert!(namibia.last().unwrap().contains("--null 'NA' makes it null"));
+    let missing = describe("a.csv", "__time,tail,n\n0,\\N,1\n1,N1,\\N\n");
     assert_eq!(missing[1..3], ["1970-01-01T00:00:00 ∅ 1", "1970-01-01T00:00:00.001 N1 ∅"]);
-    assert!(missing[3].contains("NA marks missing values in n"));
+    assert!(missing[3].contains("\\N marks missing values in n"));
 }
 
 #[test]
@@ -226,4 +241,60 @@ fn parquet_keeps_its_declared_types() {
         r#"1970-01-01T00:00:00.001 1970-01-02T00:00:00 ∅ 12.5 1250 12 [1,null] 0.5 {"k":1} ff01"#,
     ];
     assert_eq!(describe("a", writer.into_inner().unwrap())[..2], expected);
+}
+
+#[test]
+fn an_array_loses_neither_elements_nor_digits() {
+    for array in
+        [r#"[{"key":1,"value":1}]"#, r#"[{"key":"a","value":1},{"key":"a","value":2}]"#, r#"[{"key":"a","value":1},2]"#]
+    {
+        assert_eq!(
+            describe("a", format!(r#"{{"__time": 0, "x": {array}}}"#))[1],
+            format!("1970-01-01T00:00:00 {array}")
+        );
+    }
+    let long = describe("a", r#"{"__time": 0, "x": [89014103211118510720]}"#);
+    assert_eq!(long[1], r#"1970-01-01T00:00:00 ["89014103211118510720"]"#);
+}
+
+/// The first row that a table with these further columns stores of a file, or why it stores none.
+fn stored(name: &str, bytes: Vec<u8>, columns: &str) -> String {
+    let spec = format!(r#"{{"name": "t", "columns": [{{"name": "__time", "type": "timestamp"}}, {columns}]}}"#);
+    let input = Input::open(name.into(), Source::memory(bytes.into()), None).unwrap();
+    let sample = Sample::of_file(input, false, NullMarkers::new(&[])).unwrap();
+    match sample.preview(&TableSpec::from_json(&spec).unwrap()) {
+        Ok(it) if it.tally.rejections.is_empty() => {
+            it.rows.columns()[1..].iter().map(|it| array_value_to_string(it, 0).unwrap()).collect::<Vec<_>>().join(" ")
+        }
+        Ok(it) => format!("refused: {}", it.tally.rejections[0]),
+        Err(error) => format!("refused: {error:#}"),
+    }
+}
+
+#[test]
+fn text_for_json_or_an_array_is_read_alike_from_csv_and_parquet() {
+    let (json, array) = (r#"{"name": "x", "type": "json"}"#, r#"{"name": "x", "type": "string[]"}"#);
+    let path = r#"{"name": "y", "type": "string", "from": "x.a"}"#;
+    for (text, columns, expected) in [
+        ("true", json, "true"),
+        (r#""a\n""#, json, r#""a\n""#),
+        (r#"{"b": "é", "a": [1.5]}"#, json, r#"{"a":[1.5],"b":"é"}"#),
+        (r#"{"a": 1"#, json, "refused"),
+        ("word", json, "refused"),
+        ("word", array, r#"["word"]"#),
+        ("[1.10, null]", array, r#"["1.10",null]"#),
+        ("[1] 2", array, "refused"),
+        (r#"{"a": "b"}"#, path, "b"),
+    ] {
+        let columns_of_file: [(_, ArrayRef); 2] =
+            [("__time", Arc::new(Int64Array::from(vec![0]))), ("x", Arc::new(StringArray::from(vec![text])))];
+        let batch = RecordBatch::try_from_iter(columns_of_file).unwrap();
+        let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        writer.write(&batch).unwrap();
+        let csv = format!("__time,x\n0,\"{}\"\n", text.replace('"', "\"\""));
+        for (name, bytes) in [("a.parquet", writer.into_inner().unwrap()), ("a.csv", csv.into())] {
+            let stored = stored(name, bytes, columns);
+            assert_eq!(stored.split(": ").next(), Some(expected), "{text} in {name}: {stored}");
+        }
+    }
 }

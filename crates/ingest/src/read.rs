@@ -17,16 +17,18 @@ use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
 use baton_types::{EnvExt, FileId, Millis, Offsets, Reservation, SegmentMeta, Source, TableSpec};
 use baton_wire::Ingestion;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::{Semaphore, mpsc},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 /// How many checkpoints are encoded at once. Each takes a thread, and one tick wakes every partition.
 const PARSERS: usize = 16;
 /// The pause after a schema registry has failed. It is longer than other pauses, since every partition asks the same registry.
 const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A partition that has waited this long for schemas says so. One unknown id takes a second, since it is asked for twice.
+const SLOW_SCHEMAS_AFTER: Duration = Duration::from_secs(3);
 /// A reader that was at the log's end within this time can have little to fetch, so it reserves no memory for it.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(500);
 /// Parsing and encoding events takes up to this many times the bytes that they are charged, beside the events themselves.
@@ -193,7 +195,17 @@ impl Checkpointer {
         fetches: &[Fetched],
     ) -> Schemas {
         loop {
-            match self.source.schemas(source, log, fetches).await {
+            let mut fetching = pin!(self.source.schemas(source, log, fetches));
+            let fetched = match timeout(SLOW_SCHEMAS_AFTER, &mut fetching).await {
+                Ok(fetched) => fetched,
+                Err(_) => {
+                    let why = "it waits for the schema registry, which is slow or is asked for many schemas; records \
+                        that lack the registry's prefix can each seem to name another";
+                    state.status.lock().cannot_read(why.into());
+                    fetching.await
+                }
+            };
+            match fetched {
                 Ok(schemas) => return schemas,
                 Err(error) => state.status.lock().cannot_read(error.to_string()),
             }

@@ -83,7 +83,9 @@ impl Parser {
             let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
             let accepted_from =
                 cutoff.filter(|it| it.offsets.contains(offset)).map_or(Millis::MIN, |it| it.accepted_from);
-            Record { offset: *offset, payload, envelope: fetched.envelopes.get(position), accepted_from }
+            let (envelope, has_value) =
+                (fetched.envelopes.get(position), fetched.valueless.binary_search(offset).is_err());
+            Record { offset: *offset, payload, has_value, envelope, accepted_from }
         };
         let records: Vec<_> =
             fetched.records.iter().enumerate().map(record).filter(|it| offsets.contains(&it.offset)).collect();

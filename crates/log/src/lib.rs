@@ -100,6 +100,8 @@ pub struct Fetched {
     pub records: Vec<(Offset, Bytes)>,
     /// The key, headers and timestamp of each record if the stream asks for them, and otherwise empty.
     pub envelopes: Vec<Envelope>,
+    /// The offsets, in order, of the records that have no value: Kafka's tombstones. Their payloads are empty.
+    pub valueless: Vec<Offset>,
     /// The bookmark that stands for the records, if there are any.
     pub bookmark: Option<Bookmark>,
     /// How far the partition reaches, as far as the reader knows.

@@ -1,10 +1,12 @@
 //! Reads a value that an event gave in another type than its column's. It converts if nothing is lost: `"12"` and `12.0`
 //! fit a long, and `12.5` does not. Times are the exception, in that digits finer than a millisecond are dropped.
 //!
-//! A checkpoint that is rebuilt from the log must get the same rows, so what these functions accept must not change.
+//! A checkpoint that is rebuilt from the log must get the same rows, so what these functions accept may change only with a
+//! new [`Decoding`].
 
 use crate::{
     Interval, Millis,
+    shaping::Decoding,
     time_text::{self, Pattern},
 };
 use chrono::DateTime;
@@ -148,8 +150,15 @@ pub fn time_of_number(number: &str) -> Result<Millis, Expected> {
 
 /// Reads text as a time, for a column without a `format`. A time without a zone is in UTC.
 pub fn time_of_text(text: &str) -> Result<Millis, Expected> {
+    time_of_text_by(Decoding::NEWEST, text)
+}
+
+pub fn time_of_text_by(decoding: Decoding, text: &str) -> Result<Millis, Expected> {
+    // These words change the time before them, and must not be dropped as the name of a zone would be.
+    let is_qualified = || [" BC", " BCE", " AM", " PM"].iter().any(|word| text.ends_with(word));
     let time = match DateTime::parse_from_rfc3339(text) {
         Ok(time) => Some(time.timestamp_millis()),
+        Err(_) if decoding >= Decoding::V0_3_1 && is_qualified() => None,
         Err(_) if (SHORTEST_DATE_BYTES..=LONGEST_TIME_BYTES).contains(&text.len()) => unusual_time(text),
         Err(_) => None,
     };

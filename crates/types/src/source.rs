@@ -102,11 +102,15 @@ impl Source {
 
     /// Whether both sources make the same rows of a record, whatever their addresses and credentials.
     pub(crate) fn decodes_like(&self, other: &Self) -> bool {
-        let options = |it: &Self| {
-            let schema = (it.registry.is_some(), it.schema.clone(), it.imports.clone(), it.message.clone());
-            (it.format, schema, it.explode.clone(), it.key_value_lists.clone(), it.condition.clone())
-        };
-        options(self) == options(other)
+        let encoding =
+            |it: &Self| (it.format, it.registry.is_some(), it.schema.clone(), it.imports.clone(), it.message.clone());
+        encoding(self) == encoding(other) && self.shapes_like(other)
+    }
+
+    /// Whether both sources make the same rows of a record's values.
+    pub(crate) fn shapes_like(&self, other: &Self) -> bool {
+        (&self.explode, &self.key_value_lists, &self.condition)
+            == (&other.explode, &other.key_value_lists, &other.condition)
     }
 
     pub fn validate(&self) -> Result<(), SpecError> {

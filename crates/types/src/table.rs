@@ -2,9 +2,9 @@
 
 use crate::{
     ColumnType, DeclaredSummary, Format, Layout, Millis, Offset, Source, Summary, TIME, TuningMode,
-    format::Since0_3,
+    format::{Since0_3, Since0_3_1},
     sample::{self, Ladder},
-    shaping::{Columns, DeclaredColumn, Formula},
+    shaping::{Columns, DeclaredColumn, Decoding, Formula},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use arrow_schema::Schema;
@@ -57,6 +57,9 @@ pub struct TableSpec {
     /// starts at its beginning.
     #[serde(skip)]
     pub start_offsets: BTreeMap<String, Vec<Offset>>,
+    /// The catalog sets this, whatever the sender of a definition has put here.
+    #[serde(skip)]
+    pub decoding: Decoding,
 }
 
 fn default_chunk() -> Span {
@@ -81,6 +84,8 @@ struct HiddenFields {
     start_offsets: BTreeMap<String, Vec<Offset>>,
     #[serde(with = "Since0_3")]
     credentials: BTreeMap<String, String>,
+    #[serde(with = "Since0_3_1")]
+    decoding: Decoding,
 }
 
 impl Serialize for TableSpec {
@@ -93,6 +98,7 @@ impl Serialize for TableSpec {
             formulas: self.formulas.clone(),
             start_offsets: self.start_offsets.clone(),
             credentials: self.source.credentials.reveal().clone(),
+            decoding: self.decoding,
         };
         if Format::is_being_checked() {
             return (Fields(self), hidden).serialize(to);
@@ -106,7 +112,7 @@ impl<'de> Deserialize<'de> for TableSpec {
         if from.is_human_readable() {
             return Self::deserialize(from);
         }
-        let (text, HiddenFields { summaries, formulas, start_offsets, credentials }) =
+        let (text, HiddenFields { summaries, formulas, start_offsets, credentials, decoding }) =
             <(String, _)>::deserialize(from)?;
         let mut spec: Self = serde_json::from_str(&text).map_err(serde::de::Error::custom)?;
         for (summary, compiled) in spec.summaries.iter_mut().zip(summaries) {
@@ -114,6 +120,7 @@ impl<'de> Deserialize<'de> for TableSpec {
         }
         spec.formulas = formulas;
         spec.start_offsets = start_offsets;
+        spec.decoding = decoding;
         spec.source.credentials = credentials.into();
         Ok(spec)
     }

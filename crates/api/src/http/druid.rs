@@ -149,7 +149,7 @@ impl Format {
             ("object", Shape::Object, false),
             ("arrayLines", Shape::Array, true),
             ("objectLines", Shape::Object, true),
-            ("csv", Shape::Csv, true),
+            ("csv", Shape::CsvWithEndMark, true),
         ];
         let name = request.result_format.as_ref().map_or("object", |name| &name.0);
         let (_, shape, lines) = formats.into_iter().find(|it| it.0.eq_ignore_ascii_case(name)).ok_or_else(|| {
@@ -167,7 +167,7 @@ impl Format {
 
     fn content_type(self) -> &'static str {
         match (self.shape, self.lines) {
-            (Shape::Csv, _) => "text/csv; charset=utf-8",
+            (Shape::CsvWithEndMark, _) => "text/csv; charset=utf-8",
             (_, true) => "text/plain; charset=utf-8",
             (_, false) => "application/json",
         }
@@ -219,7 +219,7 @@ impl Format {
             for (n, field) in fields.iter().enumerate() {
                 out.extend((n > 0).then_some(b','));
                 let text = line.map_or(field.name().as_str(), |(i, _)| column(field)[i]);
-                if self.shape == Shape::Csv { encode::csv_string(text, out) } else { encode::json_string(text, out) }
+                if self.shape.is_csv() { encode::csv_string(text, out) } else { encode::json_string(text, out) }
             }
             out.extend((self.shape == Shape::Array).then_some(b']'));
             out.push(separator);

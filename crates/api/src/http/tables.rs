@@ -48,10 +48,13 @@ pub struct UpdateMode {
     /// Only answers how many rows would expire or be rolled up, and which columns would be dropped or widened.
     #[serde(default)]
     dry_run: bool,
-    /// Allows a shorter retention or `keep.raw`, dropping and widening columns, and removing a topic that has not been read
-    /// to its end.
+    /// Allows a shorter retention or `keep.raw`, and dropping and widening columns. In an update that does none of these,
+    /// it stands for `leave_unread`.
     #[serde(default)]
     confirm: bool,
+    /// Allows removing a topic that has not been read to its end.
+    #[serde(default)]
+    leave_unread: bool,
 }
 
 pub async fn update(
@@ -108,11 +111,14 @@ pub async fn update(
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
         wait_until_saved(&access.service, &access.table, |_| true, consequence).await?;
     }
-    // An update that is confirmed waits too, since its sender may have meant to confirm something else.
+    let confirms_something_else = lasting.describe().is_some()
+        || spec.retention_if_shorter_than(&access.table.spec).is_some()
+        || spec.keep_raw_if_shorter_than(&access.table.spec).is_some();
+    // An update that may leave events unread waits too, so that it leaves as few as it can.
     let consequence = "this change removes their topic; nothing was changed. Try again when `baton status` shows no \
-        lag, or add ?confirm=true (--yes) to leave them unread";
+        lag, or add ?leave_unread=true (--yes) to leave them unread";
     let drained = wait_until_saved(&access.service, &access.table, |log| !log.is_read_by(&spec), consequence).await;
-    if !mode.confirm {
+    if !mode.leave_unread && (!mode.confirm || confirms_something_else) {
         drained?;
     }
     table_file::fix_start(&access.service, &mut spec, Some(&access.table.spec)).await?;

@@ -8,16 +8,23 @@ use crate::{
     load,
     produce::Producer,
     sql::items,
-    terminal, up,
+    table, terminal, up,
 };
+use anyhow::ensure;
 use baton_types::{
     Env, Interval, Millis, SystemEnv, TableSpec,
     time::{DAY, HOUR, SECOND},
 };
 use parquet::arrow::ArrowWriter;
-use std::{fs::File, path::Path, time::Duration};
+use std::{
+    fs::{self, File},
+    path::Path,
+    time::Duration,
+};
 use traffic::Traffic;
 
+/// A file in the cluster's folder, which has the revision of the table that the demo made there.
+const MARK_FILE: &str = "demo-table";
 const DAYS: i64 = 30;
 const SEND_INTERVAL: Duration = Duration::from_millis(100);
 /// About the most events in one request. A stream that has fallen behind catches up in steps of this size.
@@ -38,13 +45,22 @@ pub struct Args {
 /// Runs the demo. Without `--dir`, its data is in a temporary directory that is removed when it ends.
 pub async fn run(Args { rows, events_per_s, mut cluster }: Args, settings: Vec<String>) -> anyhow::Result<()> {
     let scratch = tempfile::Builder::new().prefix("baton-demo-").tempdir()?;
-    cluster.dir.get_or_insert_with(|| scratch.path().join("cluster"));
+    let mark = cluster.dir.get_or_insert_with(|| scratch.path().join("cluster")).join(MARK_FILE);
     let history_per_s = rows as f64 / (DAYS * DAY / SECOND) as f64;
     let feed = async |broker: Connection| {
         let (client, spec) = (Client::new(&broker)?, TableSpec::from_json(include_str!("table.json"))?);
         let now = SystemEnv.now();
-        if !items(&client.get(&["tables"]).await?).any(|table| table["name"] == spec.name) {
-            client.post(&["tables"], &serde_json::json!(spec)).await?;
+        if items(&client.get(&["tables"]).await?).any(|table| table["name"] == spec.name) {
+            let (_, revision) = table::read_table(&client, &spec.name).await?;
+            ensure!(
+                fs::read_to_string(&mark).is_ok_and(|made| made == revision.to_string()),
+                "this folder has a table {} that the demo did not make, or that was changed since, and invented events \
+                 must not get into it; give another --dir, or run `baton up` here",
+                spec.name
+            );
+        } else {
+            let created = client.post_change(&["tables"], &serde_json::json!(spec)).await?;
+            fs::write(&mark, created["version"].to_string())?;
             let traffic = Traffic::new(history_per_s, now);
             let files: Vec<_> = (0..DAYS).map(|day| scratch.path().join(format!("{day}.parquet"))).collect();
             let writers = (0..).zip(files.clone()).map(|(day, file)| {

@@ -1,6 +1,8 @@
-//! Reads Parquet input for a load. A column is converted to the table's type only where that keeps its meaning.
+//! Reads Parquet input for a load. The shaper converts it, as it does every other format.
+//!
+//! As a shortcut, a batch of scalars is converted a whole column at a time, where that is sure to give the same rows.
 
-use super::{gather::Gatherer, input::field_of, plan::Slice};
+use super::{gather::Gatherer, input::time_field, plan::Slice};
 use anyhow::{Context, ensure};
 use arrow_array::{
     Array, ArrayRef, RecordBatch, TimestampMillisecondArray,
@@ -9,7 +11,7 @@ use arrow_array::{
 };
 use arrow_cast::cast;
 use arrow_schema::{DataType, Schema, TimeUnit};
-use baton_import::input::Input;
+use baton_import::input::{Input, field_of};
 use baton_types::{
     Column, ColumnType, Interval, Level, TIME, TableSpec, convert,
     shaping::{DeclaredColumn, Origin},
@@ -31,11 +33,11 @@ const BATCH_BYTES: usize = 16 << 20;
 /// Row groups are gathered into slices of about this many rows, so that a footer is not read again for each.
 const SLICE_ROWS: u64 = 500_000;
 
-/// Reads a Parquet file's footer, and returns the file's slices and the names of its columns.
-pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
+/// Reads a Parquet file's footer, and returns the file's slices.
+pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<Vec<Slice>> {
     let footer = file.parquet_footer()?;
     let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
-    let time = &field_of(spec, TIME).unwrap_or_default();
+    let time = &time_field(spec).unwrap_or_default();
     let starts = statistics::StatisticsConverter::try_new(time, schema, footer.parquet_schema());
     let starts = starts.and_then(|starts| starts.row_group_mins(groups)).ok().and_then(|starts| times(&starts).ok());
     let mut slices: Vec<Slice> = Vec::new();
@@ -50,7 +52,7 @@ pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<(V
             _ => slices.push(Slice { input, range: i..i + 1, rows, bytes, month }),
         }
     }
-    Ok((slices, schema.fields().iter().map(|field| field.name().clone()).collect()))
+    Ok(slices)
 }
 
 /// Pairs each stored column that the file fills with the file's name for it, if all can be converted a whole column at
@@ -65,7 +67,7 @@ fn direct_columns(spec: &TableSpec, schema: &Schema) -> Option<Vec<(Column, Stri
     }
     let mut direct = Vec::new();
     for column in spec.columns.queryable() {
-        let field = field_of(spec, &column.name)?;
+        let field = field_of(spec, column)?;
         if let Ok(found) = schema.field_with_name(&field) {
             let stored = Column { name: column.stored_name().into(), kind: column.kind };
             direct.push(converts(found.data_type(), column.kind).then_some((stored, field))?);
@@ -82,6 +84,7 @@ fn extent(groups: &[RowGroupMetaData]) -> Range<u64> {
 
 fn converts(found: &DataType, kind: ColumnType) -> bool {
     match (found, kind) {
+        _ if kind.is_nested() => false,
         (DataType::Dictionary(_, values), _) => converts(values, kind),
         (DataType::Timestamp(..) | DataType::Date32 | DataType::Int64, ColumnType::Timestamp | ColumnType::Date) => {
             true
@@ -89,13 +92,11 @@ fn converts(found: &DataType, kind: ColumnType) -> bool {
         (DataType::Null, _) | (DataType::Decimal128(_, 0), ColumnType::Long) => true,
         (_, ColumnType::String | ColumnType::Timestamp | ColumnType::Date) => found.is_string(),
         (_, ColumnType::Long) => found.is_integer(),
-        (_, ColumnType::Double) => found.is_numeric(),
+        // A cast rounds a longer decimal twice.
+        (DataType::Decimal128(..=15, 0..), ColumnType::Double) => true,
+        (_, ColumnType::Double) => found.is_integer() || found.is_floating(),
         (_, ColumnType::Boolean) => *found == DataType::Boolean,
-        (_, ColumnType::Json) => true,
-        (_, _) => {
-            found.is_string()
-                || matches!(found, DataType::List(_) | DataType::LargeList(_) | DataType::FixedSizeList(..))
-        }
+        (_, _) => false,
     }
 }
 
@@ -134,14 +135,9 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     let mut row = first;
     for batch in reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
-        if let Some(direct) = &direct {
-            let converted = direct.iter().filter_map(|(column, field)| {
-                let array = convert(batch.column_by_name(field)?, column).map(|array| (&column.name, array));
-                Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {field}: {why}", row + at as u64 + 1)))
-            });
-            into.push_batch(&RecordBatch::try_from_iter(converted.collect::<anyhow::Result<Vec<_>>>()?)?)?;
-        } else {
-            into.push_records(&batch, row)?;
+        match direct.as_ref().and_then(|direct| convert_all(&batch, direct)) {
+            Some(converted) => into.push_batch(&converted)?,
+            None => into.push_records(&batch, row)?,
         }
         into.write_if_full()?;
         row += batch.num_rows() as u64;
@@ -168,37 +164,26 @@ fn has_only_keys<'a>(groups: impl Iterator<Item = &'a RowGroupMetaData>, name: &
     })
 }
 
-/// Converts an array to the column's type. The error has the first row that does not fit, and the reason.
-fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Result<ArrayRef, (usize, String)> {
-    let failed = |error: arrow_schema::ArrowError| (0, error.to_string());
-    if kind.is_nested() {
-        return super::nested::canonical_texts(array, kind);
-    }
-    if kind.stored() == ColumnType::Timestamp {
-        let (times, nulls) = (times(array).map_err(failed)?, array.logical_nulls());
-        let fits = |(at, time): (usize, Option<i64>)| match time {
-            None => name != TIME && nulls.as_ref().is_some_and(|nulls| nulls.is_null(at)),
-            Some(time) if kind == ColumnType::Date => time::is_date(time),
-            Some(time) => Interval::ALL.contains(time),
-        };
-        let why = match kind {
-            _ if name == TIME => "every row needs a time in the years 1 to 9999; correct or remove the row".into(),
-            _ => format!("it is not a {kind} in the years 1 to 9999; correct it"),
-        };
-        let bad = times.iter().enumerate().position(|row| !fits(row));
-        return bad.map_or(Ok(Arc::new(times)), |at| Err((at, why)));
-    }
-    if kind == ColumnType::String && *array.data_type() == coded_strings() {
-        return Ok(array.clone());
-    }
-    let converted = cast(array, &if kind == ColumnType::String { DataType::Utf8View } else { kind.arrow() });
-    let converted = converted.map_err(failed)?;
-    if converted.null_count() > array.logical_null_count() {
-        let nulls = array.logical_nulls();
-        let lost = |&at: &usize| converted.is_null(at) && nulls.as_ref().is_none_or(|nulls| nulls.is_valid(at));
-        return Err(((0..array.len()).find(lost).unwrap_or(0), format!("it does not fit a {kind}; correct it")));
-    }
-    Ok(converted)
+/// `None` if a value does not fit. The shaper then decides, and names the row.
+fn convert_all(batch: &RecordBatch, columns: &[(Column, String)]) -> Option<RecordBatch> {
+    let converted = |(column, field): &(Column, String)| {
+        Some((column.name.clone(), convert(batch.column_by_name(field)?, column)?))
+    };
+    RecordBatch::try_from_iter(columns.iter().map(converted).collect::<Option<Vec<_>>>()?).ok()
+}
+
+fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Option<ArrayRef> {
+    let converted: ArrayRef = match kind {
+        ColumnType::Timestamp | ColumnType::Date => {
+            let times = times(array).ok()?;
+            let fits = |time| Interval::ALL.contains(time) && (kind != ColumnType::Date || time::is_date(time));
+            times.iter().all(|time| time.map_or(name != TIME, fits)).then(|| Arc::new(times))?
+        }
+        ColumnType::String if *array.data_type() == coded_strings() => return Some(array.clone()),
+        ColumnType::String => cast(array, &DataType::Utf8View).ok()?,
+        _ => cast(array, &kind.arrow()).ok()?,
+    };
+    (converted.logical_null_count() == array.logical_null_count()).then_some(converted)
 }
 
 /// Converts an array to milliseconds. Text that is not a time becomes null, and finer times are rounded down.

@@ -31,7 +31,7 @@ pub async fn if_absent(client: &Client, args: &Args, inputs: &[Input]) -> anyhow
             Ok(true)
         }
         // Another load may have made it meanwhile.
-        Err(Failure::Refused(_)) if exists().await? => Ok(false),
+        Err(Failure::Refused(_) | Failure::Denied(_)) if exists().await? => Ok(false),
         Err(failure) => Err(anyhow::Error::from(failure).context(format!("cannot create table {name}"))),
     }
 }

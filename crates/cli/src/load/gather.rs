@@ -61,7 +61,7 @@ pub struct Gatherer<'a> {
 impl<'a> Gatherer<'a> {
     pub fn new(context: &'a LoadContext) -> anyhow::Result<Self> {
         let rows = Rows::new(&context.spec);
-        Ok(Self { context, shaper: Shaper::for_files(&context.spec, &rows)?, rows, measured: 0 })
+        Ok(Self { context, shaper: Shaper::for_loads(&context.spec, &rows)?, rows, measured: 0 })
     }
 
     pub fn spec(&self) -> &Arc<TableSpec> {

@@ -3,11 +3,8 @@
 use super::{columnar, gather::Gatherer, plan::Slice};
 use crate::machine;
 use anyhow::Context;
-use baton_import::input::{self, Format, Input, NullMarkers};
-use baton_types::{
-    TIME, TableSpec,
-    shaping::{Origin, PathStep},
-};
+use baton_import::input::{self, Format, Input, NullMarkers, Quoting, field_of};
+use baton_types::{TIME, TableSpec};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{ops::ControlFlow, path::PathBuf};
 
@@ -23,6 +20,18 @@ pub struct Reading {
     /// A cell of CSV that means null, beside the empty one; may be repeated [default: NA, NULL, \N and the like]
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     null: Vec<String>,
+    /// Whether cells of CSV may be quoted [default: on, but a quoted cell whose lines look like records is refused]
+    #[arg(long, value_enum)]
+    pub quoting: Option<Quoting>,
+}
+
+/// What the records of a load's files are.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Holds {
+    /// Records as the table's source has them, which the table file shapes
+    Events,
+    /// Rows with the table's own columns, such as an export's, which are stored as they are
+    Rows,
 }
 
 impl Reading {
@@ -38,45 +47,51 @@ pub async fn blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.context("a file could not be read; it may be damaged")?
 }
 
-pub async fn open_all(places: &[PathBuf], &Reading { format, .. }: &Reading) -> anyhow::Result<Vec<Input>> {
+pub async fn open_all(places: &[PathBuf], &Reading { format, quoting, .. }: &Reading) -> anyhow::Result<Vec<Input>> {
     let mut found = Vec::new();
     for place in places {
         found.extend(input::find(place).await?);
     }
-    let open = |(name, source): (String, _)| blocking(move || Input::open(name.clone(), source, format).context(name));
+    let open = |(name, source): (String, _)| {
+        blocking(move || Ok(Input::open(name.clone(), source, format).context(name)?.with_quoting(quoting)))
+    };
     stream::iter(found).map(open).buffered(machine::cores()).try_collect().await
 }
 
-/// The top-level field of a file that a column is read from. `None` if it is computed, or takes the whole record.
-pub fn field_of(spec: &TableSpec, column: &str) -> Option<String> {
-    let column = spec.columns.declared().iter().find(|it| it.name == column && it.sql.is_none())?;
-    match spec.origin_of(column).ok()? {
-        Origin::Envelope(_) => Some(column.name.clone()),
-        Origin::Value(path) => match path.into_iter().next()? {
-            PathStep::Member(field) => Some(field),
-            PathStep::Element(_) => None,
-        },
-    }
+/// The top-level field of a file that the time is read from, if there is one.
+pub fn time_field(spec: &TableSpec) -> Option<String> {
+    field_of(spec, spec.columns.find(TIME)?)
 }
 
 /// Returns the slices of the load's input number `position`, and notes on how its fields differ from the table's
 /// columns.
-pub fn survey(input: &Input, position: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
-    let (slices, fields) = match input.format() {
+pub fn survey(
+    input: &Input,
+    position: usize,
+    spec: &TableSpec,
+    holds: Option<Holds>,
+) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
+    let slices = match input.format() {
         Format::Parquet => columnar::survey(input, position, spec)?,
-        _ => (text_slices(input, position, spec), input.csv_header().unwrap_or_default().to_vec()),
+        _ => text_slices(input, position, spec),
     };
+    let fields = input.fields()?;
+    if let Some(doubt) = fields.doubt(spec).filter(|_| holds.is_none()) {
+        anyhow::bail!(
+            "{doubt}; add --holds rows to store its columns as they are, or --holds events to shape it by the table file"
+        );
+    }
     if input.format() == Format::Ndjson {
         return Ok((slices, Vec::new()));
     }
-    if let Some(time) = field_of(spec, TIME).filter(|time| !fields.contains(time)) {
+    let fields = fields.names;
+    if let Some(time) = time_field(spec).filter(|time| !fields.contains(time)) {
         anyhow::ensure!(input.format() == Format::Parquet, "line 1 must name the columns, {time} among them");
         anyhow::bail!("it has no column {time}; give the event time that name");
     }
     let ignored = fields.iter().filter(|field| !spec.reads_field(field));
     let ignored = ignored.map(|field| format!("the table has no column {field:?}, so it is left out"));
-    let absent =
-        spec.columns.queryable().filter_map(|column| field_of(spec, &column.name)).filter(|it| !fields.contains(it));
+    let absent = spec.columns.queryable().filter_map(|column| field_of(spec, column)).filter(|it| !fields.contains(it));
     let absent = absent.map(|field| format!("a file has no column {field:?}, so it is null there"));
     Ok((slices, ignored.chain(absent).collect()))
 }

@@ -8,26 +8,25 @@ mod columnar;
 mod create;
 mod gather;
 pub mod input;
-mod nested;
 mod plan;
 
 use crate::{
-    client::{Client, Connection, Failure, LOOK_FIRST},
+    client::{CHANGE_RETRY_TIMEOUT, Client, Connection, Failure, LOOK_FIRST},
     infer,
     machine::{self, Size},
     terminal,
 };
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use baton_import::{
     infer::Hints,
-    input::{Input, NullMarkers},
+    input::{Input, NullMarkers, Quoting},
 };
 use baton_segment::Segment;
 use baton_types::TableSpec;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use gather::{Gatherer, LoadContext};
 use indicatif::{ProgressBar, ProgressStyle};
-use input::Reading;
+use input::{Holds, Reading};
 use reqwest::Method;
 use serde_json::{Value, json};
 use std::{
@@ -59,6 +58,9 @@ pub struct Args {
     /// The time that was sampled, which has all the rows
     #[arg(long, value_name = "FROM/TO", requires = "sampled_one_in")]
     sampled_time: Option<String>,
+    /// What the files hold [default: events, but a file that may hold rows is refused if that would change them]
+    #[arg(long, value_enum)]
+    holds: Option<Holds>,
     #[command(flatten)]
     reading: Reading,
     /// About how much to use for sorting [default: a quarter of the machine's, at most 6GiB]
@@ -81,6 +83,7 @@ impl Args {
             replace: None,
             sampled_one_in: None,
             sampled_time: None,
+            holds: None,
             reading: Reading::default(),
             hints: Hints::default(),
             memory: None,
@@ -99,13 +102,18 @@ struct Load {
     rows: AtomicU64,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(mut args: Args) -> anyhow::Result<()> {
     let (started, client) = (Instant::now(), Client::new(&args.connection)?);
+    if args.holds == Some(Holds::Rows) {
+        args.reading.quoting.get_or_insert(Quoting::On);
+    }
     let inputs = input::open_all(&args.files, &args.reading).await?;
     // A replacement concerns existing rows, so with `--replace` a missing table means a misspelt name and is not
     // created.
     let is_new = args.replace.is_none() && create::if_absent(&client, &args, &inputs).await.map_err(nothing_loaded)?;
     let table = args.table.clone();
+    // A table that was inferred from the files is made to read them as events.
+    args.holds = if is_new { Some(Holds::Events) } else { args.holds };
     let loaded = load_files(client, args, inputs, started).await;
     // Others may be writing to the new table by now, so dropping it is left to the user.
     if is_new && loaded.is_err() {
@@ -115,10 +123,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Instant) -> anyhow::Result<()> {
-    let table = client.request(Method::GET, &["tables", &args.table]).query(&[("tuned_layout", true)]);
-    let spec =
-        Arc::new(with_formulas(serde_json::from_value(client.send(table).await.map_err(nothing_loaded)?)?).await?);
-    let (slices, nulls) = survey(&inputs, &spec, args.reading.null_markers()).await?;
+    let declared = client.send(definition_request(&client, &args.table)).await.map_err(nothing_loaded)?;
+    let declared: TableSpec = serde_json::from_value(declared)?;
+    let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
+    let spec = Arc::new(with_formulas(spec).await?);
+    let (slices, nulls) = survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
     let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}")?;
@@ -152,7 +161,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     });
     let mut interrupted = std::pin::pin!(interrupted);
     let built = tokio::select! {
-        built = build(&context, inputs, nulls, &bar) => built,
+        built = build(&context, inputs, nulls, &bar).and_then(|()| load.check_definition(&declared)) => built,
         () = &mut interrupted => Err(anyhow!("interrupted")),
     };
     if let Err(error) = built {
@@ -173,7 +182,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     };
     let (rows, files) = (terminal::count(load.rows.load(Relaxed), "row"), load.files.load(Relaxed));
     let (files, table, took) = (terminal::count(files, "segment"), &load.table, started.elapsed());
-    terminal::print(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
+    terminal::report(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
     if let filtered @ 1.. = context.filtered.load(Relaxed) {
         eprintln!("the table's explode or where left no row of {}", terminal::count(filtered, "record"));
     }
@@ -181,6 +190,10 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
         eprintln!("they replace {interval}; `baton table rollback {table} {version}` undoes that");
     }
     Ok(())
+}
+
+fn definition_request(client: &Client, table: &str) -> reqwest::RequestBuilder {
+    client.request(Method::GET, &["tables", table]).query(&[("tuned_layout", true)])
 }
 
 /// Compiles the table's `as` and `where` here, since replies have only their text.
@@ -207,11 +220,12 @@ fn nothing_loaded(error: impl Into<anyhow::Error>) -> anyhow::Error {
 async fn survey(
     inputs: &[Input],
     spec: &Arc<TableSpec>,
+    holds: Option<Holds>,
     mut nulls: NullMarkers,
 ) -> anyhow::Result<(Vec<plan::Slice>, NullMarkers)> {
     let one = |(position, input): (usize, &Input)| {
         let (input, spec) = (input.clone(), spec.clone());
-        input::blocking(move || input::survey(&input, position, &spec).context(input.name))
+        input::blocking(move || input::survey(&input, position, &spec, holds).context(input.name))
     };
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
@@ -260,6 +274,15 @@ impl Load {
         let rows = reply["rows"].as_u64().unwrap_or(0);
         self.files.fetch_add(1, Relaxed);
         bar.set_message(terminal::count(self.rows.fetch_add(rows, Relaxed) + rows, "row"));
+        Ok(())
+    }
+
+    /// Fails if the table no longer makes the rows that `declared` made. The catalog abandons the loads that are under
+    /// way at such an update, but not one that begins just after it, and none while an upgrade is unfinished.
+    async fn check_definition(&self, declared: &TableSpec) -> anyhow::Result<()> {
+        let request = || definition_request(&self.client, &self.table);
+        let present = serde_json::from_value(self.client.send_with_retries(CHANGE_RETRY_TIMEOUT, request).await?)?;
+        ensure!(declared.loads_like(&present), "the table's columns were changed during the load; run it again");
         Ok(())
     }
 

@@ -25,7 +25,7 @@ impl Target {
     async fn send(&self, method: Method, path: &[&str], outcome: &str) -> anyhow::Result<Client> {
         let client = Client::new(&self.connection)?;
         client.change(client.request(method, &[&["nodes", &self.node], path].concat())).await?;
-        terminal::print(&format!("{} {outcome}\n", self.node));
+        terminal::report(&format!("{} {outcome}\n", self.node));
         Ok(client)
     }
 
@@ -39,7 +39,7 @@ impl Target {
                 client.send_with_retries(Duration::from_secs(60), || client.request(Method::GET, &["status"])).await?;
             let node = items(&status["nodes"]).find(|node| node["name"] == *self.node).context("it was forgotten")?;
             if node["state"] == "drained" {
-                terminal::print(&format!("{} holds nothing, and can be stopped\n", self.node));
+                terminal::report(&format!("{} holds nothing, and can be stopped\n", self.node));
                 return Ok(());
             }
             if started.elapsed() >= self.wait.duration() {

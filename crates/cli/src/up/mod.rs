@@ -147,7 +147,7 @@ async fn until_ready(members: &[Member], security: &Security) -> anyhow::Result<
     for broker in &brokers {
         let (client, mut told) = (Client::new(broker)?, Instant::now());
         while let Err(failure) = client.post(&["sql"], &serde_json::json!({"query": "SELECT 1"})).await {
-            if let Failure::Refused(why) = failure {
+            if let Failure::Refused(why) | Failure::Denied(why) = failure {
                 bail!("the cluster refuses `up` itself: {why}\nif it has users, add --admin-token-file");
             }
             if told.elapsed() > CATCH_UP_TIMEOUT {

@@ -90,7 +90,7 @@ fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
         ("long.ndjson", " ".repeat(3 << 20).into(), &["line 1", "limit"]),
         ("cut.ndjson.gz", zipped[..zipped.len() - 9].into(), &["line"]),
         ("type.csv", "__time,n\n1,2\n1,2.5\n".into(), &["line 3", "n:", "whole number"]),
-        ("short.csv", "__time,n\n1\n".into(), &["line: 2"]),
+        ("short.csv", "__time,n\n1\n".into(), &["line 2", "2 cells"]),
         ("headless.csv", "1,2\n".into(), &["line 1", "__time"]),
         ("cut.parquet", whole[..whole.len() - 1].into(), &["not a whole Parquet"]),
         ("type.parquet", parquet(vec![times(), ("n", Arc::new(Float64Array::from(vec![1., 2.5])))]), &["row 2: n:"]),

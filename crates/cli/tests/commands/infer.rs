@@ -28,7 +28,7 @@ fn a_load_creates_the_table_that_infer_prints() {
     let printed = run(Command::new(BATON), &["infer", &files[0], &files[1]], "").unwrap();
     let printed: Value = serde_json::from_str(&printed).unwrap();
     assert_eq!(columns(&printed), "__time timestamp, tail string, delay double");
-    baton(&cluster, &["load", printed["name"].as_str().unwrap(), &files[0], &files[1]]);
+    baton(&cluster, &["load", printed["name"].as_str().unwrap(), &files[0], &files[1], "--null", "NA"]);
     assert_eq!(cluster.get("/v1/tables/flights").1["columns"], printed["columns"]);
     let sql = "SELECT COUNT(*), COUNT(tail), SUM(delay), MAX(__time) FROM flights";
     assert_eq!(rows(cluster.command(), sql), json!([[3, 1, 2.5, "2013-01-03T07:00:00.000Z"]]));

@@ -11,6 +11,7 @@ mod long_queries;
 mod native;
 mod problems;
 mod repeats;
+mod round_trip;
 mod routes;
 mod secured;
 mod sharing;

@@ -168,10 +168,11 @@ impl Walk<'_, '_> {
     }
 
     fn map(&mut self, values: TypeId, place: Place, depth: usize) -> Result<()> {
-        let open = self.to.open();
+        let mut open = self.to.open();
         self.items(|walk, _| {
             let key = utf8(walk.to.record, walk.bytes(None)?)?;
             let member = walk.to.member(place, key);
+            walk.to.begin_member(&mut open, member)?;
             walk.value(values, member, depth).map_err(|it| it.within(key.as_str(walk.to.record, &[])))
         })?;
         self.to.close_object(open, place);

@@ -10,7 +10,7 @@ use crate::{
     writer::{Writer, deeper, too_deep},
 };
 use baton_segment::Head;
-use baton_types::{TableSpec, shaping::MAX_NESTING};
+use baton_types::{ColumnType, TableSpec, shaping::MAX_NESTING};
 use cursor::{Cursor, Fault, Step};
 
 #[derive(Default)]
@@ -41,9 +41,59 @@ impl Decoder for JsonDecoder {
             b'[' if root.explodes => self.array(&mut cursor, to, root, 0)?,
             _ => return Err(Rejection::expected("a JSON object")),
         }
-        cursor.peek();
-        if cursor.at == to.record.len() { Ok(()) } else { Err(rejection(Fault::Malformed, cursor.at)) }
+        expect_end(cursor)
     }
+}
+
+/// Whether a text in a file whose format has no type for JSON is meant as JSON. It is for a `json` column. Where the table
+/// wants an array or looks inside the value, any other text is a lone string.
+pub fn is_meant_as_json(text: &str, is_for_json_column: bool) -> bool {
+    is_for_json_column || text.trim_start().starts_with(['[', '{', '"']) || text == baton_types::json::NULL
+}
+
+impl Writer<'_> {
+    /// Writes a string of a file whose format has no type for JSON. It is parsed if the table wants more than a scalar.
+    pub fn string_or_json(&mut self, place: Place, text: &str) -> Result<()> {
+        let (node, inputs) = (self.selection.node(place.node), self.inputs);
+        let kinds = || node.inputs.iter().map(|input| inputs[*input].kind);
+        // An exploded array's own elements are what their type says.
+        let has_parts = node.has_parts() && (place.explodes || node.explode_depth.is_none() || node.inputs.is_empty());
+        let may_be_json = has_parts || kinds().any(ColumnType::is_nested);
+        if !may_be_json || !is_meant_as_json(text, kinds().any(|kind| kind == ColumnType::Json)) {
+            let string = Value::String(self.copy(text.as_bytes())?);
+            self.scalar(place, string);
+            return Ok(());
+        }
+        // The JSON decoder refers to texts by their places in the record, and these rows have no record.
+        let (start, first_token, first_cell) =
+            (self.stage.scratch.len(), self.stage.tokens.len(), self.stage.cells.len());
+        let whole = self.copy(text.as_bytes())?;
+        let mut inner = Writer { record: text.as_bytes(), stage: self.stage, ..*self };
+        let mut cursor = Cursor { record: text.as_bytes(), at: 0 };
+        JsonDecoder::default().value(&mut cursor, &mut inner, Place::ALL, 0)?;
+        expect_end(cursor)?;
+        let mut tokens = self.stage.tokens.split_off(first_token);
+        for token in &mut tokens {
+            if let Value::String(text) | Value::Decimal(text) | Value::Name(text) = token {
+                *text = text.moved_to_scratch(start as u32);
+            }
+        }
+        self.plain(&tokens, place);
+        // A scalar column that reads the same field gets the text.
+        for at in (first_cell..self.stage.cells.len()).filter(|_| !place.explodes) {
+            let input = self.stage.cells[at].0;
+            if node.inputs.contains(&input) && !inputs[input].kind.is_nested() {
+                let converted = inputs[input].convert(&[Value::String(whole)], &[], &mut self.stage.scratch);
+                self.stage.cells[at].1 = converted.map_err(|rejection| rejection.within(&inputs[input].label))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn expect_end(mut cursor: Cursor) -> Result<()> {
+    cursor.peek();
+    if cursor.at == cursor.record.len() { Ok(()) } else { Err(rejection(Fault::Malformed, cursor.at)) }
 }
 
 #[cold]
@@ -99,7 +149,7 @@ impl JsonDecoder {
 
     #[inline(always)]
     fn members(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
-        let (depth, open) = (deeper(depth)?, to.open());
+        let (depth, mut open) = (deeper(depth)?, to.open());
         if self.leads.len() <= place.node.index() {
             self.leads.resize_with(place.node.index() + 1, Vec::new);
         }
@@ -119,6 +169,7 @@ impl JsonDecoder {
                     Err(fault) => return Err(rejection(fault, cursor.at)),
                 },
             };
+            to.begin_member(&mut open, member)?;
             if let Err(rejection) = self.value(cursor, to, member, depth) {
                 return Err(with_name(rejection, Cursor { at: start, ..*cursor }, position, &mut to.stage.scratch));
             }

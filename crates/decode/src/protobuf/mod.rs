@@ -310,7 +310,7 @@ impl Walk<'_, '_> {
     }
 
     fn map(&mut self, id: MessageId, entries: Range<usize>, place: Place, depth: usize) -> Result<()> {
-        let (message, open) = (&self.schema.messages[id], self.to.open());
+        let (message, mut open) = (&self.schema.messages[id], self.to.open());
         let [key_field, value_field] = &message.fields[..] else { return Err(Rejection::expected("a map")) };
         for at in entries {
             let first = self.split(message, at..at + 1, depth)?;
@@ -323,6 +323,7 @@ impl Walk<'_, '_> {
                 other => Text::displayed(matches!(other, Value::Boolean(true)), &mut self.to.stage.scratch),
             };
             let member = self.to.member(place, key);
+            self.to.begin_member(&mut open, member)?;
             if member.is_wanted() {
                 self.field(value_field, self.entries_of(1, keys.end), member, depth)?;
             }

@@ -26,6 +26,8 @@ pub struct ProtobufSchema {
     pub messages: Vec<Message>,
     /// By an enum's id: its values' numbers and names, in the order of the numbers.
     pub enums: Vec<Vec<(i32, String)>>,
+    /// Whether it imports a [`common_type`] that did not come with it.
+    pub lacks_common_types: bool,
     file: FileDescriptor,
     /// Whether the main file declares its maps' entries as messages. A registry writes a schema so if it was given a
     /// compiled descriptor, and the entries then count among the positions by which records name their message.
@@ -131,12 +133,77 @@ fn implied_import(name: &str) -> Option<&'static str> {
     })
 }
 
+/// Declares the other files of `google/type`, which a registry also takes as known. The names and numbers of their
+/// fields are all that reading a record needs.
+fn common_type(name: &str) -> Option<String> {
+    let symbols = |names: &str| names.split(' ').zip(0..).map(|(name, n)| format!("{name} = {n};")).collect::<String>();
+    let declarations = match name.strip_prefix("google/type/")?.strip_suffix(".proto")? {
+        "calendar_period" => format!(
+            "enum CalendarPeriod {{ {} }}",
+            symbols("CALENDAR_PERIOD_UNSPECIFIED DAY WEEK FORTNIGHT MONTH QUARTER HALF YEAR")
+        ),
+        "dayofweek" => format!(
+            "enum DayOfWeek {{ {} }}",
+            symbols("DAY_OF_WEEK_UNSPECIFIED MONDAY TUESDAY WEDNESDAY THURSDAY FRIDAY SATURDAY SUNDAY")
+        ),
+        "month" => format!(
+            "enum Month {{ {} }}",
+            symbols(
+                "MONTH_UNSPECIFIED JANUARY FEBRUARY MARCH APRIL MAY JUNE JULY AUGUST SEPTEMBER OCTOBER NOVEMBER DECEMBER"
+            )
+        ),
+        other => common_messages(other)?.into(),
+    };
+    Some(format!("syntax = 'proto3'; package google.type; {declarations}"))
+}
+
+fn common_messages(file: &str) -> Option<&'static str> {
+    Some(match file {
+        "color" => {
+            "import 'google/protobuf/wrappers.proto';
+             message Color { float red = 1; float green = 2; float blue = 3; google.protobuf.FloatValue alpha = 4; }"
+        }
+        "datetime" => {
+            "import 'google/protobuf/duration.proto';
+             message DateTime { int32 year = 1; int32 month = 2; int32 day = 3; int32 hours = 4; int32 minutes = 5;
+               int32 seconds = 6; int32 nanos = 7;
+               oneof time_offset { google.protobuf.Duration utc_offset = 8; TimeZone time_zone = 9; } }
+             message TimeZone { string id = 1; string version = 2; }"
+        }
+        "decimal" => "message Decimal { string value = 1; }",
+        "expr" => {
+            "message Expr { string expression = 1; string title = 2; string description = 3; string location = 4; }"
+        }
+        "fraction" => "message Fraction { int64 numerator = 1; int64 denominator = 2; }",
+        "interval" => {
+            "import 'google/protobuf/timestamp.proto';
+             message Interval { google.protobuf.Timestamp start_time = 1; google.protobuf.Timestamp end_time = 2; }"
+        }
+        "latlng" => "message LatLng { double latitude = 1; double longitude = 2; }",
+        "localized_text" => "message LocalizedText { string text = 1; string language_code = 2; }",
+        "money" => "message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }",
+        "phone_number" => {
+            "message PhoneNumber { message ShortCode { string region_code = 1; string number = 2; }
+               oneof kind { string e164_number = 1; ShortCode short_code = 2; } string extension = 3; }"
+        }
+        "postal_address" => {
+            "message PostalAddress { int32 revision = 1; string region_code = 2; string language_code = 3;
+               string postal_code = 4; string sorting_code = 5; string administrative_area = 6; string locality = 7;
+               string sublocality = 8; repeated string address_lines = 9; repeated string recipients = 10;
+               string organization = 11; }"
+        }
+        "quaternion" => "message Quaternion { double x = 1; double y = 2; double z = 3; double w = 4; }",
+        _ => return None,
+    })
+}
+
 struct Texts(SchemaText);
 
 impl FileResolver for Texts {
     fn open_file(&self, name: &str) -> Result<File, protox::Error> {
         let text = if name == MAIN_FILE { Some(&self.0.main) } else { self.0.imports.get(name) };
-        let text = text.map(String::as_str).or_else(|| implied_import(name));
+        let common = common_type(name);
+        let text = text.map(String::as_str).or_else(|| implied_import(name)).or(common.as_deref());
         let text = text.ok_or_else(|| protox::Error::file_not_found(name))?;
         let mut file = File::from_source(name, text)?;
         if text.len() > MAX_BYTES_WITH_POSITIONS {
@@ -191,7 +258,16 @@ impl ProtobufSchema {
         let enum_ids: HashMap<_, _> = pool.all_enums().map(|it| it.full_name().to_owned()).zip(0..).collect();
         let messages = pool.all_messages().map(|it| message(&it, &ids, &enum_ids)).collect();
         let declares_map_entries = text.main.contains("option map_entry");
-        Ok(Self { messages, enums: pool.all_enums().map(|it| symbols(&it)).collect(), file, declares_map_entries, ids })
+        let lacks_common_types =
+            pool.files().any(|it| common_type(it.name()).is_some() && !text.imports.contains_key(it.name()));
+        Ok(Self {
+            messages,
+            enums: pool.all_enums().map(|it| symbols(&it)).collect(),
+            lacks_common_types,
+            file,
+            declares_map_entries,
+            ids,
+        })
     }
 
     /// Finds a message by its full name, or by its name within the main file's package.

@@ -1,6 +1,7 @@
 //! Records in every format, shaped into rows. Tables with SQL are tested in `baton-sql`, which compiles it.
 
 mod avro;
+mod decodings;
 mod protobuf;
 mod registry;
 mod shaping;

@@ -27,8 +27,10 @@ impl Input {
             }),
             Layout::Csv(csv) => self.with_text(|text| {
                 csv.read(text, |record| {
-                    let cells = record.iter().map(|cell| Some(cell).filter(|cell| !nulls.is_null(cell)));
-                    profile.add_cells(csv.names.iter().map(String::as_str).zip(cells));
+                    let cells = record.iter().map(|cell| Some(cell.text).filter(|cell| !nulls.is_null(cell)));
+                    if !record.is_blank() {
+                        profile.add_cells(csv.names.iter().map(String::as_str).zip(cells));
+                    }
                     Ok(ControlFlow::Continue(()))
                 })
             }),

@@ -42,6 +42,8 @@ impl Scalar {
                 Ok(_) => Self::LargeInteger,
                 Err(_) => Self::Text,
             },
+            // Writers of numbers put a point or a sign in `12E3`, while codes often look like that.
+            _ if digits.iter().all(|it| it.is_ascii_digit() || *it == b'E') => Self::Text,
             _ if convert::double(text).is_ok() => Self::Fraction,
             _ => Self::Text,
         }
@@ -69,6 +71,8 @@ pub struct Field {
     /// It had members or elements that are not kept track of.
     pub is_open_ended: bool,
     pub elements: Option<Box<Field>>,
+    /// Some of its arrays would lose an element as an object, since not each has a string of its own as its `key`.
+    pub has_unfit_keys: bool,
 }
 
 #[derive(Clone, Default)]
@@ -167,6 +171,7 @@ impl Field {
                 if let Some(elements) = self.elements_mut(depth) {
                     let values: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
                     values.iter().for_each(|value| elements.add_json(value.get(), depth + 1, fields));
+                    self.has_unfit_keys = self.has_unfit_keys || !have_distinct_keys(&values);
                 }
             }
             _ => self.add_scalar(json, true),
@@ -193,7 +198,8 @@ impl Field {
                 }
             }
             DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
-                self.arrays += values;
+                // The keys of the rows that are not looked at may be of any kind.
+                (self.arrays, self.has_unfit_keys) = (self.arrays + values, true);
                 let lists = cast(array, &DataType::List(item.clone()))?;
                 if let Some(elements) = self.elements_mut(depth) {
                     elements.add_array(lists.as_list::<i32>().values(), depth + 1, fields)?;
@@ -223,6 +229,7 @@ impl Field {
         self.is_quoted |= later.is_quoted;
         self.is_binary |= later.is_binary;
         self.is_open_ended |= later.is_open_ended;
+        self.has_unfit_keys |= later.has_unfit_keys;
         self.times.merge(&later.times);
         later.declared.iter().for_each(|kind| self.declare(kind));
         for (position, (name, other)) in later.members.iter().enumerate() {
@@ -247,6 +254,15 @@ impl Field {
         });
         seen.chain(self.declared.iter().map(declared_type)).reduce(wider).unwrap_or(ColumnType::String)
     }
+}
+
+fn have_distinct_keys(elements: &[&RawValue]) -> bool {
+    #[derive(serde::Deserialize)]
+    struct Pair {
+        key: String,
+    }
+    let mut keys = BTreeSet::new();
+    elements.iter().all(|it| serde_json::from_str(it.get()).is_ok_and(|Pair { key }| keys.insert(key)))
 }
 
 fn declared_type(kind: &DataType) -> ColumnType {

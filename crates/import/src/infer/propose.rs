@@ -1,7 +1,7 @@
 //! From what was seen in the fields to a table file, with a note on each choice that its owner should check.
 
 use super::{
-    profile::{Field, Profile},
+    profile::{Field, Profile, Scalar},
     times::TimeFormat,
 };
 use arrow_schema::DataType;
@@ -21,8 +21,8 @@ const DOUBLE_DIGITS: u8 = 15;
 /// that tells two names apart.
 const LONGEST_NAME_BYTES: usize = 120;
 /// Words in a field's name that say that its numbers are times.
-const TIME_WORDS: [&str; 12] =
-    ["time", "timestamp", "ts", "date", "datetime", "dt", "day", "year", "at", "epoch", "created", "when"];
+const TIME_WORDS: [&str; 13] =
+    ["time", "timestamp", "ts", "date", "datetime", "dt", "day", "month", "year", "at", "epoch", "created", "when"];
 
 /// What the user has said about the table.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
@@ -356,10 +356,14 @@ impl<'a> Proposer<'a> {
     }
 
     fn nested_type(&mut self, leaf: &Leaf<'_>) -> ColumnType {
-        let Field { scalars, objects, elements, .. } = leaf.field;
+        let Field { scalars, objects, elements, has_unfit_keys, .. } = leaf.field;
         let Some(elements) = elements.as_deref().filter(|_| scalars + objects == 0) else { return ColumnType::Json };
-        if elements.members.len() == 2 && ["key", "value"].iter().all(|name| elements.members.contains_key(*name)) {
-            self.key_value_lists.push(leaf.path());
+        let members = &elements.members;
+        if !has_unfit_keys && members.len() == 2 && ["key", "value"].iter().all(|name| members.contains_key(*name)) {
+            let path = leaf.path();
+            self.notes
+                .push(format!("{path} is a list of keys and values, kept as an object with one value for each key."));
+            self.key_value_lists.push(path);
         } else if elements.objects > 0 && self.hints.explode.is_none() {
             let path = leaf.path();
             self.notes.push(format!("{path} is an array of objects, kept as JSON. Exploding it gives a row for each."));
@@ -370,6 +374,8 @@ impl<'a> Proposer<'a> {
         // An array would make elements of several JSON types alike, while JSON keeps them apart.
         let is_mixed = elements.is_unquoted && elements.is_quoted;
         let array = elements.scalar_type().array().filter(|_| is_of_scalars && !is_mixed);
-        array.filter(|it| *it != ColumnType::StringArray || !elements.is_unquoted).unwrap_or(ColumnType::Json)
+        // Numbers that neither a long nor a double holds keep their digits as strings, which they would not in JSON.
+        let has_booleans = elements.is_unquoted && elements.kinds.contains(&Scalar::Boolean);
+        array.filter(|it| *it != ColumnType::StringArray || !has_booleans).unwrap_or(ColumnType::Json)
     }
 }

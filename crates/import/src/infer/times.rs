@@ -26,9 +26,10 @@ pub static FORMATS: LazyLock<Vec<TimeFormat>> = LazyLock::new(|| {
         ("epoch_us", TimeUnit::Micro),
         ("epoch_ns", TimeUnit::Nano),
     ];
-    let dates = ["M/d/yyyy", "d/M/yyyy", "d.M.yyyy", "d-M-yyyy", "yyyy/M/d", "MMM d yyyy", "MMM d, yyyy", "d MMM yyyy"];
+    let either_way = ["/", ".", "-"].into_iter().flat_map(|it| [format!("M{it}d{it}yyyy"), format!("d{it}M{it}yyyy")]);
+    let dates = either_way.chain(["yyyy/M/d", "MMM d yyyy", "MMM d, yyyy", "d MMM yyyy"].map(String::from));
     let clocks = ["", " H:mm", " H:mm:ss", " h:mm a", " h:mm:ss a"];
-    let patterns = dates.into_iter().flat_map(|date| clocks.map(|clock| format!("{date}{clock}")));
+    let patterns = dates.flat_map(|date| clocks.map(|clock| format!("{date}{clock}")));
     let patterns = ["yyyyMMdd", "yyyyMMddHHmmss", "yyyy-MM", "yyyy"].map(String::from).into_iter().chain(patterns);
     let pattern = |text: String| {
         let pattern = Pattern::parse(&text).expect("these patterns are valid");
@@ -48,21 +49,33 @@ impl TimeFormat {
         }
     }
 
-    /// Whether it writes a time as a number, which might as well be an id or an amount.
+    /// Whether it writes a time as a number or two, which might as well be an id or an amount.
     pub fn is_numeric(&self) -> bool {
-        matches!(self, Self::Epoch(..)) || self.name().is_some_and(|it| it.chars().all(|it| it.is_ascii_alphabetic()))
+        matches!(self, Self::Epoch(..))
+            || self.name().is_some_and(|it| it == "yyyy-MM" || it.chars().all(|it| it.is_ascii_alphabetic()))
     }
 
     fn read(&self, text: &str) -> Option<Millis> {
         /// The years 1800 to 2199. A pattern also takes `1/2/27` as a day of the year 27, and `4711` as a year.
         const PLAUSIBLE: std::ops::Range<Millis> = -5_364_662_400_000..LIKELY_TIMES.end;
         match self {
-            Self::Usual => convert::double(text).is_err().then(|| convert::time_of_text(text).ok())?,
+            Self::Usual if convert::double(text).is_ok() => None,
+            Self::Usual => convert::time_of_text(text).ok().filter(|at| !may_be_a_code(text, PLAUSIBLE.contains(at))),
             Self::Epoch(_, unit) => unit.read(text).filter(|time| LIKELY_TIMES.contains(time)),
             Self::Pattern(format, _) if self.is_numeric() && text.len() != format.len() => None,
             Self::Pattern(_, pattern) => pattern.read(text, None).filter(|time| PLAUSIBLE.contains(time)),
         }
     }
+}
+
+/// ISO 8601 also makes times of `2024-001`, `2024-W10`, `2024-01-05-03` and `4711-1-2`. Without a time of day, only a plain
+/// date is taken for one.
+fn may_be_a_code(text: &str, is_plausible: bool) -> bool {
+    let lengths: Vec<_> = text.split(|it: char| !it.is_ascii_digit()).map(str::len).collect();
+    let starts_with_year = lengths[0] == 4;
+    let is_date = matches!(lengths[..], [4, 2, 2]) || (is_plausible && matches!(lengths[..], [4, 1 | 2, 1 | 2]));
+    let has_two_dashes_or_slashes = text.matches(['-', '/']).count() == 2;
+    starts_with_year && !text.contains(':') && !(is_date && has_two_dashes_or_slashes)
 }
 
 #[derive(Clone, Default)]
@@ -110,9 +123,11 @@ impl TimeFits {
     pub fn best(&self) -> Vec<&'static TimeFormat> {
         let best = FORMATS.iter().zip(&self.fits).filter(|(_, fits)| **fits == self.best_fits);
         let mut best: Vec<_> = best.map(|(format, _)| format).collect();
-        let starts = |format: &TimeFormat, start| format.name().is_some_and(|name| name.starts_with(start));
-        match best.iter().find(|it| starts(it, "d/M")) {
-            Some(day_first) if starts(best[0], "M/d") => best = vec![best[0], day_first],
+        let starts = |format: &TimeFormat, ways: [&str; 3]| {
+            format.name().is_some_and(|name| ways.iter().any(|way| name.starts_with(way)))
+        };
+        match best.iter().find(|it| starts(it, ["d/M", "d.M", "d-M"])) {
+            Some(day_first) if starts(best[0], ["M/d", "M.d", "M-d"]) => best = vec![best[0], day_first],
             _ => best.truncate(1),
         }
         best

@@ -1,12 +1,16 @@
 //! CSV and its relatives: which character separates the cells, and which cells are null.
 
-use super::{Input, Layout, OnRecord};
-use anyhow::{Context, bail};
-use baton_types::{
-    ColumnType, TableSpec,
-    shaping::{Origin, PathStep},
+use super::{
+    Input, Layout, OnRecord,
+    cells::{Cell, Cells, Quoting, Splitter},
+    fields::is_exported_time,
 };
-use csv::{ReaderBuilder, StringRecord};
+use anyhow::{Context, bail, ensure};
+use baton_decode::is_meant_as_json;
+use baton_types::{
+    ColumnType, TIME, TableSpec,
+    shaping::{Origin, PathStep, parse_path},
+};
 use serde_json::value::RawValue;
 use std::{collections::BTreeSet, io::BufRead, ops::ControlFlow};
 
@@ -17,35 +21,55 @@ const USUAL_MARKERS: [&str; 10] = ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "
 /// How many of each file's first records are searched for markers.
 const SEARCHED_RECORDS: usize = 10_000;
 
+/// How MySQL and PostgreSQL write null. Unlike the other markers, it is nobody's name or code.
+const ESCAPED_NULL: &str = "\\N";
+
 #[derive(Clone)]
 pub struct Csv {
     delimiter: u8,
+    pub quoting: Option<Quoting>,
     pub names: Vec<String>,
+    /// Its first record has its time as `baton export` writes it.
+    pub is_like_an_export: bool,
 }
 
 /// Returns the delimiter that splits the header into the most cells, or `None` if no delimiter splits it.
 pub fn delimiter(start: &[u8]) -> Option<u8> {
-    let cells = |delimiter: &u8| {
-        ReaderBuilder::new().delimiter(*delimiter).from_reader(start).byte_headers().map_or(0, |header| header.len())
-    };
+    let cells = |delimiter: &u8| Splitter::new(&mut &*start, *delimiter, None).header().map_or(0, |it| it.len());
     DELIMITERS.into_iter().rev().max_by_key(cells).filter(|delimiter| cells(delimiter) > 1)
 }
 
-/// What a table does with one of a file's columns.
+/// What a table does with one of a file's columns. Of several uses, the last in this list counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Use {
     Ignored,
     /// A marker could be a real value here, as `NA` is for Namibia.
     Text,
+    Double,
     Typed,
+    /// The table wants an array, or looks inside the value.
+    Nested,
+    Json,
+}
+
+impl Use {
+    fn of(kind: ColumnType) -> Self {
+        match kind {
+            ColumnType::String => Self::Text,
+            ColumnType::Double => Self::Double,
+            ColumnType::Json => Self::Json,
+            _ if kind.is_nested() => Self::Nested,
+            _ => Self::Typed,
+        }
+    }
 }
 
 impl Csv {
     pub fn of(start: &[u8], text: &mut dyn BufRead) -> anyhow::Result<Self> {
         let delimiter = delimiter(start).unwrap_or(DELIMITERS[0]);
-        let mut reader = ReaderBuilder::new().delimiter(delimiter).from_reader(text);
+        let mut splitter = Splitter::new(text, delimiter, Some(Quoting::On));
         let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
-        for (number, name) in (1..).zip(reader.headers().context("line 1")?) {
+        for (number, Cell { text: name, .. }) in (1..).zip(splitter.header()?.iter()) {
             // R and pandas leave the name of their row numbers empty.
             let name = if name.is_empty() { format!("column_{number}") } else { name.to_owned() };
             if !seen.insert(name.clone()) {
@@ -53,19 +77,28 @@ impl Csv {
             }
             names.push(name);
         }
-        Ok(Self { delimiter, names })
+        let mut first = Cells::default();
+        let is_the_time =
+            |(name, cell): (&String, Cell)| name == TIME && !cell.is_quoted && is_exported_time(cell.text);
+        let is_like_an_export = splitter.next(&mut first).is_ok() && names.iter().zip(first.iter()).any(is_the_time);
+        Ok(Self { delimiter, quoting: None, names, is_like_an_export })
     }
 
+    /// Reads the records after the header. A blank line is one only in a file of one column, where it is a null.
     pub fn read(
         &self,
         text: &mut dyn BufRead,
-        mut each: impl FnMut(&StringRecord) -> anyhow::Result<ControlFlow<()>>,
+        mut each: impl FnMut(&Cells) -> anyhow::Result<ControlFlow<()>>,
     ) -> anyhow::Result<()> {
-        let (mut reader, mut record) =
-            (ReaderBuilder::new().delimiter(self.delimiter).from_reader(text), StringRecord::new());
-        while reader.read_record(&mut record)? {
-            let line = || format!("line {}", record.position().map_or(0, csv::Position::line));
-            if each(&record).with_context(line)?.is_break() {
+        let (mut splitter, mut record) = (Splitter::new(text, self.delimiter, self.quoting), Cells::default());
+        splitter.header()?;
+        while let Some(line) = splitter.next(&mut record)? {
+            let (cells, names) = (record.len(), self.names.len());
+            if record.is_blank() && names > 1 {
+                continue;
+            }
+            ensure!(cells == names, "line {line}: the header has {names} cells, and this record has {cells}");
+            if each(&record).with_context(|| format!("line {line}"))?.is_break() {
                 break;
             }
         }
@@ -75,22 +108,24 @@ impl Csv {
     /// Returns what the table does with each of the file's columns.
     fn uses(&self, spec: &TableSpec) -> Vec<Use> {
         let mut uses = vec![Use::Ignored; self.names.len()];
+        let mut add = |path: &[PathStep], of_whole: Use| {
+            for (used, name) in uses.iter_mut().zip(&self.names) {
+                *used = (*used).max(match path {
+                    [PathStep::Member(field), ..] if field != name => Use::Ignored,
+                    [PathStep::Member(_)] => of_whole,
+                    [PathStep::Member(_), ..] => Use::Nested,
+                    _ => Use::Text,
+                });
+            }
+        };
         for column in spec.columns.declared() {
-            let (field, is_whole) = match spec.origin_of(column) {
-                Ok(Origin::Value(path)) => match &path[..] {
-                    [PathStep::Member(field), rest @ ..] => (field.clone(), rest.is_empty()),
-                    _ => {
-                        uses.iter_mut().for_each(|it| *it = Use::Text.max(*it));
-                        continue;
-                    }
-                },
-                _ => (column.name.clone(), true),
-            };
-            if let Some(position) = self.names.iter().position(|name| *name == field) {
-                let wanted = if is_whole && column.kind == ColumnType::String { Use::Text } else { Use::Typed };
-                uses[position] = uses[position].max(wanted);
+            match spec.origin_of(column) {
+                Ok(Origin::Value(path)) => add(&path, Use::of(column.kind)),
+                _ => add(&[PathStep::Member(column.name.clone())], Use::of(column.kind)),
             }
         }
+        let arrays = spec.source.explode.iter().chain(&spec.source.key_value_lists);
+        arrays.filter_map(|path| parse_path(path).ok()).for_each(|path| add(&path, Use::Nested));
         uses
     }
 
@@ -103,21 +138,33 @@ impl Csv {
     ) -> anyhow::Result<()> {
         let (uses, mut event) = (self.uses(spec), Vec::new());
         let keys: Vec<_> = self.names.iter().map(|name| serde_json::json!(name).to_string() + ":").collect();
+        // Where the only column has the time, a blank line cannot be a row.
+        let skips_blank_lines = spec.columns.find(TIME).is_some_and(|time| time.sql.is_none());
         self.read(text, |record| {
+            if skips_blank_lines && record.is_blank() {
+                return Ok(ControlFlow::Continue(()));
+            }
             event.clear();
             event.push(b'{');
-            for ((used, key), cell) in uses.iter().zip(&keys).zip(record) {
-                let cell = match used {
-                    Use::Text if !nulls.is_null_as_text(cell) => cell,
-                    Use::Typed if !nulls.is_null(cell) => cell.trim(),
-                    _ => continue,
+            for (((used, key), name), cell) in uses.iter().zip(&keys).zip(&self.names).zip(record.iter()) {
+                let text = match used {
+                    Use::Ignored => continue,
+                    Use::Text if nulls.is_null_as_text(cell) => continue,
+                    Use::Text => cell.text,
+                    // Most writers mean a missing value by it, but an export means the double.
+                    Use::Double if cell.text == "NaN" && self.is_like_an_export && !nulls.are_given => cell.text,
+                    _ if nulls.is_null(cell.text) => continue,
+                    _ => cell.text.trim(),
                 };
                 event.extend_from_slice(if event.len() > 1 { b"," } else { b"" });
                 event.extend_from_slice(key.as_bytes());
-                if *used == Use::Typed && is_number_or_nested(cell) {
-                    event.extend_from_slice(cell.as_bytes());
+                if *used >= Use::Nested && is_meant_as_json(text, *used == Use::Json) {
+                    serde_json::from_str::<&RawValue>(text).with_context(|| format!("{name}: expected JSON"))?;
+                    event.extend_from_slice(text.as_bytes());
+                } else if *used != Use::Text && is_number(text) {
+                    event.extend_from_slice(text.as_bytes());
                 } else {
-                    serde_json::to_writer(&mut event, cell)?;
+                    serde_json::to_writer(&mut event, text)?;
                 }
             }
             event.push(b'}');
@@ -126,12 +173,12 @@ impl Csv {
     }
 }
 
-/// Whether a cell is JSON for a number, an array or an object.
-fn is_number_or_nested(cell: &str) -> bool {
-    matches!(cell.as_bytes(), [b'-' | b'0'..=b'9' | b'[' | b'{', ..]) && serde_json::from_str::<&RawValue>(cell).is_ok()
+/// Whether a cell is a number as JSON writes them.
+fn is_number(cell: &str) -> bool {
+    matches!(cell.as_bytes(), [b'-' | b'0'..=b'9', ..]) && serde_json::from_str::<&RawValue>(cell).is_ok()
 }
 
-/// The cells that mean null. An empty one always does.
+/// The cells that mean null. An empty one always does, but among strings `""` is the empty string.
 #[derive(Clone)]
 pub struct NullMarkers {
     /// The markers that mean null in a column of numbers, booleans or times.
@@ -154,20 +201,22 @@ impl NullMarkers {
         cell.is_empty() || self.typed.iter().any(|marker| marker == cell)
     }
 
-    fn is_null_as_text(&self, cell: &str) -> bool {
-        cell.is_empty() || self.text.iter().any(|marker| marker == cell)
+    fn is_null_as_text(&self, Cell { text, is_quoted }: Cell) -> bool {
+        let is_marker = self.text.iter().any(|marker| marker == text);
+        if is_quoted { is_marker && self.are_given } else { is_marker || text.is_empty() }
     }
 
-    /// A marker that the files have among numbers, booleans or times is their way to write null, and so becomes null among
-    /// strings too. Gives notes that say what was decided.
+    /// If the files have `\N` among numbers, booleans or times, it becomes null among strings too. Any other marker may be
+    /// a real value there, and stays. Gives notes that say what was decided.
     pub fn learn(&mut self, inputs: &[Input], spec: &TableSpec) -> Vec<String> {
         let mut found = BTreeSet::new();
         for input in inputs.iter().filter(|_| !self.are_given) {
             let Layout::Csv(csv) = &input.layout else { continue };
             let (uses, mut records) = (csv.uses(spec), 0);
-            let search = |record: &StringRecord| {
-                for ((used, name), cell) in uses.iter().zip(&csv.names).zip(record) {
-                    found.extend(USUAL_MARKERS.into_iter().find(|it| *it == cell).map(|marker| (marker, *used, name)));
+            let search = |record: &Cells| {
+                for ((used, name), cell) in uses.iter().zip(&csv.names).zip(record.iter()) {
+                    let marker = USUAL_MARKERS.into_iter().find(|it| *it == cell.text);
+                    found.extend(marker.map(|marker| (marker, Use::Typed.min(*used), name)));
                 }
                 records += 1;
                 Ok(if records < SEARCHED_RECORDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
@@ -176,15 +225,18 @@ impl NullMarkers {
             _ = input.with_text(|text| csv.read(text, search));
         }
         let column = |marker, used| found.iter().find(|it| (it.0, it.1) == (marker, used)).map(|it| it.2);
-        let note = |marker| match (column(marker, Use::Typed), column(marker, Use::Text)) {
-            (Some(typed), _) => {
+        let note = |marker| match (
+            column(marker, Use::Typed).or(column(marker, Use::Double)),
+            column(marker, Use::Text),
+        ) {
+            (Some(typed), _) if marker == ESCAPED_NULL => {
                 self.text.push(marker.into());
                 Some(format!(
                     "{marker} marks missing values in {typed}, so it is null in every column; --null sets other markers."
                 ))
             }
-            (None, Some(text)) => Some(format!("{marker} is kept as text in {text}; --null '{marker}' makes it null.")),
-            (None, None) => None,
+            (_, Some(text)) => Some(format!("{marker} is kept as text in {text}; --null '{marker}' makes it null.")),
+            (_, None) => None,
         };
         USUAL_MARKERS.into_iter().filter_map(note).collect()
     }

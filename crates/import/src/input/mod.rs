@@ -1,11 +1,16 @@
 //! What kind of file each input is, and its records.
 
+mod cells;
 mod compression;
 mod csv;
+mod fields;
+mod int96;
 mod json;
 mod source;
 
 pub use self::csv::NullMarkers;
+pub use cells::Quoting;
+pub use fields::field_of;
 pub use json::OnRecord;
 pub use source::Source;
 
@@ -66,7 +71,7 @@ pub async fn find(place: &Path) -> anyhow::Result<Vec<(String, Source)>> {
     }
     let about = place.metadata().with_context(|| format!("{name}: cannot read it; check the path"))?;
     ensure!(about.is_file(), "{name}: it is not a file; name the files themselves, such as DIR/*.parquet");
-    Ok(vec![(name, Source::file(place.into(), about.len()))])
+    Ok(vec![(name, Source::file(place.into(), &about))])
 }
 
 impl Format {
@@ -111,6 +116,14 @@ impl Input {
         Ok(Self { name, source, compression, layout })
     }
 
+    /// Says how CSV is quoted. Without that, a record whose lines could each be a record too is refused.
+    pub fn with_quoting(mut self, quoting: Option<Quoting>) -> Self {
+        if let Layout::Csv(csv) = &mut self.layout {
+            csv.quoting = quoting;
+        }
+        self
+    }
+
     /// About `bytes` of a text's start, decompressed and in memory, and whether that is all of it. `is_cut` says that this
     /// input is itself only a file's start. A last line that may have been cut off is left out.
     pub fn start(&self, bytes: u64, is_cut: bool) -> anyhow::Result<(Self, bool)> {
@@ -135,13 +148,9 @@ impl Input {
         self.compression != Compression::None
     }
 
-    pub fn csv_header(&self) -> Option<&[String]> {
-        if let Layout::Csv(csv) = &self.layout { Some(&csv.names) } else { None }
-    }
-
     pub fn parquet_footer(&self) -> anyhow::Result<ArrowReaderMetadata> {
         let footer = ArrowReaderMetadata::load(&self.source, ArrowReaderOptions::new());
-        footer.context("it is not a whole Parquet file; write it again")
+        int96::in_microseconds(footer.context("it is not a whole Parquet file; write it again")?)
     }
 
     /// The ranges of its bytes that can be read apart from each other. Most files are one range.

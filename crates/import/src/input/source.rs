@@ -4,9 +4,10 @@ use baton_storage::ForeignObject;
 use bytes::Bytes;
 use parquet::file::reader::{ChunkReader, Length};
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Read, Seek, SeekFrom},
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::PathBuf,
 };
 use tokio::runtime::Handle;
@@ -29,14 +30,31 @@ pub struct Source {
 
 #[derive(Clone)]
 enum Place {
-    File(PathBuf),
+    /// It is opened for each read, since a load may have more files than a process can keep open.
+    File(PathBuf, FileVersion),
     Bucket(ForeignObject, Handle),
     Memory,
 }
 
+/// What changes when a local file is replaced or written to.
+#[derive(Clone, PartialEq)]
+struct FileVersion {
+    device_and_inode: (u64, u64),
+    bytes: u64,
+    /// The times of the last change of its content, which a writer can set, and of its inode, which it cannot.
+    changed: [(i64, i64); 2],
+}
+
+impl FileVersion {
+    fn of(it: &Metadata) -> Self {
+        let changed = [(it.mtime(), it.mtime_nsec()), (it.ctime(), it.ctime_nsec())];
+        Self { device_and_inode: (it.dev(), it.ino()), bytes: it.len(), changed }
+    }
+}
+
 impl Source {
-    pub fn file(path: PathBuf, bytes: u64) -> Self {
-        Self { place: Place::File(path), bytes, held: Default::default() }
+    pub fn file(path: PathBuf, about: &Metadata) -> Self {
+        Self { place: Place::File(path, FileVersion::of(about)), bytes: about.len(), held: Default::default() }
     }
 
     pub fn object(object: ForeignObject, runtime: Handle) -> Self {
@@ -78,13 +96,14 @@ impl Source {
             (Some(held), _) if held.len() >= length => Ok(held.slice(..length)),
             (_, Place::Memory) => Err(past_the_end()),
             (_, Place::Bucket(object, runtime)) => runtime.block_on(object.read(range)).map_err(io::Error::other),
-            (_, Place::File(path)) => {
+            (_, Place::File(path, version)) => {
                 let (mut file, mut bytes) = (File::open(path)?, Vec::with_capacity(length));
                 file.seek(SeekFrom::Start(range.start))?;
-                if file.take(length as u64).read_to_end(&mut bytes)? < length {
-                    return Err(past_the_end());
+                let read = (&file).take(length as u64).read_to_end(&mut bytes)?;
+                if FileVersion::of(&file.metadata()?) != *version {
+                    return Err(io::Error::other("it was changed while it was read; try again once it is complete"));
                 }
-                Ok(bytes.into())
+                if read < length { Err(past_the_end()) } else { Ok(bytes.into()) }
             }
         }
     }

@@ -108,6 +108,6 @@ impl Reader for BuiltinReader {
         if let Some(bookmark) = bookmark {
             self.bookmarks.advance(bookmark);
         }
-        Ok(Fetched { log, offsets: from..next, records, envelopes: Vec::new(), bookmark, end })
+        Ok(Fetched { log, offsets: from..next, records, envelopes: Vec::new(), valueless: Vec::new(), bookmark, end })
     }
 }

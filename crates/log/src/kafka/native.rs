@@ -31,6 +31,11 @@ pub enum Item<'a> {
 pub struct Message<'a>(&'a rd_kafka_message_t);
 
 impl Message<'_> {
+    /// A tombstone has no value, which is not the same as an empty one.
+    pub fn has_value(&self) -> bool {
+        !self.0.payload.is_null()
+    }
+
     pub fn envelope(&self) -> Envelope {
         let message = ptr::from_ref(self.0);
         // SAFETY: the message is alive, and so is all that is reached from it. Each length is that of its pointer.

@@ -140,6 +140,7 @@ struct Arrived {
     /// The records' envelopes, or `None` if they are not wanted.
     envelopes: Option<Vec<Envelope>>,
     envelope_bytes: usize,
+    valueless: Vec<Offset>,
     /// The bookmark that stands for all the records.
     bookmark: Option<Bookmark>,
     /// What came after the records. All that follows it is dropped.
@@ -165,6 +166,9 @@ impl Arrived {
                     let envelope = message.envelope();
                     self.envelope_bytes += envelope.heap_bytes();
                     envelopes.push(envelope);
+                }
+                if !message.has_value() {
+                    self.valueless.push(record.offset);
                 }
                 self.payloads.extend_from_slice(record.payload);
                 self.ends.push((record.offset, self.payloads.len()));
@@ -385,6 +389,7 @@ impl ReaderTask {
             offsets,
             records,
             envelopes: arrived.envelopes.unwrap_or_default(),
+            valueless: arrived.valueless,
             bookmark,
             end: end.max(self.at.next),
         }

@@ -34,8 +34,9 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<(Bytes, Envel
         let started = Instant::now();
         while started.elapsed() < TIMEOUT {
             let fetched = reader.fetch().await?;
-            let held = fetched.records.into_iter().filter(|(offset, _)| *offset < end).map(|(_, record)| record);
-            records.extend(held.zip(fetched.envelopes));
+            let is_wanted = |offset| offset < end && fetched.valueless.binary_search(&offset).is_err();
+            let held = fetched.records.into_iter().zip(fetched.envelopes).filter(|((offset, _), _)| is_wanted(*offset));
+            records.extend(held.map(|((_, record), envelope)| (record, envelope)));
             if fetched.offsets.end >= end {
                 break;
             }

@@ -65,12 +65,17 @@ impl ColumnType {
 
 impl DeclaredColumn {
     /// The expression that a query reads for this column: the newest of its stored columns that is not null, converted
-    /// to its type.
+    /// to each of the types that the column has had since.
     pub fn value(&self) -> Expr {
-        let mut stored = self.stored_columns().into_iter().rev().map(Expr::Column);
-        let oldest = converted(stored.next().expect("a column has a stored column"), self.kind);
+        let mut stored = self.stored_columns().into_iter().rev();
+        let oldest = stored.next().expect("a column has a stored column");
+        let oldest = converted(Expr::Column(oldest.clone()), oldest.kind);
         stored.fold(oldest, |earlier, later| {
-            Expr::Case(vec![(Filter::IsNull(later.clone()), earlier)], Box::new(converted(later, self.kind)))
+            let (kind, later) = (later.kind, Expr::Column(later));
+            Expr::Case(
+                vec![(Filter::IsNull(later.clone()), converted(earlier, kind))],
+                Box::new(converted(later, kind)),
+            )
         })
     }
 }

@@ -7,7 +7,7 @@ pub use columns::{Columns, DeclaredColumn};
 pub use evolution::LastingChanges;
 
 use crate::{
-    ColumnType, Millis, SpecError, TIME, TableSpec,
+    ColumnType, Format, Millis, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     json::{self, Step},
     scan::Expr,
@@ -20,6 +20,26 @@ use serde::{Deserialize, Serialize};
 pub const MAX_NESTING: usize = 64;
 /// The limit on the text of one `as` or `where`. Each is evaluated for every event.
 const MAX_SQL_BYTES: usize = 16 << 10;
+
+/// The version of the rules by which records become rows. A lost file of a tail is rebuilt from the log and must get the
+/// same rows, so a released version never changes. The catalog gives each table the newest that all nodes know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Decoding {
+    #[default]
+    V0_3,
+    /// Kafka's tombstones give no row, an array's numbers keep their digits, a time that ends in `BC` or `PM` is
+    /// rejected, a name that is given twice has only its last value, and a registry's schema may import `google/type`.
+    V0_3_1,
+}
+
+impl Decoding {
+    pub const NEWEST: Self = Self::V0_3_1;
+
+    /// The newest that all nodes of a cluster with this format know.
+    pub fn of(format: Format) -> Self {
+        if format >= Format::V0_3_1 { Self::V0_3_1 } else { Self::V0_3 }
+    }
+}
 
 /// What Kafka keeps of a record beside its value.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -181,9 +201,25 @@ impl TableSpec {
     /// Whether `next` reads records in another way, beyond filling further columns from fields of their names.
     pub fn is_reshaped_by(&self, next: &Self) -> bool {
         self.field_of(TIME) != next.field_of(TIME)
+            || self.decoding != next.decoding
             || !self.source.decodes_like(&next.source)
             || !self.columns.mapped().eq(next.columns.mapped())
             || self.columns.dropped() != next.columns.dropped()
+    }
+
+    /// Whether both make the same rows of a loaded file.
+    pub fn loads_like(&self, other: &Self) -> bool {
+        self.columns == other.columns
+            && self.field_of(TIME) == other.field_of(TIME)
+            && self.source.shapes_like(&other.source)
+    }
+
+    /// The definition that stores records as they are, if they have the columns of a query of the table.
+    pub fn for_own_rows(&self) -> Self {
+        let plain = |it: &DeclaredColumn| DeclaredColumn { from: None, format: None, sql: None, ..it.clone() };
+        let dropped = self.columns.dropped().iter().map(|it| DeclaredColumn { dropped: true, ..it.clone().into() });
+        let columns = self.columns.queryable().map(plain).chain(dropped).collect();
+        Self { columns, source: Default::default(), formulas: Vec::new(), ..self.clone() }
     }
 
     pub(crate) fn validate_shaping(&self) -> Result<(), SpecError> {

@@ -170,6 +170,14 @@ impl Reader for KafkaReader {
         }
         self.from = offsets.end;
         let records = read.iter().map(|record| (record.offset, Bytes::copy_from_slice(record.payload))).collect();
-        Ok(Fetched { log: IDENTITY, offsets, records, envelopes: Vec::new(), bookmark, end: kept.end })
+        Ok(Fetched {
+            log: IDENTITY,
+            offsets,
+            records,
+            envelopes: Vec::new(),
+            valueless: Vec::new(),
+            bookmark,
+            end: kept.end,
+        })
     }
 }

@@ -1,0 +1,65 @@
+//! What each version of the decoding gives. The older one must never change, since tails are rebuilt by it.
+
+use crate::*;
+use baton_decode::SchemaText;
+use baton_types::{RecordFormat, shaping::Decoding};
+
+/// The rows without their times, or why there are none, by the older decoding and by the newer.
+fn by_each(spec: &TableSpec, schemas: &Schemas, record: Record) -> [String; 2] {
+    [Decoding::V0_3, Decoding::V0_3_1].map(|decoding| {
+        let (rows, outcomes) = shape_records(&TableSpec { decoding, ..spec.clone() }, schemas, &[record]);
+        let text = |it: &Value| it.as_str().map_or_else(|| it.to_string(), String::from);
+        let values: Vec<_> = rows.as_array().unwrap().iter().map(|row| text(&row[1])).collect();
+        match &outcomes[0] {
+            _ if !values.is_empty() => values.join(" "),
+            filtered if filtered == "filtered" => filtered.clone(),
+            _ => "rejected".into(),
+        }
+    })
+}
+
+#[test]
+fn values_that_the_older_decoding_changed_are_kept_or_rejected() {
+    let pairs = r#""a": [{"key": "k", "value": {"b": 1}}, {"key": "k", "value": {"c": 2}}]"#;
+    for (column, source, fields, expected) in [
+        (
+            "v string[]",
+            json!({}),
+            r#""v": [89014103211118510720]"#,
+            [r#"["8.901410321111851e19"]"#, r#"["89014103211118510720"]"#],
+        ),
+        ("v long[]", json!({}), r#""v": [1.00000000000000000001]"#, ["[1]", "rejected"]),
+        ("v long[]", json!({}), r#""v": 9007199254740993.0"#, ["rejected", "[9007199254740993]"]),
+        ("v timestamp", json!({}), r#""v": "1970-01-01 00:00:01+00 BC""#, ["1000", "rejected"]),
+        ("v timestamp", json!({}), r#""v": "1970-01-01 01:00:01+01 CET""#, ["1000", "1000"]),
+        ("v long from=a.b", json!({}), r#""a": {"b": 1}, "a": {"c": 2}"#, ["1", "null"]),
+        ("v long from=a[1]", json!({}), r#""a": [1, 2], "a": [3]"#, ["2", "null"]),
+        ("v long from=a", json!({"explode": "a"}), r#""a": [1], "a": [2]"#, ["1 2", "2"]),
+        ("v long from=a.k.b", json!({"key_value_lists": ["a"]}), pairs, ["1", "null"]),
+    ] {
+        let record = format!(r#"{{"t": 0, {fields}}}"#);
+        let got = by_each(&table(&[column], source), &Schemas::default(), Record::of(record.as_bytes()));
+        assert_eq!(got, expected, "{fields}");
+    }
+}
+
+#[test]
+fn a_tombstone_gives_no_row_but_an_empty_message_does() {
+    let schema = "syntax = 'proto3'; message M { int64 t = 1; int64 v = 2; }";
+    let spec = table(&["v long"], json!({"kafka": "k:1", "format": "protobuf", "schema": schema}));
+    assert_eq!(by_each(&spec, &Schemas::default(), Record::of(&[])), ["0", "0"]);
+    assert_eq!(by_each(&spec, &Schemas::default(), Record { has_value: false, ..Record::of(&[]) }), ["0", "filtered"]);
+}
+
+#[test]
+fn a_registry_need_not_give_googles_common_types() {
+    let files = "calendar_period color datetime dayofweek decimal expr fraction interval latlng localized_text money \
+        month phone_number postal_address quaternion";
+    let imports: String = files.split(' ').map(|file| format!("import 'google/type/{file}.proto';")).collect();
+    let main = format!("syntax = 'proto3'; {imports} message M {{ int64 t = 1; google.type.Money price = 2; }}");
+    let mut schemas = Schemas::default();
+    schemas.insert(1, RecordFormat::Protobuf, &SchemaText { main, ..Default::default() }).unwrap();
+    let spec =
+        table(&["v long from=price.units"], json!({"kafka": "k:1", "format": "protobuf", "registry": "http://r"}));
+    assert_eq!(by_each(&spec, &schemas, Record::of(&[0, 0, 0, 0, 1, 0, 0x12, 2, 0x10, 7])), ["rejected", "7"]);
+}

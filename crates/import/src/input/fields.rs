@@ -1,0 +1,107 @@
+//! Whether a file holds events, which the table shapes, or rows that a table has shaped already.
+//!
+//! Shaping a table's own rows once more would spoil them: a renamed column would be null, and a computed one computed
+//! twice. Neither can rows be taken for shaped unasked, since an `as` may be there to mask a value. So in doubt a load asks.
+
+use super::{Input, Layout};
+use arrow_schema::{DataType, TimeUnit};
+use baton_types::{
+    TIME, TableSpec,
+    convert::time_of_text,
+    shaping::{DeclaredColumn, Origin, PathStep},
+    time,
+};
+use indexmap::IndexSet;
+use serde_json::value::RawValue;
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+/// JSON has no header, so the names are gathered from this many of its first records.
+const SEARCHED_RECORDS: usize = 1_000;
+
+/// The top-level fields of a file.
+pub struct Fields {
+    pub names: IndexSet<String>,
+    /// Its times are written just as `baton export` writes them.
+    is_like_an_export: bool,
+}
+
+pub(super) fn is_exported_time(text: &str) -> bool {
+    time_of_text(text).is_ok_and(|at| time::format(at) == text)
+}
+
+impl Input {
+    pub fn fields(&self) -> anyhow::Result<Fields> {
+        Ok(match &self.layout {
+            Layout::Parquet => {
+                let footer = self.parquet_footer()?;
+                let (schema, writer) = (footer.schema(), footer.metadata().file_metadata().created_by());
+                let time = schema.field_with_name(TIME).map(|field| field.data_type());
+                let is_like_an_export = writer.is_some_and(|it| it.starts_with("parquet-rs"))
+                    && matches!(time, Ok(DataType::Timestamp(TimeUnit::Millisecond, _)));
+                Fields { names: schema.fields().iter().map(|field| field.name().clone()).collect(), is_like_an_export }
+            }
+            Layout::Csv(csv) => {
+                Fields { names: csv.names.iter().cloned().collect(), is_like_an_export: csv.is_like_an_export }
+            }
+            Layout::JsonLines | Layout::JsonObjects => self.json_fields(),
+        })
+    }
+
+    fn json_fields(&self) -> Fields {
+        let (mut fields, mut records) = (Fields { names: IndexSet::new(), is_like_an_export: true }, 0);
+        // A damaged file is reported when it is read in earnest.
+        _ = self.read_json(0..u64::MAX, &mut |record| {
+            let members: BTreeMap<String, &RawValue> = serde_json::from_slice(record)?;
+            let time = members.get(TIME).map(|time| time.get().trim_matches('"'));
+            // An export has no white space, and has every column in every record.
+            fields.is_like_an_export &= time.is_some_and(is_exported_time)
+                && memchr::memmem::find(record, format!("\"{TIME}\":\"").as_bytes()).is_some()
+                && (records == 0 || members.len() == fields.names.len());
+            fields.names.extend(members.into_keys());
+            records += 1;
+            Ok(if records < SEARCHED_RECORDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        });
+        fields.is_like_an_export &= records > 0;
+        fields
+    }
+}
+
+/// The top-level field of a file that a column is read from. `None` if it is computed, or takes the whole record.
+pub fn field_of(spec: &TableSpec, column: &DeclaredColumn) -> Option<String> {
+    match spec.origin_of(column).ok().filter(|_| column.sql.is_none())? {
+        Origin::Envelope(_) => Some(column.name.clone()),
+        Origin::Value(path) => match path.into_iter().next()? {
+            PathStep::Member(field) => Some(field),
+            PathStep::Element(_) => None,
+        },
+    }
+}
+
+impl Fields {
+    /// A reason to think that the file has the table's rows, if reading it as events would change them.
+    pub fn doubt(&self, spec: &TableSpec) -> Option<String> {
+        let is_export = self.is_like_an_export && self.names.iter().all(|name| spec.columns.find(name).is_some());
+        if is_export && (spec.source.explode.is_some() || !spec.source.key_value_lists.is_empty()) {
+            return Some("it looks like an export, and the table would take its arrays apart again".into());
+        }
+        let lacking = |column: &DeclaredColumn| field_of(spec, column).filter(|field| !self.names.contains(field));
+        let lacking_helper = spec.columns.declared().iter().filter(|it| !it.stored).find_map(lacking);
+        let doubt = |column: &DeclaredColumn| {
+            let DeclaredColumn { name, sql, .. } = column;
+            let is_moved =
+                matches!(spec.origin_of(column), Ok(Origin::Value(it)) if it != [PathStep::Member(name.clone())]);
+            let lacked = if sql.is_some() { lacking_helper.clone() } else { lacking(column) };
+            let is_read = |other| field_of(spec, other).as_ref() == Some(name);
+            match lacked {
+                Some(field) if !spec.columns.declared().iter().any(is_read) => {
+                    Some(format!("it has {name:?}, but not {field:?}, which the table reads for that column"))
+                }
+                _ if is_export && (is_moved || sql.is_some()) => {
+                    Some(format!("it looks like an export, but the table would not store its {name:?} as it is"))
+                }
+                _ => None,
+            }
+        };
+        spec.columns.queryable().filter(|column| self.names.contains(&column.name)).find_map(doubt)
+    }
+}
