@@ -14,13 +14,18 @@ def check(nemesis):
     cluster, record = nemesis.cluster, nemesis.record
     (log,), broker, appended = cluster.of("log"), cluster.brokers[0], []
 
-    def append():
+    def send():
         """Each batch is longer than all before it, so the log passes the saved offset again."""
         size = 10 * 3 ** len(appended)
         lines = "\n".join([json.dumps({"__time": now_ms(), "batch": len(appended)})] * size).encode()
         path = f"/v1/tables/lost/events?partition=0&producer=p&sequence={len(appended)}"
-        wait("an append is acknowledged", lambda: web.call(broker, path, lines)[0] == 200)
-        appended.append([len(appended), size])
+        is_acknowledged = web.call(broker, path, lines)[0] == 200
+        if is_acknowledged:
+            appended.append([len(appended), size])
+        return is_acknowledged
+
+    def append():
+        wait("an append is acknowledged", send)
 
     def counted():
         status, reply = web.call(broker, "/v1/sql", dict(query="SELECT batch, COUNT(*) FROM lost GROUP BY 1 ORDER BY 1"))
@@ -43,13 +48,16 @@ def check(nemesis):
         wait("it is saved", lambda: counted() == len(appended))
         list(fault(cluster, None, [log]))
         record.add("fault", what=fault.__name__.replace("_", " "), nodes=[log.name])
-        append()
+        is_acknowledged = send()
         wait("the partition has stopped", stopped)
-        if wait("it is answered", counted) == len(appended):
-            record.broken("lost-log", "a stopped partition read on without a skip")
+        if is_acknowledged or send():
+            record.broken("lost-log", "a log that is not the one that was read acknowledged an append")
+        if wait("it is answered", counted) != len(appended) or not stopped():
+            record.broken("lost-log", "a stopped partition lost saved events, or read on without a skip")
         for table in nemesis.tables:
             table.insist(questions.census(), cache=False)
         wait("the skip is made", lambda: web.call(broker, "/v1/tables/lost/skip", dict(partition=0))[0] == 200)
+        append()
         wait("what came after the loss is saved", lambda: counted() == len(appended))
 
 

@@ -234,14 +234,18 @@ fn tombstones(catalog: &Catalog) -> RecordBatch {
         .interval(|(_, tombstone)| tombstone.interval)
         .flag("has_filter", |(_, tombstone)| !tombstone.filter.is_true())
         .flag("restorable", |(_, tombstone)| tombstone.is_restorable())
-        .text("fence", |(_, tombstone)| joined(tombstone.fence.iter().map(|offset| offset.to_string())))
+        .text("fence", |(table, tombstone)| {
+            joined(tombstone.fence.iter().zip(&table.tails).map(|(end, tail)| tail.read_until(*end).to_string()))
+        })
         .done()
 }
 
 fn rejected(catalog: &Catalog, rejects: &Rejects) -> RecordBatch {
     per_table(catalog, |table| rejects.get(&table.id).into_iter().flatten())
         .long("log_partition", |(_, reject)| u64::from(reject.partition.0))
-        .long("log_offset", |(_, reject)| reject.offset.0)
+        .long("log_offset", |(table, reject)| {
+            table.tails.get(reject.partition.0 as usize).map(|tail| tail.read_at(reject.offset).0)
+        })
         .text("reason", |(_, reject)| reject.reason.clone())
         .text("event", |(_, reject)| reject.sample.clone())
         .done()
@@ -281,9 +285,9 @@ fn partitions(catalog: &Catalog, status: &Status) -> RecordBatch {
         .text("leader", |(_, (_, tail))| node_name(catalog, tail.leader?))
         .text("follower", |(_, (_, tail))| node_name(catalog, tail.follower?))
         .long("epoch", |(_, (_, tail))| tail.epoch.0)
-        .long("cut", |(_, (_, tail))| tail.cut.0)
-        .long("sealed", |(_, (_, tail))| tail.sealed.0)
-        .long("saved", |(_, (_, tail))| tail.saved.0)
+        .long("cut", |(_, (_, tail))| tail.log_offset(tail.cut).0)
+        .long("sealed", |(_, (_, tail))| tail.log_offset(tail.sealed).0)
+        .long("saved", |(_, (_, tail))| tail.log_offset(tail.saved).0)
         .long("lag", |(table, (partition, _))| report(table.id, *partition).and_then(|report| report.lag))
         .text("state", |(table, (partition, _))| report(table.id, *partition).map(|report| state(&report.state)))
         .done()

@@ -3,7 +3,7 @@
 //! A log can lose its newest records and give their offsets to other ones. An offset alone therefore does not identify
 //! a place in the log. The log crate does the comparing; this module only keeps the list short.
 
-use baton_types::{Millis, Offset};
+use baton_types::{Millis, Offset, Offsets};
 use serde::{Deserialize, Serialize};
 
 /// Bookmarks kept for a partition. Each takes about 40 bytes, in every snapshot and every message that has the tail.
@@ -41,6 +41,17 @@ pub struct Digest {
     pub bytes: u64,
     /// The wrapping sum of their hashes.
     pub hash: u64,
+}
+
+impl Digest {
+    /// The count of a digest that is known not to be the log's. No records match it, and adding others leaves it as it is.
+    const VOID_RECORDS: u64 = u64::MAX;
+
+    /// Whether the records that were `found` are certainly not those of this digest. A different number of records proves
+    /// nothing: compaction removes some, and a skip may have passed over others.
+    pub fn is_contradicted_by(&self, found: &Self) -> bool {
+        found.records == self.records && found != self
+    }
 }
 
 impl Bookmark {
@@ -96,6 +107,30 @@ impl Bookmarks {
         (0..self.0.len()).rev().find(is_too_much).map_or(0, |index| index + 1)
     }
 
+    /// The offsets and digests that are too far back for [`Self::reread_from`], newest first.
+    pub fn far_back(&self, log_start: Offset) -> impl Iterator<Item = (Offsets, Digest)> {
+        (0..self.reread_from(log_start)).rev().filter_map(move |index| {
+            let start = index.checked_sub(1).map_or(log_start, |previous| self.0[previous].offset.next());
+            let Bookmark { offset, digest, .. } = self.0[index];
+            (1..Digest::VOID_RECORDS).contains(&digest.records).then_some((start..offset.next(), digest))
+        })
+    }
+
+    /// Notes that the log has other records in `changed` than were read, so that the digests there are not compared again.
+    pub fn void(&mut self, changed: &Offsets) {
+        let mut start = Offset(0);
+        for bookmark in &mut self.0 {
+            if start < changed.end && changed.start <= bookmark.offset {
+                bookmark.digest.records = Digest::VOID_RECORDS;
+            }
+            start = bookmark.offset.next();
+        }
+    }
+
+    pub fn has_void(&self) -> bool {
+        self.0.iter().any(|bookmark| bookmark.digest.records == Digest::VOID_RECORDS)
+    }
+
     /// Adds a bookmark for records that follow all the others.
     pub fn push(&mut self, bookmark: Bookmark) {
         self.0.push(bookmark);
@@ -116,7 +151,7 @@ impl Bookmarks {
     pub fn advance(&mut self, mut bookmark: Bookmark) {
         let can_join = |last: &mut Bookmark| {
             let bytes = last.digest.bytes + bookmark.digest.bytes;
-            let records = last.digest.records + bookmark.digest.records;
+            let records = last.digest.records.saturating_add(bookmark.digest.records);
             last.leader_epoch == bookmark.leader_epoch && reread_bytes(bytes, records) <= MAX_REREAD_BYTES
         };
         if let Some(last) = self.0.pop_if(can_join) {

@@ -249,6 +249,11 @@ pub enum TableOp {
         inputs: Vec<FileId>,
         output: RejectFile,
     },
+    /// Records which log these partitions belong to, unless they know that already.
+    Identify {
+        partitions: Vec<Partition>,
+        log: LogIdentity,
+    },
 }
 
 /// Why an op changed nothing.
@@ -388,7 +393,8 @@ impl Catalog {
                 );
                 // A restore forgets the latest tables, but the built-in log still has their events, by id. Ids
                 // therefore advance by a random step, so that a new table does not inherit those events.
-                let leap = if self.last_table == TableId::default() { 1 } else { 1 + (nonce >> 32) };
+                let is_fixed = self.last_table == TableId::default() && self.format < Format::V0_3_1;
+                let leap = if is_fixed { 1 } else { 1 + (nonce >> 32) };
                 let id = self.last_table.0.checked_add(leap).map(TableId);
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
                 self.last_table = id;

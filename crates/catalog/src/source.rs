@@ -40,6 +40,23 @@ impl Tail {
             None => LogPartition::Builtin,
         })
     }
+
+    /// The log's offset at which this tail began to read. No record before it has been read, or is to be.
+    pub fn log_start(&self, spec: &TableSpec, partition: Partition) -> Offset {
+        let Some(lowest_skip) = self.skips.iter().map(|skip| skip.to).min() else { return self.log_offset(Offset(0)) };
+        self.declared_start(spec, partition).map_or(Offset(0), |declared| lowest_skip.min(declared))
+    }
+
+    /// Whether nothing says yet where this tail begins, so that it begins at the first record which its log has.
+    pub fn may_start_late(&self, spec: &TableSpec, partition: Partition) -> bool {
+        self.log.is_none() && self.declared_start(spec, partition).is_none()
+    }
+
+    /// The offset that `source.start` stood for, unless it is `earliest`. Partitions that came later start at 0.
+    fn declared_start(&self, spec: &TableSpec, partition: Partition) -> Option<Offset> {
+        let LogPartition::Kafka { topic, partition } = self.log_partition(spec, partition) else { return None };
+        Some(spec.start_offsets.get(&topic)?.get(partition.0 as usize).copied().unwrap_or_default())
+    }
 }
 
 /// A definition that has been replaced, while the tails still have rows that it made. The log's records give those rows
@@ -93,10 +110,16 @@ impl Table {
         is_plain && self.tails.first().is_none_or(|tail| tail.source.is_none())
     }
 
+    /// Its partitions that are read from a topic, in the order of their numbers there.
+    pub fn tails_of(&self, topic: &str) -> impl Iterator<Item = (Partition, &Arc<Tail>)> {
+        self.partitions().filter(move |(partition, tail)| {
+            matches!(tail.log_partition(&self.spec, *partition), LogPartition::Kafka { topic: its, .. } if its == topic)
+        })
+    }
+
     /// How many of a topic's partitions it has.
     pub fn partitions_of(&self, topic: &str) -> u32 {
-        let logs = self.partitions().map(|(partition, tail)| tail.log_partition(&self.spec, partition));
-        logs.filter(|log| matches!(log, LogPartition::Kafka { topic: its, .. } if its == topic)).count() as u32
+        self.tails_of(topic).count() as u32
     }
 
     /// How many partitions it has in the built-in log. They are its first.

@@ -9,8 +9,8 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta,
-    format::Since0_3,
+    Content, Epoch, FileId, Format, Interval, Intervals, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta,
+    format::{Since0_3, Since0_3_1},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
@@ -36,7 +36,7 @@ pub struct Tail {
     /// `None` as long as it follows from the table's source: see [`Self::log_partition`].
     #[serde(with = "Since0_3")]
     pub source: Option<LogPartition>,
-    /// The log that `saved` points into, once something has been read.
+    /// The log that `saved` points into. It is recorded before the first event is read or appended: see [`Table::identify`].
     pub log: Option<LogIdentity>,
     /// Bookmarks of the records before `saved`. They tell whether that log still has what was read from it.
     pub bookmarks: Bookmarks,
@@ -49,6 +49,9 @@ pub struct Tail {
     pub shift: i64,
     /// The last few gaps that were accepted, oldest first.
     pub skips: Vec<Skip>,
+    /// The last few histories that skips have left, oldest first.
+    #[serde(with = "Since0_3_1")]
+    pub former_logs: Vec<FormerLog>,
     #[serde(skip)]
     outline: Outline,
 }
@@ -208,6 +211,28 @@ pub struct Skip {
     pub to: Offset,
 }
 
+/// A log, or a history of it, that was read until a skip went on in another.
+///
+/// It says at which of the log's offsets the tail entries before that skip were read, and how far the log need not be read
+/// again if it comes back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerLog {
+    /// What [`Tail::saved`] was at the skip. The other fields are the tail's of that time too.
+    pub saved: Offset,
+    pub shift: i64,
+    pub log: Option<LogIdentity>,
+    pub bookmarks: Bookmarks,
+}
+
+impl FormerLog {
+    /// Where reading stopped, in the log's own offsets.
+    pub fn end(&self) -> Offset {
+        Offset(self.saved.0.saturating_sub_signed(self.shift))
+    }
+}
+
+/// How many former logs a tail remembers. Each has up to a kilobyte of bookmarks.
+const FORMER_LOGS_KEPT: usize = 8;
 /// How many skips a tail remembers for operators. Tails are sent whole, so the list must stay short.
 const SKIPS_KEPT: usize = 32;
 
@@ -220,6 +245,32 @@ impl Tail {
     /// Converts one of the log's offsets to ours.
     pub fn our_offset(&self, logs: Offset) -> Offset {
         Offset(logs.0.saturating_add_signed(self.shift))
+    }
+
+    /// The former log from which the event at our offset `ours` was read, unless that is the present log.
+    pub fn former_log_at(&self, ours: Offset) -> Option<&FormerLog> {
+        self.former_logs.iter().find(|former| ours < former.saved)
+    }
+
+    /// What [`Self::shift`] was when the event at our offset `ours` was read.
+    pub fn shift_at(&self, ours: Offset) -> i64 {
+        self.former_log_at(ours).map_or(self.shift, |former| former.shift)
+    }
+
+    /// The offset that the event at our offset `ours` had in the log from which it was read.
+    pub fn read_at(&self, ours: Offset) -> Offset {
+        Offset(ours.0.saturating_sub_signed(self.shift_at(ours)))
+    }
+
+    /// Like [`Self::read_at`], for the end of a range of offsets.
+    pub fn read_until(&self, end: Offset) -> Offset {
+        Offset(end.0.saturating_sub_signed(self.shift_at(Offset(end.0.saturating_sub(1)))))
+    }
+
+    /// Whether a skip has gone back in the log without [`Self::former_logs`] saying from where.
+    pub fn has_forgotten_a_log(&self) -> bool {
+        let is_remembered = |skip: &Skip| self.former_logs.iter().any(|former| former.end() == skip.from);
+        self.skips.iter().any(|skip| skip.to < skip.from && !is_remembered(skip))
     }
 
     /// The tail entries that hold any of `offsets`.
@@ -243,6 +294,11 @@ impl Tail {
         let has_lost = |entry: &Arc<TailEntry>| entry.files.iter().any(|it| lost.contains(&it.file.id));
         let front = self.entries.iter().take_while(|it| it.files.is_empty() || has_lost(it)).count();
         &self.entries[..self.entries[..front].iter().rposition(has_lost).map_or(0, |last| last + 1)]
+    }
+
+    /// Whether [`crate::TableOp::Identify`] has yet to say which log this partition belongs to.
+    pub fn is_unidentified(&self) -> bool {
+        self.log.is_none() && self.stop.is_none()
     }
 
     fn record(&mut self, skip: Skip) {
@@ -493,10 +549,24 @@ impl Table {
         }
         let to = tail.entries[blocked - 1].offsets.end;
         tail.sealed = tail.sealed.max(to);
-        tail.record(Skip { at: step.at, from: tail.log_offset(tail.cut), to: tail.log_offset(to) });
+        tail.record(Skip { at: step.at, from: tail.read_at(tail.cut), to: tail.read_until(to) });
         step.retired.extend(gone.iter().map(|it| it.file));
         self.changes.rewritten(step.version, gone.iter().flat_map(|it| it.spans.iter()).collect());
         self.handoff(partition, to, step)
+    }
+
+    /// Records which log these partitions belong to, so that no other is taken for it before their first event is saved.
+    /// A partition that knows its log already, or has stopped, is left as it is.
+    pub(crate) fn identify(&mut self, partitions: &[Partition], log: LogIdentity) -> Result<(), Refusal> {
+        for partition in partitions {
+            let tail = self.tail_mut(*partition)?;
+            if tail.is_unidentified() {
+                tail.log = Some(log);
+                // Its leader may be reading whichever log it has found.
+                tail.epoch.0 = tail.epoch.0.saturating_add(1);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn stop(
@@ -522,17 +592,31 @@ impl Table {
         log: LogIdentity,
         step: &mut Step,
     ) -> Result<(), Refusal> {
+        let spec = self.spec.clone();
         let tail = self.tail_mut(partition)?;
         require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
+        let former = FormerLog { saved, shift: tail.shift, log: tail.log, bookmarks: tail.bookmarks.clone() };
         if let Some(stop) = tail.stop.take() {
             let is_current = stop.log == log && [stop.resume, stop.resume_at_most_once()].contains(&resume);
             require!(is_current, Stale, "the log has changed again; see `baton status`, and repeat the skip");
             tail.bookmarks = stop.bookmarks.before(resume);
         }
         let from = tail.log_offset(saved);
-        if from < resume {
+        // The built-in log's identity changes at each of its starts, so there only the bookmarks tell.
+        let is_another_topic =
+            tail.log_partition(&spec, partition) != LogPartition::Builtin && former.log.is_some_and(|it| it != log);
+        let keeps_history = step.format >= Format::V0_3_1;
+        let leaves_log = keeps_history && (resume < from || is_another_topic || tail.bookmarks != former.bookmarks);
+        if leaves_log {
+            tail.former_logs.push(former);
+            tail.former_logs.drain(..tail.former_logs.len().saturating_sub(FORMER_LOGS_KEPT));
+        }
+        if from < resume && !leaves_log {
             require!(saved < tail.our_offset(resume), Invalid, "offset {resume} is out of range");
-            tail.extend(tail.our_offset(resume), None, Vec::new(), RowDigest::default(), step.at);
+            // A rebuild must leave out the gap's events, even if the log can give them by then.
+            let gap = Cutoff { offsets: saved..tail.our_offset(resume), accepted_from: Millis::MAX };
+            let cutoffs = Vec::from_iter(keeps_history.then_some(gap));
+            tail.extend(tail.our_offset(resume), None, cutoffs, RowDigest::default(), step.at);
         } else {
             let shift = saved.0.checked_signed_diff(resume.0);
             tail.shift = shift.ok_or_else(|| Refusal::Invalid(format!("offset {resume} is out of range")))?;

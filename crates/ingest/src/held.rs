@@ -72,8 +72,10 @@ pub struct HeldTail {
 
 /// One value of `cut` is remembered for each this many milliseconds.
 const CUT_GRAIN: Millis = 1_000;
-/// How many values of `cut` are remembered. They cover over an hour, far more than the default `release_after`.
+/// When more values of `cut` than this are remembered, the older ones are thinned out.
 const CUTS_KEPT: usize = 4_096;
+/// Thinning leaves gaps of at most a value's age divided by this, so a delay of any length is kept to within 2%.
+const CUT_PRECISION: Millis = 64;
 
 impl HeldTail {
     pub fn new(spec: Arc<TableSpec>, totals: Arc<HeldBytes>) -> Self {
@@ -173,7 +175,7 @@ impl HeldTail {
             _ => self.cuts.push_back((now + CUT_GRAIN, cut)),
         }
         if self.cuts.len() > CUTS_KEPT {
-            self.cuts.pop_front();
+            thin_out(&mut self.cuts, now);
         }
     }
 
@@ -364,6 +366,18 @@ impl HeldTail {
     }
 }
 
+/// Drops each value of `cut` whose neighbours lie close enough together for their age.
+fn thin_out(cuts: &mut VecDeque<(Millis, Offset)>, now: Millis) {
+    let mut kept = VecDeque::<(Millis, Offset)>::new();
+    for (index, cut) in cuts.iter().enumerate() {
+        let neighbours = kept.back().zip(cuts.get(index + 1));
+        if neighbours.is_none_or(|((before, _), (after, _))| after - before > (now - after) / CUT_PRECISION) {
+            kept.push_back(*cut);
+        }
+    }
+    *cuts = kept;
+}
+
 /// The leading `batches` that cover the offsets after `from` without a gap.
 fn unbroken(batches: &[Arc<TailBatch>], from: Offset) -> &[Arc<TailBatch>] {
     let mut reach = from;
@@ -374,4 +388,25 @@ fn unbroken(batches: &[Arc<TailBatch>], from: Offset) -> &[Arc<TailBatch>] {
         reach = batch.offsets.end;
     }
     batches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::time::{DAY, HOUR, MINUTE};
+
+    #[test]
+    fn a_busy_partition_remembers_where_its_cut_was_days_ago() {
+        let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
+        let mut held = HeldTail::new(spec.unwrap().into(), Arc::default());
+        let now = 30 * DAY;
+        for time in (0..now).step_by(5_000) {
+            held.note_cut(Offset(time as u64), time);
+        }
+        assert!(held.cuts.len() <= CUTS_KEPT);
+        for delay in [2 * MINUTE, HOUR, DAY, 7 * DAY, 29 * DAY] {
+            let age = now - held.cut_at(now - delay).0 as Millis;
+            assert!((delay..delay + delay / 50 + 10_000).contains(&age), "{age} for {delay}");
+        }
+    }
 }

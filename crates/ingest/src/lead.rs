@@ -14,7 +14,7 @@ use crate::{
     save::{SaveError, Saver},
     seal::Sealer,
     source::LogSource,
-    stop,
+    stop::Stopper,
     write::UnstoredRecords,
 };
 use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
@@ -22,7 +22,7 @@ use baton_log::{LogError, Stream};
 use baton_types::{Epoch, FileId, Format, Millis, Offset};
 use metrics::counter;
 use serde::Serialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
@@ -30,6 +30,8 @@ use tokio::{
 
 /// The log is told what it may delete this many times in each `release_after`, so it keeps little more than it must.
 const RELEASES_PER_DELAY: u32 = 8;
+/// The longest pause between two of those requests, and their timeout. Each new epoch begins with such a pause.
+const LONGEST_RELEASE_PAUSE: Duration = Duration::from_secs(15);
 
 /// The duties of a leader, shared by all the partitions that this node leads.
 pub struct PartitionLeader {
@@ -46,8 +48,11 @@ impl PartitionLeader {
         loop {
             let epoch = state.until(HeldTail::epoch_led).await;
             tracing::info!(table = %state.table, partition = %state.partition, %epoch, "leading");
-            let work =
-                async { tokio::join!(self.ingest(state, epoch), self.sealer.run(state, epoch), self.release(state)) };
+            let stopper = Stopper { source: &self.source, saver: &self.saver, state, epoch };
+            let work = async {
+                let sealing = self.sealer.run(state, epoch);
+                tokio::join!(self.ingest(state, epoch, &stopper), sealing, self.release(state), stopper.watch_history())
+            };
             tokio::select! {
                 biased;
                 () = state.until(|held| (held.epoch_led() != Some(epoch)).then_some(())) => {}
@@ -58,7 +63,7 @@ impl PartitionLeader {
     }
 
     /// Reads and saves checkpoints, and starts again from `saved` after every failure.
-    async fn ingest(&self, state: &PartitionState, epoch: Epoch) {
+    async fn ingest(&self, state: &PartitionState, epoch: Epoch, stopper: &Stopper<'_>) {
         loop {
             let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
             if !tail.log_partition(&spec, state.partition).is_read_by(&spec) {
@@ -68,7 +73,7 @@ impl PartitionLeader {
                 continue;
             }
             if let Some(stop) = &tail.stop {
-                stop::review(&self.source, &self.saver, state, epoch, &tail, stop).await;
+                stopper.review(&tail, stop).await;
                 continue;
             }
             let (made, mut to_save) = mpsc::channel(1);
@@ -88,12 +93,12 @@ impl PartitionLeader {
                 Ok(((), LogError::Lost { reason, resume, log, bookmarks, is_expired }))
                     if state.held.borrow().tail.saved == tail.saved =>
                 {
-                    if is_expired && tail.saved == Offset::default() && tail.log.is_none() {
-                        // Nothing of ours is lost: the table is younger than the start of its topic.
+                    if is_expired && tail.saved == Offset::default() && tail.may_start_late(&spec, state.partition) {
+                        // The coordinator has not said where the topic began, so the table is taken to be the younger.
                         let skip = TableOp::Skip { partition: state.partition, saved: tail.saved, resume, log };
                         self.saver.commit(state, skip, |now| now.epoch != epoch).await;
                     } else {
-                        stop::commit(&self.saver, state, epoch, &tail, Stop { reason, resume, log, bookmarks }).await;
+                        stopper.stop(&tail, Stop { reason, resume, log, bookmarks }).await;
                     }
                 }
                 Ok(((), error)) => state.status.lock().cannot_read(error.to_string()),
@@ -172,16 +177,21 @@ impl PartitionLeader {
     async fn release(&self, state: &PartitionState) {
         let delay = self.context.config.release_after;
         loop {
-            sleep(delay / RELEASES_PER_DELAY).await;
-            let (stream, offset, has_stopped) = {
+            sleep((delay / RELEASES_PER_DELAY).min(LONGEST_RELEASE_PAUSE)).await;
+            let (stream, cut, tail) = {
                 let held = state.held.borrow();
                 let cut = held.cut_at(self.context.clock().steady - delay.as_millis() as Millis);
                 let (stream, _) = Stream::of_partition(state.table, &held.spec, state.partition, &held.tail);
-                (stream, held.tail.log_offset(cut), held.tail.stop.is_some())
+                (stream, cut, held.tail.clone())
             };
-            // While reading fails, the log may be another one, in which this offset means something else.
-            if offset > Offset::default() && !has_stopped && state.status.lock().reading.is_none() {
-                _ = timeout(delay, self.source.log.release(&stream, state.partition, offset)).await;
+            // In another log this offset means something else. A log that is told which one is meant sees to that itself.
+            // Otherwise the log may be another one while reading fails.
+            let expected = tail.log.filter(|_| self.saver.format() >= Format::V0_3_1);
+            let is_safe = expected.is_some() || tail.stop.is_none() && state.status.lock().reading.is_none();
+            let offset = tail.log_offset(cut);
+            if offset > Offset::default() && is_safe && tail.former_log_at(cut).is_none() {
+                let release = self.source.log.release(&stream, state.partition, offset, expected);
+                _ = timeout(LONGEST_RELEASE_PAUSE, release).await;
             }
         }
     }

@@ -14,7 +14,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 /// A heartbeat names at most this many of a partition's lost files, so that it stays small.
@@ -32,6 +35,8 @@ pub struct PartitionState {
     pub status: Mutex<PartitionStatus>,
     /// The files that the scrub has last chosen to check in deep storage.
     pub to_check: watch::Sender<BTreeSet<FileId>>,
+    /// Notified when the leader hears from the log after a break, in which its history may have changed.
+    pub log_unwatched: Notify,
     /// Cancelled when the partition is taken away.
     pub closed: CancellationToken,
 }
@@ -92,7 +97,15 @@ impl PartitionState {
     pub fn new(table: TableId, partition: Partition, spec: Arc<TableSpec>, totals: Arc<HeldBytes>) -> Self {
         let held = watch::Sender::new(HeldTail::new(spec, totals));
         let to_check = watch::Sender::default();
-        Self { table, partition, held, status: Mutex::default(), to_check, closed: CancellationToken::new() }
+        Self {
+            table,
+            partition,
+            held,
+            status: Mutex::default(),
+            to_check,
+            log_unwatched: Notify::new(),
+            closed: CancellationToken::new(),
+        }
     }
 
     /// Waits until `look` finds something in the held tail. It is called now, and after each change.

@@ -31,6 +31,8 @@ const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const SLOW_SCHEMAS_AFTER: Duration = Duration::from_secs(3);
 /// A reader that was at the log's end within this time can have little to fetch, so it reserves no memory for it.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(500);
+/// A log that has not been heard from for this long may have been restored meanwhile, so its history is checked again.
+const UNWATCHED_AFTER: Duration = Duration::from_secs(5);
 /// Parsing and encoding events takes up to this many times the bytes that they are charged, beside the events themselves.
 const ENCODING_COPIES: u64 = 4;
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
@@ -109,7 +111,7 @@ impl Checkpointer {
     async fn gather(
         &self,
         state: &PartitionState,
-        cursor: &mut Cursor<'_>,
+        cursor: &mut Cursor,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'_>,
         ready: impl Fn() -> bool,
@@ -154,6 +156,9 @@ impl Checkpointer {
                         fetches.push_back(more);
                     }
                     let mut status = state.status.lock();
+                    if status.log_end.is_none_or(|(_, heard)| heard.elapsed() > UNWATCHED_AFTER) {
+                        state.log_unwatched.notify_one();
+                    }
                     status.log_end = Some((cursor.end, Instant::now()));
                     status.reading = None;
                 }
@@ -169,7 +174,7 @@ impl Checkpointer {
 
     /// Reserves the memory for a fetch, if the partition is behind the built-in log. Otherwise hundreds of partitions would
     /// fetch into the same free memory. One that has caught up gets little, and Kafka's readers bound their own buffers.
-    async fn turn_to_fetch(&self, state: &PartitionState, cursor: &mut Cursor<'_>) -> Option<Reservation> {
+    async fn turn_to_fetch(&self, state: &PartitionState, cursor: &mut Cursor) -> Option<Reservation> {
         let spec = state.held.borrow().spec.clone();
         if spec.source.kafka.is_some() || cursor.caught_up.is_some_and(|at| at.elapsed() < CAUGHT_UP_WITHIN) {
             return None;

@@ -20,7 +20,7 @@ use baton_holder::{FetchError, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_storage::StoreError;
-use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offset, Offsets, SegmentMeta, TableSpec};
+use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, SegmentMeta, TableSpec};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::timeout};
 
@@ -40,6 +40,8 @@ pub enum RepairError {
     OtherRows,
     #[error("the log is too slow")]
     LogTimeout,
+    #[error("the log ends before its events")]
+    LogTooShort,
     #[error(transparent)]
     Log(#[from] LogError),
     #[error(transparent)]
@@ -180,35 +182,46 @@ impl Repairer {
         let _turn = self.rereaders.acquire().await;
         let reread = timeout(REREAD_TIMEOUT, async {
             let definitions = state.held.borrow().definitions_of(state.partition, offsets);
-            let mut rows = Rows::of_partition(&spec, state.partition);
-            for (share, definition) in definitions {
+            let mut reread = Reread { rows: Rows::of_partition(&spec, state.partition), gap: None };
+            for (mut share, definition) in definitions {
                 let definition = Arc::new(definition.connected_as(&spec));
-                rows = self.reread(state, tail, share, offsets.end, definition, rows).await?;
+                while !share.is_empty() {
+                    // A seal may span a skip after which the log's offsets are others.
+                    let end = tail.former_log_at(share.start).map_or(share.end, |former| former.saved.min(share.end));
+                    reread = self.reread(state, tail, share.start..end, &definition, reread).await?;
+                    share.start = end;
+                }
             }
-            Ok::<_, RepairError>(rows)
+            Ok::<_, RepairError>(reread)
         });
-        let rows = reread.await.map_err(|_| RepairError::LogTimeout)??;
+        let Reread { rows, gap } = reread.await.map_err(|_| RepairError::LogTimeout)??;
         let memory = FileLimits { rows: rows.len() as u64, bytes: rows.memory() as u64 }.writing_memory();
         let written =
             self.context.encode(memory, move || write::encode(&rows, kind).map(|it| (it, RowDigest(rows.digest()))));
         let (segments, digest) = written.await?;
-        Ok(compare(segments, digest == entry.digest))
+        match (compare(segments, digest == entry.digest), gap) {
+            (Rebuilt::OtherRows, Some(gap)) => Err(gap),
+            (rebuilt, _) => Ok(rebuilt),
+        }
     }
 
-    /// Adds the rows that the log's records at `offsets` give by one `definition`. Their tail entry ends at `entry_end`.
+    /// Adds the rows that the log's records at `offsets` give by one `definition`.
     async fn reread(
         &self,
         state: &PartitionState,
         tail: &Tail,
         offsets: Offsets,
-        entry_end: Offset,
-        definition: Arc<TableSpec>,
-        mut rows: Rows,
-    ) -> Result<Rows, RepairError> {
+        definition: &Arc<TableSpec>,
+        Reread { mut rows, mut gap }: Reread,
+    ) -> Result<Reread, RepairError> {
         let partition = state.partition;
-        let mut cursor = self.source.cursor(state, tail, offsets.start, &definition);
-        let log = tail.log_partition(&definition, partition);
+        let mut cursor = self.source.cursor(state, tail, offsets.start, definition);
+        let log = tail.log_partition(definition, partition);
         while cursor.position < offsets.end {
+            if cursor.caught_up.is_some() {
+                gap.get_or_insert(RepairError::LogTooShort);
+                break;
+            }
             match cursor.fetch().await {
                 // Each fetch is parsed at once, since events can be far larger than their rows.
                 Ok(fetched) => {
@@ -222,17 +235,27 @@ impl Repairer {
                     };
                     rows = self.context.env.compute(parse).await?;
                 }
-                // A seal may span a skip, as the first seal on an old topic does. If more events are gone, the digest differs.
-                Err(LogError::Lost { resume, .. })
-                    if (cursor.position.0 + 1..entry_end.0).contains(&tail.our_offset(resume).0) =>
-                {
-                    cursor = self.source.cursor(state, tail, tail.our_offset(resume), &definition);
+                // A seal may begin with a skip, span one or end with one. If more events are gone, the digest differs.
+                Err(error @ LogError::Lost { resume, .. }) => {
+                    gap.get_or_insert(error.into());
+                    let resume = cursor.our_offset(resume);
+                    if resume <= cursor.position || offsets.end <= resume {
+                        break;
+                    }
+                    cursor = self.source.cursor(state, tail, resume, definition);
                 }
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(rows)
+        Ok(Reread { rows, gap })
     }
+}
+
+/// The rows that have been read from the log again.
+struct Reread {
+    rows: Rows,
+    /// Why the log did not give some of the offsets. That matters only if they had rows.
+    gap: Option<RepairError>,
 }
 
 /// Whether the tail still has this very entry, with the same files.

@@ -3,9 +3,9 @@
 //! A table's offsets are the log's, unless an operator has skipped to a log that started again. [`Tail`] converts them.
 
 use crate::partition::PartitionState;
-use baton_catalog::{Bookmarks, LogIdentity, LogPartition, Tail};
+use baton_catalog::{LogPartition, Tail};
 use baton_decode::{Registry, RegistryError, Schemas};
-use baton_log::{Fetched, Log, LogError, Reader, Stream};
+use baton_log::{Fetched, Log, LogError, Place, Reader, Stream};
 use baton_types::{Offset, Source, TableSpec};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
@@ -25,12 +25,16 @@ impl LogSource {
     }
 
     /// Starts to read a partition at the table's offset `from`.
-    pub fn cursor<'a>(&self, state: &PartitionState, tail: &'a Tail, from: Offset, spec: &TableSpec) -> Cursor<'a> {
+    pub fn cursor(&self, state: &PartitionState, tail: &Tail, from: Offset, spec: &TableSpec) -> Cursor {
         let (stream, partition) = Stream::of_partition(state.table, spec, state.partition, tail);
         // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
-        let known = if from == tail.saved { tail.bookmarks.clone() } else { Bookmarks::default() };
-        let reader = self.log.reader(&stream, partition, tail.log_offset(from), tail.log, known);
-        Cursor { reader, tail, log: tail.log, position: from, caught_up: None, end: from }
+        let place = if from == tail.saved {
+            Place::saved(spec, state.partition, tail)
+        } else {
+            Place::at(tail.read_at(from), tail.log)
+        };
+        let reader = self.log.reader(&stream, partition, place);
+        Cursor { reader, shift: tail.shift_at(from), position: from, caught_up: None, end: from }
     }
 
     /// The schemas that the fetched records name, if the source has a registry.
@@ -46,11 +50,10 @@ impl LogSource {
 }
 
 /// Reads one partition in the table's own offsets.
-pub struct Cursor<'a> {
+pub struct Cursor {
     reader: Box<dyn Reader>,
-    tail: &'a Tail,
-    /// The identity of the log, as of the last fetch.
-    pub log: Option<LogIdentity>,
+    /// See [`Tail::shift`].
+    shift: i64,
     /// The next offset to be read.
     pub position: Offset,
     /// When the last fetch ended, if it reached the end of the log.
@@ -59,20 +62,24 @@ pub struct Cursor<'a> {
     pub end: Offset,
 }
 
-impl Cursor<'_> {
+impl Cursor {
+    /// Converts one of the log's offsets to the table's.
+    pub fn our_offset(&self, logs: Offset) -> Offset {
+        Offset(logs.0.saturating_add_signed(self.shift))
+    }
+
     /// Fetches the next records, and moves `position` past them. Cancelling the call loses none.
     pub async fn fetch(&mut self) -> Result<Fetched, LogError> {
         let fetched = timeout(FETCH_TIMEOUT, self.reader.fetch()).await;
         let mut fetched = fetched.map_err(|_| LogError::Unavailable("the log does not answer".into()))??;
-        if self.tail.our_offset(fetched.offsets.start) != self.position {
+        if self.our_offset(fetched.offsets.start) != self.position {
             return Err(LogError::Invalid("the log's reader lost its place".into()));
         }
-        self.log = Some(fetched.log);
-        fetched.offsets = self.position..self.tail.our_offset(fetched.offsets.end);
+        fetched.offsets = self.position..self.our_offset(fetched.offsets.end);
         self.position = fetched.offsets.end;
-        self.end = self.tail.our_offset(fetched.end);
+        self.end = self.our_offset(fetched.end);
         self.caught_up = (self.position >= self.end).then(Instant::now);
-        fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.tail.our_offset(*offset));
+        fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.our_offset(*offset));
         Ok(fetched)
     }
 }

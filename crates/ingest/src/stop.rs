@@ -1,61 +1,216 @@
 //! Stops a partition whose log does not go on from `saved`, because events were deleted or the log was replaced.
 //! Its leader commits a [`Stop`], which only an operator's skip ends.
 
-use crate::{config::RETRY_PAUSE, partition::PartitionState, save::Saver, source::LogSource};
-use baton_catalog::{Stop, TableOp, Tail};
-use baton_log::LogError;
-use baton_types::Epoch;
+use crate::{
+    config::RETRY_PAUSE,
+    partition::PartitionState,
+    save::Saver,
+    source::{FETCH_TIMEOUT, LogSource},
+};
+use baton_catalog::{FormerLog, Stop, TableOp, Tail};
+use baton_log::{
+    LogError, Place, Stream,
+    divergence::{self, Evidence},
+};
+use baton_types::{Epoch, Format, Offsets, Partition};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// How often a stopped partition looks at the log again.
+/// How often a stopped partition looks at the log again, and the pause after a recheck has failed.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 /// The timeout of one look at the log. Finding where a log diverged can mean reading all that was lost once more.
 const REVIEW_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Records in the catalog that the partition has stopped, and where a skip would resume.
-pub async fn commit(saver: &Saver, state: &PartitionState, epoch: Epoch, tail: &Tail, stop: Stop) {
-    tracing::error!(table = %state.table, partition = %state.partition, reason = stop.reason, "stopped");
-    state.status.lock().cannot_read(stop.reason.clone());
-    let op = TableOp::Stop { partition: state.partition, epoch, saved: tail.saved, stop };
-    saver.commit(state, op, |now| now.epoch != epoch).await;
+/// Stops one partition for its leader in one epoch, and keeps what the stop says true.
+pub struct Stopper<'a> {
+    pub source: &'a LogSource,
+    pub saver: &'a Saver,
+    pub state: &'a PartitionState,
+    pub epoch: Epoch,
 }
 
-/// Updates the offset at which a skip would resume, since the log's retention moves on, and a log may be put right.
-pub async fn review(source: &LogSource, saver: &Saver, state: &PartitionState, epoch: Epoch, tail: &Tail, stop: &Stop) {
-    sleep(REVIEW_INTERVAL).await;
-    let Ok(found) = timeout(REVIEW_TIMEOUT, look_at_log(source, state, tail)).await else { return };
-    if replaces(tail, stop, &found) {
-        commit(saver, state, epoch, tail, found).await;
+/// What a look at the log from some place has found, with where a skip would resume.
+enum Found {
+    Loss(Stop),
+    GoesOn(Stop, Evidence),
+}
+
+impl Stopper<'_> {
+    /// Stops the partition for a loss that its reader has met.
+    pub async fn stop(&self, tail: &Tail, loss: Stop) {
+        self.state.status.lock().cannot_read(loss.reason.clone());
+        self.commit(tail, self.with_former_logs(tail, loss).await).await;
     }
-}
 
-/// Finds where a skip would resume, as the log is now.
-async fn look_at_log(source: &LogSource, state: &PartitionState, tail: &Tail) -> Stop {
-    let spec = state.held.borrow().spec.clone();
-    let mut cursor = source.cursor(state, tail, tail.saved, &spec);
-    loop {
-        match (cursor.fetch().await, cursor.log) {
-            (Err(LogError::Lost { reason, resume, log, bookmarks, .. }), _) => {
-                return Stop { reason, resume, log, bookmarks };
+    /// Records in the catalog that the partition has stopped, and where a skip would resume.
+    async fn commit(&self, tail: &Tail, stop: Stop) {
+        let Self { saver, state, epoch, .. } = *self;
+        tracing::error!(table = %state.table, partition = %state.partition, reason = stop.reason, "stopped");
+        state.status.lock().cannot_read(stop.reason.clone());
+        let op = TableOp::Stop { partition: state.partition, epoch, saved: tail.saved, stop };
+        saver.commit(state, op, |now| now.epoch != epoch).await;
+    }
+
+    /// Updates the offset at which a skip would resume, since the log's retention moves on, and a log may be put right.
+    pub async fn review(&self, tail: &Tail, stop: &Stop) {
+        sleep(REVIEW_INTERVAL).await;
+        let place = self.saved(tail);
+        // The first look at a divergence is the best, since producers go on to overwrite the evidence. Any further loss is
+        // found after the skip.
+        let is_first_look_better = |found: &Stop| found.log == stop.log && has_diverged(tail, stop);
+        let is_news = |found: &Stop| (found.resume, found.log) != (stop.resume, stop.log);
+        let found = match self.look(tail, place.clone()).await {
+            None => return,
+            Some(Found::Loss(found)) if is_first_look_better(&found) => return,
+            Some(Found::Loss(found)) => self.with_former_logs(tail, found).await,
+            Some(Found::GoesOn(found, _)) if !is_news(&found) => return,
+            Some(Found::GoesOn(found, evidence)) => {
+                // Only records that are as they were read show that a log has been put right, rather than filled again.
+                let has_bookmarks = !place.bookmarks.as_slice().is_empty() || place.next.0 == 0;
+                let is_proven = evidence == Evidence::Records && has_bookmarks;
+                if is_first_look_better(&found) && (!is_proven || stop.bookmarks.has_void()) {
+                    return;
+                }
+                match self.changed_far_back(tail).await {
+                    Some(changed) => divergence::changed_far_back(place, &changed),
+                    None => Stop { reason: self.reason_to_go_on(tail, is_proven).into(), ..found },
+                }
             }
-            (Ok(_), Some(log)) if cursor.position > tail.saved || cursor.position == cursor.end => {
-                let reason = "the log had lost events, but has them again, so a skip loses nothing".into();
-                return Stop { reason, resume: tail.log_offset(tail.saved), log, bookmarks: tail.bookmarks.clone() };
-            }
-            _ => sleep(RETRY_PAUSE).await,
+        };
+        if is_news(&found) || found.bookmarks.has_void() && !stop.bookmarks.has_void() {
+            self.commit(tail, found).await;
         }
     }
+
+    /// What the status says of a log that goes on from `saved` again.
+    fn reason_to_go_on(&self, tail: &Tail, is_proven: bool) -> &'static str {
+        match self.stream(tail) {
+            _ if !is_proven => {
+                "the log goes on from where reading stopped, and a skip reads on there; but it has none of the records that \
+                 were read, so whether it has lost events cannot be known"
+            }
+            (Stream::Builtin(_), _) if self.saver.format() < Format::V0_3_1 => {
+                "the log has its disk again, and a skip reads on where reading stopped; but events that were appended \
+                 while it ran on another disk are not on this one, so send them again"
+            }
+            _ => "the log had lost events, but has them again, so a skip loses nothing",
+        }
+    }
+
+    /// Compares the digests that are too far back for the reader, after each break in reading, and stops the partition if one
+    /// has changed. Reading goes on meanwhile, since this can take hours.
+    pub async fn watch_history(&self) {
+        let current = || self.state.held.borrow().tail.clone();
+        let changed = loop {
+            self.state.log_unwatched.notified().await;
+            if let Some(changed) = self.changed_far_back(&current()).await {
+                break changed;
+            }
+        };
+        // A checkpoint may come first. Any stop begins a new epoch, which ends this task.
+        while let tail = current()
+            && tail.stop.is_none()
+        {
+            self.commit(&tail, divergence::changed_far_back(self.saved(&tail), &changed)).await;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// The newest run of offsets far back in the log whose records are not those that were read.
+    async fn changed_far_back(&self, tail: &Tail) -> Option<Offsets> {
+        let ((stream, partition), place) = (self.stream(tail), self.saved(tail));
+        let mut changed: Option<Offsets> = None;
+        for (offsets, read) in place.bookmarks.far_back(place.start) {
+            let found = loop {
+                match self.source.log.recheck(&stream, partition, place.log, offsets.clone(), read).await {
+                    Ok(found) => break found,
+                    Err(_) => sleep(REVIEW_INTERVAL).await,
+                }
+            };
+            match (found, &mut changed) {
+                (Some(found), Some(changed)) => changed.start = found.start,
+                (None, Some(_)) => break,
+                (found, None) => changed = found,
+            }
+        }
+        changed
+    }
+
+    /// Allows for a log that was read before an earlier skip, so that its events do not count twice without a word.
+    async fn with_former_logs(&self, tail: &Tail, mut loss: Stop) -> Stop {
+        let is_read_again = loss.resume <= tail.log_offset(tail.saved) || tail.log != Some(loss.log);
+        if !is_read_again {
+            return loss;
+        }
+        let (cause, mut is_unknown) = (loss.reason.clone(), tail.has_forgotten_a_log());
+        for former in &tail.former_logs {
+            let place = Place { bookmarks: former.bookmarks.clone(), ..Place::at(former.end(), former.log) };
+            match self.look(tail, place).await {
+                Some(Found::Loss(found) | Found::GoesOn(found, _)) => {
+                    loss = further(tail, former, &cause, &loss, found).unwrap_or(loss);
+                }
+                None => is_unknown = true,
+            }
+        }
+        if is_unknown {
+            loss.reason += ". If it is a log that was read before an earlier skip, its events may count twice";
+        }
+        loss
+    }
+
+    /// Finds out whether the log goes on from `place`, as it is now. `None` if it does not say in time.
+    async fn look(&self, tail: &Tail, place: Place) -> Option<Found> {
+        let (stream, partition) = self.stream(tail);
+        let mut reader = self.source.log.reader(&stream, partition, place.clone());
+        let Place { next, bookmarks, .. } = place;
+        let look = async {
+            loop {
+                match timeout(FETCH_TIMEOUT, reader.fetch()).await {
+                    Ok(Err(LogError::Lost { reason, resume, log, bookmarks, .. })) => {
+                        return Found::Loss(Stop { reason, resume, log, bookmarks });
+                    }
+                    Ok(Ok(fetched)) if !fetched.offsets.is_empty() || fetched.end == next => {
+                        let stop = Stop { reason: String::new(), resume: next, log: fetched.log, bookmarks };
+                        return Found::GoesOn(stop, fetched.evidence);
+                    }
+                    _ => sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
+        timeout(REVIEW_TIMEOUT, look).await.ok()
+    }
+
+    fn stream(&self, tail: &Tail) -> (Stream, Partition) {
+        Stream::of_partition(self.state.table, &self.state.held.borrow().spec, self.state.partition, tail)
+    }
+
+    fn saved(&self, tail: &Tail) -> Place {
+        Place::saved(&self.state.held.borrow().spec, self.state.partition, tail)
+    }
 }
 
-/// Whether what has been `found` now should take the place of the partition's `stop`.
-fn replaces(tail: &Tail, stop: &Stop, found: &Stop) -> bool {
-    let saved = tail.log_offset(tail.saved);
-    let has_diverged = tail.log == Some(stop.log) && stop.resume < saved;
-    if has_diverged && found.log == stop.log {
-        // The first look is the best, since producers go on to overwrite the evidence. Only bookmarks can show that the
-        // log has been put right, rather than filled again. Any further loss is found after the skip.
-        return found.resume == saved && !tail.bookmarks.as_slice().is_empty();
+/// Whether the stop is for other records in the log that was being read.
+fn has_diverged(tail: &Tail, stop: &Stop) -> bool {
+    tail.log == Some(stop.log) && stop.resume < tail.log_offset(tail.saved)
+}
+
+/// The stop to take the place of `loss`, if the `former` log's bookmarks show that more of this log has been read.
+fn further(tail: &Tail, former: &FormerLog, cause: &str, loss: &Stop, mut found: Stop) -> Option<Stop> {
+    if tail.log == Some(found.log) {
+        // Two histories of one topic can look alike where they are compared, so what only the former one has is in doubt.
+        found.resume = loss.resume;
     }
-    (found.resume, found.log) != (stop.resume, stop.log)
+    let (resume, latest) = (found.resume, found.resume_at_most_once());
+    if found.log != loss.log || resume < loss.resume || latest <= loss.resume_at_most_once() {
+        return None;
+    }
+    found.reason = format!(
+        "{cause}. A log like it was read up to offset {} before an earlier skip, and a skip now reads on from offset {resume}",
+        former.end()
+    );
+    if resume < latest {
+        found.reason +=
+            &format!(". Its events from there to {latest} may count twice, or with --at-most-once they may be missed");
+    }
+    Some(found)
 }

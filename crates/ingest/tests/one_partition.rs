@@ -143,6 +143,18 @@ impl Rig {
         *self.log.lock() = Some(log);
     }
 
+    /// Skips once the partition has stopped, and returns why it had.
+    async fn skip(&self) -> String {
+        let stop = until(async || self.tail().stop.clone()).await;
+        self.alter(TableOp::Skip {
+            partition: PARTITION,
+            saved: self.tail().saved,
+            resume: stop.resume,
+            log: stop.log,
+        });
+        stop.reason
+    }
+
     fn logs(self: &Arc<Self>) -> Logs {
         Logs::new(self.clone(), Some("log".into()))
     }
@@ -172,13 +184,13 @@ impl Rig {
 
     async fn append(self: &Arc<Self>, times: impl IntoIterator<Item = i64>) {
         let records = times.into_iter().map(|time| format!(r#"{{"__time": {time}}}"#).into()).collect();
-        self.logs().append(TABLE, PARTITION, None, records).await.unwrap();
+        self.logs().append(TABLE, PARTITION, Default::default(), records).await.unwrap();
     }
 
     /// In one append.
     async fn append_long(self: &Arc<Self>, events: usize, bytes: usize) {
         let event = |i| format!(r#"{{"__time": 0, "text": "{}"}}"#, format!("{i:010}").repeat(bytes / 10)).into();
-        self.logs().append(TABLE, PARTITION, None, (0..events).map(event).collect()).await.unwrap();
+        self.logs().append(TABLE, PARTITION, Default::default(), (0..events).map(event).collect()).await.unwrap();
     }
 
     async fn saved(&self, offset: u64) {
@@ -291,9 +303,9 @@ async fn without_deep_storage_it_gets_its_tail_from_the_log() {
 async fn lose_tail_and_change_table(change: impl FnOnce(&mut TableSpec)) -> Arc<Rig> {
     let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
     let events = |count| (0..count).map(|i| format!(r#"{{"__time": {i}, "text": "{}", "n": {i}}}"#, i % 7).into());
-    rig.logs().append(TABLE, PARTITION, None, events(100).collect()).await.unwrap();
+    rig.logs().append(TABLE, PARTITION, Default::default(), events(100).collect()).await.unwrap();
     until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
-    rig.logs().append(TABLE, PARTITION, None, events(50).collect()).await.unwrap();
+    rig.logs().append(TABLE, PARTITION, Default::default(), events(50).collect()).await.unwrap();
     rig.saved(150).await;
     let mut spec = TableSpec::clone(&rig.catalog.lock().tables[&TABLE].spec);
     change(&mut spec);
@@ -332,7 +344,7 @@ async fn a_tail_is_rebuilt_by_the_definitions_that_made_it() {
         let mut spec = TableSpec::clone(&rig.catalog.lock().tables[&TABLE].spec);
         spec.source.explode = explode.map(Into::into);
         rig.alter(TableOp::Update(spec.into()));
-        rig.logs().append(TABLE, PARTITION, None, events()).await.unwrap();
+        rig.logs().append(TABLE, PARTITION, Default::default(), events()).await.unwrap();
         rig.saved(20 * round).await;
     }
     until(async || (rig.tail().sealed == Offset(80)).then_some(())).await;
@@ -402,4 +414,41 @@ async fn a_seal_that_other_ingesters_died_of_is_made_smaller() {
     *rig.sealers.lock() = vec![1, 2];
     rig.append(0..100).await;
     until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_former_log_is_read_on_from_where_it_was_left_and_gives_its_rows_again() {
+    let rig = Rig::start(|_| ()).await;
+    rig.append(0..100).await;
+    rig.saved(100).await;
+    rig.wipe_log().await;
+    rig.skip().await;
+    rig.append(0..30).await;
+    rig.saved(130).await;
+    let second = rig.log.lock().clone();
+    rig.wipe_log().await;
+    rig.skip().await;
+    assert_eq!([99, 100, 129, 130].map(|ours| rig.tail().read_at(Offset(ours)).0), [99, 0, 29, 0]);
+
+    *rig.log.lock() = second;
+    assert!(rig.skip().await.contains("reads on from offset 30"));
+    rig.append(0..5).await;
+    rig.saved(135).await;
+    rig.start_ingester(config(), Arc::new(Unreachable));
+    assert_eq!(until(async || rig.count(100..135).await.ok()).await, 35);
+}
+
+#[tokio::test]
+async fn rows_that_end_with_a_skip_are_rebuilt_whether_or_not_the_log_has_the_skipped_events() {
+    for skipped_events in [0, 5, 10] {
+        let rig = Rig::start(|config| (config.merged_checkpoints, config.seal_lag) = (2, Duration::ZERO)).await;
+        rig.append(0..100).await;
+        rig.saved(100).await;
+        let log = rig.tail().log.unwrap();
+        rig.alter(TableOp::Skip { partition: PARTITION, saved: Offset(100), resume: Offset(110), log });
+        rig.append(0..skipped_events).await;
+        until(async || (rig.tail().entries.len() == 1).then_some(())).await;
+        rig.start_ingester(config(), Arc::new(Unreachable));
+        assert_eq!(until(async || rig.count(0..110).await.ok()).await, 100);
+    }
 }

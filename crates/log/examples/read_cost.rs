@@ -3,7 +3,7 @@
 use baton_log::{Log, LogNode, Logs, Stream};
 use baton_storage::DirStore;
 use baton_testkit::{Kafka, cpu_time};
-use baton_types::{Offset, Partition, SystemEnv, TableId};
+use baton_types::{Partition, SystemEnv, TableId};
 use baton_wire::{TcpTransport, serve};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -29,7 +29,7 @@ async fn measure(name: &str, work: impl Future<Output = Vec<()>>) {
 
 async fn read(logs: &Logs, stream: &Stream) -> Vec<()> {
     let partition = async |partition| {
-        let mut reader = logs.reader(stream, Partition(partition), Offset(0), None, Default::default());
+        let mut reader = logs.reader(stream, Partition(partition), Default::default());
         while reader.fetch().await.unwrap().offsets.end.0 < RECORDS {}
     };
     join_all((0..PARTITIONS).map(partition)).await
@@ -44,7 +44,7 @@ async fn main() {
     tokio::spawn(serve(listener, node));
     let append = async |partition| {
         for batch in events.chunks(1_000) {
-            logs.append(TableId(0), Partition(partition), None, batch.to_vec()).await.unwrap();
+            logs.append(TableId(0), Partition(partition), Default::default(), batch.to_vec()).await.unwrap();
         }
     };
     measure("built-in append, both ends", join_all((0..PARTITIONS).map(append))).await;

@@ -4,8 +4,8 @@
 //! the log confirms. Epochs and timestamps can show that a record is new, but never that it was read. The simulation's
 //! Kafka uses this module too.
 
-use crate::LogError;
-use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity};
+use crate::{LogError, Place};
+use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity, Stop};
 use baton_types::{Millis, Offset, Offsets};
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -63,6 +63,8 @@ pub struct ReadPosition<'a> {
     pub log: LogIdentity,
     /// The first offset that has not been read.
     pub next: Offset,
+    /// See [`crate::Place::start`].
+    pub start: Offset,
     pub bookmarks: &'a Bookmarks,
 }
 
@@ -77,8 +79,9 @@ pub enum Evidence {
 
 /// Fails with [`LogError::Lost`] unless reading can go on at `position`, in a partition that now has the offsets `held`.
 pub fn verify(position: &ReadPosition, held: &Offsets, partition: &mut dyn Replay) -> Result<Evidence, LogError> {
-    let ReadPosition { log, next, bookmarks } = *position;
-    let mut comparison = Comparison { bookmarks, next, held: held.clone(), partition };
+    let ReadPosition { log, next, start, bookmarks } = *position;
+    // No bookmark stands for the records before `start`, so they are not compared with any.
+    let mut comparison = Comparison { bookmarks, next, held: held.start.max(start)..held.end, partition };
     if next < held.start {
         let reason = format!("Kafka has deleted offsets {next} to {}, which had not been read", held.start);
         return Err(LogError::Lost { reason, resume: held.start, log, bookmarks: bookmarks.clone(), is_expired: true });
@@ -90,9 +93,63 @@ pub fn verify(position: &ReadPosition, held: &Offsets, partition: &mut dyn Repla
             Some(_) => {}
         }
     }
-    let cause =
-        "Kafka's log has diverged, as after an unclean leader election or the loss of writes that were not synced";
-    Err(comparison.common_prefix()?.into_loss(cause, position))
+    let mut common = comparison.common_prefix()?;
+    if common.end == start && held.start < start {
+        // Nothing that was read is known to be left, so new records may have taken offsets before `start` too.
+        let first_new = first_of_later_epoch(bookmarks, held.start..start.min(held.end), partition)?;
+        if let Some(end) = first_new.or((held.end < start).then_some(held.start)) {
+            common = CommonPrefix { end, bookmarks: Bookmarks::default() };
+            let cause = format!(
+                "{DIVERGED}. It has gone back beyond offset {start}, where the table began, so a skip may also read \
+                 events from before `source.start`"
+            );
+            return Err(common.into_loss(&cause, position));
+        }
+    }
+    Err(common.into_loss(DIVERGED, position))
+}
+
+const DIVERGED: &str =
+    "Kafka's log has diverged, as after an unclean leader election or the loss of writes that were not synced";
+const IN_DOUBT: &str =
+    "A skip reads them again, so they may count twice. With --at-most-once it passes over them, so they may be missed";
+
+/// The first record in `offsets`, which lie before all the `bookmarks`, that was written in a later leader epoch than the
+/// oldest of them. Epochs never decrease along a log, so a binary search finds it.
+fn first_of_later_epoch(
+    bookmarks: &Bookmarks,
+    mut offsets: Offsets,
+    partition: &mut dyn Replay,
+) -> Result<Option<Offset>, LogError> {
+    let Some(oldest) = bookmarks.as_slice().iter().find_map(|bookmark| bookmark.leader_epoch) else { return Ok(None) };
+    let mut first = None;
+    while !offsets.is_empty() {
+        let (middle, mut found) = (Offset(offsets.start.0.midpoint(offsets.end.0)), None);
+        partition.replay(middle..offsets.end, &mut |record| {
+            found = Some((record.offset, record.leader_epoch > Some(oldest)));
+            ControlFlow::Break(())
+        })?;
+        match found {
+            Some((offset, false)) => offsets.start = offset.next(),
+            Some((offset, true)) => (first, offsets.end) = (Some(offset), middle),
+            None => offsets.end = middle,
+        }
+    }
+    Ok(first)
+}
+
+/// The stop of a partition that has been read up to `place`, once [`crate::Log::recheck`] has found other records in `changed`.
+pub fn changed_far_back(place: Place, changed: &Offsets) -> Stop {
+    let Place { next, log, mut bookmarks, .. } = place;
+    bookmarks.void(changed);
+    // Reading must go on right after a bookmark, and the one before `changed` may have been dropped during the recheck.
+    let resume = bookmarks.before(changed.start).as_slice().last().map_or(changed.start, |last| last.offset.next());
+    let reason = format!(
+        "{DIVERGED}: some of its events from offset {} to {} are not those that were read, so all from {resume} to {next} \
+         are in doubt. {IN_DOUBT}",
+        changed.start, changed.end
+    );
+    Stop { reason, resume, log: log.unwrap_or_default(), bookmarks }
 }
 
 /// The start of the log, as far as it is the same as what was read.
@@ -122,16 +179,13 @@ impl CommonPrefix {
             } else {
                 format!("some of its events from offset {resume} to {next} are not those that were read")
             };
-            format!(
-                "{cause}: {doubt}. A skip reads them again, so they may count twice. With --at-most-once it passes \
-                 over them, so they may be missed"
-            )
+            format!("{cause}: {doubt}. {IN_DOUBT}")
         };
         LogError::Lost { reason, resume, log: position.log, bookmarks: self.bookmarks, is_expired: false }
     }
 }
 
-/// One comparison of a reader's bookmarks with a partition that now has the offsets `held`.
+/// One comparison of a reader's bookmarks with a partition that now has the offsets `held` of those that were read.
 struct Comparison<'a> {
     bookmarks: &'a Bookmarks,
     next: Offset,
@@ -174,9 +228,8 @@ impl Comparison<'_> {
             *so_far = Some(record.bookmark_after(*so_far));
             ControlFlow::Continue(())
         })?;
-        // A different number of records proves nothing. Compaction removes some, and a skip may have passed over others.
         let has_changed = |(read, found): (&Bookmark, Option<Bookmark>)| {
-            found.is_some_and(|found| found.digest.records == read.digest.records && found.digest != read.digest)
+            found.is_some_and(|found| read.digest.is_contradicted_by(&found.digest))
         };
         Ok(read.iter().zip(found).position(has_changed).map(|index| first + index))
     }
@@ -278,11 +331,14 @@ mod tests {
             bookmarks.push(ten.iter().fold(None, |earlier, record| Some(record.bookmark_after(earlier))).unwrap());
         }
         let (log, held) = (LogIdentity(1), Offset(held.start)..Offset(held.end));
-        let error = verify(&ReadPosition { log, next: Offset(103), bookmarks: &bookmarks }, &held, &mut now).err()?;
+        let error =
+            verify(&ReadPosition { log, next: Offset(103), start: Offset(0), bookmarks: &bookmarks }, &held, &mut now)
+                .err()?;
         let LogError::Lost { reason, resume, bookmarks, .. } = error else { panic!("{error}") };
         let latest = resume.max(bookmarks.end());
         for next in [resume, latest] {
-            verify(&ReadPosition { log, next, bookmarks: &bookmarks.before(next) }, &held, &mut now).unwrap();
+            verify(&ReadPosition { log, next, start: Offset(0), bookmarks: &bookmarks.before(next) }, &held, &mut now)
+                .unwrap();
         }
         assert_eq!(reason.contains("twice"), resume < latest);
         Some((resume.0, latest.0))
@@ -344,9 +400,36 @@ mod tests {
         }
     }
 
+    /// Where a reader that began at offset 52 of [`as_read`], and has one bookmark for all up to 100, resumes.
+    fn resume_after_late_start(mut now: Partition, end: u64) -> Option<u64> {
+        let mut bookmarks = Bookmarks::default();
+        bookmarks
+            .push(as_read().records().skip(52).fold(None, |earlier, it| Some(it.bookmark_after(earlier))).unwrap());
+        let position =
+            ReadPosition { log: LogIdentity(1), next: Offset(100), start: Offset(52), bookmarks: &bookmarks };
+        match verify(&position, &(Offset(0)..Offset(end)), &mut now).err()? {
+            LogError::Lost { resume, .. } => Some(resume.0),
+            error => panic!("{error}"),
+        }
+    }
+
+    #[test]
+    fn records_before_the_start_are_not_compared_and_are_read_only_if_they_may_be_new() {
+        for compacted in 52..=100 {
+            assert_eq!(resume_after_late_start(as_read().without(0..45).without(52..compacted), 100), None);
+        }
+        assert_eq!(resume_after_late_start(as_read().write(60..200, 3, 0), 200), Some(52));
+        assert_eq!(resume_after_late_start(as_read().write(52..52, 3, 0), 52), Some(52));
+        for kept in 0..52 {
+            assert_eq!(resume_after_late_start(as_read().write(kept..200, 3, 0), 200), Some(kept));
+        }
+        assert_eq!(resume_after_late_start(as_read().write(40..45, 1, 0), 45), Some(0));
+    }
+
     #[test]
     fn a_reader_that_has_read_no_record_resumes_at_the_start() {
-        let position = ReadPosition { log: LogIdentity(1), next: Offset(500), bookmarks: &Bookmarks::default() };
+        let position =
+            ReadPosition { log: LogIdentity(1), next: Offset(500), start: Offset(0), bookmarks: &Bookmarks::default() };
         let found = verify(&position, &(Offset(0)..Offset(100)), &mut as_read());
         assert!(matches!(found, Err(LogError::Lost { resume: Offset(0), .. })), "{found:?}");
     }

@@ -12,9 +12,10 @@ pub use builtin::node::LogNode;
 pub use logs::Logs;
 
 use async_trait::async_trait;
-use baton_catalog::{Bookmark, Bookmarks, LogIdentity, LogPartition, Tail};
-use baton_types::{Credentials, Millis, Offset, Offsets, Partition, Source, TableId, TableSpec, shaping::Envelope};
+use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity, LogPartition, Tail};
+use baton_types::{Credentials, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope};
 use bytes::Bytes;
+use divergence::Evidence;
 
 /// A fetch has at most about this many bytes of records, or a single larger record.
 pub const FETCH_BYTES: usize = 2 << 20;
@@ -67,6 +68,41 @@ impl Stream {
     }
 }
 
+/// Where a reader starts, and what it expects of the log there.
+#[derive(Clone, Debug, Default)]
+pub struct Place {
+    pub next: Offset,
+    /// Where reading began. The log's records before it were never read.
+    pub start: Offset,
+    pub log: Option<LogIdentity>,
+    /// The bookmarks of the records from `start` to `next`.
+    pub bookmarks: Bookmarks,
+}
+
+impl Place {
+    /// A place with no bookmarks to compare.
+    pub fn at(next: Offset, log: Option<LogIdentity>) -> Self {
+        Self { next, log, ..Self::default() }
+    }
+
+    /// The place after all that one of a table's partitions has saved.
+    pub fn saved(spec: &TableSpec, partition: Partition, tail: &Tail) -> Self {
+        let (next, start) = (tail.log_offset(tail.saved), tail.log_start(spec, partition));
+        Self { next, start, log: tail.log, bookmarks: tail.bookmarks.clone() }
+    }
+}
+
+/// What an append says beside its records.
+#[derive(Clone, Debug, Default)]
+pub struct AppendOptions {
+    /// A producer and its sequence number. Repeating those appends nothing, and returns the same offsets.
+    pub once: Option<(String, u64)>,
+    /// See [`baton_wire::AppendLog::user`].
+    pub user: Option<String>,
+    /// See [`baton_wire::AppendLog::saved`].
+    pub saved: Option<(LogIdentity, Offset)>,
+}
+
 /// Why a call to the log failed.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LogError {
@@ -106,50 +142,66 @@ pub struct Fetched {
     pub bookmark: Option<Bookmark>,
     /// How far the partition reaches, as far as the reader knows.
     pub end: Offset,
+    /// On what evidence the reader holds that the log goes on from its place.
+    pub evidence: Evidence,
 }
 
 /// The operations on a log. The simulation has an implementation of its own.
 #[async_trait]
 pub trait Log: Send + Sync + 'static {
-    /// How many partitions a Kafka topic has now.
-    async fn partitions(&self, stream: &Stream) -> Result<u32, LogError>;
+    /// A Kafka topic's identity, and how many partitions it has now.
+    async fn describe(&self, stream: &Stream) -> Result<(LogIdentity, u32), LogError>;
 
-    /// For each of a Kafka topic's partitions, the offset of its first record from `time` on. If there is no such record, or
-    /// no `time`, it is the partition's end.
-    async fn offsets_at(&self, _stream: &Stream, _time: Option<Millis>) -> Result<Vec<Offset>, LogError> {
-        Err(LogError::Invalid("this log is read from its start".into()))
+    /// The identity of the built-in log.
+    async fn builtin_identity(&self) -> Result<LogIdentity, LogError> {
+        Err(LogError::Invalid("there is no built-in log".into()))
     }
+
+    /// For each of a Kafka topic's partitions, the offset that `start` stands for. If a partition has no record from that
+    /// time on, it is the partition's end.
+    async fn offsets_at(&self, stream: &Stream, start: Start) -> Result<Vec<Offset>, LogError>;
 
     /// Up to `count` of a Kafka topic's latest records.
     async fn sample(&self, _stream: &Stream, _count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {
         Err(LogError::Invalid("this log gives no samples".into()))
     }
 
-    /// Starts reading at `from`. Fetches fail with [`LogError::Lost`] if the log is not the `expected` one, or if it
-    /// contradicts the `bookmarks`, which are those of the records before `from`.
-    fn reader(
-        &self,
-        stream: &Stream,
-        partition: Partition,
-        from: Offset,
-        expected: Option<LogIdentity>,
-        bookmarks: Bookmarks,
-    ) -> Box<dyn Reader>;
+    /// Starts reading at a place. Fetches fail with [`LogError::Lost`] if the log is not the one that is expected there, or
+    /// if it contradicts the bookmarks.
+    fn reader(&self, stream: &Stream, partition: Partition, from: Place) -> Box<dyn Reader>;
 
-    /// Durably appends to the built-in log. `once` is a producer and its sequence number: repeating those appends nothing,
-    /// and returns the same offsets.
+    /// Reads `offsets` of the topic `log` again, slowly. If their records contradict the digest of those that were `read`,
+    /// it returns the offsets that it compared. The built-in log needs no digests.
+    async fn recheck(
+        &self,
+        _stream: &Stream,
+        _partition: Partition,
+        _log: Option<LogIdentity>,
+        _offsets: Offsets,
+        _read: Digest,
+    ) -> Result<Option<Offsets>, LogError> {
+        Ok(None)
+    }
+
+    /// Durably appends to the built-in log.
     async fn append(
         &self,
         table: TableId,
         partition: Partition,
-        once: Option<(String, u64)>,
+        options: AppendOptions,
         records: Vec<Bytes>,
     ) -> Result<Offsets, LogError>;
 
-    /// Tells the built-in log that the records before `offset` are not needed any more. Kafka is left alone.
-    /// The caller must repeat it now and then, since a log that restarts may forget. `Offset(u64::MAX)` says that the table
-    /// is gone.
-    async fn release(&self, stream: &Stream, partition: Partition, offset: Offset) -> Result<(), LogError>;
+    /// Tells the built-in log that the records before `offset` are not needed any more, if it is the `expected` log. Kafka is
+    /// left alone. The caller must repeat it now and then, since a log that restarts may forget. `Offset(u64::MAX)` says that
+    /// the table is gone.
+    async fn release(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        offset: Offset,
+        expected: Option<LogIdentity>,
+    ) -> Result<(), LogError>;
 }
 
 /// Reads one partition in order.

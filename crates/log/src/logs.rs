@@ -1,9 +1,9 @@
 //! The real [`Log`], which passes each call to Kafka or to the built-in log.
 
-use crate::{Log, LogError, Reader, Stream, builtin::client::Client, kafka::Topics};
+use crate::{AppendOptions, Log, LogError, Place, Reader, Stream, builtin::client::Client, kafka::Topics};
 use async_trait::async_trait;
-use baton_catalog::{Bookmarks, LogIdentity};
-use baton_types::{Budget, Millis, Offset, Offsets, Partition, TableId, shaping::Envelope};
+use baton_catalog::{Digest, LogIdentity};
+use baton_types::{Budget, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
 use baton_wire::Transport;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -35,17 +35,21 @@ impl Logs {
 
 #[async_trait]
 impl Log for Logs {
-    async fn partitions(&self, stream: &Stream) -> Result<u32, LogError> {
+    async fn describe(&self, stream: &Stream) -> Result<(LogIdentity, u32), LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("the table says how many partitions it has".into())),
-            Stream::Kafka(topic) => self.kafka.partitions(topic).await,
+            Stream::Kafka(topic) => self.kafka.describe(topic).await,
         }
     }
 
-    async fn offsets_at(&self, stream: &Stream, time: Option<Millis>) -> Result<Vec<Offset>, LogError> {
+    async fn builtin_identity(&self) -> Result<LogIdentity, LogError> {
+        self.builtin.identity().await
+    }
+
+    async fn offsets_at(&self, stream: &Stream, start: Start) -> Result<Vec<Offset>, LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("the built-in log is read from its start".into())),
-            Stream::Kafka(topic) => self.kafka.offsets_at(topic, time).await,
+            Stream::Kafka(topic) => self.kafka.offsets_at(topic, start).await,
         }
     }
 
@@ -56,18 +60,25 @@ impl Log for Logs {
         }
     }
 
-    fn reader(
+    fn reader(&self, stream: &Stream, partition: Partition, mut from: Place) -> Box<dyn Reader> {
+        from.log = known(from.log);
+        match stream {
+            Stream::Builtin(table) => self.builtin.reader(*table, partition, from),
+            Stream::Kafka(topic) => self.kafka.reader(topic, partition, from),
+        }
+    }
+
+    async fn recheck(
         &self,
         stream: &Stream,
         partition: Partition,
-        from: Offset,
-        expected: Option<LogIdentity>,
-        bookmarks: Bookmarks,
-    ) -> Box<dyn Reader> {
-        let expected = expected.filter(|log| *log != LogIdentity::default());
+        log: Option<LogIdentity>,
+        offsets: Offsets,
+        read: Digest,
+    ) -> Result<Option<Offsets>, LogError> {
         match stream {
-            Stream::Builtin(table) => self.builtin.reader(*table, partition, from, expected, bookmarks),
-            Stream::Kafka(topic) => self.kafka.reader(topic, partition, from, expected, bookmarks),
+            Stream::Builtin(_) => Ok(None),
+            Stream::Kafka(topic) => self.kafka.recheck(topic, partition, known(log), offsets, read).await,
         }
     }
 
@@ -75,16 +86,27 @@ impl Log for Logs {
         &self,
         table: TableId,
         partition: Partition,
-        once: Option<(String, u64)>,
+        options: AppendOptions,
         records: Vec<Bytes>,
     ) -> Result<Offsets, LogError> {
-        self.builtin.append(table, partition, once, &records).await
+        self.builtin.append(table, partition, options, &records).await
     }
 
-    async fn release(&self, stream: &Stream, partition: Partition, offset: Offset) -> Result<(), LogError> {
+    async fn release(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        offset: Offset,
+        expected: Option<LogIdentity>,
+    ) -> Result<(), LogError> {
         match stream {
-            Stream::Builtin(table) => self.builtin.release(*table, partition, offset).await,
+            Stream::Builtin(table) => self.builtin.release(*table, partition, offset, expected).await,
             Stream::Kafka(_) => Ok(()),
         }
     }
+}
+
+/// Zero stands for an identity that is not known, and any log will do for that.
+fn known(log: Option<LogIdentity>) -> Option<LogIdentity> {
+    log.filter(|log| *log != LogIdentity::default())
 }

@@ -60,6 +60,9 @@ pub struct TableSpec {
     /// The catalog sets this, whatever the sender of a definition has put here.
     #[serde(skip)]
     pub decoding: Decoding,
+    /// By topic: the identity of the topic that its `start_offsets` count in.
+    #[serde(skip)]
+    pub start_topics: BTreeMap<String, u64>,
 }
 
 fn default_chunk() -> Span {
@@ -86,6 +89,8 @@ struct HiddenFields {
     credentials: BTreeMap<String, String>,
     #[serde(with = "Since0_3_1")]
     decoding: Decoding,
+    #[serde(with = "Since0_3_1")]
+    start_topics: BTreeMap<String, u64>,
 }
 
 impl Serialize for TableSpec {
@@ -99,6 +104,7 @@ impl Serialize for TableSpec {
             start_offsets: self.start_offsets.clone(),
             credentials: self.source.credentials.reveal().clone(),
             decoding: self.decoding,
+            start_topics: self.start_topics.clone(),
         };
         if Format::is_being_checked() {
             return (Fields(self), hidden).serialize(to);
@@ -112,7 +118,7 @@ impl<'de> Deserialize<'de> for TableSpec {
         if from.is_human_readable() {
             return Self::deserialize(from);
         }
-        let (text, HiddenFields { summaries, formulas, start_offsets, credentials, decoding }) =
+        let (text, HiddenFields { summaries, formulas, start_offsets, credentials, decoding, start_topics }) =
             <(String, _)>::deserialize(from)?;
         let mut spec: Self = serde_json::from_str(&text).map_err(serde::de::Error::custom)?;
         for (summary, compiled) in spec.summaries.iter_mut().zip(summaries) {
@@ -121,6 +127,7 @@ impl<'de> Deserialize<'de> for TableSpec {
         spec.formulas = formulas;
         spec.start_offsets = start_offsets;
         spec.decoding = decoding;
+        spec.start_topics = start_topics;
         spec.source.credentials = credentials.into();
         Ok(spec)
     }

@@ -40,6 +40,8 @@ async fn keep_calling(transport: Arc<dyn Transport>, address: String, reply_byte
     {
         let records = Bytes::from_static(&FILLER[..REQUEST_BYTES]);
         let request = Request::from(AppendLog {
+            user: None,
+            saved: None,
             table: TableId(reply_bytes.into()),
             partition: Partition(0),
             once: None,

@@ -19,5 +19,5 @@ pub use leader::{HEARTBEAT, Leader};
 pub use log_messages::*;
 pub use messages::*;
 pub use origin::{Origin, Span, TraceContext, set_traced_share};
-pub use tcp::{Credentials, NODE_NAME, TcpTransport, Tls, serve, serve_with};
+pub use tcp::{Credentials, NODE_NAME, TcpTransport, Tls, membership_of, serve, serve_with};
 pub use user_messages::*;

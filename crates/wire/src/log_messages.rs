@@ -1,7 +1,7 @@
 //! The requests to the built-in log. Records travel as the log stores them, each preceded by its length.
 
 use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition, TableId};
+use baton_types::{Offset, Partition, TableId, format::Since0_3_1};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,12 @@ pub struct AppendLog {
     /// The producer's name and its sequence number, by which the log recognises a repeated append.
     pub once: Option<(String, u64)>,
     pub records: Bytes,
+    /// The user whose producer `once` names. Before format 8, all users shared their producers.
+    #[serde(with = "Since0_3_1")]
+    pub user: Option<String>,
+    /// How far the partition has been saved, and in which log. A log that does not go on from there refuses the append.
+    #[serde(with = "Since0_3_1")]
+    pub saved: Option<(LogIdentity, Offset)>,
 }
 
 /// Reads records from `from` on. The reply comes when there are any, or in about 100 ms.
@@ -56,4 +62,11 @@ pub struct ReleaseLog {
     pub table: TableId,
     pub partition: Partition,
     pub before: Offset,
+    /// The identity that came with the offset `before`. Any other log ignores the request.
+    #[serde(with = "Since0_3_1")]
+    pub expected: Option<LogIdentity>,
 }
+
+/// Asks the log for the identity that it gives with its offsets now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IdentifyLog;

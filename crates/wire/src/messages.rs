@@ -2,8 +2,8 @@
 
 use crate::{
     AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, CopyUnsaved, FetchLog, FetchRuns,
-    FetchedRuns, GetUsage, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce, ReleaseLog,
-    Striping, Usage,
+    FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce,
+    ReleaseLog, Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -84,6 +84,8 @@ requests! {
     CancelQueries -> bool;
     // To ingesters
     CopyUnsaved -> Option<bytes::Bytes>;
+    // To the built-in log
+    IdentifyLog -> LogIdentity;
 }
 
 impl Request {

@@ -94,7 +94,14 @@ async fn every_caller_gets_its_own_reply_while_others_leave() {
     join_all((0..10_000).map(|call| async move {
         let size = if call % 251 == 0 { call * 300 } else { call % 700 };
         let time_limit = if call % 3 == 0 { Duration::from_millis(call % 40) } else { TIMEOUT };
-        let append = AppendLog { table: TableId(0), partition: Partition(0), once: None, records: filler(size) };
+        let append = AppendLog {
+            table: TableId(0),
+            partition: Partition(0),
+            once: None,
+            records: filler(size),
+            user: None,
+            saved: None,
+        };
         match tokio::join!(
             transport.call(address, fetch(size), time_limit),
             transport.call(address, append, time_limit)
@@ -134,7 +141,7 @@ async fn work_is_cancelled_when_its_caller_leaves() {
 #[tokio::test]
 async fn a_panic_fails_only_its_own_call() {
     let ((_, address, _), transport) = (start().await, TcpTransport::default());
-    let release = ReleaseLog { table: TableId(0), partition: Partition(0), before: Offset(0) };
+    let release = ReleaseLog { table: TableId(0), partition: Partition(0), before: Offset(0), expected: None };
     let outcomes = tokio::join!(transport.call(&address, release, TIMEOUT), transport.call(&address, Ping, TIMEOUT));
     assert!(matches!(outcomes, (Err(CallError::Failed(_)), Ok(()))));
 }

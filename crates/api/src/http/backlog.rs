@@ -3,7 +3,7 @@
 
 use crate::{ApiError, Code, Service};
 use baton_catalog::{LogPartition, Table, Tail};
-use baton_log::{LogError, Stream};
+use baton_log::{LogError, Place, Stream};
 use baton_types::{Offset, Partition};
 use futures::future::try_join_all;
 use std::time::Duration;
@@ -45,7 +45,7 @@ pub async fn wait_until_saved(
 /// Fetches the end of a partition's log, in our own offsets rather than the log's.
 async fn log_end(service: &Service, table: &Table, partition: Partition, tail: &Tail) -> Result<Offset, ApiError> {
     let (stream, number) = Stream::of_partition(table.id, &table.spec, partition, tail);
-    let mut reader = service.log.reader(&stream, number, tail.log_offset(tail.saved), tail.log, tail.bookmarks.clone());
+    let mut reader = service.log.reader(&stream, number, Place::saved(&table.spec, partition, tail));
     loop {
         match reader.fetch().await {
             Ok(fetched) => return Ok(tail.our_offset(fetched.end)),

@@ -228,7 +228,7 @@ pub async fn give_up(access: TableAdmin, Options(mode): Options<Mode>, Json(whic
     let files: Vec<_> = blocked.iter().flat_map(|it| &it.files).filter(|it| lost.contains(&it.file.id)).collect();
     let rows: u64 = files.iter().map(|file| file.rows()).sum();
     let interval = files.iter().flat_map(|file| file.spans.iter()).collect::<Intervals>().hull().to_string();
-    let (from, to) = (tail.log_offset(tail.cut), tail.log_offset(last.offsets.end));
+    let (from, to) = (tail.read_at(tail.cut), tail.read_until(last.offsets.end));
     let reply = json!({"rows": rows, "interval": interval, "from": from, "to": to});
     if !mode.dry_run {
         let what = format!("the loss of {rows} rows in {interval}, at offsets {from} to {to} of partition {partition}");

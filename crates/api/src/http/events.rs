@@ -5,17 +5,23 @@ use super::{
     idempotency::request_key,
     message::{self, Options, Reply},
 };
-use crate::Code;
+use crate::{ApiError, Code, Service};
 use axum::{body::Body, http::HeaderMap};
-use baton_types::{Env, Partition, SystemEnv};
+use baton_catalog::{Op, Table, TableOp};
+use baton_log::AppendOptions;
+use baton_types::{Env, Format, Partition, SystemEnv};
 use serde::Deserialize;
 use serde_json::json;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 const MAX_BODY_BYTES: usize = 32 << 20;
 /// An append is in memory as its body, as a list of events, packed, and as a message to the log.
 const BODY_COPIES: u64 = 4;
 const MAX_EVENTS: usize = 500_000;
 const MAX_PRODUCER_BYTES: usize = 128;
+/// How long the creation or update of a table waits for the log, which it can do without.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,7 +56,7 @@ pub async fn append(
             return refuse(format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes), sequence and partition together"));
         }
     };
-    let partition = target.partition.unwrap_or_else(|| SystemEnv.random() as u32 % count);
+    let partition = target.partition.unwrap_or_else(|| any_partition(&table, count));
     if partition >= count {
         return refuse(format!("partition: table {name} has partitions 0 to {}, not {partition}", count - 1));
     }
@@ -60,6 +66,44 @@ pub async fn append(
     if events.len() > MAX_EVENTS {
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
     }
-    let offsets = by.service.log.append(table.id, Partition(partition), once, events).await?;
+    let mut options = AppendOptions { once, ..AppendOptions::default() };
+    if by.caller.catalog.format >= Format::V0_3_1 {
+        let is_unidentified = table.tails[partition as usize].is_unidentified();
+        let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };
+        let tail = &identified.tails[partition as usize];
+        options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
+        options.user = Some(by.credential.name().map_or_else(String::new, |name| name.to_string()));
+    }
+    let offsets = by.service.log.append(table.id, Partition(partition), options, events).await?;
     Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())
+}
+
+/// A random one of the table's `count` partitions, and one that has not stopped if there is any.
+fn any_partition(table: &Table, count: u32) -> u32 {
+    let first = SystemEnv.random() as u32 % count;
+    (first..count).chain(0..first).find(|number| table.tails[*number as usize].stop.is_none()).unwrap_or(first)
+}
+
+/// Tries to [`identify`] a table's new partitions at once, so that their first appends need no coordinator.
+pub async fn prepare(service: &Service, name: &str) {
+    let attempt = async {
+        let head = service.broker.head().await.ok().filter(|head| head.format >= Format::V0_3_1)?;
+        let table = head.table(name).filter(|table| table.spec.source.builtin_partitions().is_some())?;
+        identify(service, table).await.ok()
+    };
+    _ = timeout(PREPARE_TIMEOUT, attempt).await;
+}
+
+/// Commits which log a table's partitions belong to, and returns the table as it is then. No append is acknowledged before
+/// that, since the loss of its disk or its file could not be told from a partition that never had an event.
+async fn identify(service: &Service, table: &Arc<Table>) -> Result<Arc<Table>, ApiError> {
+    let unidentified = table.partitions().filter(|(_, tail)| tail.is_unidentified());
+    let partitions: Vec<_> = unidentified.map(|(partition, _)| partition).collect();
+    if partitions.is_empty() {
+        return Ok(table.clone());
+    }
+    let log = service.log.builtin_identity().await?;
+    service.broker.propose(Op::Table(table.id, TableOp::Identify { partitions, log })).await?;
+    let head = service.broker.head().await?;
+    head.tables.get(&table.id).cloned().ok_or_else(|| Code::NotFound.because("the table has been dropped"))
 }

@@ -1,8 +1,9 @@
 //! Validates and compiles a table file on the broker before it is committed, so that no other node has to.
 
+use super::guard::Known;
 use crate::{ApiError, Code, Service};
 use baton_log::Stream;
-use baton_types::{Credentials, Env, EnvExt, Start, SystemEnv, TableSpec};
+use baton_types::{Credentials, Env, EnvExt, Format, Start, SystemEnv, TableSpec};
 
 /// Checks the file and its schema, compiles its SQL, and fills in the credentials that it leaves as they are in `current`.
 pub async fn compile(
@@ -31,23 +32,29 @@ pub fn connects_differently(current: &TableSpec, next: &TableSpec) -> bool {
 
 /// Turns `source.start` into offsets, for the topics that `current` does not read yet. This happens before the reply, so
 /// that `latest` misses no event which is produced after it.
-pub async fn fix_start(service: &Service, spec: &mut TableSpec, current: Option<&TableSpec>) -> Result<(), ApiError> {
+pub async fn fix_start(by: &Known, spec: &mut TableSpec, current: Option<&TableSpec>) -> Result<(), ApiError> {
     let read_already = current.filter(|it| it.source.kafka.is_some()).map_or(&[][..], TableSpec::topics);
     spec.start_offsets = current.map(|it| it.start_offsets.clone()).unwrap_or_default();
+    spec.start_topics = current.map(|it| it.start_topics.clone()).unwrap_or_default();
     let topics = spec.topics().to_vec();
     spec.start_offsets.retain(|topic, _| topics.contains(topic));
-    let time = match spec.source.start()? {
-        Start::Earliest => return Ok(()),
-        Start::Latest => None,
-        Start::At(time) => Some(time),
-    };
+    spec.start_topics.retain(|topic, _| topics.contains(topic));
+    let start = spec.source.start()?;
+    if start == Start::Earliest {
+        return Ok(());
+    }
     for topic in topics.into_iter().filter(|topic| !read_already.contains(topic)) {
-        if time.is_some_and(|time| time > SystemEnv.now()) {
+        if matches!(start, Start::At(time) if time > SystemEnv.now()) {
             return Err(Code::BadRequest.because("source.start: that time has not come yet; use latest"));
         }
-        let offsets = service.log.offsets_at(&Stream::of_topic(spec, &topic), time).await;
-        let offsets = offsets.map_err(|error| Code::Unavailable.because(format!("source.start: {error}")))?;
-        spec.start_offsets.insert(topic, offsets);
+        let (log, stream) = (&by.service.log, Stream::of_topic(spec, &topic));
+        let unavailable = |error| Code::Unavailable.because(format!("source.start: {error}"));
+        // The identity is asked for first, so that a topic which is recreated in between stops the table.
+        let (identity, _) = log.describe(&stream).await.map_err(unavailable)?;
+        spec.start_offsets.insert(topic.clone(), log.offsets_at(&stream, start).await.map_err(unavailable)?);
+        if by.caller.catalog.format >= Format::V0_3_1 {
+            spec.start_topics.insert(topic, identity.0);
+        }
     }
     Ok(())
 }

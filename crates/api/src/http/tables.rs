@@ -38,8 +38,11 @@ pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
     if by.caller.catalog.table(&spec.name).is_some() {
         return Err(Code::Conflict.because(format!("table {} exists; change it with `baton table update`", spec.name)));
     }
-    table_file::fix_start(&by.service, &mut spec, None).await?;
-    by.commit(&format!("the creation of table {}", spec.name), Op::CreateTable(spec.into())).await
+    table_file::fix_start(&by, &mut spec, None).await?;
+    let name = spec.name.clone();
+    let reply = by.commit(&format!("the creation of table {name}"), Op::CreateTable(spec.into())).await?;
+    super::events::prepare(&by.service, &name).await;
+    Ok(reply)
 }
 
 #[derive(serde::Deserialize)]
@@ -121,8 +124,10 @@ pub async fn update(
     if !mode.leave_unread && (!mode.confirm || confirms_something_else) {
         drained?;
     }
-    table_file::fix_start(&access.service, &mut spec, Some(&access.table.spec)).await?;
-    access.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await
+    table_file::fix_start(&access, &mut spec, Some(&access.table.spec)).await?;
+    let reply = access.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await?;
+    super::events::prepare(&access.service, &access.table.spec.name).await;
+    Ok(reply)
 }
 
 #[derive(serde::Deserialize)]

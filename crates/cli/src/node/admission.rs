@@ -76,7 +76,6 @@ async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
     if node.role == Role::Log {
         let remembered = Identity::of_folder(&DirStore::shared(&args.dir)?).await?;
         if args.storage.deep_storage.is_none() {
-            tracing::warn!("without --deep-storage, this log cannot learn which cluster it may serve");
             return Ok(Admitted::LogAlone(remembered));
         }
         if remembered.is_some() {

@@ -2,6 +2,7 @@
 
 mod admission;
 mod drain;
+mod lone_log;
 mod memory;
 mod observe;
 #[cfg(target_os = "linux")]
@@ -155,11 +156,18 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         };
         let leaving = leaving.clone();
         let router = http::probes(move || !leaving.is_cancelled() && ready(), metrics, metrics_guard, routes);
-        tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
+        let serving_nodes = async {
+            if credentials.membership.is_none() {
+                return lone_log::serve(nodes, &args, credentials.tls, handler).await;
+            }
+            tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
+            std::future::pending().await
+        };
         let site = Site { router, tls, only_local_names: security.trusts_loopback() };
         let serving = futures::future::join(http::serve(clients, site, stop.clone()), OptionFuture::from(postgres));
         tokio::select! {
             _ = serving => Ok(()),
+            Err(reason) = serving_nodes => Err(reason),
             reason = too_old => Err(reason),
             reason = admitted.revoked(&args.storage) => Err(reason),
         }

@@ -70,7 +70,8 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             let log = LogNode::start(env.clone(), Arc::new(DirStore::shared(disk)?)).await?;
             let reporter = log.clone();
             let report = move || Report { problem: reporter.problem(), ..Report::default() };
-            Leader::start(&env, transport, coordinators, node, report);
+            let leader = Leader::start(&env, transport, coordinators, node, report);
+            log.follow_format(move || leader.format());
             started(log, |_| true)
         }
         Role::Ingester => {

@@ -207,10 +207,17 @@ fn a_partition_stops_when_the_log_is_lost_and_goes_on_after_a_skip() {
     cluster.signal("log-0", libc::SIGKILL);
     std::fs::remove_dir_all(cluster.dir().join("log-0")).unwrap();
     cluster.start_node("log-0");
-    run(cluster.command(), &["produce", "t", "--partition", "1"], &events(50..60)).unwrap();
+    // The old disk may yet come back, so the new one acknowledges nothing until the loss has been accepted.
+    let append = || cluster.post("/v1/tables/t/events?partition=1", &events(50..60));
+    wait_for("the log to refuse", || {
+        let (status, reply) = append();
+        assert_eq!(status, 503);
+        reply.to_string().contains("baton table skip").then_some(())
+    });
     let state = || cluster.get("/v1/status").1["tables"][0]["partitions"][1]["state"].take();
     wait_for("the partition to stop", || (state() == "stopped").then_some(()));
     baton(&cluster, &["table", "skip", "t", "1", "--yes"]);
+    assert_eq!(append().0, 200);
     wait_for_count(|| cluster.command(), 60);
     assert_eq!(cluster.get("/v1/tables/t/offsets").1["1"]["saved"], 10);
 }

@@ -3,6 +3,7 @@
 mod balance;
 mod stalls;
 mod survey;
+mod topics;
 
 use crate::{
     caught_up::CaughtUp,
@@ -12,8 +13,8 @@ use crate::{
 };
 use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
-use baton_log::Stream;
-use baton_types::{NodeId, Offset, Partition, TableId};
+use baton_log::{LogError, Stream};
+use baton_types::{NodeId, Offset, Partition, Start, TableId};
 use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, WatchTails};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ use std::{
 };
 use survey::{Survey, Surveyor};
 use tokio::time::{Instant, sleep, timeout};
+use topics::FoundTopic;
 
 /// How often Kafka is asked whether a topic has gained partitions.
 const DISCOVER_EVERY: Duration = Duration::from_secs(1);
@@ -75,27 +77,35 @@ pub(crate) async fn discover(term: Arc<Term>) {
     }
 }
 
+/// Gives the table a partition for each that its topics have gained.
 async fn recount(term: &Term, table: &Table) {
-    let problems = join_all(table.spec.topics().iter().map(|topic| recount_topic(term, table, topic))).await;
-    term.report(table.id, "source", problems.into_iter().flatten().next());
+    let mut problem = None;
+    for found in join_all(table.spec.topics().iter().map(|topic| find_topic(term, table, topic))).await {
+        // New partitions are numbered after those of the topic before, so each topic goes by the newest catalog.
+        let catalog = term.catalog();
+        let Some(now) = catalog.tables.get(&table.id).filter(|now| now.declared_at == table.declared_at) else {
+            return;
+        };
+        let failure = match found.map(|found| found.changes(now, catalog.format)) {
+            Ok(ops) if ops.is_empty() => None,
+            Ok(ops) => term.commit(table.id, ops).await.err().map(|error| error.to_string()),
+            Err(why) => Some(format!("cannot learn the topic's partitions: {why}")),
+        };
+        problem = problem.or(failure);
+    }
+    term.report(table.id, "source", problem);
 }
 
-/// Gives the table a partition for each that the topic has gained. Returns the problem for operators, if that failed.
-async fn recount_topic(term: &Term, table: &Table, topic: &str) -> Option<String> {
-    match timeout(DISCOVER_TIMEOUT, term.log.partitions(&Stream::of_topic(&table.spec, topic))).await {
-        Ok(Ok(count)) if count > table.partitions_of(topic) => {
-            let op = if table.has_plain_partitions() {
-                TableOp::Partitions(count)
-            } else {
-                TableOp::TopicPartitions { topic: topic.into(), count }
-            };
-            term.commit(table.id, vec![op]).await.err().map(|error| error.to_string())
-        }
-        // Fewer partitions mean that the topic has been recreated. The ingesters find that out, and stop by themselves.
-        Ok(Ok(_)) => None,
-        Ok(Err(error)) => Some(format!("cannot learn the topic's partitions: {error}")),
-        Err(_) => Some("cannot learn the topic's partitions: Kafka does not answer".into()),
+async fn find_topic<'a>(term: &Term, table: &Table, name: &'a str) -> Result<FoundTopic<'a>, LogError> {
+    let stream = Stream::of_topic(&table.spec, name);
+    let described = timeout(DISCOVER_TIMEOUT, term.log.describe(&stream)).await;
+    let (log, partitions) = described.map_err(|_| LogError::Unavailable("Kafka does not answer".into()))??;
+    let mut found = FoundTopic { name, log, partitions, starts: None };
+    if found.needs_starts(table, term.catalog().format) {
+        let starts = timeout(DISCOVER_TIMEOUT, term.log.offsets_at(&stream, Start::Earliest)).await;
+        found.starts = starts.ok().and_then(Result::ok);
     }
+    Ok(found)
 }
 
 /// Tells the built-in log to delete the events of dropped tables, since no ingester is left to do so. The log forgets
@@ -108,7 +118,7 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
         for (table, partitions) in dropped {
             if let Entry::Vacant(entry) = released.entry(table) {
                 let stream = Stream::Builtin(table);
-                let all = (0..partitions).map(|it| term.log.release(&stream, Partition(it), Offset(u64::MAX)));
+                let all = (0..partitions).map(|it| term.log.release(&stream, Partition(it), Offset(u64::MAX), None));
                 _ = timeout(DISCOVER_TIMEOUT, join_all(all)).await;
                 entry.insert(Instant::now());
             }

@@ -85,7 +85,8 @@ impl Env for Process {
 
     fn random(&self) -> u64 {
         let mixed = (self.network.random.fetch_add(1, Relaxed) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (mixed ^ mixed >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+        // The high half of a commit's nonce is the step to a new table's id. Without it, the first table is `TABLE`.
+        (mixed ^ mixed >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -1,11 +1,14 @@
 //! The client of the built-in log, which calls the log node.
 
 use super::{bookmarks, format, node::MAX_APPEND_BYTES};
-use crate::{Fetched, LogError, Reader, divergence::ReadPosition};
+use crate::{
+    AppendOptions, Fetched, LogError, Place, Reader,
+    divergence::{Evidence, ReadPosition},
+};
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
-use baton_wire::{AppendLog, Call, FetchLog, LogReply, ReleaseLog, Transport, TransportExt};
+use baton_wire::{AppendLog, Call, FetchLog, IdentifyLog, LogReply, ReleaseLog, Transport, TransportExt};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 
@@ -33,28 +36,34 @@ impl Client {
         &self,
         table: TableId,
         partition: Partition,
-        once: Option<(String, u64)>,
+        AppendOptions { once, user, saved }: AppendOptions,
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         let records = format::pack(records);
         if records.len() > MAX_APPEND_BYTES {
             return Err(LogError::Invalid(format!("send at most {} MiB of events at once", MAX_APPEND_BYTES >> 20)));
         }
-        self.call(AppendLog { table, partition, once, records }, APPEND_TIMEOUT).await?.map_err(LogError::Invalid)
+        self.call(AppendLog { table, partition, once, records, user, saved }, APPEND_TIMEOUT)
+            .await?
+            .map_err(LogError::Invalid)
     }
 
-    pub async fn release(&self, table: TableId, partition: Partition, before: Offset) -> Result<(), LogError> {
-        self.call(ReleaseLog { table, partition, before }, TIMEOUT).await
-    }
-
-    pub fn reader(
+    pub async fn release(
         &self,
         table: TableId,
         partition: Partition,
-        from: Offset,
+        before: Offset,
         expected: Option<LogIdentity>,
-        bookmarks: Bookmarks,
-    ) -> Box<dyn Reader> {
+    ) -> Result<(), LogError> {
+        self.call(ReleaseLog { table, partition, before, expected }, TIMEOUT).await
+    }
+
+    pub async fn identity(&self) -> Result<LogIdentity, LogError> {
+        self.call(IdentifyLog, TIMEOUT).await
+    }
+
+    pub fn reader(&self, table: TableId, partition: Partition, from: Place) -> Box<dyn Reader> {
+        let Place { next: from, log: expected, bookmarks, .. } = from;
         Box::new(BuiltinReader { client: self.clone(), next: FetchLog { table, partition, from, expected }, bookmarks })
     }
 }
@@ -82,7 +91,7 @@ impl Reader for BuiltinReader {
                 });
             }
             LogReply::Diverged { log, reason, start, writers } => {
-                let position = ReadPosition { log, next: self.next.from, bookmarks: &self.bookmarks };
+                let position = ReadPosition { log, next: self.next.from, start: Offset(0), bookmarks: &self.bookmarks };
                 return Err(bookmarks::common_prefix(&position, start, &writers).into_loss(&reason, &position));
             }
         };
@@ -108,6 +117,15 @@ impl Reader for BuiltinReader {
         if let Some(bookmark) = bookmark {
             self.bookmarks.advance(bookmark);
         }
-        Ok(Fetched { log, offsets: from..next, records, envelopes: Vec::new(), valueless: Vec::new(), bookmark, end })
+        Ok(Fetched {
+            log,
+            offsets: from..next,
+            records,
+            envelopes: Vec::new(),
+            valueless: Vec::new(),
+            bookmark,
+            end,
+            evidence: Evidence::Records,
+        })
     }
 }

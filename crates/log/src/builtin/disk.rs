@@ -13,14 +13,14 @@
 
 use super::{
     format,
-    index::{Group, Index, StoredBatch},
+    index::{Group, Index, StoredBatch, TablePartition},
 };
 use baton_storage::{Store, StoreError};
 use baton_types::Env;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -30,7 +30,7 @@ use std::{
 const FOLDER: &str = "log";
 const RESERVE_FOLDER: &str = "reserve";
 /// The reserve is at least this much larger than the next snapshot, for the file system's own records.
-const RESERVE_SLACK_BYTES: usize = 256 << 10;
+pub const RESERVE_SLACK_BYTES: usize = 256 << 10;
 /// The files last written stay in memory up to this size, as each is wanted by the readers of many partitions.
 const CACHE_BYTES: usize = 64 << 20;
 
@@ -38,6 +38,8 @@ const CACHE_BYTES: usize = 64 << 20;
 pub struct Disk {
     store: Arc<dyn Store>,
     pub index: Mutex<Index>,
+    /// Held from the planning of a group until it has been written, since another write could change its offsets.
+    pub writing: tokio::sync::Mutex<()>,
     cache: Mutex<Cache>,
     /// An upper bound on the next snapshot's size.
     snapshot_bytes: AtomicUsize,
@@ -62,6 +64,7 @@ impl Disk {
         let disk = Self {
             store,
             index: Mutex::default(),
+            writing: Default::default(),
             cache: Mutex::default(),
             snapshot_bytes: 0.into(),
             reserve_bytes: 0.into(),
@@ -128,14 +131,18 @@ impl Disk {
         Ok(())
     }
 
-    /// Durably writes the next group. Only one call may run at a time. `Exists` means that an earlier write of unknown
+    /// Durably writes the next group. The caller holds [`Self::writing`]. `Exists` means that an earlier write of unknown
     /// outcome had succeeded: that group is in the index now, and this one must be planned again.
     pub async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
         if self.index.lock().previous_run.is_some() {
             self.snapshot().await?;
         }
         let mut reserve_bytes = self.reserve_bytes.lock().await;
-        self.grow_reserve(&mut reserve_bytes).await?;
+        let has_appends = !group.entries.is_empty();
+        // Compaction makes room, so it must be able to do without the reserve.
+        if has_appends {
+            self.grow_reserve(&mut reserve_bytes).await?;
+        }
         let file = self.index.lock().next_file;
         let bytes = format::encode(&group, batches);
         let created = self.store.create(&group_path(file), bytes.clone()).await;
@@ -144,7 +151,9 @@ impl Disk {
                 // The head is written twice, before and after the batches.
                 let heads = bytes.len() - batches.iter().map(Bytes::len).sum::<usize>();
                 self.snapshot_bytes.fetch_add(heads, Ordering::Relaxed);
-                self.cache.lock().keep(file, bytes);
+                if has_appends {
+                    self.cache.lock().keep(file, bytes);
+                }
                 self.index.lock().add_file(group, heads / 2);
             }
             Err(StoreError::Exists(_)) => self.adopt(file).await?,
@@ -153,8 +162,43 @@ impl Disk {
         created
     }
 
-    /// Reads one batch. Returns `None` if it is damaged or its file is gone.
-    pub async fn read(&self, StoredBatch { batch, file, at }: StoredBatch) -> Result<Option<Bytes>, StoreError> {
+    /// Reads one batch, even if compaction has moved it since. Returns `None` if it is damaged or its file is gone.
+    pub async fn read(&self, partition: TablePartition, mut stored: StoredBatch) -> Result<Option<Bytes>, StoreError> {
+        loop {
+            let read = self.read_at(stored).await?;
+            if read.is_some() {
+                return Ok(read);
+            }
+            match self.index.lock().find(partition, stored.batch.first) {
+                Some(moved) if moved.file != stored.file => stored = moved,
+                _ => return Ok(None),
+            }
+        }
+    }
+
+    /// How many batches a group file was written with, or `None` if the head at its start cannot be read.
+    pub async fn batches_in(&self, file: u64) -> Result<Option<usize>, StoreError> {
+        let path = group_path(file);
+        let start = match self.store.get_range(&path, 0..format::HEAD_LENGTH_BYTES).await {
+            Err(StoreError::NotFound(_)) => return Ok(None),
+            start => start?,
+        };
+        let Some(end) = format::head_end(&start) else { return Ok(None) };
+        let head = format::decode::<Group>(&self.store.get_range(&path, 0..end).await?)?;
+        Ok(head.map(|(group, _)| group.entries.iter().filter(|it| it.batch.records > 0).count() + group.moved.len()))
+    }
+
+    /// The numbers of the group files that exist.
+    pub async fn files(&self) -> Result<BTreeSet<u64>, StoreError> {
+        Ok(self.store.list(FOLDER).await?.iter().filter_map(|path| group_number(path)).collect())
+    }
+
+    /// Lets compaction use the reserve's room. The next append reserves it again.
+    pub async fn free_reserve(&self) -> Result<(), StoreError> {
+        self.delete_reserve(&mut *self.reserve_bytes.lock().await).await
+    }
+
+    async fn read_at(&self, StoredBatch { batch, file, at }: StoredBatch) -> Result<Option<Bytes>, StoreError> {
         let range = at..at + batch.bytes as usize;
         let is_intact =
             |bytes: &Bytes| bytes.len() == batch.bytes as usize && format::checksum(bytes) == batch.checksum;

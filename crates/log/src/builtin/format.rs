@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The bytes around a head: its length twice, and its checksum.
 const HEAD_FRAME_BYTES: usize = 24;
+/// A group that states a longer head is damaged.
+const MAX_HEAD_BYTES: usize = 64 << 20;
 const CHECKSUM_SEED: u64 = 1;
 
 pub fn checksum(bytes: &[u8]) -> u64 {
@@ -69,6 +71,17 @@ pub fn encode(head: &impl Serialize, batches: &[Bytes]) -> Bytes {
     let checked = [&length[..], &head, &length, &checksum(&head).to_le_bytes()].concat();
     let parts = [&checked[..]].into_iter().chain(batches.iter().map(|batch| &batch[..])).chain([&checked[..]]);
     parts.collect::<Vec<_>>().concat().into()
+}
+
+/// How many bytes at the start of a file state the length of its head.
+pub const HEAD_LENGTH_BYTES: usize = 8;
+
+/// How much of a group file with this `start` must be read to [`decode`] it.
+pub fn head_end(mut start: &[u8]) -> Option<usize> {
+    usize::try_from(start.try_get_u64_le().ok()?)
+        .ok()
+        .filter(|length| *length <= MAX_HEAD_BYTES)
+        .map(|length| length + HEAD_FRAME_BYTES)
 }
 
 /// A file's head, and where its batches start. `None` if both copies are damaged. A head that is intact but unreadable is

@@ -7,7 +7,7 @@
 
 use super::receipts::{AppendId, Receipts};
 use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition, TableId};
+use baton_types::{Offset, Partition, TableId, format::Since0_3_1};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -28,6 +28,9 @@ pub type TablePartition = (TableId, Partition);
 pub struct Group {
     pub run: LogIdentity,
     pub entries: Vec<GroupEntry>,
+    /// The batches that compaction has copied here from earlier files. Their bytes follow those of the `entries`.
+    #[serde(with = "Since0_3_1")]
+    pub moved: Vec<(TablePartition, BatchMeta)>,
 }
 
 /// One append in a group.
@@ -39,7 +42,7 @@ pub struct GroupEntry {
 }
 
 /// Describes the records of one append.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct BatchMeta {
     pub first: Offset,
     pub records: u32,
@@ -89,6 +92,9 @@ pub struct Index {
     /// The run before `run`, for as long as no snapshot has made `run` durable. Nothing is appended meanwhile.
     #[serde(skip)]
     pub previous_run: Option<LogIdentity>,
+    /// The files of which some batch has been released since compaction last took this set.
+    #[serde(skip)]
+    pub released_from: BTreeSet<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,6 +123,11 @@ impl PartitionIndex {
     /// The run that appended the record at `offset`.
     fn writer_of(&self, offset: Offset) -> LogIdentity {
         self.runs.iter().rfind(|(_, began)| *began <= offset).map_or(LogIdentity::default(), |(run, _)| *run)
+    }
+
+    /// The position of the batch that starts at `first`, or where it would be.
+    fn position(&self, first: Offset) -> Result<usize, usize> {
+        self.batches.binary_search_by_key(&first, |stored| stored.batch.first)
     }
 
     fn diverged(&self, reason: &'static str) -> Loss {
@@ -158,6 +169,21 @@ impl Index {
                 self.receipts.note(once, batch.first..batch.end());
             }
         }
+        for (partition, batch) in group.moved {
+            let stored = StoredBatch { batch, file: self.next_file, at };
+            at += batch.bytes as usize;
+            let partition = self.partitions.entry(partition).or_default();
+            match partition.position(batch.first) {
+                Ok(position) => partition.batches[position] = stored,
+                // Files or the snapshot have been lost, so this copy may be all that tells of the batch.
+                Err(position) if self.runs.is_empty() => {
+                    partition.batches.insert(position, stored);
+                    partition.end = partition.end.max(batch.end());
+                }
+                // It was released while it was being copied.
+                Err(_) => drop(self.released_from.insert(stored.file)),
+            }
+        }
         self.next_file += 1;
     }
 
@@ -172,6 +198,22 @@ impl Index {
         self.partitions.get(&partition).map_or(Offset(0), |partition| partition.end)
     }
 
+    /// Where the batch that starts at `first` is now, unless it has been released.
+    pub fn find(&self, partition: TablePartition, first: Offset) -> Option<StoredBatch> {
+        let partition = self.partitions.get(&partition)?;
+        Some(partition.batches[partition.position(first).ok()?])
+    }
+
+    /// Why the offsets before `offset` may name other records here than they did in the log `run`, if they may.
+    pub fn divergence(&self, partition: TablePartition, run: LogIdentity, offset: Offset) -> Option<&'static str> {
+        if run.0 >> RUN_BITS != self.run.0 >> RUN_BITS {
+            return Some("the built-in log has started over on an empty disk, or runs on another");
+        }
+        let end = self.partitions.get(&partition).map_or(Offset(0), |partition| partition.end_of(run));
+        let is_known = run == self.run || self.runs.contains(&run);
+        (!is_known || offset > end).then_some("the built-in log has lost files, or gone back to an older disk")
+    }
+
     /// The consecutive batches from the one that holds `from`, until they pass `bytes` or their writer changes. There are
     /// none if `from` is the partition's end.
     pub fn locate(
@@ -181,13 +223,10 @@ impl Index {
         expected: Option<LogIdentity>,
         mut bytes: usize,
     ) -> Result<Located, Loss> {
+        let divergence = self.divergence(partition, expected.unwrap_or(self.run), from);
         let partition = self.partitions.entry(partition).or_default();
-        let run = expected.unwrap_or(self.run);
-        if run.0 >> RUN_BITS != self.run.0 >> RUN_BITS {
-            return Err(partition.diverged("the built-in log has started over on an empty disk"));
-        }
-        if run != self.run && !self.runs.contains(&run) || from > partition.end_of(run) {
-            return Err(partition.diverged("the built-in log has lost files, or gone back to an older disk"));
+        if let Some(reason) = divergence {
+            return Err(partition.diverged(reason));
         }
         let writer = partition.writer_of(from);
         let writer_end = partition.end_of(writer);
@@ -211,15 +250,31 @@ impl Index {
     }
 
     /// Forgets the batches that end by `before`. A release that was meant for a log which has since been lost must not delete
-    /// this one's records, so it counts only as far as a reader of this log has come.
-    pub fn release(&mut self, partition: TablePartition, before: Offset) {
+    /// this one's records. If it does not say which log it `expected`, it counts only as far as a reader of this one has come.
+    pub fn release(&mut self, partition: TablePartition, before: Offset, expected: Option<LogIdentity>) {
+        if expected.is_some_and(|run| self.divergence(partition, run, before).is_some()) {
+            return;
+        }
         let Some(partition) = self.partitions.get_mut(&partition) else { return };
-        let before = if before.0 == u64::MAX { before } else { before.min(partition.asked) };
-        partition.batches.drain(..partition.batches.partition_point(|stored| stored.batch.end() <= before));
+        let before = if expected.is_some() || before.0 == u64::MAX { before } else { before.min(partition.asked) };
+        let released = partition.batches.partition_point(|stored| stored.batch.end() <= before);
+        self.released_from.extend(partition.batches.drain(..released).map(|stored| stored.file));
+    }
+
+    /// The end of the batch `lost`, and of those right after it whose files do not exist either.
+    pub fn end_of_loss(&self, partition: TablePartition, lost: BatchMeta, exists: impl Fn(u64) -> bool) -> Offset {
+        let batches = self.partitions.get(&partition).into_iter().flat_map(|partition| &partition.batches);
+        let mut later = batches.filter(|stored| stored.batch.first > lost.first);
+        later.find(|stored| exists(stored.file)).map_or(self.end(partition), |stored| stored.batch.first)
+    }
+
+    /// All the batches that have not been released.
+    pub fn batches(&self) -> impl Iterator<Item = (TablePartition, StoredBatch)> {
+        self.partitions.iter().flat_map(|(id, partition)| partition.batches.iter().map(|stored| (*id, *stored)))
     }
 
     pub fn files_in_use(&self) -> BTreeSet<u64> {
-        self.partitions.values().flat_map(|partition| &partition.batches).map(|stored| stored.file).collect()
+        self.batches().map(|(_, stored)| stored.file).collect()
     }
 }
 

@@ -1,6 +1,7 @@
 //! The log node: commits appends in groups, and answers fetches.
 
 use super::{
+    compaction::Compactor,
     disk::Disk,
     format,
     index::{BatchMeta, Group, GroupEntry, Index, Located, Loss, TablePartition},
@@ -9,11 +10,15 @@ use super::{
 use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
 use baton_storage::{Store, StoreError};
-use baton_types::{Budget, Env, EnvExt, Offsets};
-use baton_wire::{AppendLog, CallError, FetchLog, Handler, LogReply, Ping, ReleaseLog, Request, answer};
+use baton_types::{Budget, Env, EnvExt, Format, Offsets};
+use baton_wire::{AppendLog, CallError, FetchLog, Handler, IdentifyLog, LogReply, Ping, ReleaseLog, Request, answer};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     time::{Instant, sleep, sleep_until, timeout_at},
@@ -33,6 +38,9 @@ const READING_BYTES: u64 = 128 << 20;
 const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(4);
 /// How long a fetch at the end of a partition waits for new records.
 const LONG_POLL: Duration = Duration::from_millis(100);
+/// A fetch that has taken this long replies with the batches that it has read. However slow the disk and however small the
+/// batches, it then ends well within the reader's timeout.
+const FETCH_DURATION: Duration = Duration::from_millis(500);
 /// How often unneeded files are deleted and a snapshot is written. This also bounds how much a restart must read.
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 
@@ -50,6 +58,8 @@ pub struct LogNode {
     grown: watch::Sender<()>,
     /// Why the latest group could not be written, and when that was.
     failure: Mutex<Option<(StoreError, Instant)>>,
+    /// Tells the cluster's format.
+    format: OnceLock<Box<dyn Fn() -> Format + Send + Sync>>,
 }
 
 /// The reply to an append. The outer error may pass. The inner one is final, and is sent to the client as text.
@@ -64,6 +74,8 @@ struct Queued {
 struct Append {
     partition: TablePartition,
     once: Option<AppendId>,
+    /// The id that the append would have had before producers belonged to users.
+    shared_id: Option<AppendId>,
     records: u32,
     batch: Bytes,
 }
@@ -80,10 +92,16 @@ impl LogNode {
             reading: Budget::new(READING_BYTES),
             grown: Default::default(),
             failure: Mutex::default(),
+            format: OnceLock::new(),
         });
         env.start(node.clone().commit_groups(queued));
         env.start(node.clone().tidy());
         Ok(node)
+    }
+
+    /// Tells the log how to learn the cluster's format. Until then it writes only what every release can read.
+    pub fn follow_format(&self, format: impl Fn() -> Format + Send + Sync + 'static) {
+        self.format.get_or_init(|| Box::new(format));
     }
 
     /// What `baton status` should say of this node.
@@ -101,16 +119,29 @@ impl LogNode {
         written
     }
 
-    async fn append(&self, AppendLog { table, partition, once, records: batch }: AppendLog) -> AppendOutcome {
+    async fn append(
+        &self,
+        AppendLog { table, partition, once, records: batch, user, saved }: AppendLog,
+    ) -> AppendOutcome {
         let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= MAX_APPEND_BYTES) else {
             return Ok(Err("the batch of events is malformed or too large".into()));
         };
+        if let Some(why) =
+            saved.and_then(|(log, saved)| self.disk.index.lock().divergence((table, partition), log, saved))
+        {
+            // The right disk may yet come back, and the events would be left behind on this one.
+            return Err(CallError::Failed(format!(
+                "{why}, so partition {partition} takes no appends; bring its disk back, or see `baton status` and run \
+                 `baton table skip`"
+            )));
+        }
         let _room = self.room.clone().try_acquire_many_owned((batch.len() + APPEND_OVERHEAD_BYTES) as u32);
         let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
         let partition = (table, partition);
         let (reply, replied) = oneshot::channel();
-        let once = once.map(|(producer, sequence)| AppendId::new(partition, &producer, sequence));
-        _ = self.queue.send(Queued { append: Append { partition, once, records, batch }, reply, _room });
+        let id = |user| once.as_ref().map(|(producer, sequence)| AppendId::new(partition, user, producer, *sequence));
+        let (once, shared_id) = (id(user.as_deref()), user.as_ref().and_then(|_| id(None)));
+        _ = self.queue.send(Queued { append: Append { partition, once, shared_id, records, batch }, reply, _room });
         replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
     }
 
@@ -127,6 +158,7 @@ impl LogNode {
                 waiting.push(queued);
             }
             let (outcomes, written) = loop {
+                let _writing = self.disk.writing.lock().await;
                 let (group, batches, outcomes) = plan(&self.disk.index.lock(), waiting.iter().map(|it| &it.append));
                 let written = if batches.is_empty() { Ok(()) } else { self.write(group, &batches).await };
                 match written {
@@ -145,7 +177,8 @@ impl LogNode {
 
     async fn fetch(&self, FetchLog { table, partition, from, expected }: FetchLog) -> Result<LogReply, CallError> {
         let partition = (table, partition);
-        let until = Instant::now() + LONG_POLL;
+        let began = Instant::now();
+        let until = began + LONG_POLL;
         let mut grown = self.grown.subscribe();
         let (log, end, Located { writer, batches: mut located }) = loop {
             let (log, end, located) = {
@@ -176,7 +209,10 @@ impl LogNode {
         let _memory = self.reading.reserve(located.iter().map(|stored| u64::from(stored.batch.bytes)).sum()).await;
         let mut batches = Vec::new();
         for stored in &located {
-            match self.disk.read(*stored).await.map_err(failed)? {
+            if !batches.is_empty() && began.elapsed() >= FETCH_DURATION {
+                break;
+            }
+            match self.disk.read(partition, *stored).await.map_err(failed)? {
                 Some(batch) if fitting == 0 => {
                     let excerpt =
                         format::excerpt(&batch, from.0 - stored.batch.first.0, FETCH_RECORDS as u64, FETCH_BYTES);
@@ -184,7 +220,11 @@ impl LogNode {
                 }
                 Some(batch) => batches.push(batch),
                 None if batches.is_empty() => {
-                    let resume = stored.batch.end();
+                    // The loss reaches to the next file that exists, so that one skip is enough.
+                    let unlisted = self.disk.index.lock().next_file;
+                    let files = self.disk.files().await.map_err(failed)?;
+                    let exists = |file| file >= unlisted || files.contains(&file);
+                    let resume = self.disk.index.lock().end_of_loss(partition, stored.batch, exists);
                     let reason = format!("offsets {from} to {resume} are damaged or gone on the built-in log's disk");
                     return Ok(LogReply::Lost { log, reason, resume });
                 }
@@ -201,13 +241,16 @@ impl LogNode {
     }
 
     async fn tidy(self: Arc<Self>) {
+        let mut compactor = Compactor::default();
         loop {
             sleep(TIDY_EVERY).await;
             let tidied = match self.disk.sweep().await {
                 Ok(true) => self.disk.snapshot().await,
                 swept => swept.map(drop),
             };
-            if let Err(error) = tidied {
+            let may_compact = self.format.get().is_some_and(|format| format() >= Format::V0_3_1);
+            let compacted = if may_compact { compactor.run(&self.disk).await } else { Ok(()) };
+            if let Err(error) = tidied.and(compacted) {
                 tracing::warn!(%error, "cannot tidy the log's disk");
             }
         }
@@ -225,9 +268,13 @@ fn plan<'a>(
     // The partitions' ends and the receipts, as the earlier appends of this group have changed them.
     let mut ends = BTreeMap::new();
     let mut planned = BTreeMap::new();
-    let outcomes = appends.map(|&Append { partition, once, records, batch: ref bytes }| {
+    let outcomes = appends.map(|append @ &Append { partition, once, records, batch: ref bytes, .. }| {
         let seen = |once| planned.get(&once).cloned().map_or_else(|| index.receipts.seen(once), Seen::At);
-        match once.map_or(Seen::Never, seen) {
+        let seen = match once.map_or(Seen::Never, seen) {
+            Seen::Never => seen_before_users(index, append, append.shared_id.map_or(Seen::Never, seen))?,
+            seen => seen,
+        };
+        match seen {
             Seen::At(offsets) => Ok(offsets),
             Seen::TooLongAgo => Err("this producer's sequence is too old to tell whether it was appended".into()),
             Seen::Never => {
@@ -245,7 +292,24 @@ fn plan<'a>(
         }
     });
     let outcomes = outcomes.collect();
-    (Group { run: index.run, entries }, batches, outcomes)
+    (Group { run: index.run, entries, moved: Vec::new() }, batches, outcomes)
+}
+
+/// What follows for an append from a receipt that names no user. The upgrade may have fallen between an append and its repeat,
+/// but the receipt may as well be another user's. Only the same events show that it is a repeat.
+fn seen_before_users(index: &Index, append: &Append, shared: Seen) -> Result<Seen, String> {
+    let is_same = |offsets: &Offsets| {
+        let stored = index.find(append.partition, offsets.start).filter(|stored| stored.batch.end() == offsets.end);
+        stored.map_or(append.records == 0, |stored| stored.batch.checksum == format::checksum(&append.batch))
+    };
+    match shared {
+        Seen::At(offsets) if !is_same(&offsets) => Err(format!(
+            "this producer and sequence, or this Idempotency-Key, appended offsets {} to {} before the last upgrade, \
+             perhaps for another user; if these events are new, send them under another name",
+            offsets.start, offsets.end
+        )),
+        shared => Ok(shared),
+    }
 }
 
 fn failed(error: StoreError) -> CallError {
@@ -258,10 +322,11 @@ impl Handler for LogNode {
         match request {
             Request::AppendLog(append) => answer::<AppendLog>(self.append(append).await?),
             Request::FetchLog(fetch) => answer::<FetchLog>(self.fetch(fetch).await?),
-            Request::ReleaseLog(ReleaseLog { table, partition, before }) => {
-                self.disk.index.lock().release((table, partition), before);
+            Request::ReleaseLog(ReleaseLog { table, partition, before, expected }) => {
+                self.disk.index.lock().release((table, partition), before, expected);
                 answer::<ReleaseLog>(())
             }
+            Request::IdentifyLog(_) => answer::<IdentifyLog>(self.disk.index.lock().durable_run()),
             Request::Ping(_) => answer::<Ping>(()),
             other => Err(other.misdirected()),
         }

@@ -9,13 +9,16 @@ use xxhash_rust::xxh3::xxh3_128;
 /// At least this many of the newest appends are remembered, and at most twice as many.
 const RECEIPTS_PER_GENERATION: usize = if cfg!(test) { 4 } else { 1 << 17 };
 
-/// Identifies one append: a hash of its partition and producer, and its sequence number.
+/// Identifies one append: a hash of its partition, user and producer, and its sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AppendId(u128, u64);
 
 impl AppendId {
-    pub fn new((table, partition): TablePartition, producer: &str, sequence: u64) -> Self {
-        Self(xxh3_128(format!("{table}/{partition}/{producer}").as_bytes()), sequence)
+    /// Without a `user`, it is the id that all users shared before format 8.
+    pub fn new((table, partition): TablePartition, user: Option<&str>, producer: &str, sequence: u64) -> Self {
+        // No choice of a producer's name gives another user's text, or one without a user.
+        let user = user.map_or_else(String::new, |user| format!("user/{}/{user}/", user.len()));
+        Self(xxh3_128(format!("{user}{table}/{partition}/{producer}").as_bytes()), sequence)
     }
 }
 
@@ -72,7 +75,7 @@ mod tests {
     #[test]
     fn a_forgotten_sequence_is_refused_and_not_taken_for_new() {
         let (mut receipts, once) =
-            (Receipts::default(), |sequence| AppendId::new(TablePartition::default(), "p", sequence));
+            (Receipts::default(), |sequence| AppendId::new(TablePartition::default(), None, "p", sequence));
         (0..100).for_each(|n| receipts.note(once(n), Offset(n)..Offset(n + 1)));
         let seen = [0, 96, 100].map(|n| receipts.seen(once(n)));
         assert_eq!(seen, [Seen::TooLongAgo, Seen::At(Offset(96)..Offset(97)), Seen::Never]);

@@ -8,7 +8,7 @@ use super::{
     describer::Describer,
     native::PartitionConsumer,
 };
-use baton_types::{Millis, Offset, Offsets, Partition};
+use baton_types::{Offset, Offsets, Partition, Start};
 use parking_lot::Mutex;
 use rdkafka::{
     TopicPartitionList,
@@ -155,7 +155,7 @@ impl Cluster {
     }
 
     /// See [`crate::Log::offsets_at`].
-    pub fn offsets_at(&self, topic: &str, partitions: u32, time: Option<Millis>) -> Result<Vec<Offset>, String> {
+    pub fn offsets_at(&self, topic: &str, partitions: u32, start: Start) -> Result<Vec<Offset>, String> {
         let client = self.connector.connect(&[])?;
         let ask = |time: rdkafka::Offset| {
             let mut list = TopicPartitionList::new();
@@ -175,7 +175,11 @@ impl Cluster {
         };
         // The ends are asked for first, so that a record which arrives between the two questions is not passed over.
         let ends = ask(rdkafka::Offset::End)?;
-        let found = time.map_or_else(|| Ok(ends.clone()), |time| ask(rdkafka::Offset::Offset(time.max(0))))?;
+        let found = match start {
+            Start::Earliest => ask(rdkafka::Offset::Beginning)?,
+            Start::Latest => ends.clone(),
+            Start::At(time) => ask(rdkafka::Offset::Offset(time.max(0)))?,
+        };
         let offsets = found.into_iter().zip(ends).map(|(found, end)| found.or(end));
         offsets.collect::<Option<_>>().ok_or_else(|| "the partitions' offsets are not known yet".into())
     }

@@ -1,6 +1,7 @@
 //! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
 //!
 //! `reader` decides which records can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
+//! `recheck` compares what lies too far back for them.
 //! `cluster` and `describer` have what readers share, and `prefetch` bounds their memory. `client` and `native` hold the
 //! unsafe calls.
 
@@ -11,13 +12,14 @@ mod native;
 mod prefetch;
 mod probe;
 mod reader;
+mod recheck;
 mod sample;
 mod session;
 mod topic;
 
-use crate::{KafkaTopic, LogError, Reader};
-use baton_catalog::{Bookmarks, LogIdentity};
-use baton_types::{Budget, Credentials, Millis, Offset, Partition};
+use crate::{KafkaTopic, LogError, Place, Reader};
+use baton_catalog::{Digest, LogIdentity};
+use baton_types::{Budget, Credentials, Offset, Offsets, Partition, Start};
 use client::Connector;
 use cluster::Cluster;
 use parking_lot::Mutex;
@@ -27,6 +29,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::Semaphore;
 use topic::Topic;
 
 /// A topic is forgotten when nobody has used it for this long, and a cluster's connections close with its last topic.
@@ -43,11 +46,18 @@ pub struct Topics {
     pub properties: Vec<(String, String)>,
     /// The memory for what all the readers have fetched ahead.
     pub buffers: Budget,
+    /// Lets one recheck run at a time, which bounds their memory and their load on Kafka.
+    rechecks: Arc<Semaphore>,
 }
 
 impl Default for Topics {
     fn default() -> Self {
-        Self { known: Mutex::default(), properties: Vec::new(), buffers: Budget::new(u64::MAX) }
+        Self {
+            known: Mutex::default(),
+            properties: Vec::new(),
+            buffers: Budget::new(u64::MAX),
+            rechecks: Semaphore::new(1).into(),
+        }
     }
 }
 
@@ -67,14 +77,16 @@ impl Topics {
         topic.clone()
     }
 
-    pub async fn partitions(&self, topic: &KafkaTopic) -> Result<u32, LogError> {
-        Ok(self.get(topic).describe(Duration::ZERO).await?.partitions())
+    pub async fn describe(&self, topic: &KafkaTopic) -> Result<(LogIdentity, u32), LogError> {
+        let description = self.get(topic).describe(Duration::ZERO).await?;
+        Ok((description.identity, description.partitions()))
     }
 
-    pub async fn offsets_at(&self, topic: &KafkaTopic, time: Option<Millis>) -> Result<Vec<Offset>, LogError> {
-        let partitions = self.partitions(topic).await?;
+    pub async fn offsets_at(&self, topic: &KafkaTopic, start: Start) -> Result<Vec<Offset>, LogError> {
+        let (_, partitions) = self.describe(topic).await?;
         let topic = self.get(topic);
-        let ask = move || topic.cluster.offsets_at(&topic.name, partitions, time).map_err(|why| topic.unavailable(why));
+        let ask =
+            move || topic.cluster.offsets_at(&topic.name, partitions, start).map_err(|why| topic.unavailable(why));
         cluster::run_blocking(ask).await
     }
 
@@ -86,15 +98,24 @@ impl Topics {
         sample::latest(self.get(topic), count).await
     }
 
-    pub fn reader(
+    pub fn reader(&self, topic: &KafkaTopic, partition: Partition, from: Place) -> Box<dyn Reader> {
+        let Place { next, start, log, bookmarks } = from;
+        let at = Position { topic: self.get(topic), partition, next, start, bookmarks };
+        Box::new(reader::start(at, log, topic.with_envelopes, self.buffers.clone()))
+    }
+
+    pub async fn recheck(
         &self,
         topic: &KafkaTopic,
         partition: Partition,
-        next: Offset,
-        expected: Option<LogIdentity>,
-        bookmarks: Bookmarks,
-    ) -> Box<dyn Reader> {
-        let at = Position { topic: self.get(topic), partition, next, bookmarks };
-        Box::new(reader::start(at, expected, topic.with_envelopes, self.buffers.clone()))
+        log: Option<LogIdentity>,
+        offsets: Offsets,
+        read: Digest,
+    ) -> Result<Option<Offsets>, LogError> {
+        let turn = self.rechecks.clone().acquire_owned().await.expect("it is never closed");
+        let changed = recheck::run(self.get(topic), partition, offsets, read, turn).await?;
+        // The reader reports another topic, which says nothing about this one.
+        let (found, _) = self.describe(topic).await?;
+        Ok(changed.filter(|_| log.is_none_or(|log| log == found)))
     }
 }

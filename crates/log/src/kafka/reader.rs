@@ -305,7 +305,7 @@ impl ReaderTask {
                 let topic = self.confirm(Duration::ZERO).await?;
                 if self.at.partition.0 >= topic.partitions() && self.at.next == Offset(0) {
                     // The partition has no events until it is added to the topic.
-                    return Ok(self.hand_on(topic.identity, Arrived::default(), self.at.next));
+                    return Ok(self.hand_on(topic.identity, Arrived::default(), self.at.next, Evidence::None));
                 }
                 self.open(topic.identity).await?
             }
@@ -338,7 +338,7 @@ impl ReaderTask {
             bookmark.follows_unverified = bookmark.leader_epoch != last_epoch;
         }
 
-        let fetched = self.hand_on(log, arrived, session.consumer.end().max(session.end));
+        let fetched = self.hand_on(log, arrived, session.consumer.end().max(session.end), session.evidence);
         // The leader had more at the last check, and none of it has come since.
         let is_stuck = is_check_due && self.at.next < session.end;
         if is_stuck || matches!(interruption, Some(Interruption::Failure(_))) {
@@ -370,7 +370,7 @@ impl ReaderTask {
     }
 
     /// Moves the reader's position past what has arrived, and returns that as a fetch.
-    fn hand_on(&mut self, log: LogIdentity, arrived: Arrived, end: Offset) -> Fetched {
+    fn hand_on(&mut self, log: LogIdentity, arrived: Arrived, end: Offset, evidence: Evidence) -> Fetched {
         let mut payloads = Bytes::from(arrived.payloads);
         let mut records = Vec::with_capacity(arrived.ends.len());
         let mut payload_start = 0;
@@ -392,6 +392,7 @@ impl ReaderTask {
             valueless: arrived.valueless,
             bookmark,
             end: end.max(self.at.next),
+            evidence,
         }
     }
 

@@ -25,7 +25,8 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<(Bytes, Envel
         .into_iter()
         .map(|(partition, held)| {
             let next = Offset(held.end.0.saturating_sub(share as u64)).max(held.start);
-            let at = Position { topic: topic.clone(), partition, next, bookmarks: Bookmarks::default() };
+            let at =
+                Position { topic: topic.clone(), partition, next, start: Offset(0), bookmarks: Bookmarks::default() };
             (reader::start(at, None, true, Budget::new(u64::MAX)), held.end)
         })
         .collect();

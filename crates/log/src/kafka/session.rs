@@ -39,6 +39,8 @@ pub struct Position {
     pub partition: Partition,
     /// The first offset that has not been handed on.
     pub next: Offset,
+    /// See [`crate::Place::start`].
+    pub start: Offset,
     /// The bookmarks of the records before `next`.
     pub bookmarks: Bookmarks,
 }
@@ -63,7 +65,7 @@ impl Position {
         }
         let connections = consumer.client.context().established();
         let held = self.held(&consumer)?;
-        let position = ReadPosition { log, next: self.next, bookmarks: &self.bookmarks };
+        let position = ReadPosition { log, next: self.next, start: self.start, bookmarks: &self.bookmarks };
         let evidence =
             divergence::verify(&position, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
         consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;

@@ -1,9 +1,9 @@
 //! The node runs on a paused clock, behind a transport that calls it directly.
 
 use super::*;
-use baton_log::{LogNode, Logs};
+use baton_log::{AppendOptions, LogNode, Logs};
 use baton_storage::{DirStore, MemoryStore, Store, StoreError};
-use baton_types::{Env, Millis, Offsets, SystemEnv, TableId};
+use baton_types::{Env, Format, Millis, Offsets, SystemEnv, TableId};
 use baton_wire::{CallError, Handler, Transport};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
@@ -51,6 +51,10 @@ impl Transport for Machine {
     }
 }
 
+fn once_as(user: Option<&str>, producer: &str, sequence: u64) -> AppendOptions {
+    AppendOptions { once: Some((producer.into(), sequence)), user: user.map(String::from), saved: None }
+}
+
 struct Builtin {
     machine: Arc<Machine>,
     disk: Arc<dyn Store>,
@@ -70,7 +74,7 @@ impl Builtin {
     }
 
     async fn append(&self, partition: u32, sequence: u64, records: Vec<Bytes>) -> Result<Offsets, LogError> {
-        self.logs.append(TABLE, Partition(partition), Some(("producer".into(), sequence)), records).await
+        self.logs.append(TABLE, Partition(partition), once_as(None, "producer", sequence), records).await
     }
 
     async fn files(&self, kind: &str) -> Vec<String> {
@@ -106,7 +110,8 @@ impl Subject for Builtin {
     async fn produce(&self, partition: u32, records: Vec<Bytes>) -> Records {
         let mut sent = Vec::new();
         for batch in records.chunks(1_000) {
-            let offsets = self.logs.append(TABLE, Partition(partition), None, batch.to_vec()).await.unwrap();
+            let offsets =
+                self.logs.append(TABLE, Partition(partition), AppendOptions::default(), batch.to_vec()).await.unwrap();
             sent.extend((offsets.start.0..offsets.end.0).map(Offset).zip(batch.to_vec()));
         }
         sent
@@ -114,7 +119,7 @@ impl Subject for Builtin {
 
     async fn drop_before(&self, partition: u32, offset: Offset) {
         fetch(&mut *self.reader(partition, offset.0, None)).await.unwrap();
-        self.logs.release(&self.stream(), Partition(partition), offset).await.unwrap();
+        self.logs.release(&self.stream(), Partition(partition), offset, None).await.unwrap();
     }
 
     async fn crash_and_restart(&mut self) {
@@ -126,6 +131,7 @@ impl Subject for Builtin {
                 break node;
             }
         };
+        node.follow_format(|| Format::NEWEST);
         *self.machine.node.lock() = Some(node);
     }
 
@@ -150,7 +156,7 @@ async fn a_repeat_gets_the_same_offsets_even_after_a_trim_and_a_restart() {
     assert_eq!(log.append(1, 2, Vec::new()).await, Ok(Offset(1)..Offset(1)));
 
     log.drop_before(0, Offset(6)).await;
-    log.logs.release(&log.stream(), Partition(1), Offset(u64::MAX)).await.unwrap();
+    log.logs.release(&log.stream(), Partition(1), Offset(u64::MAX), None).await.unwrap();
     sleep(Duration::from_secs(60)).await;
     assert_eq!(log.files("").await.len(), 1, "only a snapshot is left");
     log.crash_and_restart().await;
@@ -175,7 +181,7 @@ async fn an_old_disk_is_a_loss_even_when_its_offsets_have_been_used_again() {
         log.crash_and_restart().await;
         let new = log.produce(0, events(100..130)).await;
         let (resume, identity) = lost(&mut *reader).await;
-        log.logs.release(&log.stream(), Partition(0), Offset(40)).await.unwrap();
+        log.logs.release(&log.stream(), Partition(0), Offset(40), None).await.unwrap();
         assert!(read(&mut *log.reader(0, resume, Some(identity)), 10..40).await.0 == new);
     }
 }
@@ -297,10 +303,12 @@ async fn producers_that_retry_through_crashes_and_disk_failures_append_exactly_o
     let producer = async |name: u64| {
         let mut sent = Vec::new();
         for sequence in 0..2_000 {
-            let (once, records) =
-                ((name.to_string(), sequence), events(name * 10_000 + sequence..name * 10_000 + sequence + 2));
+            let (once, records) = (
+                once_as(None, &name.to_string(), sequence),
+                events(name * 10_000 + sequence..name * 10_000 + sequence + 2),
+            );
             let offsets = loop {
-                match client.append(TABLE, Partition(0), Some(once.clone()), records.clone()).await {
+                match client.append(TABLE, Partition(0), once.clone(), records.clone()).await {
                     Ok(offsets) => break offsets,
                     Err(_) => sleep(Duration::from_millis(name + 1)).await,
                 }
@@ -313,7 +321,7 @@ async fn producers_that_retry_through_crashes_and_disk_failures_append_exactly_o
         let mut seen = Vec::new();
         while seen.len() < 8 * 4_000 {
             let fetched = fetch(&mut *reader).await.unwrap();
-            _ = client.release(&Stream::Builtin(TABLE), Partition(0), fetched.offsets.end).await;
+            _ = client.release(&Stream::Builtin(TABLE), Partition(0), fetched.offsets.end, None).await;
             seen.extend(fetched.records);
         }
         seen
@@ -411,4 +419,164 @@ async fn a_log_that_can_write_nothing_is_read_says_why_and_raises_no_false_alarm
     let sent = log.produce(0, events(0..5)).await;
     log.crash_and_restart().await;
     assert!(read(&mut *reader, end..end + 5).await.0 == sent);
+}
+
+impl Builtin {
+    async fn append_with(&self, options: AppendOptions, records: Vec<Bytes>) -> Result<Offsets, LogError> {
+        self.logs.append(TABLE, Partition(0), options, records).await
+    }
+
+    async fn has_on_disk(&self, text: &str) -> bool {
+        for path in self.files("").await {
+            if String::from_utf8_lossy(&self.disk.get(&path).await.unwrap_or_default()).contains(text) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Appends one event to partition 1 in each group, beside a secret of this size in partition 0, until that fails.
+    async fn interleave(&self, groups: u64, secret_bytes: usize) -> Records {
+        let mut sent = Vec::new();
+        for n in 0..groups {
+            let secret = vec!["secret".repeat(secret_bytes / 6).into()];
+            match tokio::join!(self.append(0, n, secret), self.append(1, n, events(n..n + 1))) {
+                (_, Ok(offsets)) => sent.push((offsets.start, events(n..n + 1).remove(0))),
+                _ => break,
+            }
+        }
+        sent
+    }
+
+    async fn drop_secrets(&self) {
+        self.logs.release(&self.stream(), Partition(0), Offset(u64::MAX), None).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_user_has_its_own_producers_and_a_repeat_across_the_upgrade_counts_once() {
+    let log = Builtin::start().await;
+    let append = async |user, producer, numbers| {
+        log.append_with(once_as(user, producer, 0), events(numbers)).await.map(|offsets| offsets.start.0)
+    };
+    assert_eq!(append(Some("ann"), "p", 0..1).await, Ok(0));
+    assert_eq!(append(Some("bob"), "p", 0..1).await, Ok(1));
+    assert_eq!(append(Some(""), "p", 0..1).await, Ok(2));
+    assert_eq!(append(Some("ann"), "p", 0..1).await, Ok(0));
+
+    assert_eq!(append(None, "old", 0..1).await, Ok(3));
+    assert_eq!(append(Some("ann"), "old", 0..1).await, Ok(3));
+    assert!(matches!(append(Some("bob"), "old", 1..2).await, Err(LogError::Invalid(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_disk_takes_no_append_and_no_release_that_is_meant_for_the_one_that_was_read() {
+    for is_older_copy in [false, true] {
+        let mut log = Builtin::start().await;
+        let other = if is_older_copy { log.copy_of_disk().await } else { Arc::new(MemoryStore::default()) };
+        log.produce(0, events(0..10)).await;
+        let (_, identity) = read(&mut *log.reader(0, 0, None), 0..10).await;
+        let after_saved = || AppendOptions { saved: Some((identity, Offset(10))), ..AppendOptions::default() };
+        log.crash_and_restart().await;
+        assert!(log.append_with(after_saved(), events(10..11)).await.is_ok());
+
+        log.disk = other;
+        log.crash_and_restart().await;
+        let sent = log.produce(0, events(100..120)).await;
+        assert!(matches!(log.append_with(after_saved(), events(11..12)).await, Err(LogError::Unavailable(_))));
+        read(&mut *log.reader(0, 20, None), 20..20).await;
+        log.logs.release(&log.stream(), Partition(0), Offset(10), Some(identity)).await.unwrap();
+        log.logs.release(&log.stream(), Partition(0), Offset(20), Some(identity)).await.unwrap();
+        assert!(read(&mut *log.reader(0, 0, None), 0..20).await.0 == sent);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_events_leave_the_files_that_others_still_need_whenever_the_log_restarts() {
+    for restart_after in [0, 12, 25, 32, 45] {
+        let mut log = Builtin::start().await;
+        let sent = log.interleave(50, 60).await;
+        log.drop_secrets().await;
+        // A further group has the release written to a snapshot, after which nobody repeats it.
+        log.produce(2, events(0..1)).await;
+        sleep(Duration::from_secs(restart_after)).await;
+        log.crash_and_restart().await;
+        if restart_after == 0 {
+            log.drop_secrets().await;
+        }
+        sleep(Duration::from_secs(45)).await;
+        assert!(!log.has_on_disk("secret").await, "{restart_after}");
+        log.crash_and_restart().await;
+        assert!(read(&mut *log.reader(1, 0, None), 0..50).await.0 == sent);
+
+        log.damage(log.files("snapshot").await.last().unwrap(), Vec::clear).await;
+        for snapshot in log.files("snapshot").await.iter().rev().skip(1) {
+            log.disk.delete(snapshot).await.unwrap();
+        }
+        log.crash_and_restart().await;
+        assert!(read(&mut *log.reader(1, 0, None), 0..50).await.0 == sent, "moved batches need no snapshot");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_table_frees_a_full_disk_whose_files_all_have_other_events() {
+    let log =
+        Builtin::on(Arc::new(SmallDisk { files: MemoryStore::default(), capacity: SMALL_DISK_BYTES.into() })).await;
+    let sent = log.interleave(u64::MAX, 600).await;
+    log.drop_secrets().await;
+    sleep(Duration::from_secs(60)).await;
+    assert!(!log.has_on_disk("secret").await);
+    assert!(read(&mut *log.reader(1, 0, None), 0..sent.len() as u64).await.0 == sent);
+    log.produce(2, events(0..100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_loss_reaches_over_all_the_files_that_are_gone() {
+    let mut log = Builtin::start().await;
+    log.interleave(20, 6).await;
+    sleep(Duration::from_secs(15)).await;
+    for path in &log.files("group").await[..15] {
+        log.disk.delete(path).await.unwrap();
+    }
+    log.crash_and_restart().await;
+    assert_eq!(lost(&mut *log.reader(1, 0, None)).await.0, 15);
+}
+
+/// Takes 10 ms for each read.
+#[derive(Default)]
+struct SlowDisk(MemoryStore);
+
+#[async_trait]
+impl Store for SlowDisk {
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.create(path, bytes).await
+    }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.restore(path, bytes).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        sleep(Duration::from_millis(10)).await;
+        self.0.get(path).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        self.0.delete(path).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_small_appends_on_a_slow_disk_is_read_also_while_it_is_moved() {
+    let mut log = Builtin::on(Arc::new(SlowDisk::default())).await;
+    let sent = log.interleave(1_000, 6).await;
+    log.crash_and_restart().await;
+    log.drop_secrets().await;
+    while log.has_on_disk("secret").await {
+        assert!(read(&mut *log.reader(1, 0, None), 0..1_000).await.0 == sent);
+    }
 }

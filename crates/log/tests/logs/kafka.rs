@@ -89,16 +89,16 @@ async fn reads_every_kind_of_producer_and_new_partitions() {
     assert!(read(&mut *broker.reader(1, 0, None), 0..19).await.0 == [first, last.clone()].concat());
     assert!(read(&mut *broker.reader(1, 8, None), 8..19).await.0 == last);
 
-    assert_eq!(broker.logs.partitions(&broker.stream()).await, Ok(3));
+    assert_eq!(broker.logs.describe(&broker.stream()).await.map(|(_, count)| count), Ok(3));
     let mut early = broker.reader(4, 0, None);
     assert!(fetch(&mut *early).await.unwrap().offsets.is_empty());
     broker.kafka.grow_topic(broker.topic, 5);
-    assert_eq!(broker.logs.partitions(&broker.stream()).await, Ok(5));
+    assert_eq!(broker.logs.describe(&broker.stream()).await.map(|(_, count)| count), Ok(5));
     let added = broker.produce(4, events(0..3)).await;
     assert!(read(&mut *early, 0..3).await.0 == added);
 
     let absent = Stream::kafka(broker.kafka.address(), "absent");
-    assert!(broker.logs.partitions(&absent).await.unwrap_err().to_string().contains("Unknown topic"));
+    assert!(broker.logs.describe(&absent).await.unwrap_err().to_string().contains("Unknown topic"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

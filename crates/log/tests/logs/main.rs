@@ -5,7 +5,7 @@ mod kafka;
 
 use async_trait::async_trait;
 use baton_catalog::LogIdentity;
-use baton_log::{Fetched, Log, LogError, Reader, Stream};
+use baton_log::{Fetched, Log, LogError, Place, Reader, Stream};
 use baton_types::{Offset, Partition};
 use bytes::Bytes;
 use std::{ops::Range, time::Duration};
@@ -26,7 +26,7 @@ trait Subject: Send + Sync {
     async fn start_over(&mut self);
 
     fn reader(&self, partition: u32, from: u64, expected: Option<LogIdentity>) -> Box<dyn Reader> {
-        self.log().reader(&self.stream(), Partition(partition), Offset(from), expected, Default::default())
+        self.log().reader(&self.stream(), Partition(partition), Place::at(Offset(from), expected))
     }
 }
 

@@ -14,7 +14,7 @@ mod tls;
 
 pub use client::TcpTransport;
 pub use server::{serve, serve_with};
-pub use socket::Credentials;
+pub use socket::{Credentials, membership_of};
 pub use tls::{NODE_NAME, Tls};
 
 /// The most calls that may be in flight on one connection. Further callers wait.

@@ -48,7 +48,7 @@ pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled:
         let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
     }
     let handshake = async {
-        let magic = if tls.is_some() { MAGIC[1] } else { MAGIC[0] };
+        let magic = MAGIC[usize::from(tls.is_some())];
         let peer_is_member = greet(&mut stream, magic, membership.is_some()).await?;
         if let Some(ours) = membership.filter(|_| peer_is_member) {
             compare_memberships(&mut stream, ours).await?;
@@ -81,11 +81,26 @@ async fn greet(stream: &mut impl Stream, ours: [u8; 6], is_member: bool) -> io::
     Err(io::Error::new(io::ErrorKind::InvalidData, mismatch))
 }
 
-/// This guards against a wrong address, not against an attacker, so it is outside TLS.
-async fn compare_memberships(stream: &mut impl Stream, ours: Membership) -> io::Result<()> {
+/// Asks the node at `address` which cluster it belongs to, by greeting it as a member of the `supposed` one. It logs a
+/// refusal if that is wrong.
+pub async fn membership_of(address: &str, has_tls: bool, supposed: Option<Membership>) -> Option<Membership> {
+    let ask = async {
+        let mut stream = TcpStream::connect(address).await.ok()?;
+        greet(&mut stream, MAGIC[usize::from(has_tls)], true).await.ok().filter(|is_member| *is_member)?;
+        exchange_memberships(&mut stream, supposed.unwrap_or(Membership { cluster: ClusterId(0), token: 0 })).await.ok()
+    };
+    timeout(HANDSHAKE_TIMEOUT, ask).await.ok()?
+}
+
+async fn exchange_memberships(stream: &mut impl Stream, ours: Membership) -> io::Result<Membership> {
     stream.write_all(&[ours.cluster.0.to_le_bytes(), ours.token.to_le_bytes()].concat()).await?;
     stream.flush().await?;
-    let theirs = Membership { cluster: ClusterId(stream.read_u64_le().await?), token: stream.read_u64_le().await? };
+    Ok(Membership { cluster: ClusterId(stream.read_u64_le().await?), token: stream.read_u64_le().await? })
+}
+
+/// This guards against a wrong address, not against an attacker, so it is outside TLS.
+async fn compare_memberships(stream: &mut impl Stream, ours: Membership) -> io::Result<()> {
+    let theirs = exchange_memberships(stream, ours).await?;
     if theirs == ours {
         return Ok(());
     }

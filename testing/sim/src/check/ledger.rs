@@ -1,7 +1,7 @@
 //! Every commit, from the moment that any node learns of it, and every deletion from deep storage.
 
 use super::{Violation, ensure, horizons::Horizons};
-use crate::{clients::TABLE_ID, world::World};
+use crate::{clients::TABLE, world::World};
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Commit, Op, Table, TableOp};
 use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
@@ -69,13 +69,13 @@ impl Ledger {
         }
         let unusable = |why: String| Violation { checker: ONE_HISTORY, what: format!("commit {position}: {why}") };
         let commit: Commit = baton_catalog::decode(bytes).map_err(|error| unusable(error.to_string()))?;
-        let before = state.catalog.tables.get(&TABLE_ID).cloned();
+        let before = state.catalog.table(TABLE).cloned();
         state.catalog = state.catalog.apply(commit.clone()).map_err(|error| unusable(error.to_string()))?.into();
         for op in &commit.ops {
             tracing::debug!("commit {position}: {op:?}");
             self.world.count(name(op));
         }
-        if let Some(table) = state.catalog.tables.get(&TABLE_ID).cloned() {
+        if let Some(table) = state.catalog.table(TABLE).cloned() {
             state.horizons.check(&table, self.world.now())?;
             before.inspect(|before| self.count_expiry(before, &table));
         }

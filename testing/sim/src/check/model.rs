@@ -3,7 +3,7 @@
 //! It knows nothing of files, seals, handoffs, compaction or summaries.
 
 use super::{History, Logged};
-use crate::clients::{TABLE, TABLE_ID, admin::left_out_key, events::Row, queries::key_is};
+use crate::clients::{TABLE, admin::left_out_key, events::Row, queries::key_is};
 use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, Op, TableOp};
 use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version, sample::DrawGenerator};
 use std::collections::BTreeMap;
@@ -71,14 +71,17 @@ impl Model {
             let mut draft = Draft::new(&catalog, commit.at, commit.nonce);
             for op in &commit.ops {
                 draft.add([op.clone()]).expect("the ledger has applied it");
-                if let Some(table) = draft.catalog().tables.get(&TABLE_ID) {
+                let table = draft.catalog().table(TABLE);
+                if let Some(table) = table {
                     model.follow_expiry(commit.version, &table.expiry);
                     let due_before = Some(table.closing.due_before).filter(|before| *before > Interval::ALL.from);
                     model.rolled_up_before = model.rolled_up_before.max(due_before);
                 }
                 match op {
                     Op::CreateTable(spec) if spec.name == TABLE => model.left_out_key = left_out_key(spec),
-                    Op::Table(TABLE_ID, op) => model.apply(history, commit.version, op),
+                    Op::Table(id, op) if table.is_some_and(|table| table.id == *id) => {
+                        model.apply(history, commit.version, op)
+                    }
                     _ => {}
                 }
             }

@@ -2,7 +2,7 @@
 
 use super::events::{ITEMS, exploding_into};
 use super::{
-    TABLE, TABLE_ID,
+    TABLE,
     events::{HAUNT_LENGTH, HAUNTS, KEYS},
     queries::key_is,
     samples::{KEPT_LEVEL, any_ladder},
@@ -82,7 +82,7 @@ pub async fn keep_all_local(cluster: &Cluster) {
     while cluster.table().spec.keep.local.is_some() {
         let mut spec = TableSpec::clone(&cluster.table().spec);
         spec.keep.local = None;
-        cluster.propose(Op::Table(TABLE_ID, TableOp::Update(spec.into()))).await;
+        cluster.propose(Op::Table(cluster.table().id, TableOp::Update(spec.into()))).await;
         sleep(ms(200)).await;
     }
 }
@@ -136,7 +136,7 @@ impl Cluster {
     }
 
     async fn alter(&self, op: TableOp) -> Option<()> {
-        self.propose(Op::Table(TABLE_ID, op)).await
+        self.propose(Op::Table(self.table().id, op)).await
     }
 
     async fn change(self: Arc<Self>, change: Change) {
@@ -197,14 +197,16 @@ impl Cluster {
         let mut probe = None;
         if dice.chance(0.8) {
             let sought = filter.clone();
-            probe = self.on_broker(|broker| async move { broker.probe(TABLE_ID, interval, &sought).await }).await?;
+            let table = self.table().id;
+            probe = self.on_broker(|broker| async move { broker.probe(table, interval, &sought).await }).await?;
         }
         if probe.is_some() && dice.chance(0.5) {
             sleep(ms(dice.spread(100, 15_000))).await;
         }
         self.alter(TableOp::Delete { interval, filter, probe }).await?;
         let version = self.table().tombstones.last()?.version;
-        self.on_broker(|broker| async move { broker.finish_probe(TABLE_ID, version).await }).await?.map(drop)
+        let table = self.table().id;
+        self.on_broker(|broker| async move { broker.finish_probe(table, version).await }).await?.map(drop)
     }
 
     /// Where there are rows, or soon will be. Its ends are multiples of `step`.
@@ -247,7 +249,8 @@ impl Cluster {
             }
             let segment = file.write(&Split::default()).expect("the rows are valid").remove(0);
             let bytes = segment.bytes().clone();
-            self.on_broker(|broker| async move { broker.stage(TABLE_ID, load, bytes, None).await.ok() }).await??;
+            let table = self.table().id;
+            self.on_broker(|broker| async move { broker.stage(table, load, bytes, None).await.ok() }).await??;
             if self.scenario.samples {
                 let id = *self.table().loads.get(&load)?.files.keys().find(|id| !staged.contains(*id))?;
                 staged.push(id);

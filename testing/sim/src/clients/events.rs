@@ -1,6 +1,5 @@
 //! The rows, and their producers.
 
-use super::TABLE_ID;
 use crate::{check::Logged, cluster::Cluster, world::ms};
 use baton_types::{
     Millis, Offset, Partition,
@@ -105,7 +104,11 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
             records.into_iter().map(|record| cluster.kafka.append(partition, record, hole())).collect()
         } else {
             loop {
-                let append = log.append(TABLE_ID, partition, Some(("producer".into(), sequence)), records.clone());
+                let table = cluster.table();
+                let tail = &table.tails[partition.0 as usize];
+                let saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
+                let options = baton_log::AppendOptions { once: Some(("producer".into(), sequence)), user: None, saved };
+                let append = log.append(table.id, partition, options, records.clone());
                 match timeout(ms(2_000), append).await {
                     Ok(Ok(offsets)) => break (offsets.start.0..offsets.end.0).map(|at| (Offset(at), 0)).collect(),
                     _ => sleep(ms(200)).await,

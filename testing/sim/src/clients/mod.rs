@@ -8,15 +8,13 @@ pub mod tuning;
 
 use crate::cluster::Cluster;
 use baton_catalog::Table;
-use baton_types::TableId;
 use std::sync::Arc;
 
 pub const TABLE: &str = "events";
-pub const TABLE_ID: TableId = TableId(1);
 
 impl Cluster {
     /// As of the newest commit. The clients start once it exists.
     pub fn table(&self) -> Arc<Table> {
-        self.ledger.catalog().tables[&TABLE_ID].clone()
+        self.ledger.catalog().table(TABLE).expect("it is never dropped").clone()
     }
 }

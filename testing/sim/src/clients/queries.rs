@@ -1,7 +1,7 @@
 //! A few scans over sliding and random windows, with caches, summaries and partial answers on and off.
 
 use super::{
-    TABLE, TABLE_ID,
+    TABLE,
     events::{HAUNT_LENGTH, HAUNTS, Row},
     samples::{Sample, any_sample, choice_for},
 };
@@ -317,7 +317,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));
         }
-        let table = &answer.as_of.catalog.tables[&TABLE_ID];
+        let table = answer.as_of.catalog.table(TABLE).expect("it was queried");
         let missing: Intervals = answer.missing.iter().map(|missing| missing.interval).collect();
         let answered_for = Intervals::from(window.intersect(table.retained())).subtract(&missing);
         for leaf in table.leaves(window).filter(|leaf| leaf.file.spans.meets(&answered_for)) {
@@ -332,7 +332,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         }
         Answered {
             version: answer.as_of.catalog.version,
-            offsets: answer.as_of.catalog.tables[&TABLE_ID].tails.iter().map(|tail| tail.saved).collect(),
+            offsets: table.tails.iter().map(|tail| tail.saved).collect(),
             missing,
             sampling,
             sampling_if_complete: sample

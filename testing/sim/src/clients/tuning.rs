@@ -1,7 +1,6 @@
 //! Changes what tuning has chosen, far more eagerly than any policy would. No choice may change an answer.
 
 use super::{
-    TABLE_ID,
     queries::{SERIES_KEY, column, key_is},
     samples::any_ladder,
 };
@@ -27,7 +26,9 @@ pub async fn keep_choosing(cluster: &Arc<Cluster>) {
                 choices.samples = any_ladder(dice);
             }
             let choices = Arc::new(choices);
-            cluster.propose(Op::Table(TABLE_ID, TableOp::Tune { revision: physical.revision, choices })).await;
+            cluster
+                .propose(Op::Table(cluster.table().id, TableOp::Tune { revision: physical.revision, choices }))
+                .await;
         }
     }
 }

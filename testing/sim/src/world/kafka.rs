@@ -5,10 +5,10 @@ use super::{Process, ms};
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_log::{
-    Fetched, Log, LogError, Reader, Stream,
+    AppendOptions, Fetched, Log, LogError, Place, Reader, Stream,
     divergence::{self, ReadPosition, Record, Replay},
 };
-use baton_types::{Millis, Offset, Offsets, Partition, TableId};
+use baton_types::{Millis, Offset, Offsets, Partition, Start, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
@@ -106,32 +106,25 @@ impl KafkaClient {
 
 #[async_trait]
 impl Log for KafkaClient {
-    async fn partitions(&self, _: &Stream) -> Result<u32, LogError> {
-        self.reach().await.map(|()| self.kafka.0.lock().len() as u32)
+    async fn describe(&self, _: &Stream) -> Result<(LogIdentity, u32), LogError> {
+        self.reach().await.map(|()| (IDENTITY, self.kafka.0.lock().len() as u32))
     }
 
-    fn reader(
-        &self,
-        _: &Stream,
-        partition: Partition,
-        from: Offset,
-        _: Option<LogIdentity>,
-        bookmarks: Bookmarks,
-    ) -> Box<dyn Reader> {
-        Box::new(KafkaReader { client: self.clone(), partition, from, bookmarks })
+    async fn offsets_at(&self, _: &Stream, start: Start) -> Result<Vec<Offset>, LogError> {
+        assert_eq!(start, Start::Earliest, "the simulation's tables read their topic from its start");
+        self.reach().await.map(|()| self.kafka.kept().iter().map(|kept| kept.start).collect())
     }
 
-    async fn append(
-        &self,
-        _: TableId,
-        _: Partition,
-        _: Option<(String, u64)>,
-        _: Vec<Bytes>,
-    ) -> Result<Offsets, LogError> {
+    fn reader(&self, _: &Stream, partition: Partition, from: Place) -> Box<dyn Reader> {
+        let Place { next, start, bookmarks, .. } = from;
+        Box::new(KafkaReader { client: self.clone(), partition, from: next, start, bookmarks })
+    }
+
+    async fn append(&self, _: TableId, _: Partition, _: AppendOptions, _: Vec<Bytes>) -> Result<Offsets, LogError> {
         Err(LogError::Invalid("this table reads from Kafka".into()))
     }
 
-    async fn release(&self, _: &Stream, _: Partition, _: Offset) -> Result<(), LogError> {
+    async fn release(&self, _: &Stream, _: Partition, _: Offset, _: Option<LogIdentity>) -> Result<(), LogError> {
         Ok(())
     }
 }
@@ -140,6 +133,7 @@ struct KafkaReader {
     client: KafkaClient,
     partition: Partition,
     from: Offset,
+    start: Offset,
     bookmarks: Bookmarks,
 }
 
@@ -153,7 +147,8 @@ impl Reader for KafkaReader {
         self.client.reach().await?;
         let lane = &mut kafka.0.lock()[lane];
         let kept = lane.kept.clone();
-        divergence::verify(&ReadPosition { log: IDENTITY, next: self.from, bookmarks: &self.bookmarks }, &kept, lane)?;
+        let position = ReadPosition { log: IDENTITY, next: self.from, start: self.start, bookmarks: &self.bookmarks };
+        let evidence = divergence::verify(&position, &kept, lane)?;
         // It may end inside a hole. It has the records of one leader epoch.
         let mut offsets = self.from..kept.end.min(Offset(self.from.0 + process.world.dice.spread(1, 200)));
         let mut read: Vec<Record> = Vec::new();
@@ -178,6 +173,7 @@ impl Reader for KafkaReader {
             valueless: Vec::new(),
             bookmark,
             end: kept.end,
+            evidence,
         })
     }
 }

@@ -1,0 +1,52 @@
+//! Reads a range of a partition again to compare its digest, slowly enough not to hold up new events.
+
+use super::{cluster::run_blocking, probe::Probe, topic::Topic};
+use crate::{LogError, divergence::Replay};
+use baton_catalog::Digest;
+use baton_types::{Offsets, Partition};
+use std::{
+    ops::ControlFlow,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+/// How fast a node reads records again. It is a small share of what an ingester can read.
+const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// The bytes that a record counts for beside its payload, so that tiny records are paced too.
+const BYTES_PER_RECORD: u64 = 32;
+/// Shorter pauses are put off, since a sleep for each record would cost more than reading it.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+
+/// See [`crate::Log::recheck`]. The `turn` is kept until the reading has ended, which it does soon after the call is dropped.
+pub async fn run(
+    topic: Arc<Topic>,
+    partition: Partition,
+    offsets: Offsets,
+    read: Digest,
+    turn: OwnedSemaphorePermit,
+) -> Result<Option<Offsets>, LogError> {
+    let (wanted, _until_dropped) = oneshot::channel::<()>();
+    run_blocking(move || {
+        let _turn = turn;
+        let held = topic.cluster.held(&topic.name, partition).map_err(|why| topic.unavailable(why))?;
+        let offsets = offsets.start.max(held.start)..offsets.end.min(held.end);
+        if offsets.end.0.saturating_sub(offsets.start.0) < read.records {
+            // The retention has taken some of the records, so the others cannot be compared.
+            return Ok(None);
+        }
+        let mut consumer = topic.cluster.own_consumer(&topic.name, partition).map_err(|why| topic.unavailable(why))?;
+        let (began, mut found) = (Instant::now(), None);
+        Probe { topic: &topic, consumer: &mut consumer }.replay(offsets.clone(), &mut |record| {
+            let Digest { records, bytes, .. } = found.insert(record.bookmark_after(found)).digest;
+            let due = Duration::from_secs_f64((bytes + records * BYTES_PER_RECORD) as f64 / BYTES_PER_SECOND);
+            if let Some(pause) = due.checked_sub(began.elapsed()).filter(|pause| *pause >= SHORTEST_PAUSE) {
+                thread::sleep(pause);
+            }
+            if wanted.is_closed() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        Ok(found.is_some_and(|found| read.is_contradicted_by(&found.digest)).then_some(offsets))
+    })
+    .await
+}

@@ -1,0 +1,16 @@
+# A change far back in Kafka went unnoticed
+
+**How it showed.** Kafka's disk was restored and the last 90 MiB were sent again as they had been. New events before them were
+never counted.
+
+**Cause.** Only the digests of the last 4 MiB were compared.
+
+**Fix.** After each change of leader and each break in reading, the older digests are compared in the background, newest first
+(`Stopper::watch_history`). A change stops the partition, with all events since then in doubt. What stays open is a range whose
+number of records has changed by compaction or retention: a digest is a sum, so no part of it can be checked, and a hash for each
+record would be as large as an index of the topic.
+
+**Test.** The script.
+
+**Cost.** Each such break makes an ingester read the retained history of its partitions again, at 16 MiB/s in all, with one more
+Kafka client. For a terabyte that takes 18 hours, and a restart begins it again.
