@@ -105,9 +105,16 @@ fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
 
 #[test]
 fn a_seed_gives_the_same_run_every_time() {
-    for seed in 0..12 {
-        assert_eq!(run(seed), std::thread::spawn(move || run(seed)).join().unwrap());
-    }
+    let ranges = [0, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED];
+    std::thread::scope(|threads| {
+        for first in ranges.into_iter().flat_map(|first| [first, first + FIRST_BUSY_SEED]) {
+            threads.spawn(move || {
+                for seed in first..first + 12 {
+                    assert_eq!(run(seed), std::thread::spawn(move || run(seed)).join().unwrap());
+                }
+            });
+        }
+    });
     assert_ne!(run(0).digest, run(1).digest);
 }
 

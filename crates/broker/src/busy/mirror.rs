@@ -13,7 +13,7 @@ use baton_catalog::{Catalog, Table, Tail, TailEntry, TailPiece};
 use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch, TailInputs};
 use baton_scan::Input;
 use baton_segment::Segment;
-use baton_types::{Budget, EnvExt, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta, TableId};
+use baton_types::{Budget, EnvExt, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta, TableId, Version};
 use baton_wire::{CopyTail, CopyUnsaved};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::RwLock;
@@ -97,6 +97,9 @@ pub(crate) struct Mirror {
     all_bytes: Arc<AtomicU64>,
     /// Wakes the queries that wait for the newest offsets.
     changed: Notify,
+    /// Wakes the copies that wait for a commit. They share a task, and a `watch` channel would wake them in a random
+    /// order, which the simulation could not repeat.
+    committed: Notify,
     /// Has [`MAX_BYPASSING`] permits.
     bypassing: Arc<Semaphore>,
     is_stopped: AtomicBool,
@@ -129,9 +132,9 @@ impl Drop for Mirror {
 
 impl Mirror {
     fn new(table: TableId, all_bytes: Arc<AtomicU64>) -> Self {
-        let (runs, changed, is_stopped) = Default::default();
+        let (runs, changed, committed, is_stopped) = Default::default();
         let bypassing = Arc::new(Semaphore::new(MAX_BYPASSING));
-        Self { table, runs, all_bytes, changed, bypassing, is_stopped, started: Instant::now() }
+        Self { table, runs, all_bytes, changed, committed, bypassing, is_stopped, started: Instant::now() }
     }
 
     /// Starts a mirror, which follows the table until it is stopped or the table is dropped.
@@ -225,8 +228,12 @@ impl Mirror {
     async fn keep_copying(&self, broker: &Broker) {
         let (mut versions, mut copies) = (broker.replica.watch(), FuturesUnordered::new());
         let (mut newest, mut older) = (BTreeSet::new(), BTreeSet::new());
+        let mut announced = Version::default();
         loop {
             let catalog = versions.borrow_and_update().clone();
+            if std::mem::replace(&mut announced, catalog.version) != catalog.version {
+                self.committed.notify_waiters();
+            }
             let Some(table) = catalog.tables.get(&self.table) else { return };
             for (partition, tail) in table.partitions() {
                 let had = self.runs.read().get(partition.0 as usize).and_then(MirroredTail::offsets);
@@ -322,10 +329,14 @@ impl Mirror {
         partition: Partition,
         is_wanted: impl Fn(&Tail) -> bool,
     ) -> Option<Arc<Tail>> {
-        let tail = |catalog: &Catalog| catalog.tables.get(&self.table)?.tails.get(partition.0 as usize).cloned();
-        let mut versions = broker.replica.watch();
-        let catalog = versions.wait_for(|catalog| tail(catalog).is_none_or(|it| is_wanted(&it))).await.ok()?;
-        tail(&catalog)
+        loop {
+            let committed = self.committed.notified();
+            let tail = broker.newest().tables.get(&self.table)?.tails.get(partition.0 as usize)?.clone();
+            if is_wanted(&tail) {
+                return Some(tail);
+            }
+            committed.await;
+        }
     }
 
     /// Adds a checkpoint that was copied ahead, if the tail lists that very file for the offsets after `from`.
