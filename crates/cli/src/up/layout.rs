@@ -136,7 +136,11 @@ impl Layout {
     pub fn settle(&mut self, dir: &Path) -> anyhow::Result<Ports> {
         let ports = Ports::hold(2 * self.nodes.len(), &self.port_blocks)?;
         self.port_blocks = ports.blocks();
-        write_json(&dir.join(FILE), self)?;
+        // A layout that has not changed is not written again, so that a cluster resumes on a full disk.
+        let path = dir.join(FILE);
+        if fs::read(&path).ok() != Some(serde_json::to_vec_pretty(self)?) {
+            write_json(&path, self)?;
+        }
         Ok(ports)
     }
 
