@@ -12,7 +12,7 @@ use crate::{
 };
 use baton_catalog::{Refusal, Role, SegmentEntry, Table};
 use baton_types::{EnvExt, FileId, Interval, Intervals, Level, NodeId, TableId, Version};
-use baton_wire::{CallError, JobStatus, RunJob};
+use baton_wire::{CallError, JobStatus, Ping, RunJob};
 use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
@@ -45,10 +45,12 @@ const ENDED_KEPT: usize = 100;
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// A table with fewer segments than this is always planned whole, since that is quick.
 const SMALL_TABLE: usize = 20_000;
-
-/// The jobs that are due, running or lately ended./// How often a job that is set aside looks whether its server has survived after all.
+/// How often a job that is set aside looks whether its server has survived after all.
 const SURVIVAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a server may take to show that it is alive, before it is given a job.
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The jobs that are due, running or lately ended.
 #[derive(Default)]
 pub(crate) struct Jobs {
     tables: BTreeMap<TableId, Backlog>,
@@ -57,6 +59,9 @@ pub(crate) struct Jobs {
     ended: VecDeque<JobStatus>,
     backfill: CpuBudget,
 }
+
+/// Tells one run of a server from all others.
+type Incarnation = Option<u64>;
 
 /// What is left to plan in one table.
 ///
@@ -76,9 +81,9 @@ struct Backlog {
     busy: BTreeSet<FileId>,
     /// How often each job's backoff has doubled, and the server on which it last failed, by the job's first segment.
     failures: BTreeMap<FileId, (u32, NodeId)>,
-    /// How many servers have died or fallen silent during a job, by segment and kind of job. Kinds are counted
+    /// The runs of servers that have died or fallen silent during a job, by segment and kind of job. Kinds are counted
     /// apart, or a few unrelated crashes during a segment's various jobs would add up and set all of them aside.
-    deaths: BTreeMap<(FileId, &'static str), u32>,
+    deaths: BTreeMap<(FileId, &'static str), BTreeSet<Incarnation>>,
     /// What operators are told about each job that is set aside, by the job's first segment.
     set_aside: BTreeMap<FileId, String>,
 }
@@ -132,13 +137,16 @@ impl Backlog {
     }
 
     fn deaths(&self, task: &UpkeepTask) -> u32 {
-        task.locks.iter().filter_map(|segment| self.deaths.get(&(*segment, task.kind))).copied().max().unwrap_or(0)
+        let of_segments = task.locks.iter().filter_map(|segment| self.deaths.get(&(*segment, task.kind)));
+        of_segments.map(|deaths| deaths.len() as u32).max().unwrap_or(0)
     }
 
     /// Counts the death of a server, which the job may have caused. Returns how long its segments are to be left alone.
-    fn note_death(&mut self, task: &UpkeepTask, node: &str) -> Duration {
-        let deaths = self.deaths(task) + 1;
-        self.deaths.extend(task.locks.iter().map(|segment| ((*segment, task.kind), deaths)));
+    fn note_death(&mut self, task: &UpkeepTask, server: Incarnation, node: &str) -> Duration {
+        for segment in &task.locks {
+            self.deaths.entry((*segment, task.kind)).or_default().insert(server);
+        }
+        let deaths = self.deaths(task);
         let Some(step) = (deaths as usize).checked_sub(2) else { return Duration::ZERO };
         let pause = SET_ASIDE[step.min(SET_ASIDE.len() - 1)];
         let why = format!(
@@ -373,6 +381,8 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
     let outcome = async {
         let mut outputs = Vec::new();
         if let Some(job) = job {
+            // A server counts as up for a moment after its death, and a job that never reached it has not killed it.
+            term.call(server, Ping, PING_TIMEOUT).await?;
             // A silence is waited out for as long as the job has run, which is what starting again elsewhere would cost.
             let done = term.call_tolerating_silence(server, job, TIMEOUT, |worked| worked).await;
             server_died = matches!(done, Err(CallError::Unreachable(_)));
@@ -418,7 +428,7 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
         jobs.tables.get_mut(&table).filter(|_| error.is_some()).map(|backlog| {
             let doublings = backlog.failures.get(&first).map_or(0, |(count, _)| (count + 1).min(MAX_DOUBLINGS));
             backlog.failures.insert(first, (doublings, server));
-            let set_aside = if server_died { backlog.note_death(&task, &node) } else { Duration::ZERO };
+            let set_aside = if server_died { backlog.note_death(&task, incarnation, &node) } else { Duration::ZERO };
             (BACK_OFF * (1 << doublings), set_aside)
         })
     };

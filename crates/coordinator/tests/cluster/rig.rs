@@ -129,6 +129,7 @@ struct Server {
 impl Handler for Server {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
+            Request::Ping(_) => answer::<baton_wire::Ping>(()),
             Request::Hold(_) if self.disk.full.load(Relaxed) => Err(CallError::Failed("the disk is full".into())),
             Request::Hold(Hold { files, .. }) => {
                 for file in files {
