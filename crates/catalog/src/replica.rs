@@ -5,7 +5,7 @@ use baton_storage::{Appended, FIRST_SNAPSHOTS, Read, Sequence, Store, StoreError
 use baton_types::{Env, EnvExt, Format, Version, format::FormatError};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
@@ -197,19 +197,32 @@ impl Replica {
         }
     }
 
-    /// Stores a snapshot of a committed version, and trims what older snapshots cover. Returns its size. It may
-    /// hang, so the caller sets a deadline.
+    /// Makes sure that the loss of a committed version would be noticed, before a client is told of it.
+    pub async fn confirm(&self, version: Version) -> Result<(), StoreError> {
+        self.sequence.confirm(version).await
+    }
+
+    /// Stores a snapshot of a committed version, and returns its size. It may hang, so the caller sets a deadline.
     pub async fn snapshot(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
-        let size = self.snapshots.store(catalog).await?;
+        self.snapshots.store(catalog).await
+    }
+
+    /// Lets go of the commits and snapshots that a snapshot in `within` covers, and returns that snapshot's version. The
+    /// start of `within` is what the last call returned. A trim may delete thousands of files, so the caller sets a
+    /// deadline.
+    pub async fn trim(&self, within: Range<Version>) -> Result<Version, CatalogError> {
         let versions = self.snapshots().await?;
-        if let Some(oldest_kept) = versions.len().checked_sub(SNAPSHOTS_KEPT) {
-            // A trim may delete thousands of files, so it gets far longer than one call to the sequence.
-            self.sequence.trim(versions[oldest_kept]).await?;
-            for version in &versions[..oldest_kept] {
-                self.snapshots.delete(*version).await?;
-            }
+        let spare = &versions[..(versions.len() + 1).saturating_sub(SNAPSHOTS_KEPT)];
+        let Some((&oldest_kept, older)) = spare[..spare.partition_point(|it| *it < within.end)].split_last() else {
+            return Ok(within.start);
+        };
+        if oldest_kept > within.start {
+            self.sequence.trim(oldest_kept).await?;
         }
-        Ok(size)
+        for version in older {
+            self.snapshots.delete(*version).await?;
+        }
+        Ok(oldest_kept)
     }
 
     /// The versions that have a snapshot, oldest first.

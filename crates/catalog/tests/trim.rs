@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use baton_catalog::{Draft, Replica};
 use baton_storage::{FileSequence, MemoryStore, Store, StoreError};
-use baton_types::SystemEnv;
+use baton_types::{SystemEnv, Version};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 
@@ -58,6 +58,7 @@ async fn a_trim_and_a_new_replica_get_through_all_the_commits_between_two_snapsh
     for _ in 0..2 {
         let catalog = leader.commit(Draft::new(&leader.newest(), 0, 0)).await.unwrap();
         leader.snapshot(catalog).await.unwrap();
+        leader.trim(Version(0)..leader.newest().version).await.unwrap();
     }
     // Each of the last two commits has two files.
     assert_eq!(store.list("sequence/commits").await.unwrap().len(), 4);

@@ -89,8 +89,8 @@ impl Garbage {
         self.heads.drain(..old.saturating_sub(1));
     }
 
-    /// The highest floor that refuses no file which was begun within the grace period.
-    pub fn safe_floor(&self, now: Instant) -> Option<Version> {
+    /// A version that was the head at least a grace period ago. As a floor, it refuses no file that was begun since.
+    pub fn head_a_grace_ago(&self, now: Instant) -> Option<Version> {
         self.heads.front().filter(|(at, _)| now - *at >= self.grace).map(|(_, head)| *head)
     }
 }

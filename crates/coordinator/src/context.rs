@@ -4,11 +4,12 @@ use crate::{condemned::Garbage, config::Config, members::Members, problems::Node
 use baton_catalog::Replica;
 use baton_log::Log;
 use baton_storage::Store;
-use baton_types::Env;
-use baton_wire::Transport;
+use baton_types::{Env, EnvExt};
+use baton_wire::{CallError, MarkStorage, Transport};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// The state that outlasts terms of leadership.
 pub(crate) struct Context {
@@ -31,5 +32,17 @@ impl Context {
         problems.extend(self.deep.problems());
         problems.extend(self.node_problems.lock().describe(Instant::now()));
         problems
+    }
+
+    /// Answers [`MarkStorage`], by which a node that starts makes sure that it has the same deep storage.
+    pub async fn mark_storage(&self) -> Result<String, CallError> {
+        let path = format!("probe/mark-{:016x}", self.env.random());
+        let (deep, written) = (self.deep.clone(), path.clone());
+        self.env.start(async move {
+            sleep(MarkStorage::LIFETIME).await;
+            _ = deep.delete(&written).await;
+        });
+        self.deep.create(&path, Bytes::new()).await.map_err(|error| CallError::Failed(error.to_string()))?;
+        Ok(path)
     }
 }

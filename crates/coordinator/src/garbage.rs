@@ -93,7 +93,7 @@ pub(crate) async fn free_packs(collector: Arc<Collector>) {
 async fn raise_floor(collector: &Collector, least_rise: u64) {
     let term = &collector.term;
     let floor = term.catalog().floor;
-    let Some(mut safe) = term.garbage.lock().safe_floor(Instant::now()) else { return };
+    let Some(mut safe) = term.garbage.lock().head_a_grace_ago(Instant::now()) else { return };
     if let Some(stamp) = collector.scheduler.jobs.lock().oldest_stamp() {
         safe = safe.min(stamp);
     }

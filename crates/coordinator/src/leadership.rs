@@ -81,6 +81,7 @@ impl Leadership {
         term.spawn(retention::expire(term.clone()));
         term.spawn(rejects::merge_small_files(term.clone()));
         term.spawn(retention::snapshot(term.clone(), unsnapshotted));
+        term.spawn(retention::trim(term.clone()));
         term.spawn(garbage::sweep(collector.clone()));
         term.spawn(garbage::free_packs(collector));
         term.spawn(long_queries::end_lapsed(term.clone()));
@@ -109,7 +110,10 @@ impl Leadership {
     }
 
     pub async fn propose(&self, proposal: Propose) -> Result<Version, CallError> {
-        propose::run(&self.term, &self.loader, proposal).await
+        let version = propose::run(&self.term, &self.loader, proposal).await?;
+        let unnoted = |error| CallError::Failed(format!("the change is committed, but that cannot be noted: {error}"));
+        self.term.replica.confirm(version).await.map_err(unnoted)?;
+        Ok(version)
     }
 
     pub async fn status(&self) -> Result<Status, CallError> {

@@ -63,8 +63,8 @@ use baton_log::Log;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt};
 use baton_wire::{
-    CallError, CannotStart, GetFormat, GetProblems, GetStatus, Handler, Heartbeat, Leader, Ping, Propose, Report,
-    Request, Save, Transport, WatchTails, answer,
+    CallError, CannotStart, GetFormat, GetProblems, GetStatus, Handler, Heartbeat, IsInUse, Leader, MarkStorage, Ping,
+    Propose, Report, Request, Save, Transport, WatchTails, answer,
 };
 use bytes::Bytes;
 use condemned::Garbage;
@@ -146,6 +146,11 @@ impl Handler for Coordinator {
             Request::CannotStart(CannotStart { node, reason }) => {
                 self.context.node_problems.lock().note_refusal(&node, &reason, Instant::now());
                 answer::<CannotStart>(())
+            }
+            Request::MarkStorage(_) => answer::<MarkStorage>(self.context.mark_storage().await?),
+            Request::IsInUse(IsInUse(file)) => {
+                let head = self.context.replica.head().await.map_err(|error| CallError::Failed(error.to_string()))?;
+                answer::<IsInUse>(!head.files_among(&[file].into()).is_empty())
             }
             other => Err(other.misdirected()),
         }

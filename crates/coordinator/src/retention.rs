@@ -34,11 +34,13 @@ const NOTABLE_LAG: Millis = 5 * MINUTE;
 /// Status names a table whose deletions are this far behind. They fall behind by every outage, and take a hundred times
 /// as long to catch up.
 const NOTABLE_DELETION_LAG: Millis = DAY;
-/// The timeout of encoding and storing one snapshot, which may describe millions of segments.
+/// The timeout of encoding and storing one snapshot, which may describe millions of segments, and of one trim.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The tombstones of erasures name what was erased, and stay in old commits and snapshots until two newer snapshots are stored.
 /// So even an idle cluster stores one this often.
 const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3_600);
+/// How often in a grace period the catalog is trimmed. Each time costs a listing of the snapshots.
+const TRIMS_PER_GRACE: u32 = 10;
 /// Each this many segments add `snapshot_every` commits between snapshots.
 const SEGMENTS_PER_STEP: u64 = 500_000;
 /// A snapshot is also due when replaying would touch this many segments, and a twentieth of all.
@@ -158,6 +160,20 @@ pub(crate) async fn expire(term: Arc<Term>) {
         // A change that is refused is looked at again in the next round.
         join_all(changes.into_iter().map(|(table, ops)| term.commit(table, ops))).await;
         sleep(pause).await;
+    }
+}
+
+/// Trims the commits and snapshots that nobody needs. As with files, that waits for the grace period: a backup copies the
+/// snapshots first, and needs the commits after them until it has ended.
+pub(crate) async fn trim(term: Arc<Term>) {
+    let mut trimmed = Version::default();
+    loop {
+        sleep((term.config.garbage_grace / TRIMS_PER_GRACE).max(PAUSE)).await;
+        let Some(old_head) = term.garbage.lock().head_a_grace_ago(Instant::now()) else { continue };
+        match timeout(SNAPSHOT_TIMEOUT, term.replica.trim(trimmed..old_head)).await {
+            Ok(Ok(through)) => trimmed = through,
+            failed => tracing::warn!(?failed, "cannot trim the catalog"),
+        }
     }
 }
 

@@ -155,8 +155,8 @@ impl DeepStore {
         if bytes.len() as u64 == size { Ok(bytes) } else { Err(FetchError::Damaged(format!("{path} is cut off"))) }
     }
 
-    /// Puts our copy in the place of a file that [`Self::fetch`] found damaged. If the file was garbage and had
-    /// been deleted, it is garbage again, and the next sweep deletes it.
+    /// Puts our copy in the place of a file that [`Self::fetch`] found damaged, and reads it back. The caller must
+    /// know that the file is in use: garbage may hold erased rows.
     pub async fn restore(&self, id: FileId, ours: &Segment) -> Result<(), StoreError> {
         // Our copy may have been damaged on disk since it was checked, or during the write. So it is copied and verified first.
         let ours = ours.clone();
@@ -166,6 +166,9 @@ impl DeepStore {
         });
         let good = copied.await.map_err(|error| StoreError::Failed(format!("our own copy is damaged too: {error}")))?;
         with_timeout(good.bytes().len() as u64, self.store.restore(&id.path(), good.bytes().clone())).await?;
+        // Ours may be the last good copy, and is given up on the strength of this.
+        let read_back = WantedFile::Exactly(good.file_ref(id)).read(&*self.env, &*self.store).await;
+        read_back.map_err(|error| StoreError::Failed(format!("a restored file cannot be read back: {error}")))?;
         tracing::warn!(file = %id, "restored a damaged or missing file in deep storage");
         counter!("baton_deep_restored_files_total").increment(1);
         Ok(())

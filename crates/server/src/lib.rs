@@ -135,9 +135,6 @@ impl Server {
     ) -> Arc<Self> {
         let deep = DeepStore::new(env.clone(), deep);
         let segment_cache = SegmentCache::start(env.clone(), disk.clone(), deep.clone(), &config);
-        for round in [scrub::Round::Copies, scrub::Round::Originals] {
-            env.start(scrub::run(env.clone(), segment_cache.clone(), config.clone(), round));
-        }
         let recheck = Arc::new(Recheck::new(config.open_file_bytes / 2, env.random()));
         env.start(recheck.clone().run(env.clone(), segment_cache.clone(), config.recheck_interval, config.threads));
         let reporting = segment_cache.clone();
@@ -155,10 +152,14 @@ impl Server {
             memory_bytes: read_through_cache.range_cache_bytes(),
             disk_bytes: config.read_through_disk_bytes,
         };
+        let leader = Leader::start(&env, transport.clone(), config.coordinators.clone(), config.node.clone(), report);
+        for round in [scrub::Round::Copies, scrub::Round::Originals] {
+            env.start(scrub::run(env.clone(), segment_cache.clone(), leader.clone(), config.clone(), round));
+        }
         let server = Arc::new(Self {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
-            exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
-            leader: Leader::start(&env, transport, config.coordinators, config.node, report),
+            exchange: Exchange::new(env.clone(), pool.clone(), transport),
+            leader,
             read_through_cache,
             scanned_metadata: Budget::new(config.open_file_bytes / 2),
             job_memory: Budget::new(config.job_bytes),
@@ -240,7 +241,9 @@ impl Handler for Server {
                 answer::<Inventory>(self.segment_cache.inventory().await)
             }
             Request::VerifyOriginals(VerifyOriginals { files }) => {
-                let repair = |file| async move { self.segment_cache.repair(WantedFile::Exactly(file)).await.map(drop) };
+                let repair = |file| async move {
+                    self.segment_cache.repair(WantedFile::Exactly(file), std::future::ready(true)).await.map(drop)
+                };
                 answer::<VerifyOriginals>(for_all(files, repair).await?)
             }
             Request::CheckOriginal(CheckOriginal { file }) => match self.segment_cache.check_original(file).await {

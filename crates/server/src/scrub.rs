@@ -5,12 +5,15 @@
 
 use crate::{Config, segment_cache::SegmentCache};
 use baton_holder::WantedFile;
-use baton_types::Env;
+use baton_types::{Env, FileId, Format};
+use baton_wire::{IsInUse, Leader};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// The round of originals may be this far ahead of its rate, so a server with little data checks all of it soon after a start.
 const ORIGINALS_BURST: Duration = Duration::from_secs(3_600);
+/// How long the scrub waits to hear whether a file is in use. Without an answer, the file waits for the next round.
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Which of the two rounds a task runs.
 #[derive(Clone, Copy, PartialEq)]
@@ -19,7 +22,13 @@ pub enum Round {
     Originals,
 }
 
-pub async fn run(env: Arc<dyn Env>, segment_cache: Arc<SegmentCache>, config: Config, round: Round) {
+pub async fn run(
+    env: Arc<dyn Env>,
+    segment_cache: Arc<SegmentCache>,
+    leader: Arc<Leader>,
+    config: Config,
+    round: Round,
+) {
     // It starts at a random file. Otherwise a server that restarts often would check the same few files for ever.
     let files = segment_cache.inventory().await;
     let mut last = files.get(env.random() as usize % files.len().max(1)).copied().unwrap_or_default();
@@ -36,7 +45,7 @@ pub async fn run(env: Arc<dyn Env>, segment_cache: Arc<SegmentCache>, config: Co
         last = id;
         let checked = match round {
             Round::Copies => segment_cache.repair_copy(id).await,
-            Round::Originals => segment_cache.repair(WantedFile::Named(id)).await,
+            Round::Originals => segment_cache.repair(WantedFile::Named(id), is_in_use(&leader, id)).await,
         };
         let Ok(bytes) = checked.inspect_err(|why| tracing::debug!(file = %id, %why, "a file was not scrubbed")) else {
             continue;
@@ -47,5 +56,14 @@ pub async fn run(env: Arc<dyn Env>, segment_cache: Arc<SegmentCache>, config: Co
         }
         let owed = paid_until.saturating_duration_since(now + ORIGINALS_BURST);
         sleep(time_for(bytes, config.scrub_bytes_per_second).max(owed)).await;
+    }
+}
+
+/// Whether a file that is only known from this disk is still needed. This server may have missed its release.
+async fn is_in_use(leader: &Leader, id: FileId) -> bool {
+    match leader.welcome() {
+        // An older coordinator cannot be asked.
+        Some(welcome) if welcome.format < Format::V0_3_1 => true,
+        _ => leader.call(IsInUse(id), ASK_TIMEOUT).await.unwrap_or(false),
     }
 }

@@ -19,6 +19,7 @@ use quick_cache::{
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::ready,
     ops::Bound,
     sync::{Arc, Weak},
     time::Duration,
@@ -293,7 +294,7 @@ impl SegmentCache {
     pub async fn hold(self: &Arc<Self>, wanted: WantedFile, turn: CommandOrder) -> Result<(), CopyError> {
         let this = self.clone();
         let fetched = self.run_uncancellable(async move { this.install(wanted, Some(turn)).await }).await?;
-        if fetched { Ok(()) } else { self.repair(wanted).await.map(drop) }
+        if fetched { Ok(()) } else { self.repair(wanted, ready(true)).await.map(drop) }
     }
 
     /// Runs `work` to its end even if the caller is cancelled, so that a file's lock is not let go before the disk has
@@ -376,7 +377,7 @@ impl SegmentCache {
             }
             if let Some(wanted) = in_use {
                 match wanted.read(&*this.env, &*this.disk).await {
-                    Ok(ours) => this.back_up(wanted, ours).await?,
+                    Ok(ours) => this.back_up(wanted, ours, ready(true)).await?,
                     Err(FetchError::Damaged(_)) => {}
                     Err(error @ FetchError::Unavailable(_)) => return Err(CopyError::Unverified(error)),
                 }
@@ -427,8 +428,9 @@ impl SegmentCache {
         &self.locks[id.nonce as usize % LOCKS]
     }
 
-    /// Checks a file here and in deep storage, and repairs either copy from the other. Returns its size.
-    pub async fn repair(&self, wanted: WantedFile) -> Result<u64, CopyError> {
+    /// Checks a file here and in deep storage, and repairs either copy from the other. Returns its size. The original is
+    /// restored only if `is_in_use`, which is awaited after the damage has been seen.
+    pub async fn repair(&self, wanted: WantedFile, is_in_use: impl Future<Output = bool>) -> Result<u64, CopyError> {
         let id = wanted.id();
         let ours = wanted.read(&*self.env, &*self.disk).await;
         if !self.has(id) {
@@ -436,7 +438,7 @@ impl SegmentCache {
         }
         let size = ours.as_ref().map_or(0, |segment| segment.bytes().len() as u64);
         match ours {
-            Ok(ours) => self.back_up(wanted, ours).await,
+            Ok(ours) => self.back_up(wanted, ours, is_in_use).await,
             Err(_) => self.install(wanted, None).await.map(drop),
         }
         .map(|()| size)
@@ -446,7 +448,7 @@ impl SegmentCache {
     pub async fn repair_copy(&self, id: FileId) -> Result<u64, CopyError> {
         match WantedFile::Named(id).read(&*self.env, &*self.disk).await {
             Ok(ours) => Ok(ours.bytes().len() as u64),
-            Err(_) => self.repair(WantedFile::Named(id)).await,
+            Err(_) => self.repair(WantedFile::Named(id), ready(false)).await,
         }
     }
 
@@ -458,15 +460,20 @@ impl SegmentCache {
 
     /// Checks the original, and restores it from our copy if it is damaged. `Ok` only if deep storage has a good copy
     /// afterwards.
-    async fn back_up(&self, wanted: WantedFile, ours: Segment) -> Result<(), CopyError> {
+    async fn back_up(
+        &self,
+        wanted: WantedFile,
+        ours: Segment,
+        is_in_use: impl Future<Output = bool>,
+    ) -> Result<(), CopyError> {
         let id = wanted.id();
         let _memory = self.originals.reserve(ours.decoded_bytes()).await;
         let theirs = self.deep.fetch(wanted).await;
         if !matches!(theirs, Err(FetchError::Damaged(_))) {
             return theirs.map(drop).map_err(CopyError::Unverified);
         }
-        // A file that was released meanwhile may be garbage, which is gone for good reason.
-        if !self.has(id) && matches!(wanted, WantedFile::Named(_)) {
+        // Garbage is gone for good reason, and may hold erased rows.
+        if !is_in_use.await || !self.has(id) && matches!(wanted, WantedFile::Named(_)) {
             return Err(CopyError::NotHeld(id));
         }
         self.deep.restore(id, &ours).await.map_err(CopyError::Store)

@@ -13,8 +13,9 @@ use baton_types::{
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
 };
 use baton_wire::{
-    AwaitRecheck, Call, CallError, Cut, Handler, Hold, Inventory, Job, Piece, Produced, RecheckId, Rechecked, Release,
-    Request, RunJob, RunScan, Scanned, SectionSource, Transport, TransportExt, VerifyOriginals,
+    AwaitRecheck, Call, CallError, Cut, Handler, Heartbeat, Hold, Inventory, IsInUse, Job, Piece, Produced, RecheckId,
+    Rechecked, Release, Request, RunJob, RunScan, Scanned, SectionSource, Transport, TransportExt, VerifyOriginals,
+    Welcome, answer,
 };
 use bytes::Bytes;
 use std::{fs, ops::Bound, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
@@ -30,17 +31,26 @@ type Damage<'a> = &'a dyn Fn(&fs::File, &PathBuf);
 
 struct Direct(Option<Arc<dyn Handler>>);
 
-/// A coordinator that only notes the server's incarnation.
+/// This file is garbage, and all others are in use.
+const GARBAGE: FileId = FileId { stamp: Version(1), nonce: 404 };
+
+/// A coordinator that only notes the server's incarnation, and says which files are in use.
 #[derive(Default)]
 struct Listener(SetOnce<u64>);
 
 #[async_trait]
 impl Handler for Listener {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
-        if let Request::Heartbeat(beat) = request {
-            _ = self.0.set(beat.incarnation);
+        match request {
+            Request::Heartbeat(beat) => {
+                _ = self.0.set(beat.incarnation);
+                let (epoch, version, caught_up, file_bytes, extra_copy_bytes) = Default::default();
+                let format = baton_types::Format::NEWEST;
+                answer::<Heartbeat>(Welcome { epoch, version, caught_up, file_bytes, extra_copy_bytes, format })
+            }
+            Request::IsInUse(IsInUse(file)) => answer::<IsInUse>(file != GARBAGE),
+            _ => Err(CallError::NotLeader),
         }
-        Err(CallError::NotLeader)
     }
 }
 
@@ -374,6 +384,20 @@ async fn deep_storage_is_restored_from_a_good_copy_and_never_from_another() {
     until(async || is_whole(&rig, scrubbed, 2).await).await;
     rig.recovers(swapped, 3).await;
     assert!(is_whole(&rig, swapped, 3).await);
+}
+
+#[tokio::test]
+async fn the_scrub_does_not_put_garbage_back_into_deep_storage() {
+    let mut rig = Rig::new();
+    let in_use = rig.held(1).await;
+    fs::write(rig.dir.path().join(GARBAGE.path()), segment(2).bytes()).unwrap();
+    rig.restart(Duration::from_millis(1));
+    // The scrub goes round, so it has passed the garbage once it has restored the other file twice.
+    for _ in 0..2 {
+        rig.deep.delete(&in_use.id.path()).await.unwrap();
+        until(async || rig.deep.get(&in_use.id.path()).await.is_ok()).await;
+    }
+    assert!(rig.deep.get(&GARBAGE.path()).await.is_err());
 }
 
 #[tokio::test]

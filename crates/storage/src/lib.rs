@@ -6,7 +6,8 @@ mod sequence;
 mod store;
 
 pub use identity::{
-    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, Identity, JoinError, Mismatch,
+    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, Identity, JoinError, Mismatch, OWNERS,
+    confirmations::ConfirmingSequence,
     guard::GuardedStore,
     join::{JoiningNode, Takeover},
 };

@@ -1,7 +1,7 @@
 //! Where deep storage is, as an operator writes it.
 
 use crate::{
-    BucketStore, DirStore, FileSequence, Provider, Sequence, Store, StoreError, require_atomic_create,
+    BucketStore, DirStore, FileSequence, OWNERS, Provider, Sequence, Store, StoreError, require_atomic_create,
     store::bucket::environment,
 };
 use std::{fmt, path::PathBuf, str::FromStr, sync::Arc};
@@ -33,7 +33,14 @@ impl Location {
         let store = self.open_store().await?;
         require_atomic_create(&*store).await?;
         Ok(Arc::new(match self {
-            Self::Dir(root) => FileSequence::in_dir(root).await?,
+            Self::Dir(root) => {
+                let dir = DirStore::shared(root)?;
+                // Only a takeover opens the catalog of a deep storage that has no owner.
+                if !dir.list(OWNERS).await?.is_empty() {
+                    dir.anchor(OWNERS).await?;
+                }
+                FileSequence::in_dir_store(dir).await?
+            }
             Self::Bucket { .. } => FileSequence::in_store(store).await?,
         }))
     }

@@ -2,13 +2,16 @@
 
 use baton_storage::*;
 use baton_testkit::{ConditionalPuts, Etcd, S3, S3Fault};
+use baton_types::Version;
 use bytes::Bytes;
 use futures::future::join_all;
 use std::sync::Arc;
 
 /// As a coordinator with an empty folder does.
 async fn join(deep: &dyn Store, home: &CatalogHome, name: &str) -> Result<Identity, JoinError> {
-    JoiningNode { folder: &MemoryStore::default(), deep, catalog: Some(home), founder: Some(name) }.join().await
+    JoiningNode { folder: &MemoryStore::default(), deep, location: "deep", catalog: Some(home), founder: Some(name) }
+        .join()
+        .await
 }
 
 /// Asks again after a failure that may pass, as a node does.
@@ -119,7 +122,7 @@ async fn once_an_exact_copy_of_etcd_is_in_use_the_original_deletes_nothing_and_c
     paused.create("segments/1", "x".into()).await.unwrap();
 
     // One etcd plays both parts, so that they have the same id.
-    let copy = tokio::spawn(guard().keep_pulsing());
+    let copy = tokio::spawn(guard().keep_pulsing("deep".into()));
     while store.list(&folder).await.unwrap().is_empty() {
         tokio::time::sleep(std::time::Duration::from_millis(5)).await;
     }
@@ -198,4 +201,87 @@ async fn a_full_store_is_relieved_and_one_that_forbids_deletions_gathers_no_anno
     s3.set_fault(Some(S3Fault::IsFull));
     deep.delete("segments/1").await.unwrap();
     assert!(store.list("segments").await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_directory_that_is_not_the_anchored_one_is_neither_written_nor_taken_for_empty() {
+    let parent = tempfile::tempdir().unwrap();
+    let (root, aside) = (parent.path().join("deep"), parent.path().join("aside"));
+    let store = DirStore::shared(&root).unwrap();
+    join(&store, &CatalogHome::Files, "a").await.unwrap();
+    store.anchor(OWNERS).await.unwrap();
+    store.create("segments/1", "x".into()).await.unwrap();
+
+    std::fs::rename(&root, &aside).unwrap();
+    // First an empty mount point, and then one with an old copy in it.
+    for folder in ["", OWNERS] {
+        std::fs::create_dir_all(root.join(folder)).unwrap();
+        assert!(store.create("segments/2", "x".into()).await.is_err());
+        assert!(store.restore("segments/1", "x".into()).await.is_err());
+        assert!(matches!(store.get("segments/1").await, Err(StoreError::Failed(_))));
+        assert!(store.list("segments").await.is_err() && store.delete("segments/1").await.is_err());
+        assert!(!root.join("segments").exists() && !store.problems().is_empty());
+    }
+    std::fs::remove_dir_all(&root).unwrap();
+    std::fs::rename(&aside, &root).unwrap();
+    store.create("segments/2", "x".into()).await.unwrap();
+    assert!(store.problems().is_empty());
+}
+
+#[tokio::test]
+async fn a_catalog_that_lacks_a_confirmed_commit_is_refused_until_a_takeover() {
+    for is_noted_in_deep_storage in [true, false] {
+        let (deep, own, home) =
+            (Arc::new(MemoryStore::default()), Arc::new(MemoryStore::default()), CatalogHome::Files);
+        let identity = join(&*deep, &home, "a").await.unwrap();
+        let files = Arc::new(FileSequence::in_store(deep.clone()).await.unwrap());
+        let elsewhere = Arc::new(MemoryStore::default());
+        let places = if is_noted_in_deep_storage { [deep.clone(), elsewhere] } else { [elsewhere, own.clone()] };
+        let [in_deep, in_folder] = places;
+        let sequence = ConfirmingSequence::new(files, &identity, in_deep, in_folder);
+        for position in [1, 2].map(Version) {
+            sequence.append(position, "change".into()).await.unwrap();
+            sequence.confirm(position).await.unwrap();
+        }
+        let node = JoiningNode { folder: &*own, deep: &*deep, location: "deep", catalog: Some(&home), founder: None };
+        node.join().await.unwrap();
+
+        deep.delete_many(&deep.list("sequence/commits").await.unwrap()[2..]).await.unwrap();
+        assert_eq!(node.join().await, Err(Mismatch::LostCommits { head: Version(1), confirmed: Version(2) }.into()));
+        assert!(sequence.append(Version(3), "after a gap".into()).await.is_err());
+        Takeover::plan(&*deep, &home).await.unwrap().commit(&*deep, &home).await.unwrap();
+        node.join().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn even_a_fresh_copy_of_deep_storage_cannot_join_the_etcd_of_a_running_cluster() {
+    let (etcd, store, copy) = (Etcd::start(), Arc::new(MemoryStore::default()), MemoryStore::default());
+    let home = in_etcd(&etcd).await;
+    let CatalogHome::Etcd(sequence) = &home else { unreachable!() };
+    let identity = join(&*store, &home, "a").await.unwrap();
+    let pulses = format!("cluster/pulses/{:016x}", identity.membership.token);
+    let record = async || store.get(store.list(&pulses).await.unwrap().first()?).await.ok();
+    let next_pulse = async || {
+        let before = record().await;
+        while record().await == before {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    let original = GuardedStore::with_etcd(store.clone(), identity, Some(sequence.clone()));
+    let pulsing = tokio::spawn(original.clone().keep_pulsing("deep".into()));
+    // The first pulse has been recorded in etcd once the second is in deep storage.
+    next_pulse().await;
+    next_pulse().await;
+    for folder in [OWNERS, &pulses] {
+        for path in store.list(folder).await.unwrap() {
+            copy.create(&path, store.get(&path).await.unwrap()).await.unwrap();
+        }
+    }
+    let folder = MemoryStore::default();
+    let node = JoiningNode { folder: &folder, deep: &copy, location: "copy", catalog: Some(&home), founder: Some("a") };
+    assert_eq!(node.join().await, Err(Mismatch::OldDeepStorage.into()));
+    pulsing.abort();
+    assert_eq!(node.join().await, Err(Mismatch::OldDeepStorage.into()));
+    assert!(join(&*store, &home, "a").await.is_ok() && original.problems().is_empty());
 }

@@ -86,6 +86,9 @@ requests! {
     CopyUnsaved -> Option<bytes::Bytes>;
     // To the built-in log
     IdentifyLog -> LogIdentity;
+    // To the coordinator
+    MarkStorage -> String;
+    IsInUse -> bool;
 }
 
 impl Request {
@@ -304,6 +307,19 @@ pub struct GetProblems;
 /// Asks any coordinator for the cluster's format. One that is itself too old for the catalog names the format that stopped it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFormat;
+
+/// Asks any coordinator to write an empty file with a new name to its deep storage, and for that file's path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarkStorage;
+
+impl MarkStorage {
+    /// The coordinator deletes the file after this long.
+    pub const LIFETIME: std::time::Duration = std::time::Duration::from_secs(10);
+}
+
+/// Asks any coordinator whether the head of the catalog refers to a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsInUse(pub FileId);
 
 /// Sent by a node whose storage settings do not fit together, so that the status can show it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,13 +4,14 @@ use super::{
     Args,
     storage::{CatalogUse, Joined, Storage},
 };
+use anyhow::anyhow;
 use baton_catalog::{Node, Role};
-use baton_storage::{DirStore, Identity, JoinError};
+use baton_storage::{DirStore, Identity, JoinError, Mismatch, Store};
 use baton_types::{Format, Membership};
-use baton_wire::{CannotStart, Credentials, GetFormat, TcpTransport, Tls, TransportExt};
+use baton_wire::{CannotStart, Credentials, GetFormat, MarkStorage, TcpTransport, Tls, TransportExt};
 use futures::future::join_all;
 use std::{future::pending, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a node that is starting waits for deep storage and etcd.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -18,6 +19,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_START_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node that cannot start tries to tell the coordinators so.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How soon after asking for a mark a node must have looked for it. That is well before the mark is deleted.
+const MARK_TIMEOUT: Duration = Duration::from_secs(MarkStorage::LIFETIME.as_secs() / 2);
 
 /// The result of a node's successful check at start-up.
 pub enum Admitted {
@@ -44,30 +47,55 @@ pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result
     }
 }
 
-/// Returns, with the reason why the node must stop, only if its binary is too old for the cluster. It does not hold up the
+/// Returns, with the reason why the node must stop, only if it does not fit the running cluster. It does not hold up the
 /// start, since a node must be able to serve while no coordinator answers.
-pub async fn too_old(node: Node, args: &Args, credentials: Credentials) -> anyhow::Error {
+pub async fn misfit(node: Node, args: &Args, credentials: Credentials, admitted: &Admitted) -> anyhow::Error {
     let transport = TcpTransport::new(credentials);
+    let Err(reason) = compare_with_coordinators(&transport, &node, args, admitted).await else {
+        drop(transport);
+        return pending().await;
+    };
+    let report = CannotStart { node, reason: reason.to_string() };
+    join_all(args.coordinators.iter().map(|to| transport.call(to, report.clone(), REPORT_TIMEOUT))).await;
+    reason
+}
+
+async fn compare_with_coordinators(
+    transport: &TcpTransport,
+    node: &Node,
+    args: &Args,
+    admitted: &Admitted,
+) -> anyhow::Result<()> {
     let own = (node.role == Role::Coordinator).then_some(&node.address);
-    loop {
+    // An upgrade is not finished while a node of the cluster runs the old release, so one answer is enough.
+    let format = loop {
         let asks = args.coordinators.iter().chain(own).map(|to| transport.call(to, GetFormat, REPORT_TIMEOUT));
-        match join_all(asks).await.into_iter().flatten().max().map(Format::readable) {
+        match join_all(asks).await.into_iter().flatten().max() {
             None => sleep(REPORT_TIMEOUT).await,
-            // An upgrade is not finished while a node of the cluster runs the old release.
-            Some(Ok(_)) => break,
-            Some(Err(error)) => {
-                let report = CannotStart { node, reason: format!("this node is too old for its cluster: {error}") };
-                join_all(args.coordinators.iter().map(|to| transport.call(to, report.clone(), REPORT_TIMEOUT))).await;
-                return anyhow::anyhow!(report.reason);
-            }
+            Some(format) => break format,
+        }
+    };
+    format.readable().map_err(|error| anyhow!("this node is too old for its cluster: {error}"))?;
+    let Admitted::WithStorage(Joined { deep, .. }) = admitted else { return Ok(()) };
+    let others = args.coordinators.iter().filter(|address| format >= Format::V0_3_1 && Some(*address) != own);
+    // A copy of deep storage has the same identity as the original, but not a file that has only just been written.
+    for coordinator in others.cycle() {
+        let asked = Instant::now();
+        let look = async {
+            deep.get_if_exists(&transport.call(coordinator, MarkStorage, MARK_TIMEOUT).await.ok()?).await.ok()
+        };
+        match timeout(MARK_TIMEOUT, look).await {
+            Ok(Some(Some(_))) => break,
+            Ok(Some(None)) if asked.elapsed() < MARK_TIMEOUT => return Err(Mismatch::NotSharedWithCoordinators.into()),
+            _ => sleep(REPORT_TIMEOUT).await,
         }
     }
-    drop(transport);
-    pending().await
+    Ok(())
 }
 
 async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
     let join = |catalog_use, time_limit| args.storage.join(&args.dir, catalog_use, &args.settings.security, time_limit);
+    args.storage.require_apart_from(&args.data_dir())?;
     let catalog_use = match node.role {
         Role::Coordinator => CatalogUse::Write(&node.name),
         Role::Broker => CatalogUse::Read,

@@ -89,6 +89,13 @@ pub struct Args {
     settings: Settings,
 }
 
+impl Args {
+    /// The folder of a server's copies, or of the built-in log's events.
+    fn data_dir(&self) -> PathBuf {
+        self.dir.join("data")
+    }
+}
+
 impl Command {
     /// The number of Tokio worker threads, which handle messages. Only a broker does its main work on them.
     pub fn workers(&self) -> usize {
@@ -141,7 +148,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let Some(admitted) = stop.run_until_cancelled(admit).await else { return Ok(()) };
         let admitted = admitted?;
         let credentials = Credentials { tls: node_tls, membership: admitted.membership() };
-        let too_old = admission::too_old(node.clone(), &args, credentials.clone());
+        let misfit = admission::misfit(node.clone(), &args, credentials.clone(), &admitted);
         let start = roles::start(node, &args, credentials.clone(), &admitted);
         let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
@@ -168,7 +175,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         tokio::select! {
             _ = serving => Ok(()),
             Err(reason) = serving_nodes => Err(reason),
-            reason = too_old => Err(reason),
+            reason = misfit => Err(reason),
             reason = admitted.revoked(&args.storage) => Err(reason),
         }
     };

@@ -64,7 +64,7 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     let log = || Arc::new(logs.with_kafka(kafka).with_kafka_memory(plan.kafka_bytes() as u64));
     let spill = Spill { folder: args.dir.clone(), bytes: settings.spill_disk.0 as u64 };
     let pool = || Pool::with_spill(threads, plan.pool_bytes(), Some(spill));
-    let disk = args.dir.join("data");
+    let disk = args.data_dir();
     Ok(match node.role {
         Role::Log => {
             let log = LogNode::start(env.clone(), Arc::new(DirStore::shared(disk)?)).await?;
@@ -102,7 +102,7 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
                 config.commit_linger = BUCKET_COMMIT_LINGER;
             }
             let (replica, deep) = catalog(&env, args, admitted);
-            env.spawn(admitted.storage().deep.clone().keep_pulsing().boxed());
+            env.spawn(admitted.storage().deep.clone().keep_pulsing(args.storage.location()?.to_string()).boxed());
             started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)
         }
         Role::Broker => {

@@ -3,10 +3,16 @@
 use crate::security::Security;
 use anyhow::Context;
 use baton_storage::{
-    CatalogHome, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, JoiningNode, Location, Mismatch, Sequence,
-    Store, StoreError,
+    CatalogHome, ConfirmingSequence, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, JoiningNode, Location,
+    Mismatch, OWNERS, Sequence, Store, StoreError,
 };
-use std::{path::Path, sync::Arc, time::Duration};
+use baton_types::FileId;
+use std::{
+    os::unix::fs::MetadataExt,
+    path::{self, Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -58,6 +64,27 @@ impl Storage {
         self.etcd.is_empty() && matches!(self.deep_storage, Some(Location::Bucket { .. }))
     }
 
+    /// Refuses a node's own folder of files that is, or holds, this or any other deep storage. A server deletes its
+    /// copies as it likes, and they have the names of their originals.
+    pub fn require_apart_from(&self, data: &Path) -> anyhow::Result<()> {
+        let copies = data.join(FileId::FOLDER);
+        let mut overlaps = [data.into(), copies.join("..")].iter().any(|root: &PathBuf| root.join(OWNERS).exists());
+        if let Some(Location::Dir(deep)) = &self.deep_storage {
+            // Links and mounts give one folder several paths, so those that exist are compared by their inodes.
+            let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+            let is_same = |a: &Path, b: &Path| a == b || inode(a).is_some_and(|a| Some(a) == inode(b));
+            let (data, deep) = (path::absolute(data)?, deep.canonicalize().or_else(|_| path::absolute(deep))?);
+            overlaps |= deep.ancestors().any(|it| is_same(it, &data)) || is_same(&deep.join(FileId::FOLDER), &copies);
+        }
+        anyhow::ensure!(
+            !overlaps,
+            "{} is where this node keeps and deletes its own files, but it holds a deep storage; give the node a --dir \
+             that is apart from every --deep-storage",
+            data.display()
+        );
+        Ok(())
+    }
+
     /// Opens deep storage without checking which cluster owns it.
     pub async fn open_deep(&self, time_limit: Duration) -> anyhow::Result<Arc<dyn Store>> {
         let location = self.location()?;
@@ -101,17 +128,25 @@ impl Storage {
                 (Some(self.open_home(security, time_limit).await?), Some(format!("{name} on {location}")))
             }
         };
-        let applicant =
-            JoiningNode { folder: &folder, deep: &*deep, catalog: home.as_ref(), founder: founder.as_deref() };
+        let named = location.to_string();
+        let applicant = JoiningNode {
+            folder: &folder,
+            deep: &*deep,
+            location: &named,
+            catalog: home.as_ref(),
+            founder: founder.as_deref(),
+        };
         let identity = admit(&applicant, time_limit).await;
         let identity = identity.with_context(|| format!("cannot use {location} with the folder {}", dir.display()))?;
+        retry_open(time_limit, || deep.anchor(OWNERS)).await.context("cannot use --deep-storage")?;
         let etcd = match (&home, catalog_use) {
             (Some(CatalogHome::Etcd(etcd)), CatalogUse::Write(_)) => Some(etcd.clone()),
             _ => None,
         };
         let mut catalog = None;
         if let Some(home) = home {
-            catalog = Some(self.open_sequence(&home, time_limit).await?);
+            let sequence = self.open_sequence(&home, time_limit).await?;
+            catalog = Some(Arc::new(ConfirmingSequence::new(sequence, &identity, deep.clone(), Arc::new(folder))) as _);
         }
         Ok(Joined { deep: GuardedStore::with_etcd(deep, identity.clone(), etcd), identity, catalog })
     }

@@ -138,6 +138,20 @@ fn an_old_copy_of_the_catalog_is_told_from_the_original_even_in_an_etcd_with_the
 }
 
 #[test]
+fn a_node_on_a_copy_of_deep_storage_or_with_its_files_in_one_is_refused() {
+    let (mut cluster, other) = (cluster(&["--no-restart"]), tempfile::tempdir().unwrap());
+    cluster.stop();
+    copy(&cluster.dir().join("deep"), &other.path().join("data"));
+    cluster.restart();
+    for name in ["server-0", "ingester-0"] {
+        cluster.signal(name, libc::SIGKILL);
+        let on_copy = cluster.node_command(name, &[("--deep-storage", &text(&other.path().join("data")))]);
+        refused(on_copy, &[], &["not the one that the coordinators use"]);
+        refused(cluster.node_command(name, &[("--dir", &text(other.path()))]), &[], &["it holds a deep storage"]);
+    }
+}
+
+#[test]
 fn a_directory_that_was_moved_resumes() {
     let mut cluster = cluster(&[]);
     run(cluster.command(), &["produce", "t"], &events(0..100)).unwrap();

@@ -138,9 +138,12 @@ fn a_restore_counts_events_once_and_gives_no_new_table_those_of_a_forgotten_one(
     create(&cluster, "forgotten");
     produce(&cluster, "forgotten", 0..7);
     wait_for_count(|| cluster.command(), 150);
+    let coordinator = cluster.node_command("coordinator-0", &[]);
     cluster.stop();
     std::fs::remove_dir_all(&deep).unwrap();
     std::fs::rename(&backup, &deep).unwrap();
+    refused(coordinator, &[], &["has lost commits"]);
+    run(Command::new(BATON), &["catalog", "take-over", "--deep-storage", deep.to_str().unwrap(), "--yes"], "").unwrap();
     cluster.restart();
 
     wait_for_count(|| cluster.command(), 150);

@@ -2,11 +2,11 @@
 //!
 //! Before it deletes or replaces a file, the guard reads the owner again. So a node that was paused for any length of
 //! time, with a list of files to delete, finds the takeover before it acts. A new file harms nobody, so for those the
-//! guard goes by what it read last.
+//! guard goes by what it read last. A lost mount is noticed by the store itself, at each call ([`Store::anchor`]).
 
 use super::{
     Identity, Mismatch, Owner, deletions,
-    pulse::{Pulse, Pulses},
+    pulse::{PULSE_INTERVAL, Pulse, Pulses},
 };
 use crate::{EtcdSequence, Store, StoreError, store::WRITE_ADVICE};
 use async_trait::async_trait;
@@ -29,8 +29,6 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(2);
 const WATCHES_PER_LISTING: u64 = 30;
 /// Deletions and repairs wait for a read of the owner, so one that hangs is given up after this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// How often a coordinator leaves a pulse. A copy of etcd is recognised once it is this old.
-const PULSE_INTERVAL: Duration = Duration::from_secs(2);
 /// A pulse that hangs is given up after this long, so that the next one can be tried.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Deleting this tests whether segments may be deleted.
@@ -107,10 +105,10 @@ impl GuardedStore {
         super::read_checked_line(&ours).as_ref() == Some(&self.identity) && self.require_ownership().is_ok()
     }
 
-    /// Leaves pulses for as long as the process lives, if it has an etcd.
-    pub async fn keep_pulsing(self: Arc<Self>) {
+    /// Leaves pulses for as long as the process lives, if it has an etcd. `location` is its `--deep-storage`.
+    pub async fn keep_pulsing(self: Arc<Self>, location: String) {
         let Some(etcd) = &self.etcd else { return };
-        let mut pulse = Pulse::new();
+        let mut pulse = Pulse::new(location);
         loop {
             let beat = async {
                 let checked = self.require_original(etcd).await?;
@@ -119,14 +117,17 @@ impl GuardedStore {
             if let Ok(Err(error)) = timeout(PULSE_TIMEOUT, beat).await {
                 tracing::debug!(%error, "cannot leave a pulse");
             }
+            if pulse.has_parted() {
+                *self.ownership.lock() = Ownership::Lost(Mismatch::OldDeepStorage);
+            }
             sleep(PULSE_INTERVAL).await;
         }
     }
 
     /// Returns the pulses in deep storage if `etcd` has them all, and otherwise gives up the ownership.
     async fn require_original(&self, etcd: &EtcdSequence) -> Result<Pulses, StoreError> {
-        let pulses = Pulses::read(&*self.inner, &self.identity).await?;
-        if !pulses.are_in(etcd).await? {
+        let pulses = Pulses::read(&*self.inner, etcd, &self.identity).await?;
+        if pulses.is_etcd_old() {
             *self.ownership.lock() = Ownership::Lost(Mismatch::OldCopy);
         }
         self.require_ownership().map(|()| pulses)
@@ -261,6 +262,7 @@ impl Store for GuardedStore {
 
     fn problems(&self) -> Vec<String> {
         let mut problems = Vec::from_iter(self.require_ownership().err().map(|error| error.to_string()));
+        problems.extend(self.inner.problems());
         if let Some((error, at)) = &*self.failed_write.lock()
             && at.elapsed() < WRITE_FAILURE_MEMORY
         {

@@ -2,17 +2,20 @@
 
 use super::{
     CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner, checked_line,
-    deletions,
+    confirmations, deletions,
     judge::{CatalogFindings, Findings, Verdict, judge},
-    pulse::Pulses,
+    pulse::{PULSE_INTERVAL, Pulses},
 };
 use crate::{Store, StoreError, require_atomic_create, store::probe::require_consistency};
-use baton_types::{ClusterId, FileId, Format, Membership};
+use baton_types::{ClusterId, FileId, Format, Membership, Version};
+use tokio::time::sleep;
 
 /// A node that is starting, with the places that its settings name.
 pub struct JoiningNode<'a> {
     pub folder: &'a dyn Store,
     pub deep: &'a dyn Store,
+    /// Where `deep` is, as the node's settings say.
+    pub location: &'a str,
     /// `None` for the roles that never open the catalog.
     pub catalog: Option<&'a CatalogHome>,
     /// Names the node if it may found a cluster. It must be the same after a restart.
@@ -22,10 +25,16 @@ pub struct JoiningNode<'a> {
 impl JoiningNode<'_> {
     /// Returns the cluster's identity if all places agree on it. After a mismatch, nothing has been written.
     pub async fn join(&self) -> Result<Identity, JoinError> {
-        let mut last_mismatch = None;
+        let (mut last_mismatch, mut has_waited) = (None, false);
         loop {
             let found = self.survey().await?;
+            let pulsed_elsewhere = found.catalog.as_ref().is_some_and(|catalog| catalog.pulsed_elsewhere);
             match judge(&found, self.founder) {
+                // A copy that has just been made has every pulse. If the original is in use, it will soon lack one.
+                Ok(Verdict::Join(_)) if self.founder.is_some() && pulsed_elsewhere && !has_waited => {
+                    sleep(2 * PULSE_INTERVAL).await;
+                    has_waited = true;
+                }
                 Ok(Verdict::Join(identity)) => {
                     self.remember(&identity, &found).await;
                     return Ok(identity);
@@ -54,12 +63,26 @@ impl JoiningNode<'_> {
         found.deep = owner.identity;
         if let Some(home) = self.catalog {
             let identity = home.identity(self.deep).await?;
+            // The notes are read first: they are made after their commits, so the head cannot be behind by a race.
+            let mut confirmed = Version::default();
+            if let Some(owner) = &found.deep {
+                for place in [self.deep, self.folder] {
+                    confirmed = confirmed.max(confirmations::highest_in(place, owner).await?);
+                }
+            }
             let head = home.head(self.deep).await?;
-            let lacks_pulses = match (home, &found.deep) {
-                (CatalogHome::Etcd(etcd), Some(owner)) => !Pulses::read(self.deep, owner).await?.are_in(etcd).await?,
-                _ => false,
+            let pulses = match (home, &found.deep) {
+                (CatalogHome::Etcd(etcd), Some(owner)) => Some(Pulses::read(self.deep, etcd, owner).await?),
+                _ => None,
             };
-            found.catalog = Some(CatalogFindings { address: home.address(), identity, head, lacks_pulses });
+            found.catalog = Some(CatalogFindings {
+                address: home.address(),
+                identity,
+                head,
+                confirmed,
+                old_copy: pulses.as_ref().and_then(Pulses::mismatch),
+                pulsed_elsewhere: pulses.is_some_and(|pulses| pulses.was_last_elsewhere(self.location)),
+            });
         }
         Ok(found)
     }

@@ -22,8 +22,12 @@ pub struct CatalogFindings {
     pub address: CatalogAddress,
     pub identity: Option<Identity>,
     pub head: Version,
-    /// Deep storage has a pulse of its owner that this catalog does not know.
-    pub lacks_pulses: bool,
+    /// The highest version that deep storage or the node's folder knows to have been confirmed to a client.
+    pub confirmed: Version,
+    /// What the pulses say, if they show this catalog or deep storage to be an old copy.
+    pub old_copy: Option<Mismatch>,
+    /// The last pulse was noted under another `--deep-storage`.
+    pub pulsed_elsewhere: bool,
 }
 
 /// What a starting node is to do next.
@@ -52,6 +56,9 @@ pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatc
     let verdict = match (&found.deep, &found.catalog) {
         (Some(deep), Some(catalog)) => {
             check_catalog(deep, catalog)?;
+            if catalog.head < catalog.confirmed {
+                return Err(Mismatch::LostCommits { head: catalog.head, confirmed: catalog.confirmed });
+            }
             Verdict::Join(deep.clone())
         }
         (Some(deep), None) => Verdict::Join(deep.clone()),
@@ -81,8 +88,7 @@ fn check_catalog(deep: &Identity, catalog: &CatalogFindings) -> Result<(), Misma
         }
         Some(ours) if ours != deep || catalog.address != owner => Err(Mismatch::NotTheOwner { cluster, owner }),
         // etcd derives its id from its members' addresses, so a copy on another machine can have the same one.
-        Some(_) if catalog.lacks_pulses => Err(Mismatch::OldCopy),
-        Some(_) => Ok(()),
+        Some(_) => catalog.old_copy.clone().map_or(Ok(()), Err),
     }
 }
 

@@ -4,13 +4,15 @@
 //! deep storage     cluster/owners/N         the record with the highest N names the catalog that owns these files
 //!                  cluster/pulses/TOKEN/    counts that this catalog has reached, if it is in etcd (`pulse`)
 //!                  cluster/deleting/, cluster/spare/   deletions that are under way, and copies against them (`deletions`)
+//!                  confirmations/TOKEN/     versions that clients have been told of (`confirmations`)
 //! the catalog      PREFIX/cluster in etcd, or sequence/cluster beside the commits
-//! a node's folder  cluster
+//! a node's folder  cluster, and in a coordinator's also confirmations/TOKEN/
 //! ```
 //!
 //! A node that starts compares them (`join` reads and writes, `judge` decides). One that runs reaches deep storage only
 //! through a `guard`, which notices when another catalog has taken over.
 
+pub mod confirmations;
 mod deletions;
 pub mod guard;
 pub mod join;
@@ -26,8 +28,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The folder of the catalog's snapshots in deep storage, until another catalog takes over.
 pub const FIRST_SNAPSHOTS: &str = "catalog/snapshots";
-const OWNERS: &str = "cluster/owners";
+/// The folder of the owners' records. It is never replaced, so it is the [anchor](Store::anchor) of deep storage.
+pub const OWNERS: &str = "cluster/owners";
 const PULSES: &str = "cluster/pulses";
+const CONFIRMATIONS: &str = "confirmations";
 const IN_FILE_CATALOG: &str = "sequence/cluster";
 const IN_NODE_FOLDER: &str = "cluster";
 
@@ -107,6 +111,23 @@ pub enum Mismatch {
     )]
     OldCopy,
     #[error(
+        "--deep-storage is an old copy: the catalog at --etcd has been used with another deep storage since the two \
+         parted. Correct --deep-storage, or give a copy an --etcd of its own, or run `baton catalog take-over` if this \
+         one is to replace the original"
+    )]
+    OldDeepStorage,
+    #[error(
+        "--deep-storage is not the one that the coordinators use, but a copy of it, or they use a copy; correct \
+         --deep-storage or --coordinators"
+    )]
+    NotSharedWithCoordinators,
+    #[error(
+        "the catalog ends at version {head}, but the change of version {confirmed} was confirmed to a client, so it has \
+         lost commits or is an old copy. Correct --etcd or --deep-storage, or run `baton catalog take-over` to accept \
+         that the later changes are undone (docs/guides/catalog.md)"
+    )]
+    LostCommits { head: Version, confirmed: Version },
+    #[error(
         "--deep-storage holds a cluster's files, but no intact record in {OWNERS} says whose; correct --deep-storage, \
          or run `baton catalog take-over` if they are this catalog's"
     )]
@@ -165,6 +186,10 @@ impl Identity {
 
     fn pulse_folder(&self) -> String {
         format!("{PULSES}/{:016x}", self.membership.token)
+    }
+
+    fn confirmation_folder(&self) -> String {
+        format!("{CONFIRMATIONS}/{:016x}", self.membership.token)
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use parking_lot::RwLock;
 use std::{
     path::Path,
@@ -53,7 +53,10 @@ pub struct FileSequence {
 
 impl FileSequence {
     pub async fn in_dir(root: impl AsRef<Path>) -> Result<Self, StoreError> {
-        let dir = DirStore::shared(root)?;
+        Self::in_dir_store(DirStore::shared(root)?).await
+    }
+
+    pub(crate) async fn in_dir_store(dir: DirStore) -> Result<Self, StoreError> {
         Ok(Self { dir: Some(dir.clone()), ..Self::in_store(Arc::new(dir)).await? })
     }
 
@@ -197,7 +200,19 @@ impl Sequence for FileSequence {
     async fn append(&self, position: Version, commit: Bytes) -> Result<Appended, StoreError> {
         let stored = checksum::add(position, &commit);
         // Asking first keeps a stale writer from filling the place of a claim that the disk has lost.
-        let free = !self.was_passed(position).await? && self.file(&commit_path(position)).await?.is_none();
+        let is_free = async {
+            Ok::<_, StoreError>(!self.was_passed(position).await? && self.file(&commit_path(position)).await?.is_none())
+        };
+        let follows = async { Ok(position.0 == 1 || self.holds(Version(position.0 - 1)).await?) };
+        let (free, follows) = try_join(is_free, follows).await?;
+        // After a gap, no node that starts could read this commit. A trim leaves the position at its floor in place.
+        if free && !follows {
+            return if position <= self.floor().await? {
+                Ok(Appended::Taken)
+            } else {
+                Err(super::ends_before(position))
+            };
+        }
         let with_advice = |error| StoreError::Failed(format!("{error}. {WRITE_ADVICE}"));
         let ours =
             free && created(self.store.create(&claim_path(position), stored.clone()).await).map_err(with_advice)?;
@@ -261,6 +276,6 @@ fn position_of(path: &str) -> Option<Version> {
     path.rsplit('/').next()?.split('.').next()?.parse().ok().map(Version)
 }
 
-fn highest(paths: &[String]) -> Version {
+pub(crate) fn highest(paths: &[String]) -> Version {
     paths.iter().filter_map(|path| position_of(path)).max().unwrap_or_default()
 }

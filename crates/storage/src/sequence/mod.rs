@@ -44,6 +44,11 @@ pub trait Sequence: Send + Sync + 'static {
 
     /// Lets go of the commits up to and including `through`. The caller has stored a snapshot that covers them.
     async fn trim(&self, through: Version) -> Result<(), StoreError>;
+
+    /// Makes sure that the loss of `position` would be noticed. This comes before a client is told of its change.
+    async fn confirm(&self, _position: Version) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// The error for a caller that has read more commits than there are. To say "nothing new" would let it go on from a

@@ -19,7 +19,7 @@ use std::{
     ops::Range,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Component, Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use tempfile::NamedTempFile;
@@ -50,6 +50,10 @@ pub(crate) struct Dir {
     durable_folders: Mutex<BTreeSet<PathBuf>>,
     /// When stale temporary files were last removed.
     swept: Mutex<Instant>,
+    /// The folder and the inode of [`Store::anchor`]. The device is left out, since a new mount may get another number.
+    anchor: OnceLock<(PathBuf, u64)>,
+    /// Why the last look did not find the anchor, if it did not.
+    anchor_problem: Mutex<Option<String>>,
 }
 
 impl DirStore {
@@ -79,7 +83,8 @@ impl DirStore {
         let failed = |error| StoreError::Failed(format!("cannot use the directory {}: {error}", root.display()));
         let root = std::path::absolute(root).map_err(failed)?;
         create_durable_dir(&root).map_err(failed)?;
-        let dir = Dir { root, own, durable_folders: Mutex::default(), swept: Mutex::new(Instant::now()) };
+        let (durable_folders, anchor, anchor_problem) = Default::default();
+        let dir = Dir { root, own, durable_folders, swept: Mutex::new(Instant::now()), anchor, anchor_problem };
         dir.sweep(if own { Duration::ZERO } else { TEMP_STALE });
         let threads = || Arc::new(Semaphore::new(THREADS));
         Ok(Self { dir: Arc::new(dir), readers: threads(), writers: threads(), deletions: Arc::default() })
@@ -180,6 +185,21 @@ impl Store for DirStore {
         Ok(Some(written.await?.mtime().saturating_mul(SECOND)))
     }
 
+    async fn anchor(&self, folder: &str) -> Result<(), StoreError> {
+        let folder = inside(folder)?;
+        let anchor = move |dir: &Dir| {
+            let path = dir.root.join(&folder);
+            let inode = fs::metadata(&path).map_err(|error| dir.error("find", &folder, error))?.ino();
+            dir.anchor.get_or_init(|| (path, inode));
+            Ok(())
+        };
+        self.reading(anchor).await
+    }
+
+    fn problems(&self) -> Vec<String> {
+        Vec::from_iter(self.dir.anchor_problem.lock().clone())
+    }
+
     fn fingerprint(&self, path: &str) -> Option<u64> {
         if !self.dir.own {
             return None;
@@ -207,7 +227,8 @@ impl Dir {
     }
 
     fn delete(&self, path: &str) -> Result<(), StoreError> {
-        match fs::remove_file(self.root.join(inside(path)?)) {
+        let target = self.root.join(inside(path)?);
+        match self.require_in_place().and_then(|()| fs::remove_file(target)) {
             Err(error) if !self.is_absence(&error) => Err(self.error("delete", path, error)),
             _ => Ok(()),
         }
@@ -220,7 +241,8 @@ impl Dir {
         let temp = self.temp_with(bytes)?;
         temp.as_file().sync_all()?;
         temp.persist(&target)?;
-        File::open(folder)?.sync_all()
+        File::open(folder)?.sync_all()?;
+        self.require_in_place()
     }
 
     /// The file is durable after `AlreadyExists` too: its writer may have died before it synced the folder.
@@ -236,6 +258,7 @@ impl Dir {
             temp.persist_noclobber(&target).map(drop).map_err(|failed| failed.error)
         };
         File::open(folder)?.sync_all()?;
+        self.require_in_place()?;
         named
     }
 
@@ -271,6 +294,7 @@ impl Dir {
     }
 
     pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.require_in_place()?;
         let entries = match fs::read_dir(self.root.join(folder)) {
             Err(error) if self.is_absence(&error) => return Ok(Vec::new()),
             entries => entries?,
@@ -282,6 +306,7 @@ impl Dir {
                 paths.extend(Path::new(folder).join(entry.file_name()).into_os_string().into_string());
             }
         }
+        self.require_in_place()?;
         paths.sort_unstable();
         Ok(paths)
     }
@@ -301,16 +326,30 @@ impl Dir {
     }
 
     fn prepare_folder(&self, folder: &Path) -> io::Result<()> {
+        self.require_in_place()?;
         if self.durable_folders.lock().contains(folder) && folder.is_dir() {
             return Ok(());
-        }
-        if !self.own {
-            // Deep storage that is unmounted or moved away must fail, not start again empty.
-            fs::metadata(&self.root)?;
         }
         create_durable_dir(folder)?;
         self.durable_folders.lock().insert(folder.into());
         Ok(())
+    }
+
+    /// Deep storage that is unmounted or moved away must fail, not start again empty. Writes and listings ask before and
+    /// after their work, since a mount may go or come back at any moment.
+    fn require_in_place(&self) -> io::Result<()> {
+        let Some((folder, inode)) = self.anchor.get() else {
+            return if self.own { Ok(()) } else { fs::metadata(&self.root).map(drop).map_err(io::Error::other) };
+        };
+        let problem = match fs::metadata(folder) {
+            Ok(found) if found.ino() == *inode => None,
+            Ok(_) => Some("has been replaced; mount the original again, or restart this node if that was meant".into()),
+            Err(error) => Some(format!("cannot be found ({error}); mount it again, or put it back")),
+        };
+        let problem =
+            problem.map(|it: String| format!("nothing is written to this storage: {} {it}", folder.display()));
+        self.anchor_problem.lock().clone_from(&problem);
+        problem.map_or(Ok(()), |problem| Err(io::Error::other(problem)))
     }
 
     /// Removes the temporary files that are at least this old.
@@ -326,7 +365,7 @@ impl Dir {
 
     /// Whether a file is missing, as opposed to all of deep storage.
     fn is_absence(&self, error: &io::Error) -> bool {
-        error.kind() == ErrorKind::NotFound && (self.own || self.root.is_dir())
+        error.kind() == ErrorKind::NotFound && self.require_in_place().is_ok()
     }
 
     fn error(&self, verb: &str, path: &str, error: io::Error) -> StoreError {

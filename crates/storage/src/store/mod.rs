@@ -92,6 +92,12 @@ pub trait Store: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// From now on, every call fails unless `folder` is the very one that it is now. So a directory whose mount is lost
+    /// is not taken for an empty store, nor for a copy that lies under the mount point. Buckets need nothing.
+    async fn anchor(&self, _folder: &str) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// What the store has lately refused to do and what would end that, for an operator. Only deep storage keeps track.
     fn problems(&self) -> Vec<String> {
         Vec::new()

@@ -4,6 +4,7 @@
 //! PREFIX/head               the newest position. An append is a compare-and-swap on it, so no trim can fool a writer
 //! PREFIX/cluster            the identity of the cluster that this catalog belongs to
 //! PREFIX/pulses/PROCESS     a count by which a copy of this etcd is told from it. Each start of a coordinator adds one
+//! PREFIX/last-pulse/TOKEN   the last count that has reached deep storage, by which a copy of that is told from it
 //! PREFIX/commits/N          a `Stored`, which holds the start of commit N
 //! PREFIX/parts/N/NONCE/I    the rest of a commit that is too large for one request, put before the swap
 //! ```
@@ -106,6 +107,23 @@ impl EtcdSequence {
         Ok(count)
     }
 
+    /// The last pulse of the owner with this token.
+    pub(crate) async fn last_pulse(&self, token: u64) -> Result<Option<Bytes>, StoreError> {
+        self.value(self.last_pulse_key(token)).await
+    }
+
+    /// Replaces the last pulse if it is still `seen`. Returns whether it is known to have been replaced.
+    pub(crate) async fn swap_last_pulse(
+        &self,
+        token: u64,
+        seen: Option<Bytes>,
+        next: Bytes,
+    ) -> Result<bool, StoreError> {
+        let key = self.last_pulse_key(token);
+        let condition = Some(seen.map_or_else(|| Equals::absent(key.clone()), |seen| Equals::value(key.clone(), seen)));
+        Ok(self.members.call(Txn { condition, then: vec![Operation::put(key, next)] }, HEAVY).await?.succeeded)
+    }
+
     /// Compacts etcd's own history up to a revision that it has reported. Until then it keeps what was deleted, and
     /// every old value of a key.
     async fn compact(&self, revision: i64) -> Result<(), StoreError> {
@@ -118,6 +136,10 @@ impl EtcdSequence {
 
     fn pulse_key(&self, process: &str) -> String {
         format!("{}/pulses/{process}", self.prefix)
+    }
+
+    fn last_pulse_key(&self, token: u64) -> String {
+        format!("{}/last-pulse/{token:016x}", self.prefix)
     }
 
     fn identity_key(&self) -> String {
