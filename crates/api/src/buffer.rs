@@ -17,6 +17,9 @@ const MAX_REPLY_BYTES: usize = 512 << 20;
 pub const INLINE_BYTES: usize = 256 << 10;
 /// How long a large message stays unread while it waits for room in the broker's memory.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
+/// A body or a message may take this long to arrive, and one second more for each `MIN_BYTES_PER_SECOND` that have arrived.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_BYTES_PER_SECOND: usize = 256 << 10;
 const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A body or a reply of fewer bytes is not counted against the broker's memory. A connection has only one at a time,
 /// and the connection's own buffers are larger.
@@ -47,6 +50,11 @@ pub async fn wait_for_room(bytes: usize) -> Result<Reservation, QueryError> {
             outcome => return outcome,
         }
     }
+}
+
+/// When a client that began to send at `started` must have sent more than `arrived` bytes.
+pub fn arrival_deadline(started: Instant, arrived: usize) -> Instant {
+    started + ARRIVAL_TIMEOUT + Duration::from_secs((arrived / MIN_BYTES_PER_SECOND) as u64)
 }
 
 /// Runs `work`, which takes time in proportion to `bytes`. If those are many, this thread's other connections move to

@@ -3,6 +3,7 @@
 
 use crate::{
     ApiError, Authenticator, Caller, Code, Credential,
+    http::UploadShares,
     running::{QueryRecord, Registry},
     view::RestrictedSnapshot,
 };
@@ -45,6 +46,7 @@ pub struct Service {
     pub engine: Engine,
     pub log: Arc<dyn Log>,
     pub(crate) authenticator: Authenticator,
+    pub(crate) upload_shares: UploadShares,
     registry: Arc<Registry>,
     /// The handles of the two metrics that most queries update, kept so that no query has to look them up.
     seconds: metrics::Histogram,
@@ -115,7 +117,16 @@ impl Service {
         let seconds = metrics::histogram!("baton_query_seconds");
         let complete = metrics::counter!("baton_queries_total", "outcome" => "complete");
         let registry = Arc::new(Registry::new(broker.clone()));
-        Arc::new(Self { broker, engine, log, authenticator, registry, seconds, complete })
+        Arc::new(Self {
+            broker,
+            engine,
+            log,
+            authenticator,
+            upload_shares: UploadShares::default(),
+            registry,
+            seconds,
+            complete,
+        })
     }
 
     /// Authenticates `credential` against the catalog's head, so that every committed revocation is seen.

@@ -60,7 +60,7 @@ pub async fn append(
     if partition >= count {
         return refuse(format!("partition: table {name} has partitions 0 to {}, not {partition}", count - 1));
     }
-    let (body, _memory) = message::read_within(&by.service.broker.uploads, BODY_COPIES, body, MAX_BODY_BYTES).await?;
+    let (body, _memory) = message::read_upload(&by, BODY_COPIES, body, MAX_BODY_BYTES).await?;
     let lines = body.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
     let events: Vec<_> = lines.take(MAX_EVENTS + 1).map(|line| body.slice_ref(line)).collect();
     if events.len() > MAX_EVENTS {

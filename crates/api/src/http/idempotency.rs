@@ -8,14 +8,15 @@ use super::{
     guard::{self, Known},
     message::{self, MAX_JSON_BYTES},
 };
-use crate::{ApiError, Code, Service};
+use crate::{ApiError, Code, Credential, Service, buffer::UNCOUNTED_BYTES};
 use aws_lc_rs::{
     aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey},
     digest,
 };
 use axum::{
+    body::Body,
     extract::{FromRequestParts, Request, State},
-    http::{HeaderMap, Method},
+    http::{HeaderMap, Method, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -46,16 +47,33 @@ fn hash(parts: &[&[u8]]) -> [u8; 32] {
 
 /// The request's idempotency key, if it has one. It is hashed with the user's name, so that users' keys cannot collide.
 pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>, ApiError> {
+    key_of(headers, &by.credential)
+}
+
+fn key_of(headers: &HeaderMap, sender: &Credential) -> Result<Option<RequestKey>, ApiError> {
     let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
     if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
         return Err(Code::BadRequest.because(format!("Idempotency-Key: give 1 to {MAX_KEY_BYTES} bytes, like a UUID")));
     }
-    let user = by.credential.name().map_or("", |name| name);
+    let user = sender.name().map_or("", |name| name);
     let hashed = hash(&[user.as_bytes(), key.as_bytes()]);
     Ok(Some(RequestKey(*hashed.first_chunk().expect("a key is shorter than a hash"))))
 }
 
 impl KeyedRequest {
+    /// The request must have the header.
+    fn new(parts: &Parts, body: &[u8], sender: &Credential) -> Result<Self, ApiError> {
+        let token = guard::login(&parts.headers).map(|login| login.token).unwrap_or_default();
+        let secret = hash(&[
+            token.as_bytes(),
+            parts.headers[IDEMPOTENCY_KEY].as_bytes(),
+            parts.method.as_str().as_bytes(),
+            parts.uri.path_and_query().map_or("", |target| target.as_str()).as_bytes(),
+            body,
+        ]);
+        Ok(Self { key: key_of(&parts.headers, sender)?.expect("the header is there"), secret })
+    }
+
     fn cipher(&self) -> RandomizedNonceKey {
         RandomizedNonceKey::new(&AES_256_GCM, &self.secret).expect("the secret has 256 bits")
     }
@@ -90,6 +108,16 @@ impl KeyedRequest {
     }
 }
 
+/// The first reply to a request that has ended its sender's own token, by replacing it or by dropping its user. Only the
+/// same token, key and request open the receipt. A token that has ended gets no other reply again.
+async fn reply_to_ended_token(service: &Service, parts: &Parts, body: Body) -> Option<Response> {
+    let sender = guard::credential(&parts.headers)?;
+    let user = parts.uri.path().strip_prefix("/v1/users/")?.replace("%40", "@");
+    sender.name().filter(|name| ***name == *user.strip_suffix("/token").unwrap_or(&user))?;
+    let keyed = KeyedRequest::new(parts, &message::read(body, UNCOUNTED_BYTES).await.ok()?, &sender).ok()?;
+    keyed.earlier_reply(&*service.broker.head().await.ok()?).filter(|reply| reply.status().is_success())
+}
+
 /// The middleware that answers a repeated request with its first reply. It runs before the handlers' own checks, since
 /// the first copy of a request may have removed what they look for.
 pub async fn replay(State(service): State<Arc<Service>>, request: Request, next: Next) -> Result<Response, ApiError> {
@@ -97,18 +125,14 @@ pub async fn replay(State(service): State<Arc<Service>>, request: Request, next:
         return Ok(next.run(request).await);
     }
     let (mut parts, body) = request.into_parts();
-    let by = Known::from_request_parts(&mut parts, &service).await?;
-    let key = request_key(&parts.headers, &by)?.expect("the header is there");
+    let by = match Known::from_request_parts(&mut parts, &service).await {
+        Err(refusal) if refusal.code == Code::Unauthenticated => {
+            return reply_to_ended_token(&service, &parts, body).await.ok_or(refusal);
+        }
+        known => known?,
+    };
     let body = message::read(body, MAX_JSON_BYTES).await?;
-    let token = guard::login(&parts.headers).map(|login| login.token).unwrap_or_default();
-    let secret = hash(&[
-        token.as_bytes(),
-        parts.headers[IDEMPOTENCY_KEY].as_bytes(),
-        parts.method.as_str().as_bytes(),
-        parts.uri.path_and_query().map_or("", |target| target.as_str()).as_bytes(),
-        &body,
-    ]);
-    let keyed = KeyedRequest { key, secret };
+    let keyed = KeyedRequest::new(&parts, &body, &by.credential)?;
     if let Some(reply) = keyed.earlier_reply(&by.caller.catalog) {
         return Ok(reply);
     }

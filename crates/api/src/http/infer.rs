@@ -138,7 +138,7 @@ impl Upload {
 
 /// `POST /v1/infer`. Only admins may call it, because it can make the broker connect to any Kafka address.
 pub async fn infer(Admin(by): Admin, body: Body) -> Result<Response, ApiError> {
-    let (body, _memory) = message::read_within(&by.service.broker.uploads, BODY_COPIES, body, MAX_BODY_BYTES).await?;
+    let (body, _memory) = message::read_upload(&by, BODY_COPIES, body, MAX_BODY_BYTES).await?;
     let (Request { source, file, hints, table }, _held) = message::parse(&body, 1)?;
     let (name, records) = match (source, file) {
         (Some(source), None) => {

@@ -12,19 +12,26 @@ use axum::{
 use futures::FutureExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, time::Duration};
+use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
-const MAX_CONNECTIONS: u32 = 30_000;
+const MAX_CONNECTIONS: usize = 30_000;
+/// A node takes one connection for this much of its memory. One with a short buffer uses at most about a third of that.
+const MEMORY_PER_CONNECTION: usize = 128 << 10;
+/// One connection for this much of a node's memory has a long buffer. Further ones have a short one.
+const MEMORY_PER_LONG_BUFFER: usize = 4 << 20;
 /// A connection that sends no whole request head for this long is closed. Clients' pools keep idle ones for less.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_HEAD_BYTES: usize = 128 << 10;
+/// The sizes of a connection's buffer, which must hold the whole head of a request.
+const LONG_BUFFER_BYTES: usize = 128 << 10;
+const SHORT_BUFFER_BYTES: usize = 16 << 10;
 
 /// The routes that a listener serves, and how it secures its connections.
 #[derive(Clone)]
@@ -36,18 +43,23 @@ pub struct Site {
     pub only_local_names: bool,
 }
 
-/// Serves until `stop`, and returns when the requests then in flight have been answered.
-pub async fn serve(listener: TcpListener, site: Site, stop: CancellationToken) {
-    connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| {
-        handshake_and_serve(stream, site.clone(), stop)
+/// Serves until `stop`, and returns when the requests then in flight have been answered. The node's `memory_bytes` limit
+/// the connections and their buffers.
+pub async fn serve(listener: TcpListener, site: Site, memory_bytes: usize, stop: CancellationToken) {
+    let max_connections = (memory_bytes / MEMORY_PER_CONNECTION).clamp(1, MAX_CONNECTIONS) as u32;
+    let long_buffers = Arc::new(Semaphore::new(memory_bytes / MEMORY_PER_LONG_BUFFER));
+    connections::accept(listener, max_connections, stop, |stream, stop| {
+        let long_buffer = long_buffers.clone().try_acquire_owned().ok();
+        let buffer_bytes = if long_buffer.is_some() { LONG_BUFFER_BYTES } else { SHORT_BUFFER_BYTES };
+        handshake_and_serve(stream, site.clone(), buffer_bytes, stop).map(move |()| drop(long_buffer))
     })
     .await;
 }
 
-async fn handshake_and_serve(stream: TcpStream, site: Site, stop: CancellationToken) {
-    let Some(tls) = &site.tls else { return serve_connection(stream, site, stop).await };
+async fn handshake_and_serve(stream: TcpStream, site: Site, buffer_bytes: usize, stop: CancellationToken) {
+    let Some(tls) = &site.tls else { return serve_connection(stream, site, buffer_bytes, stop).await };
     if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-        Box::pin(serve_connection(stream, site, stop)).await;
+        Box::pin(serve_connection(stream, site, buffer_bytes, stop)).await;
     }
 }
 
@@ -64,10 +76,15 @@ async fn respond(mut router: Router, only_local: bool, request: Request<Incoming
 
 /// Serves the requests of one connection. When the client disconnects, hyper drops the request's future, which cancels
 /// its query.
-async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, stop: CancellationToken) {
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    site: Site,
+    buffer_bytes: usize,
+    stop: CancellationToken,
+) {
     let answer = service_fn(move |request| respond(site.router.clone(), site.only_local_names, request));
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(buffer_bytes);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), answer));
     if stop.run_until_cancelled(connection.as_mut()).await.is_none() {
         connection.as_mut().graceful_shutdown();

@@ -68,7 +68,7 @@ pub async fn upload(access: TableWriter, load: Name, headers: HeaderMap, body: B
     let key = request_key(&headers, &access)?;
     let (load, broker) = (id(&access, load)?, &access.service.broker);
     let limit = broker.max_upload_bytes().max(MIN_UPLOAD_LIMIT_BYTES) as usize;
-    let (file, _memory) = message::read_within(&broker.uploads, UPLOAD_COPIES, body, limit).await?;
+    let (file, _memory) = message::read_upload(&access, UPLOAD_COPIES, body, limit).await?;
     let rows = broker.stage(access.table.id, load, file, key).await?;
     Ok(json!({"rows": rows}).into())
 }

@@ -1,6 +1,7 @@
 //! Reads request bodies within limits of size, time and memory, and writes replies. Failures are [`ApiError`]s, not
 //! axum's own rejections.
 
+use super::guard::Known;
 use crate::{ApiError, Code, buffer};
 use axum::{
     body::{Body, HttpBody},
@@ -12,17 +13,20 @@ use baton_catalog::Table;
 use baton_types::{Budget, Interval, Millis, Missing, QueryError, Version, in_flight::Reservation, time};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 use tokio::time::{Instant, timeout_at};
 
 pub const MAX_JSON_BYTES: usize = 2 << 20;
-/// A body may take this long to arrive, and one second more for each `MIN_BYTES_PER_SECOND` that have arrived.
-const BODY_TIMEOUT: Duration = Duration::from_secs(20);
-const MIN_BYTES_PER_SECOND: usize = 256 << 10;
 /// The memory that a request takes in addition to its body: its connection's buffers and its task.
 const REQUEST_BYTES: u64 = 256 << 10;
+/// The part of the memory for uploads that one user's unfinished bodies may take. The rest lets others' appends through.
+const USER_UPLOAD_PERCENT: u64 = 75;
 /// What a parsed JSON tree takes for each item, and more for each list or object, with their spare capacity.
 const JSON_ITEM_BYTES: usize = 160;
 const JSON_CONTAINER_BYTES: usize = 480;
@@ -31,37 +35,51 @@ pub type Reply = Result<axum::Json<Value>, ApiError>;
 
 /// Reads a body of at most `limit` bytes, which counts against the broker's memory until it is dropped.
 pub async fn read(body: Body, limit: usize) -> Result<Bytes, ApiError> {
-    if body.size_hint().upper().is_some_and(|bytes| bytes < buffer::UNCOUNTED_BYTES as u64) {
-        return receive(body, limit, |_| Ok(())).await;
+    let announced = announced_bytes(&body, limit)?;
+    if announced.is_some_and(|bytes| bytes < buffer::UNCOUNTED_BYTES) {
+        return receive(None, body, limit, |_| Ok(())).await;
     }
-    let announced = body.size_hint().lower() as usize;
-    let is_large = (buffer::INLINE_BYTES..=limit).contains(&announced);
-    let mut held = if is_large { buffer::wait_for_room(announced).await? } else { Reservation::default() };
-    let bytes = receive(body, limit, |total| held.grow(total.saturating_sub(held.bytes()))).await?;
+    let mut held = match announced.filter(|bytes| *bytes >= buffer::INLINE_BYTES) {
+        Some(bytes) => buffer::wait_for_room(bytes).await?,
+        None => Reservation::default(),
+    };
+    let bytes = receive(None, body, limit, |total| held.grow(total.saturating_sub(held.bytes()))).await?;
     Ok(buffer::counted(bytes, held))
 }
 
-/// Collects a body. Before it keeps each chunk, it calls `make_room` with the body's length including that chunk.
+fn too_large(limit: usize) -> ApiError {
+    Code::TooLarge.because(format!("the body is over {} MiB; send less at once", limit >> 20))
+}
+
+fn announced_bytes(body: &Body, limit: usize) -> Result<Option<usize>, ApiError> {
+    let size = body.size_hint();
+    if size.lower() > limit as u64 { Err(too_large(limit)) } else { Ok(size.exact().map(|bytes| bytes as usize)) }
+}
+
+async fn next_chunk(body: &mut Body, deadline: Instant) -> Result<Option<Bytes>, ApiError> {
+    let frame = timeout_at(deadline, body.frame()).await;
+    let frame = frame.map_err(|_| Code::BadRequest.because("the body came too slowly"))?.transpose();
+    let frame = frame.map_err(|error| Code::BadRequest.because(format!("the body broke off: {error}")))?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+/// Collects a body, whose `first` chunk may have been taken already. Before it keeps each chunk, it calls `make_room` with
+/// the body's length including that chunk.
 async fn receive(
+    mut first: Option<Bytes>,
     mut body: Body,
     limit: usize,
     mut make_room: impl FnMut(usize) -> Result<(), QueryError>,
 ) -> Result<Bytes, ApiError> {
-    let too_large = || Code::TooLarge.because(format!("the body is over {} MiB; send less at once", limit >> 20));
-    if body.size_hint().lower() > limit as u64 {
-        return Err(too_large());
-    }
     let (started, mut all) = (Instant::now(), Vec::new());
     loop {
-        let deadline = started + BODY_TIMEOUT + Duration::from_secs((all.len() / MIN_BYTES_PER_SECOND) as u64);
-        let frame = timeout_at(deadline, body.frame()).await;
-        let Some(frame) = frame.map_err(|_| Code::BadRequest.because("the body came too slowly"))? else {
-            return Ok(all.into());
+        let chunk = match first.take() {
+            None => next_chunk(&mut body, buffer::arrival_deadline(started, all.len())).await?,
+            first => first,
         };
-        let frame = frame.map_err(|error| Code::BadRequest.because(format!("the body broke off: {error}")))?;
-        let data = frame.into_data().unwrap_or_default();
+        let Some(data) = chunk else { return Ok(all.into()) };
         if all.len() + data.len() > limit {
-            return Err(too_large());
+            return Err(too_large(limit));
         }
         make_room(all.len() + data.len())?;
         if all.is_empty() && body.is_end_stream() {
@@ -71,17 +89,44 @@ async fn receive(
     }
 }
 
-/// Reads a body once `budget` has room for `copies` copies of it.
-pub async fn read_within(
-    budget: &Budget,
+/// Each user's share of the memory for uploads, which its bodies take while they are arriving. It keeps a user who sends
+/// slowly from holding, or waiting for, all of that memory.
+#[derive(Default)]
+pub struct UploadShares(Mutex<BTreeMap<Option<Arc<str>>, Weak<Budget>>>);
+
+impl UploadShares {
+    fn of(&self, user: Option<&Arc<str>>, whole: &Budget) -> Arc<Budget> {
+        let mut shares = self.0.lock();
+        shares.get(&user.cloned()).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let share = Arc::new(Budget::new(whole.total() / 100 * USER_UPLOAD_PERCENT));
+            shares.retain(|_, other| other.strong_count() > 0);
+            shares.insert(user.cloned(), Arc::downgrade(&share));
+            share
+        })
+    }
+}
+
+/// Reads the body of an append or an upload, once it has begun to arrive and there is room for `copies` copies of it.
+pub async fn read_upload(
+    by: &Known,
     copies: u64,
-    body: Body,
+    mut body: Body,
     limit: usize,
 ) -> Result<(Bytes, baton_types::Reservation), ApiError> {
-    let expected = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
-    let mut memory = budget.reserve(copies * expected + REQUEST_BYTES).await;
-    let body = receive(body, limit, |_| Ok(())).await?;
-    memory.shrink_to(copies * body.len() as u64 + REQUEST_BYTES);
+    let expected = announced_bytes(&body, limit)?.unwrap_or(limit);
+    let first = next_chunk(&mut body, buffer::arrival_deadline(Instant::now(), 0)).await?;
+    let (budget, needed) = (&by.service.broker.uploads, |bytes: usize| copies * bytes as u64 + REQUEST_BYTES);
+    let share = by.service.upload_shares.of(by.credential.name(), budget);
+    let arriving = share.reserve(needed(expected)).await;
+    let mut memory = budget.reserve(needed(expected).min(share.total())).await;
+    let body = if first.is_some() { receive(first, body, limit, |_| Ok(())).await? } else { Bytes::new() };
+    if needed(body.len()) > share.total() {
+        // Its copies need more than a share. Whoever waits may hold nothing, so the share alone covers it meanwhile.
+        drop(memory);
+        memory = budget.reserve(needed(body.len())).await;
+    }
+    drop(arriving);
+    memory.shrink_to(needed(body.len()));
     Ok((body, memory))
 }
 

@@ -29,6 +29,7 @@ pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use infer::read_file_in_worker;
 pub use listen::{Site, serve};
+pub(crate) use message::UploadShares;
 pub use takeover::keep_taking_over;
 
 use crate::{ApiError, Code, Service};

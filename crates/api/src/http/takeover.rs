@@ -9,11 +9,14 @@ use super::{
 use crate::{ApiError, Code, Credential, Service};
 use baton_broker::{Lease, QueryOptions};
 use baton_catalog::{Catalog, LongQuery, Op, QueryOp, decode, encode};
-use baton_types::{Env, EnvExt, Millis, QueryId, SystemEnv, Version};
+use baton_types::{Env, EnvExt, Millis, QueryId, SystemEnv, Version, in_flight::Reservation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 
 /// A query that ends sooner is not saved, since saving includes the pinned catalog, which can take hundreds of
 /// megabytes.
@@ -22,6 +25,11 @@ const SAVE_AFTER: Duration = Duration::from_secs(1);
 /// before the lease lapses.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// About how many times its encoded size a catalog takes once it is decoded.
+const DECODED_COPIES: usize = 2;
+
+/// Queries are saved one at a time, since the size of a catalog's copy is not known before it is made.
+static SAVING: Mutex<()> = Mutex::const_new(());
 
 /// All that is needed to run a query again.
 #[derive(Serialize, Deserialize)]
@@ -39,8 +47,12 @@ pub(super) async fn save(by: &Known, lease: &Lease, request: Bytes) -> Infallibl
     let (id, credential, catalog) = (lease.id, by.credential.clone(), lease.catalog.clone());
     let saved = SavedQuery { credential, request, began_at: SystemEnv.now(), catalog };
     sleep(SAVE_AFTER).await;
-    let encoded = SystemEnv.background(move || encode(&saved)).await;
-    match store(&by.service, id, encoded, |record, _| record.saved_path(id)).await {
+    // The turn moves into the work, which goes on even if the query ends first.
+    let turn = SAVING.lock().await;
+    let (encoded, turn) = SystemEnv.background(move || (encode(&saved), turn)).await;
+    let stored = store(&by.service, id, encoded, |record, _| record.saved_path(id)).await;
+    drop(turn);
+    match stored {
         Ok(stored) => {
             commit(&by.service, id, QueryOp::Save(stored)).await;
             tracing::info!(query = %id, "an asynchronous query can now be taken over");
@@ -79,8 +91,10 @@ pub async fn keep_taking_over(service: Arc<Service>) {
 }
 
 async fn take_over(service: &Service, id: QueryId, record: &LongQuery) -> Result<(), ApiError> {
-    service.broker.propose(Op::Query(id, QueryOp::TakeOver { changed: record.changed })).await?;
     let stored = record.saved.ok_or_else(|| Code::Internal.because("the query was not saved"))?;
+    // A broker that has no room for the query's own catalog leaves the query to the others.
+    let _catalog_memory = Reservation::new(stored.bytes as usize * DECODED_COPIES)?;
+    service.broker.propose(Op::Query(id, QueryOp::TakeOver { changed: record.changed })).await?;
     let encoded = fetch(service, &record.saved_path(id), &stored).await?;
     let saved = SystemEnv.background(move || decode::<SavedQuery>(&encoded)).await;
     let SavedQuery { credential, request, began_at, catalog } = saved.map_err(|error| Code::Internal.because(error))?;

@@ -11,7 +11,7 @@ use pgwire::messages::{
 use std::{io, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -95,17 +95,18 @@ impl Link {
         }
     }
 
-    /// Reserves memory for the message that has begun to arrive, if it is long. A message's length follows its type
-    /// byte.
-    async fn make_room(&mut self) -> Result<(), ApiError> {
+    /// Reserves memory for the message that has begun to arrive, if it is long and has outgrown what needs no
+    /// reservation. Returns whether it did. A message's length follows its type byte.
+    async fn make_room(&mut self) -> Result<bool, ApiError> {
         let announced =
             self.input.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |length| u32::from_be_bytes(*length));
         let bytes = (announced as usize).min(self.max_input_bytes) * INPUT_COPIES;
-        if bytes > self.held.bytes().max(FLUSH_BYTES) {
+        let needs_more = self.input.len() * INPUT_COPIES > FLUSH_BYTES && bytes > self.held.bytes().max(FLUSH_BYTES);
+        if needs_more {
             self.held.shrink_to(0);
             self.held = buffer::wait_for_room(bytes).await?;
         }
-        Ok(())
+        Ok(needs_more)
     }
 
     async fn hang_up<T>(&mut self, why: &ApiError) -> io::Result<T> {
@@ -126,6 +127,7 @@ impl Link {
             self.input = BytesMut::from(&self.input[..]);
             self.held.shrink_to(0);
         }
+        let mut started = Instant::now();
         loop {
             if let Some(message) = Front::decode(&mut self.input, &self.context).map_err(io::Error::other)? {
                 return Ok(message);
@@ -133,10 +135,20 @@ impl Link {
             if self.input.len() > self.max_input_bytes {
                 return self.hang_up(&Code::TooLarge.because("the message is too long")).await;
             }
-            if let Err(refusal) = self.make_room().await {
-                return self.hang_up(&refusal).await;
+            match self.make_room().await {
+                Ok(true) => started = Instant::now(),
+                Ok(false) => {}
+                Err(refusal) => return self.hang_up(&refusal).await,
             }
-            self.read_more().await?;
+            // Only a message that holds memory has a deadline, since a driver may keep back the end of a short one.
+            if self.held.bytes() == 0 {
+                self.read_more().await?;
+                continue;
+            }
+            match timeout_at(buffer::arrival_deadline(started, self.input.len()), self.read_more()).await {
+                Ok(read) => read?,
+                Err(_) => return self.hang_up(&Code::BadRequest.because("the message came too slowly")).await,
+            }
         }
     }
 

@@ -171,7 +171,10 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             std::future::pending().await
         };
         let site = Site { router, tls, only_local_names: security.trusts_loopback() };
-        let serving = futures::future::join(http::serve(clients, site, stop.clone()), OptionFuture::from(postgres));
+        let serving = futures::future::join(
+            http::serve(clients, site, args.settings.memory(), stop.clone()),
+            OptionFuture::from(postgres),
+        );
         tokio::select! {
             _ = serving => Ok(()),
             Err(reason) = serving_nodes => Err(reason),

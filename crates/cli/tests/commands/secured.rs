@@ -324,6 +324,23 @@ fn a_cursor_ends_when_its_users_rights_change() {
     assert_eq!((&*rows, errors.matches("your rights have changed").count()), ("7\n", 2), "{errors}");
 }
 
+#[test]
+fn one_users_stalled_appends_do_not_hold_up_anothers() {
+    let it = Guarded::start(certs(), &["--upload-memory", "64MiB"]);
+    let writer = it.user("writer", &["u", "write"]);
+    // Each of these could hold all the memory for 20 s, so together they would outlast any client.
+    let stall = |_| {
+        let mut link = std::net::TcpStream::connect(&it.cluster.url()["http://".len()..]).unwrap();
+        let headers = format!("Authorization: Bearer {writer}\r\nContent-Length: 30000000");
+        write!(link, "POST /v1/tables/u/events HTTP/1.1\r\n{headers}\r\n\r\n{{").unwrap();
+        link
+    };
+    let _stalled: Vec<_> = (0..30).map(stall).collect();
+    for _ in 0..5 {
+        run(it.by(&it.admin), &["produce", "t"], &events(0..1)).unwrap();
+    }
+}
+
 fn assert_nowhere(path: &Path, secrets: &[&str]) {
     fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| assert_nowhere(&entry.path(), secrets));
     let bytes = fs::read(path).unwrap_or_default();

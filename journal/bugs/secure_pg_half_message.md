@@ -1,0 +1,12 @@
+# Half a PostgreSQL message held memory for good
+
+**How it showed.** A user without rights sent five bytes on each of 150 connections, and every query got 429 until a restart.
+
+**Cause.** Memory was reserved by the announced length, and the rest had no deadline.
+
+**Fix.** Memory is reserved once 16 KiB have come, and the message then has the time that an HTTP body has. Connections have TCP
+keepalive. A user who keeps sending such messages anew can still crowd others out meanwhile.
+
+**Test.** The script.
+
+**Cost.** A long message that stalls for 20 s ends its connection.
