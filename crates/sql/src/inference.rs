@@ -18,6 +18,8 @@ use std::collections::BTreeMap;
 
 /// The functions and aggregates that return one of their arguments, or one value of their first.
 const PICKING: &str = "coalesce nullif greatest least min max first_value last_value nth_value lag lead";
+/// The functions that round or shift a time.
+const MOVING: &str = "date_trunc date_ceil time_floor time_ceil time_shift timestampadd";
 
 /// For each placeholder that meets another value, by its id: `DATE`, `TIMESTAMP` or `NUMERIC` if that is PostgreSQL's type
 /// for the first such value, and otherwise `None`.
@@ -95,14 +97,18 @@ impl<'a> Walk<'a> {
             Expr::ScalarSubquery(_) => selected,
             Expr::Alias(_) | Expr::Negative(_) => first,
             Expr::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators() => {
-                let has = |wanted| operands.iter().any(|(_, kind)| *kind == Some(wanted));
                 let is_shift = matches!(op, Operator::Plus | Operator::Minus) && self.is_time(expr);
                 match () {
-                    () if is_shift => (has(Type::DATE) || has(Type::TIMESTAMP)).then_some(Type::TIMESTAMP),
+                    () if is_shift => {
+                        operands.iter().any(|(_, kind)| is_on_wall_clock(*kind)).then_some(Type::TIMESTAMP)
+                    }
                     () => self.unify(&operands).filter(|kind| *kind == Type::NUMERIC),
                 }
             }
-            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => self.unify(&operands).and(None),
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
+                operands[1..].iter().for_each(|other| _ = self.unify(&[operands[0], *other]));
+                None
+            }
             Expr::InSubquery(_) | Expr::SetComparison(_) => {
                 operands.push((expr, selected));
                 self.unify(&operands).and(None)
@@ -121,6 +127,10 @@ impl<'a> Walk<'a> {
             // This is how `CAST(x AS DATE)` is rewritten. A cast that the query itself spells out is wrapped in a call.
             _ if name == "date_trunc" && matches!(operands[..], [_, (Expr::Cast(_) | Expr::TryCast(_), _), ..]) => {
                 Some(Type::DATE)
+            }
+            // A bucket of a date starts on the wall clock, in whichever zone the client is.
+            _ if MOVING.split(' ').any(|it| it == name) => {
+                operands.iter().any(|(_, kind)| is_on_wall_clock(*kind)).then_some(Type::TIMESTAMP)
             }
             _ if name == crate::functions::NAMED => first,
             Expr::ScalarFunction(_) if PICKING.split(' ').any(|it| it == name) => self.unify(&operands),
@@ -147,6 +157,10 @@ impl<'a> Walk<'a> {
         }
         kind
     }
+}
+
+fn is_on_wall_clock(kind: Option<Type>) -> bool {
+    matches!(kind, Some(Type::DATE | Type::TIMESTAMP))
 }
 
 /// The type that holds values of all these types. An instant holds a date, and `numeric` holds a long.

@@ -352,7 +352,7 @@ impl Rewriter<'_> {
             }
             ("current_date", []) => {
                 let now = self.now()?;
-                return self.expand("date_trunc('day', $1)", [now]);
+                return self.expand("date_trunc('day', CAST($1 AS TIMESTAMP(3)))", [now]);
             }
             ("to_timestamp", [seconds]) if !is_string(seconds) => {
                 return self.expand("millis_to_timestamp(CAST($1 * 1000 AS BIGINT))", [take(seconds)]);

@@ -113,13 +113,21 @@ pub async fn read_upload(
     mut body: Body,
     limit: usize,
 ) -> Result<(Bytes, baton_types::Reservation), ApiError> {
-    let expected = announced_bytes(&body, limit)?.unwrap_or(limit);
-    let first = next_chunk(&mut body, buffer::arrival_deadline(Instant::now(), 0)).await?;
+    let (announced, started, mut start) = (announced_bytes(&body, limit)?, Instant::now(), Bytes::new());
+    // The start is read first, so that a body which never comes holds nothing, and a short one has a known length.
+    let mut has_ended = false;
+    while start.len() < buffer::UNCOUNTED_BYTES && !has_ended {
+        let chunk = next_chunk(&mut body, buffer::arrival_deadline(started, 0)).await?;
+        has_ended = chunk.is_none() || body.is_end_stream();
+        let chunk = chunk.unwrap_or_default();
+        start = if start.is_empty() { chunk } else { [start, chunk].concat().into() };
+    }
+    let expected = if has_ended { start.len() } else { announced.unwrap_or(limit) };
     let (budget, needed) = (&by.service.broker.uploads, |bytes: usize| copies * bytes as u64 + REQUEST_BYTES);
     let share = by.service.upload_shares.of(by.credential.name(), budget);
     let arriving = share.reserve(needed(expected)).await;
     let mut memory = budget.reserve(needed(expected).min(share.total())).await;
-    let body = if first.is_some() { receive(first, body, limit, |_| Ok(())).await? } else { Bytes::new() };
+    let body = if has_ended { start } else { receive(Some(start), body, limit, |_| Ok(())).await? };
     if needed(body.len()) > share.total() {
         // Its copies need more than a share. Whoever waits may hold nothing, so the share alone covers it meanwhile.
         drop(memory);

@@ -99,6 +99,11 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
     async def test_parameters_have_the_types_that_postgres_infers(self):
         for sql, value, wanted in [
             ("SELECT n FROM t WHERE due = $1", DAY, [2]),
+            ("SELECT n FROM t WHERE due BETWEEN $1 AND NOW()", DAY, [2]),
+            ("SELECT n FROM t WHERE due IN ($1, CURRENT_DATE)", DAY, [2]),
+            ("SELECT n FROM t WHERE LEAST(due, CURRENT_DATE) = $1", DAY, [2]),
+            ("SELECT n FROM t WHERE DATE_TRUNC('month', due) = $1 ORDER BY n", DAY.replace(day=1), [1, 2]),
+            ("SELECT n FROM t WHERE TIMESTAMPADD(DAY, 1, due) = $1", DAY, [1]),
             ("SELECT n FROM t WHERE due = ANY($1)", [DAY], [2]),
             ("SELECT n FROM t WHERE $1 BETWEEN due AND due", DAY, [2]),
             ("SELECT n FROM t WHERE due >= COALESCE($1, due)", DAY, [2]),
