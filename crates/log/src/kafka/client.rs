@@ -18,12 +18,18 @@ use std::{
 const INTERCEPTOR: &CStr = c"baton";
 const NO_ERROR: RDKafkaRespErr = RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR;
 
+/// The number of Kafka's request for records.
+const FETCH_API: i16 = 1;
+/// A reply to a fetch of one partition is smaller than this if it has no batch, even with the longest name of a topic.
+const EMPTY_FETCH_BYTES: usize = 512;
+
 pub type Client = rdkafka::client::Client<Connections>;
 
 /// The results of a client's attempts to connect. librdkafka's callbacks keep them up to date.
 #[derive(Default)]
 pub struct Connections {
     established: AtomicU64,
+    batches_received: AtomicU64,
     /// Why the last attempt failed, unless one has succeeded since.
     failure: Mutex<Option<ConnectFailure>>,
 }
@@ -41,6 +47,11 @@ impl Connections {
     /// How many connections the client has made. The count rises before anything is received on a new connection.
     pub fn established(&self) -> u64 {
         self.established.load(SeqCst)
+    }
+
+    /// How many replies with batches the client has had. It also counts aborted batches, which give no item.
+    pub fn batches_received(&self) -> u64 {
+        self.batches_received.load(SeqCst)
     }
 }
 
@@ -116,8 +127,29 @@ unsafe extern "C" fn on_new(
 ) -> RDKafkaRespErr {
     // SAFETY: this is the moment at which librdkafka lets interceptors be added.
     unsafe {
+        rd_kafka_interceptor_add_on_response_received(client, INTERCEPTOR.as_ptr(), Some(on_reply), ptr::null_mut());
         rd_kafka_interceptor_add_on_broker_state_change(client, INTERCEPTOR.as_ptr(), Some(on_state), ptr::null_mut())
     }
+}
+
+unsafe extern "C" fn on_reply(
+    client: *mut rd_kafka_t,
+    _socket: c_int,
+    _name: *const c_char,
+    _broker: i32,
+    api: i16,
+    _version: i16,
+    _request: i32,
+    bytes: usize,
+    _round_trip: i64,
+    _error: RDKafkaRespErr,
+    _: *mut c_void,
+) -> RDKafkaRespErr {
+    if api == FETCH_API && bytes > EMPTY_FETCH_BYTES {
+        // SAFETY: the client is one of ours.
+        unsafe { connections(client) }.batches_received.fetch_add(1, SeqCst);
+    }
+    NO_ERROR
 }
 
 unsafe extern "C" fn on_state(

@@ -7,7 +7,7 @@ use baton_catalog::LogIdentity;
 use baton_types::{Offset, Partition, shaping::Envelope};
 use rdkafka::{bindings::*, types::RDKafkaRespErr};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ffi::{CStr, CString, c_char, c_void},
     ptr, slice,
     sync::Arc,
@@ -90,9 +90,11 @@ pub struct PartitionConsumer {
     topic: *mut rd_kafka_topic_t,
     partition: i32,
     is_started: bool,
+    /// The messages that have been taken from librdkafka, and not yet given to anybody.
+    taken: VecDeque<*mut rd_kafka_message_t>,
 }
 
-// SAFETY: librdkafka's topics may be used from any thread.
+// SAFETY: librdkafka's topics and messages may be used from any thread.
 unsafe impl Send for PartitionConsumer {}
 
 impl PartitionConsumer {
@@ -104,7 +106,7 @@ impl PartitionConsumer {
         if topic.is_null() {
             return Err(last_error());
         }
-        Ok(Self { client, topic, partition: partition.0 as i32, is_started: false })
+        Ok(Self { client, topic, partition: partition.0 as i32, is_started: false, taken: VecDeque::new() })
     }
 
     /// Drops all that has arrived or is on its way, and fetches from `from` on.
@@ -116,28 +118,35 @@ impl PartitionConsumer {
     }
 
     fn stop(&mut self) {
+        for message in self.taken.drain(..) {
+            // SAFETY: the message is ours, and is not used again.
+            unsafe { rd_kafka_message_destroy(message) };
+        }
         if std::mem::take(&mut self.is_started) {
             // SAFETY: the topic is alive.
             unsafe { rd_kafka_consume_stop(self.topic, self.partition) };
         }
     }
 
-    /// Calls `each` with some of what has arrived, without waiting. Returns whether there may be more.
-    pub fn take(&mut self, mut each: impl FnMut(Item)) -> bool {
+    /// Calls `each` with some of what has arrived, without waiting, for as long as it asks for more. Returns whether there may
+    /// be more.
+    pub fn take(&mut self, mut each: impl FnMut(Item) -> bool) -> bool {
         let mut messages = [ptr::null_mut(); RECORDS_PER_CALL];
+        let room = RECORDS_PER_CALL - self.taken.len();
         // SAFETY: the topic is alive, and `messages` has the room that we state.
-        let count =
-            unsafe { rd_kafka_consume_batch(self.topic, self.partition, 0, messages.as_mut_ptr(), RECORDS_PER_CALL) };
+        let count = unsafe { rd_kafka_consume_batch(self.topic, self.partition, 0, messages.as_mut_ptr(), room) };
         let Ok(count) = usize::try_from(count) else {
             let code = RDKafkaRespErr::RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION;
             each(Item::Failure(Failure { code, offset: -1, reason: "no such partition".into() }));
             return false;
         };
-        for &message in &messages[..count] {
+        self.taken.extend(&messages[..count]);
+        let mut wants_more = true;
+        while wants_more && let Some(message) = self.taken.pop_front() {
             // SAFETY: the message and its payload are ours until we destroy it, and `each` cannot keep the slice.
             unsafe {
                 let rd_kafka_message_t { err, offset, payload, len, .. } = *message;
-                each(match (err, u64::try_from(offset).map(Offset)) {
+                wants_more = each(match (err, u64::try_from(offset).map(Offset)) {
                     (RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR, Ok(offset)) => Item::Record(
                         Record {
                             offset,
@@ -153,10 +162,10 @@ impl PartitionConsumer {
                 rd_kafka_message_destroy(message);
             }
         }
-        if count < RECORDS_PER_CALL {
+        if count < room {
             client::poll(&self.client);
         }
-        count == RECORDS_PER_CALL
+        count == room || !self.taken.is_empty()
     }
 
     /// Where the partition ended at the last fetch.

@@ -2,8 +2,8 @@
 //! damage reaches.
 
 use super::{
-    cluster::TIMEOUT,
-    native::{Failure, Item, PartitionConsumer},
+    cluster::{Consumer, TIMEOUT},
+    native::{Failure, Item},
     topic::Topic,
 };
 use crate::{
@@ -23,7 +23,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(2);
 /// Reads with a borrowed consumer. It moves the consumer's position, so the owner must seek afterwards.
 pub struct Probe<'a> {
     pub topic: &'a Topic,
-    pub consumer: &'a mut PartitionConsumer,
+    pub consumer: &'a mut Consumer,
 }
 
 impl Probe<'_> {
@@ -36,16 +36,22 @@ impl Probe<'_> {
         self.consumer.seek(from).map_err(|why| self.topic.unavailable(why))?;
         let mut outcome = None;
         let mut last_arrival = Instant::now();
+        let mut replies = self.consumer.client.context().batches_received();
         while last_arrival.elapsed() < TIMEOUT {
+            // An aborted transaction can take long to pass, and gives no items. A shared client's replies may be for others.
+            let earlier = std::mem::replace(&mut replies, self.consumer.client.context().batches_received());
+            if replies > earlier && !self.consumer.is_shared() {
+                last_arrival = Instant::now();
+            }
             let more = self.consumer.take(|item| {
                 last_arrival = Instant::now();
                 match item {
-                    _ if outcome.is_some() => {}
                     Item::Record(record, _) if record.offset < from => {}
                     Item::Record(record, _) => outcome = visit(record).break_value().map(Ok),
                     Item::End(_) => outcome = Some(Ok(())),
                     Item::Failure(failure) => outcome = Some(Err(failure)),
                 }
+                outcome.is_none()
             });
             match outcome {
                 Some(Ok(())) => return Ok(None),

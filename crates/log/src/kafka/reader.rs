@@ -154,9 +154,9 @@ enum Interruption {
 }
 
 impl Arrived {
-    fn add(&mut self, item: Item, leader_epoch: Option<u32>) {
+    /// Returns whether there is room for more.
+    fn add(&mut self, item: Item, leader_epoch: Option<u32>) -> bool {
         match item {
-            _ if self.interruption.is_some() => {}
             Item::Record(record, _) if record.offset < self.next => {}
             Item::Record(record, _) if record.leader_epoch != leader_epoch => {
                 self.interruption = Some(Interruption::LeaderEpoch(record.leader_epoch));
@@ -178,6 +178,7 @@ impl Arrived {
             Item::End(offset) => self.next = self.next.max(offset),
             Item::Failure(failure) => self.interruption = Some(Interruption::Failure(failure)),
         }
+        self.has_room()
     }
 
     fn has_room(&self) -> bool {
@@ -252,7 +253,11 @@ impl ReaderTask {
     }
 
     fn wants_own_client(&self) -> bool {
-        Instant::now() < self.own_client_until
+        // Each new consumer reads all since the last record again, which is much after a large aborted transaction.
+        let last = self.at.bookmarks.as_slice().last();
+        let is_dear_to_verify =
+            last.is_some_and(|last| self.at.next.0.saturating_sub(last.offset.0) > MAX_SHARED_BACKLOG);
+        Instant::now() < self.own_client_until || is_dear_to_verify
     }
 
     /// Closes the consumer unless it has a turn. A shared one is always closed: a record that waits in a shared client keeps
@@ -428,7 +433,7 @@ impl ReaderTask {
 /// Adds what has come to `arrived`, and says whether there may be more. A long copy gets a thread of its own.
 async fn collect(mut session: Session, mut arrived: Arrived, leader_epoch: Option<u32>) -> (Session, Arrived, bool) {
     let mut more = session.consumer.take(|item| arrived.add(item, leader_epoch));
-    if !more {
+    if !more || !arrived.has_room() {
         return (session, arrived, more);
     }
     run_blocking(move || {

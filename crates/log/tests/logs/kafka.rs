@@ -118,3 +118,18 @@ async fn partitions_take_turns_when_there_is_memory_for_only_one() {
     begun.extend(read(&mut *first, begun.len() as u64..1_500).await.0);
     assert!(begun == sent[0]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fetch_is_bounded_in_bytes_however_well_its_records_compress() {
+    const RECORD_BYTES: usize = 900_000;
+    let broker = Broker::start("compressed");
+    let records = vec![Bytes::from(vec![b'x'; RECORD_BYTES]); 40];
+    let sent = broker.send(&broker.kafka.producer(&[("compression.type", "gzip")]), 0, records);
+    let (mut reader, mut seen) = (broker.reader(0, 0, None), Vec::new());
+    while seen.len() < sent.len() {
+        let fetched = fetch(&mut *reader).await.unwrap();
+        assert!(fetched.records.len() <= baton_log::FETCH_BYTES.div_ceil(RECORD_BYTES));
+        seen.extend(fetched.records);
+    }
+    assert!(seen == sent);
+}
