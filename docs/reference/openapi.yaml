@@ -337,7 +337,9 @@ paths:
     parameters: [*table]
     post:
       summary: Lets a stopped partition go on without what the log has lost
-      parameters: *dry_run
+      parameters: &accepted_loss
+        - {name: dry_run, in: query, schema: {type: boolean, default: false}}
+        - {name: to, in: query, schema: *integer, description: The offset that the dry run gave. Any other is refused with 409}
       requestBody:
         content:
           application/json:
@@ -364,7 +366,7 @@ paths:
     parameters: [*table]
     post:
       summary: Lets a partition's handoffs go on without the files of its tail that have no good copy left
-      parameters: *dry_run
+      parameters: *accepted_loss
       requestBody:
         content: {application/json: {schema: {type: object, required: [partition], properties: {partition: *integer}}}}
       responses: *destroyed

@@ -7,8 +7,8 @@ nothing. If a skip had been made meanwhile, the first disk was read again from i
 
 **Fix.** An append says how far its partition is saved and in which log, and a log that does not go on from there refuses it. A
 skip keeps the history that it leaves in `Tail::former_logs`, and a stop looks at the log from each of those, for Kafka too. The
-status says "loses nothing" only if records were compared, all digests agree, and no other disk can have taken appends
-(`ingest/src/stop.rs`).
+status says "loses nothing" only if records were compared, all digests agree after a divergence, and no other disk can have taken
+appends (`ingest/src/stop.rs`). A confirmed skip names the offset that was shown.
 
 **Test.** The script, `another_disk_takes_no_append_...` in `crates/log/tests/logs/builtin.rs`, and `a_former_log_is_read_on_...`
 in `crates/ingest/tests/one_partition.rs`. `testing/audit/lost_log.py` and `a_partition_stops_when_the_log_is_lost_...` appended

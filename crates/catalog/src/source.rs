@@ -43,6 +43,13 @@ impl Tail {
 
     /// The log's offset at which this tail began to read. No record before it has been read, or is to be.
     pub fn log_start(&self, spec: &TableSpec, partition: Partition) -> Offset {
+        // After a change of topic, the present one may be one that had been read before.
+        let mut of_this_log = self.former_logs.iter().filter(|former| former.log == self.log);
+        if self.former_logs.last().is_some_and(|left| left.log != self.log)
+            && let Some(former) = of_this_log.next_back()
+        {
+            return self.skips.last().map_or(former.start, |skip| skip.to.min(former.start));
+        }
         let Some(lowest_skip) = self.skips.iter().map(|skip| skip.to).min() else { return self.log_offset(Offset(0)) };
         self.declared_start(spec, partition).map_or(Offset(0), |declared| lowest_skip.min(declared))
     }

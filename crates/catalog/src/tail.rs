@@ -220,6 +220,8 @@ pub struct FormerLog {
     /// What [`Tail::saved`] was at the skip. The other fields are the tail's of that time too.
     pub saved: Offset,
     pub shift: i64,
+    /// See [`Tail::log_start`].
+    pub start: Offset,
     pub log: Option<LogIdentity>,
     pub bookmarks: Bookmarks,
 }
@@ -595,7 +597,8 @@ impl Table {
         let spec = self.spec.clone();
         let tail = self.tail_mut(partition)?;
         require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
-        let former = FormerLog { saved, shift: tail.shift, log: tail.log, bookmarks: tail.bookmarks.clone() };
+        let start = tail.log_start(&spec, partition);
+        let former = FormerLog { saved, shift: tail.shift, start, log: tail.log, bookmarks: tail.bookmarks.clone() };
         if let Some(stop) = tail.stop.take() {
             let is_current = stop.log == log && [stop.resume, stop.resume_at_most_once()].contains(&resume);
             require!(is_current, Stale, "the log has changed again; see `baton status`, and repeat the skip");

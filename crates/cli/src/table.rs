@@ -258,6 +258,8 @@ async fn destroy(
     terminal::confirm(&says(&consequence), yes)?;
     // Rejected events that have come since they were counted are not covered by the confirmation.
     let bound = consequence["before"].as_i64().map(|before| ("before", before));
+    // Nor is a skip or a give-up that goes to another offset than the one which the user has seen.
+    let bound = bound.or(consequence["to"].as_i64().filter(|_| !yes).map(|to| ("to", to)));
     Ok(client.change(request.query(bound.as_slice())).await?)
 }
 

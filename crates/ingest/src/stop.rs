@@ -21,6 +21,9 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 /// The timeout of one look at the log. Finding where a log diverged can mean reading all that was lost once more.
 const REVIEW_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long a stopped partition waits before it reads a history again that it has found changed.
+const RECHECK_PAUSE: Duration = Duration::from_secs(600);
+
 /// Stops one partition for its leader in one epoch, and keeps what the stop says true.
 pub struct Stopper<'a> {
     pub source: &'a LogSource,
@@ -54,38 +57,44 @@ impl Stopper<'_> {
     /// Updates the offset at which a skip would resume, since the log's retention moves on, and a log may be put right.
     pub async fn review(&self, tail: &Tail, stop: &Stop) {
         sleep(REVIEW_INTERVAL).await;
-        let place = self.saved(tail);
         // The first look at a divergence is the best, since producers go on to overwrite the evidence. Any further loss is
         // found after the skip.
         let is_first_look_better = |found: &Stop| found.log == stop.log && has_diverged(tail, stop);
         let is_news = |found: &Stop| (found.resume, found.log) != (stop.resume, stop.log);
-        let found = match self.look(tail, place.clone()).await {
+        let found = match self.look(tail, self.saved(tail)).await {
             None => return,
             Some(Found::Loss(found)) if is_first_look_better(&found) => return,
             Some(Found::Loss(found)) => self.with_former_logs(tail, found).await,
             Some(Found::GoesOn(found, _)) if !is_news(&found) => return,
             Some(Found::GoesOn(found, evidence)) => {
-                // Only records that are as they were read show that a log has been put right, rather than filled again.
-                let has_bookmarks = !place.bookmarks.as_slice().is_empty() || place.next.0 == 0;
-                let is_proven = evidence == Evidence::Records && has_bookmarks;
-                if is_first_look_better(&found) && (!is_proven || stop.bookmarks.has_void()) {
+                if is_first_look_better(&found) && !self.is_put_right(tail, stop, evidence).await {
                     return;
                 }
-                match self.changed_far_back(tail).await {
-                    Some(changed) => divergence::changed_far_back(place, &changed),
-                    None => Stop { reason: self.reason_to_go_on(tail, is_proven).into(), ..found },
-                }
+                Stop { reason: self.reason_to_go_on(tail, evidence).into(), ..found }
             }
         };
-        if is_news(&found) || found.bookmarks.has_void() && !stop.bookmarks.has_void() {
+        if is_news(&found) {
             self.commit(tail, found).await;
         }
     }
 
+    /// Whether a log that had diverged, and now goes on from `saved`, has what was read again rather than other records.
+    async fn is_put_right(&self, tail: &Tail, stop: &Stop, evidence: Evidence) -> bool {
+        let was_far_back = stop.bookmarks.has_void() && stop.bookmarks.end() == tail.bookmarks.end();
+        if evidence == Evidence::None || tail.bookmarks.as_slice().is_empty() || was_far_back {
+            return false;
+        }
+        let has_changed = self.changed_far_back(tail).await.is_some();
+        if has_changed {
+            sleep(RECHECK_PAUSE).await;
+        }
+        !has_changed
+    }
+
     /// What the status says of a log that goes on from `saved` again.
-    fn reason_to_go_on(&self, tail: &Tail, is_proven: bool) -> &'static str {
+    fn reason_to_go_on(&self, tail: &Tail, evidence: Evidence) -> &'static str {
         match self.stream(tail) {
-            _ if !is_proven => {
+            _ if evidence == Evidence::None => {
                 "the log goes on from where reading stopped, and a skip reads on there; but it has none of the records that \
                  were read, so whether it has lost events cannot be known"
             }
@@ -144,7 +153,8 @@ impl Stopper<'_> {
         }
         let (cause, mut is_unknown) = (loss.reason.clone(), tail.has_forgotten_a_log());
         for former in &tail.former_logs {
-            let place = Place { bookmarks: former.bookmarks.clone(), ..Place::at(former.end(), former.log) };
+            let (next, start) = (former.end(), former.start);
+            let place = Place { next, start, log: former.log, bookmarks: former.bookmarks.clone() };
             match self.look(tail, place).await {
                 Some(Found::Loss(found) | Found::GoesOn(found, _)) => {
                     loss = further(tail, former, &cause, &loss, found).unwrap_or(loss);

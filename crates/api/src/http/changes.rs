@@ -9,7 +9,7 @@ use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
 use baton_catalog::{Cause, Forget, Op, TableOp, Tail, check_stored_filter};
 use baton_types::{
-    Env, Interval, Intervals, Partition, SystemEnv, TableScan, Version,
+    Env, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
     scan::{Filter, Scan},
     time,
 };
@@ -203,19 +203,38 @@ pub struct SkipRequest {
     at_most_once: bool,
 }
 
-pub async fn skip(access: TableAdmin, Options(mode): Options<Mode>, Json(which): Json<SkipRequest>) -> Reply {
+/// The options of a skip and of a give-up.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LossMode {
+    #[serde(default)]
+    dry_run: bool,
+    /// The offset that the dry run gave, so that no other loss is accepted than the one that was shown.
+    to: Option<Offset>,
+}
+
+impl LossMode {
+    fn require_shown(&self, to: Offset) -> Result<(), ApiError> {
+        let Some(shown) = self.to.filter(|shown| *shown != to) else { return Ok(()) };
+        Err(Code::Conflict
+            .because(format!("this would now go on from offset {to}, not {shown}; look again, and repeat it")))
+    }
+}
+
+pub async fn skip(access: TableAdmin, Options(mode): Options<LossMode>, Json(which): Json<SkipRequest>) -> Reply {
     let (PartitionReport { partition, state, .. }, tail) = partition(&access, which.partition).await?;
     let Ingestion::Stopped { reason, saved, resume, resume_at_most_once, log } = state else {
         return Err(Code::Conflict.because(format!("partition {partition} has not stopped; see `baton status`")));
     };
     let resume = if which.at_most_once { resume_at_most_once } else { resume };
+    mode.require_shown(resume)?;
     if mode.dry_run {
         return Ok(json!({"from": tail.log_offset(saved), "to": resume, "reason": reason}).into());
     }
     access.change("a skip", TableOp::Skip { partition, saved, resume, log }).await
 }
 
-pub async fn give_up(access: TableAdmin, Options(mode): Options<Mode>, Json(which): Json<OnePartition>) -> Reply {
+pub async fn give_up(access: TableAdmin, Options(mode): Options<LossMode>, Json(which): Json<OnePartition>) -> Reply {
     let (PartitionReport { partition, lost, .. }, tail) = partition(&access, which.partition).await?;
     let blocked = tail.blocked_by(&lost);
     let Some(last) = blocked.last() else {
@@ -229,6 +248,7 @@ pub async fn give_up(access: TableAdmin, Options(mode): Options<Mode>, Json(whic
     let rows: u64 = files.iter().map(|file| file.rows()).sum();
     let interval = files.iter().flat_map(|file| file.spans.iter()).collect::<Intervals>().hull().to_string();
     let (from, to) = (tail.read_at(tail.cut), tail.read_until(last.offsets.end));
+    mode.require_shown(to)?;
     let reply = json!({"rows": rows, "interval": interval, "from": from, "to": to});
     if !mode.dry_run {
         let what = format!("the loss of {rows} rows in {interval}, at offsets {from} to {to} of partition {partition}");

@@ -216,6 +216,7 @@ fn a_partition_stops_when_the_log_is_lost_and_goes_on_after_a_skip() {
     });
     let state = || cluster.get("/v1/status").1["tables"][0]["partitions"][1]["state"].take();
     wait_for("the partition to stop", || (state() == "stopped").then_some(()));
+    assert_eq!(cluster.post("/v1/tables/t/skip?to=50", r#"{"partition": 1}"#).0, 409, "it would go on from 0");
     baton(&cluster, &["table", "skip", "t", "1", "--yes"]);
     assert_eq!(append().0, 200);
     wait_for_count(|| cluster.command(), 60);

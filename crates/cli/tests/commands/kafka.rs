@@ -313,6 +313,13 @@ fn a_new_address_is_followed_and_one_of_another_cluster_stops_the_table() {
     wait_for_state(&cluster, 0, "stopped", "another Kafka cluster");
     skip(&cluster, 0);
     wait_for_events(&cluster, 310);
+
+    // So can a skip: the first cluster is read on from where it was left.
+    send(&kafka, 0, 110..120);
+    move_to(&kafka);
+    wait_for_state(&cluster, 0, "stopped", "reads on from offset 110");
+    skip(&cluster, 0);
+    wait_for_events(&cluster, 320);
 }
 
 #[test]
