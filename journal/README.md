@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |
 | [erasure](erasure.md) | How a deletion comes to cost only what it touches |
+| [wall-clock](wall-clock.md) | Every use of the wall clock, and what each deletion goes by instead |
 | [expiry](expiry.md) | Which time retention believes, how expiry is undone, and events that are too old |
 | [roll-up](roll-up.md) | Raw rows that go before their summaries: closed days, and leaves that are originals |
 | [identity](identity.md) | Which cluster a deep storage belongs to, restores, and what a store must do |

@@ -312,6 +312,7 @@ paths:
                   version: *integer
                   accepted: *integer
                   rows: *integer
+                  deleted: *integer
                   filtered: *integer
                   too_old: *integer
                   rejected: *integer
@@ -428,7 +429,7 @@ components:
         application/json:
           schema:
             type: object
-            properties: {version: *integer, rows: *integer, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string,
+            properties: {version: *integer, rows: {type: [integer, "null"]}, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string,
                          still_counted_in: {type: [string, "null"]}, dropped_summaries: {type: array, items: *string}, events: *integer,
                          before: *integer, dropped_columns: {type: array, items: *string}, widened_columns: {type: array, items: *string}}
     Error:

@@ -1,15 +1,22 @@
 //! Reads a table's rejected records by its present definition, and stages their rows as a load.
 
 use crate::{Broker, UPLOAD_COPIES, rejects::fetch};
-use baton_catalog::{Op, RecordFile, Refusal, RejectFile, RejectedRecord, Replay, Table, TableOp};
+use baton_catalog::{
+    Op, RecordFile, Refusal, RejectFile, RejectedRecord, Replay, ReplayAction, ReplayRule, Table, TableOp,
+};
 use baton_decode::{Outcome, Record, Registry, Schemas, Shaper};
 use baton_holder::DeepStore;
-use baton_segment::{Rows, Split};
-use baton_types::{EnvExt, LoadId, Millis, TableSpec, Version};
+use baton_scan::{Input, ScanError, visible_rows};
+use baton_segment::{Rows, Segment, Split};
+use baton_types::{EnvExt, HiddenRows, LoadId, Millis, OFFSET, Offset, TableSpec, Version, scan::Filter};
 use baton_wire::CallError;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    error::Error,
+    sync::Arc,
+};
 
 const READS_AT_ONCE: usize = 64;
 /// Records are in memory as they were fetched, as decoded, and as written again if they are rejected again.
@@ -21,9 +28,11 @@ const FILE_BYTES: u64 = 32 << 20;
 pub struct StagedReplay {
     pub replay: Replay,
     pub rows: u64,
+    /// The rows that were left out, since a deletion or a replacement covers them.
+    pub deleted: u64,
     /// The records in files that deep storage has lost. They go on counting as rejected.
     pub lost: u64,
-    /// The reason for the first record that was rejected again.
+    /// The reason for the first record that was rejected again, or held back.
     pub reason: Option<String>,
 }
 
@@ -54,6 +63,11 @@ impl Broker {
         load: LoadId,
         inputs: &[&RecordFile],
     ) -> Result<StagedReplay, CallError> {
+        // The catalog holds the replay against all that has happened since its load began, so the rules must be as new.
+        let head = self.head().await?;
+        let newest =
+            head.tables.get(&table.id).ok_or_else(|| Refusal::NotFound("the table has been dropped".into()))?;
+        let (rules, accepted_from) = (newest.replay_rules(), newest.expiry.accepted_from);
         let file_bytes = FILE_BYTES.min(self.max_upload_bytes() / 2);
         let input_bytes: u64 = inputs.iter().map(|it| it.records.file.bytes).sum();
         let _memory = self.uploads.reserve(RECORD_COPIES * input_bytes + UPLOAD_COPIES * file_bytes).await;
@@ -69,7 +83,7 @@ impl Broker {
             let RejectFile { file, events } = input.records;
             if let Some(records) = records {
                 read.push(file.id);
-                waiting.extend(records);
+                waiting.extend(input.stamp(records));
             } else {
                 unreadable.push(file.id);
                 lost += u64::from(events);
@@ -81,19 +95,19 @@ impl Broker {
         let schemas = Registry::default().schemas(&spec.source, payloads.into_iter()).await;
         let schemas = schemas.map_err(|error| CallError::Failed(error.to_string()))?;
 
-        let accepted_from = table.expiry.visible_from;
-        let mut batch = ReplayBatch { spec, schemas, accepted_from, waiting, tally: Tally::default() };
+        waiting.make_contiguous().sort_by_key(|record| record.rejected_at);
+        let mut batch = ReplayBatch { spec, schemas, accepted_from, rules, waiting, tally: Tally::default() };
         let (mut files, mut rows) = (0, 0);
         while !batch.waiting.is_empty() {
             let uploads;
             (uploads, batch) = self.env.compute(move || (batch.next_files(file_bytes), batch)).await;
-            for upload in uploads? {
+            for upload in uploads.map_err(|error| Refusal::Invalid(error.to_string()))? {
                 rows += self.stage(table.id, load, upload, None).await?;
                 files += 1;
             }
         }
 
-        let Tally { accepted, filtered, too_old, rejected, reason } = batch.tally;
+        let Tally { accepted, filtered, too_old, deleted, rejected, reason } = batch.tally;
         let mut rest = None;
         if !rejected.is_empty() {
             let (file, bytes) = RejectFile::encode(&rejected, self.env.new_file(self.head().await?.version));
@@ -103,7 +117,7 @@ impl Broker {
         }
         let (declared_at, inputs) = (table.declared_at, read);
         let replay = Replay { load, files, declared_at, inputs, unreadable, rest, accepted, filtered, too_old };
-        Ok(StagedReplay { replay, rows, lost, reason })
+        Ok(StagedReplay { replay, rows, deleted, lost, reason })
     }
 }
 
@@ -113,6 +127,8 @@ struct ReplayBatch {
     schemas: Schemas,
     /// Rows with an earlier time are too old.
     accepted_from: Millis,
+    rules: Vec<ReplayRule>,
+    /// In the order of their rejection.
     waiting: VecDeque<RejectedRecord>,
     tally: Tally,
 }
@@ -123,30 +139,92 @@ struct Tally {
     accepted: u64,
     filtered: u64,
     too_old: u64,
+    deleted: u64,
     rejected: Vec<RejectedRecord>,
     reason: Option<String>,
 }
 
 impl ReplayBatch {
     /// Takes at least one waiting record, and more until their rows have `most_bytes`. Gives the files of those rows.
-    fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Bytes>, Refusal> {
-        let invalid = |error: &dyn std::error::Error| Refusal::Invalid(error.to_string());
-        let mut rows = Rows::new(&self.spec);
-        let mut of_kafka = Shaper::new(&self.spec, &rows, &self.schemas).map_err(|error| invalid(&error))?;
-        let mut of_builtin_log = Shaper::for_files(&self.spec, &rows).map_err(|error| invalid(&error))?;
+    fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Bytes>, Box<dyn Error + Send + Sync>> {
+        // A row's offset is the position of its record in `taken`.
+        let mut rows = Rows::with_offsets(&self.spec);
+        let mut of_kafka = Shaper::new(&self.spec, &rows, &self.schemas)?;
+        let mut of_builtin_log = Shaper::for_files(&self.spec, &rows)?;
+        let mut taken = Vec::new();
         while let Some(kept) = self.waiting.pop_front() {
             let shaper = if kept.is_from_kafka { &mut of_kafka } else { &mut of_builtin_log };
-            let (envelope, accepted_from) = (kept.envelope.as_ref(), self.accepted_from);
-            let outcome = shaper.push(&mut rows, Record { envelope, accepted_from, ..Record::of(&kept.payload) });
-            self.tally.add(outcome, kept);
+            let (offset, envelope) = (Offset(taken.len() as u64), kept.envelope.as_ref());
+            let record = Record { offset, envelope, accepted_from: self.accepted_from, ..Record::of(&kept.payload) };
+            taken.push((shaper.push(&mut rows, record), kept));
             if rows.memory() as u64 >= most_bytes {
                 break;
             }
         }
-        let segments =
-            rows.write(&Split { strays_apart: true, ..Split::default() }).map_err(|error| invalid(&error))?;
-        Ok(segments.iter().map(|segment| segment.bytes().clone()).collect())
+        let mut kept_rows = Rows::new(&self.spec);
+        let mut held = BTreeMap::new();
+        let shaped = rows.write(&Split::default())?;
+        drop(rows);
+        let hidden = |rule: &ReplayRule, filter| {
+            let covered = taken.partition_point(|(_, record)| record.rejected_at <= rule.covers);
+            HiddenRows { interval: rule.interval, below: Some(Offset(covered as u64)), filter, blank: Vec::new() }
+        };
+        let mut left_out = Vec::new();
+        for rule in &self.rules {
+            match &rule.action {
+                ReplayAction::LeaveOut(filter) => left_out.push(hidden(rule, filter.clone())),
+                ReplayAction::HoldBack(why) => {
+                    for segment in &shaped {
+                        let rows = judge_rows(segment, vec![hidden(rule, Arc::new(Filter::TRUE))])?;
+                        held.extend(
+                            rows.into_iter().filter(|(_, is_hidden)| *is_hidden).map(|(record, _)| (record, why)),
+                        );
+                    }
+                }
+            }
+        }
+        for segment in &shaped {
+            let rows = (0..).zip(judge_rows(segment, left_out.clone())?);
+            let (deleted, kept): (Vec<_>, Vec<_>) =
+                rows.filter(|(_, (record, _))| !held.contains_key(record)).partition(|(_, (_, is_hidden))| *is_hidden);
+            self.tally.deleted += deleted.len() as u64;
+            kept_rows.push_section(segment, 0, Some(kept.into_iter().map(|(row, _)| row).collect()))?;
+        }
+        for (position, (outcome, record)) in taken.into_iter().enumerate() {
+            match held.get(&position) {
+                Some(why) => self.tally.keep(record, why),
+                None => self.tally.add(outcome, record),
+            }
+        }
+        Ok(write_within(kept_rows, 2 * most_bytes)?)
     }
+}
+
+/// For each row of the segment, its offset and whether it is hidden.
+fn judge_rows(segment: &Segment, hidden: Vec<HiddenRows>) -> Result<Vec<(usize, bool)>, ScanError> {
+    let visible = visible_rows(&Input { hidden, ..Input::whole(segment.clone(), 0) })?;
+    let section = &segment.sections()[0];
+    let offsets = section.column(OFFSET)?.expect("the rows were written with offsets");
+    let is_hidden = |row: usize| visible.as_ref().is_some_and(|it| it.binary_search(&(row as u32)).is_err());
+    Ok((0..section.rows()).map(|row| (offsets.get(row).expect("each row has one") as usize, is_hidden(row))).collect())
+}
+
+/// Writes files of at most `most_bytes` when decoded, or of one row. Their size cannot be told before they are written.
+fn write_within(mut rows: Rows, most_bytes: u64) -> baton_segment::Result<Vec<Bytes>> {
+    let mut unchecked =
+        if rows.is_empty() { Vec::new() } else { rows.write(&Split { strays_apart: true, ..Split::default() })? };
+    let mut files = Vec::new();
+    while let Some(file) = unchecked.pop() {
+        let count = file.sections()[0].rows();
+        if file.decoded_bytes() <= most_bytes || count == 1 {
+            files.push(file.bytes().clone());
+        } else {
+            rows.clear();
+            rows.push_section(&file, 0, None)?;
+            unchecked.extend(rows.write(&Split { most_rows: count.div_ceil(2), ..Split::default() })?);
+        }
+    }
+    Ok(files)
 }
 
 impl Tally {
@@ -154,12 +232,13 @@ impl Tally {
         match outcome {
             Outcome::Kept { too_old, .. } => self.too_old += u64::from(too_old),
             Outcome::Filtered => self.filtered += 1,
-            Outcome::Rejected(reason) => {
-                self.reason.get_or_insert_with(|| reason.to_string());
-                self.rejected.push(record);
-                return;
-            }
+            Outcome::Rejected(reason) => return self.keep(record, &reason),
         }
         self.accepted += 1;
+    }
+
+    fn keep(&mut self, record: RejectedRecord, reason: &impl ToString) {
+        self.reason.get_or_insert_with(|| reason.to_string());
+        self.rejected.push(record);
     }
 }

@@ -6,7 +6,7 @@
 //! The slow hand runs from the table's creation, when no row can be harmed, and only an operator can put it forward.
 
 use baton_types::{
-    Millis,
+    Interval, Millis,
     time::{HOUR, SECOND},
 };
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,24 @@ const WALL_JITTER: Millis = 5 * SECOND;
 /// A start is taken to have been wrong once the wall clock has stayed behind it for this long, and for longer than it had
 /// agreed with it. Otherwise the next jump ahead would be believed at once.
 const WRONG_START_AFTER: Millis = HOUR;
+
+/// The wall clock contradicts the slow hand if it is further behind it than this. The undo period covers far more.
+const CONTRADICTION: Millis = HOUR;
+
+/// How long something has surely existed, by the time that coordinators have measured and reported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Age(Option<Millis>);
+
+impl Age {
+    pub fn millis(self) -> Millis {
+        self.0.unwrap_or(0)
+    }
+
+    /// Adds the time since the last report. The first report only starts the timing, since its time began earlier.
+    pub(crate) fn add(&mut self, elapsed: Millis) {
+        self.0 = Some(self.0.map_or(0, |age| age.saturating_add(elapsed.max(0))));
+    }
+}
 
 /// A table's clock, which follows the wall clock no faster than measured time allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,10 +96,29 @@ impl PacedClock {
         let irreversible = follow(self.irreversible, IRREVERSIBLE_SLEW_PERCENT);
         let last_confirmed = if wall < irreversible.max(self.started_at) { self.last_confirmed } else { measured };
         if measured.saturating_sub(last_confirmed) > last_confirmed.max(WRONG_START_AFTER) {
-            return Self { measured, last_confirmed: measured, ..self.restarted_at(wall) };
+            return Self { measured, wall, ..self }.turned_back();
         }
         let reversible = follow(self.reversible, REVERSIBLE_SLEW_PERCENT);
         Self { measured, wall, reversible, irreversible, last_confirmed, ..self }
+    }
+
+    /// If the wall clock is far behind the slow hand, one of them is wrong. This is then the time in which new rows
+    /// speak for the wall clock: it ends at about its reading, and has the length `within`.
+    pub fn disputed_time(self, within: Millis) -> Option<Interval> {
+        let latest = self.wall.saturating_add(CONTRADICTION / 2);
+        let is_disputed = self.irreversible.saturating_sub(self.wall) > CONTRADICTION;
+        is_disputed.then(|| Interval::new(self.wall.saturating_sub(within), latest).intersect(Interval::ALL))
+    }
+
+    /// Takes the wall clock to be right, and the hands to have been ahead. That can only delay a deletion.
+    #[must_use]
+    pub fn turned_back(self) -> Self {
+        Self { measured: self.measured, last_confirmed: self.measured, ..self.restarted_at(self.wall) }
+    }
+
+    /// Whether the slow hand is far behind that of `other`.
+    pub fn is_far_behind(self, other: Self) -> bool {
+        other.irreversible.saturating_sub(self.irreversible) > CONTRADICTION
     }
 
     /// How long coordinators have watched this clock. At least this much time has really passed since it started.

@@ -1,7 +1,11 @@
 //! What a table's rows, summaries and grants require of a change to its columns. See `baton_types::shaping` for the change.
 
 use crate::{Catalog, Refusal, Table, commit::require};
-use baton_types::{Column, ColumnType, TableSpec, scan::Filter};
+use baton_types::{
+    Column, ColumnType, TableSpec,
+    scan::{Expr, Filter},
+};
+use std::collections::BTreeSet;
 
 /// Every long of a smaller magnitude is a double too.
 const FIRST_INEXACT_DOUBLE: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
@@ -47,6 +51,27 @@ impl Table {
             );
         }
         Ok(())
+    }
+
+    /// Refuses to begin rolling up by a widened column. Its key is computed from several stored columns, so no deletion
+    /// could tell which cells it matches.
+    pub(crate) fn check_widened_keys(&self, next: &TableSpec) -> Result<(), Refusal> {
+        let widened_keys = |spec: &TableSpec| {
+            let kept = spec.summaries.iter().filter(|_| spec.keep.raw.is_some());
+            let definitions: Vec<_> = kept.filter_map(|it| it.definition(spec).ok().flatten()).collect();
+            let declared: Vec<_> = definitions.iter().filter_map(|it| spec.columns.declared_summary(it)).collect();
+            let keys = declared.iter().flat_map(|it| it.keys()).filter_map(Expr::as_column);
+            let is_widened =
+                |key: &&Column| spec.columns.find(&key.name).is_some_and(|it| it.stored_columns().len() > 1);
+            keys.filter(is_widened).map(|key| key.name.clone()).collect::<BTreeSet<_>>()
+        };
+        match widened_keys(next).difference(&widened_keys(&self.spec)).next() {
+            None => Ok(()),
+            Some(name) => Err(Refusal::Invalid(format!(
+                "summaries: {name:?} has been widened, so rolled-up days could not delete or forget rows by it; with \
+                 keep.raw, group by a column that has never been widened"
+            ))),
+        }
     }
 
     /// The dropped columns that compaction leaves out. A column stays for as long as a summary, a sample or a deletion

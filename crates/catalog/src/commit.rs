@@ -213,7 +213,8 @@ pub enum TableOp {
         outputs: Vec<SegmentMeta>,
     },
     MergeCheckpoints(Merge),
-    /// Lets go of the rejected events that were committed before this time. Their count stays.
+    /// Lets go of the rejected events that were committed before this time. Their count stays. From format 8 on it
+    /// only discards them, and they age by ticks.
     ForgetRejects(Millis),
     /// Puts the table's clock forward to a time that an operator has stated.
     SetClock(Millis),
@@ -299,6 +300,11 @@ pub(crate) struct Step<'a> {
 }
 
 impl Step<'_> {
+    /// This commit's version, for a field that format 8 has added. Such a field keeps its default until then.
+    pub fn version_since_0_3_1(&self) -> Version {
+        if self.format >= Format::V0_3_1 { self.version } else { Version::default() }
+    }
+
     /// Checks that segments which may be kept for long can enter the catalog. None may be in a pack, since it would
     /// keep the erased rows of its neighbours in that pack for as long as it lives.
     pub fn admit<'a>(&self, files: impl IntoIterator<Item = &'a SegmentMeta>) -> Result<(), Refusal> {

@@ -6,12 +6,23 @@
 //! its interval. Either way it hides the same rows.
 
 use crate::{Cause, Corrections, Refusal, SegmentEntry, Table, TailPiece, table::Change, tombstone::fence_of};
-use baton_types::{FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Version, scan::Filter};
+use baton_types::{
+    Choices, FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Summary, Value, Version,
+    scan::{Expr, Filter},
+};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{
+    cell::RefCell,
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
 
 /// A reach has at most this many intervals, since every query looks at them. Beyond that the narrowest gaps are closed.
 const MOST_INTERVALS: usize = 64;
+/// A longer list is not joined with others. Joining copies it, and saves little time for each of its values.
+const MOST_VALUES_JOINED: usize = 128;
+/// How many different unions of lists a thread can give to further pieces.
+const JOINS_REMEMBERED: usize = 64;
 
 /// What a search for a deletion's rows has found in one version of the table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,7 +119,7 @@ impl Table {
             .iter()
             .find(|tombstone| tombstone.version == version && tombstone.cause == Cause::Deleted)?;
         let pieces = self.events_between(&tombstone.reach.probed, &tombstone.fence, tombstone.interval)?;
-        (!pieces.is_empty() && !tombstone.filter.is_true()).then_some((&tombstone.filter, pieces))
+        (!pieces.is_empty() && !tombstone.filter.is_true()).then_some((&*tombstone.filter, pieces))
     }
 
     /// The events in `interval` that this version has saved and an `older` one had not. `None` if some have left the tail.
@@ -137,6 +148,38 @@ impl Table {
         Some(pieces)
     }
 
+    /// Drops the summaries that tuning chose whose definitions list a value that the deletion's `filter` lists.
+    pub(crate) fn drop_choices_that_list(&mut self, filter: &Filter, version: Version) {
+        let erased = lists_in(filter);
+        let lists_erased = |condition: &Filter| {
+            let has_erased = |(of, values): (&Expr, &[Value])| {
+                let mut alike = erased.iter().filter(|(erased_of, _)| *erased_of == of);
+                alike.any(|(_, erased)| values.iter().any(|value| erased.binary_search(value).is_ok()))
+            };
+            lists_in(condition).into_iter().any(has_erased)
+        };
+        let names_erased = |summary: &Arc<Summary>| {
+            let mut names =
+                lists_erased(&summary.filter) || summary.aggregates().iter().any(|it| lists_erased(&it.filter));
+            for value in
+                summary.keys().iter().chain(summary.aggregates().iter().filter_map(|it| it.function.argument()))
+            {
+                value.walk(&mut |part| {
+                    names |= matches!(part, Expr::Case(arms, _) if arms.iter().any(|arm| lists_erased(&arm.0)))
+                });
+            }
+            names
+        };
+        if self.physical.choices.summaries.iter().any(names_erased) {
+            let (mut choices, list) = (Choices::clone(&self.physical.choices), self.summaries_to_keep());
+            choices.summaries.retain(|summary| !names_erased(summary));
+            if let Ok(physical) = self.physical.tuned(&self.spec, self.physical.revision, Arc::new(choices)) {
+                self.physical = Arc::new(physical);
+                self.relist_after_tuning(&list, version);
+            }
+        }
+    }
+
     /// Notes that none of the [`Self::unprobed_events`] matches. Until then queries evaluate the tombstone's filter on
     /// those events, with a fence of its own, so a run of deletions would add one predicate each to every query of the
     /// tail.
@@ -150,48 +193,80 @@ impl Table {
     }
 }
 
-/// Joins the conditions that list values of the same expression, so that a thousand erasures become one predicate.
+/// Joins the short conditions that list values of the same expression, so that a thousand erasures become one predicate.
 /// Conditions that blank columns stay in the order of their commits, since one may blank a column that an earlier one
 /// reads.
 pub(crate) fn join_lists(hidden: Vec<HiddenRows>) -> Vec<HiddenRows> {
-    let (mut lists, mut others, mut blanking) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut lists, mut others, mut blanking) = (Vec::<Vec<_>>::new(), Vec::new(), Vec::<Vec<_>>::new());
     for next in hidden {
         if !next.blank.is_empty() {
-            if !blanking.last_mut().is_some_and(|last| join_list(last, &next)) {
-                blanking.push(next);
+            match blanking.last_mut().filter(|group| can_join(&group[0], &next)) {
+                Some(group) => group.push(next),
+                None => blanking.push(vec![next]),
             }
-        } else if !matches!(next.filter, Filter::In(..)) {
+        } else if short_list(&next.filter).is_none() {
             others.push(next);
         // Tombstones come in the order of their commits, so a list with the same fence is most likely the last.
-        } else if !lists.iter_mut().rev().any(|list| join_list(list, &next)) {
-            lists.push(next);
+        } else if let Some(group) = lists.iter_mut().rfind(|group| can_join(&group[0], &next)) {
+            group.push(next);
+        } else {
+            lists.push(vec![next]);
         }
     }
-    for list in lists.iter_mut().chain(&mut blanking) {
-        if let Filter::In(_, values) = &mut list.filter {
-            values.sort_unstable();
-            values.dedup();
-        }
-    }
-    lists.into_iter().chain(others).chain(blanking).collect()
+    lists.into_iter().map(join).chain(others).chain(blanking.into_iter().map(join)).collect()
 }
 
-/// Adds the values of `next` to `list`, if the two differ in nothing else. Returns whether it did.
-fn join_list(list: &mut HiddenRows, next: &HiddenRows) -> bool {
-    let is_alike = (list.interval, list.below, &list.blank) == (next.interval, next.below, &next.blank);
-    match (&mut list.filter, &next.filter) {
-        (Filter::In(listed, values), Filter::In(expr, more)) if is_alike && listed == expr => {
-            values.extend_from_slice(more);
-            true
-        }
-        _ => false,
+/// The lists of values in a condition, each with the expression that is looked up in it.
+fn lists_in(filter: &Filter) -> Vec<(&Expr, &[Value])> {
+    match filter {
+        Filter::In(expr, values) => vec![(expr, values)],
+        Filter::All(parts) | Filter::Any(parts) => parts.iter().flat_map(lists_in).collect(),
+        Filter::Not(inner) => lists_in(inner),
+        _ => Vec::new(),
     }
+}
+
+fn short_list(filter: &Filter) -> Option<(&Expr, &[Value])> {
+    match filter {
+        Filter::In(expr, values) if values.len() <= MOST_VALUES_JOINED => Some((expr, values)),
+        _ => None,
+    }
+}
+
+/// Whether the two differ in nothing but the values of their short lists.
+fn can_join(one: &HiddenRows, other: &HiddenRows) -> bool {
+    (one.interval, one.below, &one.blank) == (other.interval, other.below, &other.blank)
+        && short_list(&one.filter).zip(short_list(&other.filter)).is_some_and(|(one, other)| one.0 == other.0)
+}
+
+/// One condition for all of `group`. Most pieces of a plan join the same lists, and they share the result.
+fn join(mut group: Vec<HiddenRows>) -> HiddenRows {
+    /// Some lists, and their union. The references are weak, so no value outlives its tombstone and its plans here.
+    type Joined = (Vec<Weak<Filter>>, Weak<Filter>);
+    thread_local!(static RECENT: RefCell<VecDeque<Joined>> = const { RefCell::new(VecDeque::new()) });
+
+    let (Some((expr, _)), [_, _, ..]) = (short_list(&group[0].filter), &group[..]) else { return group.swap_remove(0) };
+    let is_of_group =
+        |(parts, _): &&Joined| parts.iter().map(Weak::as_ptr).eq(group.iter().map(|it| Arc::as_ptr(&it.filter)));
+    let filter = RECENT.with_borrow_mut(|recent| {
+        recent.iter().filter(is_of_group).find_map(|(_, union)| union.upgrade()).unwrap_or_else(|| {
+            let lists = group.iter().filter_map(|it| short_list(&it.filter));
+            let mut values: Vec<_> = lists.flat_map(|(_, values)| values).cloned().collect();
+            values.sort_unstable();
+            values.dedup();
+            let union = Arc::new(Filter::In(expr.clone(), values));
+            recent.push_front((group.iter().map(|it| Arc::downgrade(&it.filter)).collect(), Arc::downgrade(&union)));
+            recent.truncate(JOINS_REMEMBERED);
+            union
+        })
+    });
+    HiddenRows { filter, ..group.swap_remove(0) }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use baton_types::{Column, ColumnType, Value, scan::Expr};
+    use baton_types::{Column, ColumnType};
 
     fn is(column: &str, values: &[i64]) -> Filter {
         let column = Expr::Column(Column { name: column.into(), kind: ColumnType::Long });
@@ -202,7 +277,7 @@ mod tests {
         HiddenRows {
             interval: Interval::ALL,
             below: None,
-            filter,
+            filter: filter.into(),
             blank: columns.iter().map(|&it| it.into()).collect(),
         }
     }

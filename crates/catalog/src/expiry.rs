@@ -13,7 +13,9 @@ use crate::{
     closing::midnight_before,
     commit::{Step, require},
 };
-use baton_types::{Interval, Millis, SegmentMeta, Span, TableSpec, Version, scan::Filter, time};
+use baton_types::{
+    Format, Interval, Millis, SegmentMeta, Span, TableSpec, Version, format::Since0_3_1, scan::Filter, time,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -43,6 +45,9 @@ pub struct Expiry {
     accepted_when_declared: Millis,
     /// Oldest first. Invariant: each `before` is above `kept_from`, and at most `accepted_from`.
     hidden: Vec<HiddenSince>,
+    /// `accepted_from` and `visible_from` as of the last change of the chunk. No horizon is rounded down past them.
+    #[serde(with = "Since0_3_1")]
+    reached: Option<[Millis; 2]>,
 }
 
 /// All rows before `before` have been hidden, and too old by [`PacedClock::irreversible_now`], without a break since the
@@ -75,6 +80,7 @@ impl Default for Expiry {
             local_from: never,
             accepted_when_declared: never,
             hidden: Vec::new(),
+            reached: None,
         }
     }
 }
@@ -85,12 +91,15 @@ struct Rules<'a> {
     spec: &'a TableSpec,
     /// The end of the last closed day.
     closed_end: Millis,
+    reached: Option<[Millis; 2]>,
 }
 
 impl Rules<'_> {
     /// Where the retained time starts at the time `now`. Whole chunks expire.
     fn retained_from(self, now: Millis) -> Millis {
-        self.sparing_closed_days(self.horizon_of(self.spec.retention, now))
+        let has_expired = |border: &Millis| self.spec.retention.is_some_and(|age| *border <= now.saturating_sub(age.0));
+        let reached = self.reached.into_iter().flatten().filter(has_expired);
+        self.sparing_closed_days(reached.fold(self.horizon_of(self.spec.retention, now), Millis::max))
     }
 
     /// The start of the chunk that has the time `age` before `now`.
@@ -170,7 +179,7 @@ impl Table {
     }
 
     fn expiry_rules(&self) -> Rules<'_> {
-        Rules { spec: &self.spec, closed_end: self.closing.end() }
+        Rules { spec: &self.spec, closed_end: self.closing.end(), reached: self.expiry.reached }
     }
 
     /// Where the retained time would start at the time `now`, if the table were declared as `spec`.
@@ -229,6 +238,9 @@ impl Table {
             begins_to_age || before.retention.is_some() != self.spec.retention.is_some() && !was_closing;
         let clock = self.expiry.clock.filter(|_| !restarts_clock);
         self.closing = Arc::new(self.closing_at(clock, has_new_list, step.version));
+        if before.chunk != self.spec.chunk && step.format >= Format::V0_3_1 {
+            self.expiry.reached = Some([self.expiry.accepted_from, self.expiry.visible_from]);
+        }
         if (before.retention, before.chunk) != (self.spec.retention, self.spec.chunk) {
             self.apply_retention(clock, step)
         } else if before.keep != self.spec.keep {
@@ -243,6 +255,10 @@ impl Table {
     pub(crate) fn tick(&mut self, tick: Tick, step: &mut Step) -> Result<(), Refusal> {
         let is_current = self.expiry.clock.is_some() && self.expiry.revision == tick.revision;
         require!(is_current, Stale, "the table's retention or clock has changed meanwhile");
+        if step.format >= Format::V0_3_1 {
+            let measured_before = self.expiry.clock.map_or(0, PacedClock::measured);
+            self.age_rejects(tick.clock.measured().saturating_sub(measured_before), step);
+        }
         self.closing = Arc::new(self.closing_after_tick(tick.clock, tick.undo, step.version));
         self.set_expiry(self.expiry.after(tick, self.expiry_rules()), step)
     }
@@ -258,7 +274,7 @@ impl Table {
                 version: step.version,
                 at: step.at,
                 interval,
-                filter: Filter::TRUE,
+                filter: Arc::new(Filter::TRUE),
                 fence: self.fence(),
                 cause: Cause::Expired,
                 reach: Reach::whole(interval),

@@ -9,6 +9,7 @@ use crate::{
 };
 use baton_types::{
     Interval, Intervals, Level, Summary, SummaryId, TIME,
+    format::Since0_3_1,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,18 @@ pub struct Forget {
     pub columns: Vec<String>,
     /// Whether those days may lose the summaries that hold values of `columns` and cannot forget them.
     pub may_drop_summaries: bool,
+    /// What the client is told. The deletion is refused if it would do anything else.
+    #[serde(with = "Since0_3_1")]
+    pub expected: Option<Box<ForgetOutcome>>,
+}
+
+/// What a deletion does in rolled-up days.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForgetOutcome {
+    /// From the first to the last rolled-up day of its interval. Their rows go on counting.
+    pub still_counted_in: Option<Interval>,
+    /// The summaries that rolled-up days lose.
+    pub dropped: Vec<KeptSummary>,
 }
 
 /// What a tombstone does to rolled-up leaves, instead of hiding their cells.
@@ -92,9 +105,14 @@ impl Closing {
     /// its values, and cannot tell how many of them were forgotten.
     pub fn miscounts(&self, summary: &Summary, scan: &Scan) -> bool {
         let Output::Groups { aggregates, .. } = &scan.output else { return false };
-        let has_sketch = |of: &Expr| summary.aggregates().iter().any(|it| it.function.argument() == Some(of));
+        // A summary with any other aggregate of the column is dropped wherever the column is forgotten.
+        let has_only_sketch = |of: &Expr| {
+            let mut functions =
+                summary.aggregates().iter().map(|it| &it.function).filter(|it| it.argument() == Some(of)).peekable();
+            functions.peek().is_some() && functions.all(|it| matches!(it, Function::ApproxDistinct(_)))
+        };
         aggregates.iter().any(|it| match &it.function {
-            Function::Count(value) => is_among(value, &self.forgotten) && has_sketch(value),
+            Function::Count(value) => is_among(value, &self.forgotten) && has_only_sketch(value),
             _ => false,
         })
     }
@@ -110,7 +128,8 @@ impl Closing {
 }
 
 impl Table {
-    /// The days in `window` that have a rolled-up leaf, or lie between two days of one leaf.
+    /// The days in `window` that have a rolled-up leaf, or lie between two days of one leaf. The latter have
+    /// had one too, unless a release before 0.3.1 made that leaf.
     pub fn rolled_up_days(&self, window: Interval) -> Intervals {
         let hulls: Intervals = self.leaves(window).map(|leaf| leaf.file.spans.hull()).collect();
         hulls.widen(&Level::Day.grain())
@@ -122,14 +141,14 @@ impl Table {
         self.closing.closed.iter().filter(move |closed| closed.days.meets(&days))
     }
 
-    /// Refuses unless the deletion can be made, and gives the summaries that rolled-up days would lose by it.
+    /// Refuses unless the deletion can be made, and says what it would do.
     pub fn judge_forgetting(
         &self,
         interval: Interval,
         filter: &Filter,
         forget: &Forget,
-    ) -> Result<Vec<KeptSummary>, Refusal> {
-        let Forget { columns, may_drop_summaries } = forget;
+    ) -> Result<ForgetOutcome, Refusal> {
+        let Forget { columns, may_drop_summaries, .. } = forget;
         require!(!filter.is_true() && !columns.is_empty(), Invalid, "say whose values to forget, and in which columns");
         for name in columns {
             require!(
@@ -160,7 +179,8 @@ impl Table {
             require!(*may_drop_summaries, Invalid, "{why}; allow drop_summaries, and those days lose it for good");
             dropped.extend(lost.into_iter().filter(|it| !dropped.contains(it)).cloned().collect::<Vec<_>>());
         }
-        Ok(dropped)
+        let rolled_up = self.rolled_up_days(interval).intersect(&interval.into());
+        Ok(ForgetOutcome { still_counted_in: (!rolled_up.is_empty()).then(|| rolled_up.hull()), dropped })
     }
 
     /// Tombstones test the values that a leaf has stored. So a condition must not read a column that is still to be blanked
@@ -193,8 +213,14 @@ impl Table {
         step: &Step,
     ) -> Result<(), Refusal> {
         let interval = self.check_deletion(interval, step)?;
-        let dropped = self.judge_forgetting(interval, &filter, &forget)?;
-        let Forget { columns, .. } = forget;
+        let outcome = self.judge_forgetting(interval, &filter, &forget)?;
+        let Forget { columns, expected, .. } = forget;
+        require!(
+            expected.is_none_or(|it| *it == outcome),
+            Stale,
+            "the rolled-up days have just changed; send it again"
+        );
+        let dropped = outcome.dropped;
         // This includes the summaries of days without a leaf yet, since a job may be making one.
         let unaffected =
             self.closing.summaries().filter(|it| !holds_any(&it.definition, &columns)).map(|it| it.id).collect();

@@ -7,7 +7,7 @@ use crate::{
     receipt::LoadEnd,
     tombstone::fence_of,
 };
-use baton_types::{Content, FileId, Interval, Intervals, LoadId, Offset, SegmentMeta, Version, scan::Filter};
+use baton_types::{Content, FileId, Format, Interval, Intervals, LoadId, Offset, SegmentMeta, Version, scan::Filter};
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Table {
@@ -93,6 +93,7 @@ impl Table {
                 files: Default::default(),
                 uploads: Default::default(),
                 at: step.at,
+                began: step.version_since_0_3_1(),
             },
         );
         Ok(())
@@ -142,7 +143,7 @@ impl Table {
         }
         self.require_own_version(step)?;
         let end = LoadEnd::Finished { version: step.version, files: expected };
-        let Load { replace, sampled, fence, files, .. } = self.end_load(id, end)?;
+        let Load { replace, sampled, fence, files, began, .. } = self.end_load(id, end)?;
         require!(files.len() as u64 == expected, Invalid, "{} files were staged, not {expected}", files.len());
         if let Some(file) = files.values().find(|file| self.expiry.was_outdated_by_retention(file)) {
             return Err(self.too_old_to_load(file));
@@ -157,11 +158,13 @@ impl Table {
                 let rivals: Vec<_> = self.loads.iter().filter(|(_, load)| overlaps(load)).map(|(id, _)| *id).collect();
                 rivals.into_iter().try_for_each(|rival| self.abort_load(rival, step))?;
                 let cause = Cause::Restorable { added: files.keys().copied().collect() };
+                let filter = Arc::new(Filter::TRUE);
+                self.note_removal(step.version, began, interval, filter.clone(), step.format);
                 self.add_tombstone(Tombstone {
                     version: step.version,
                     at: step.at,
                     interval,
-                    filter: Filter::TRUE,
+                    filter,
                     fence,
                     cause,
                     reach: Reach::whole(interval),
@@ -223,6 +226,11 @@ impl Table {
         let probed = probe.and_then(|probe| self.reach_of(interval, probe));
         let (reach, changed) = probed.unwrap_or_else(|| (Reach::whole(interval), interval.into()));
         self.changes.removed(version, changed);
+        let filter = Arc::new(filter);
+        self.note_removal(version, version, interval, filter.clone(), step.format);
+        if step.format >= Format::V0_3_1 {
+            self.drop_choices_that_list(&filter, version);
+        }
         self.tombstones.push(Arc::new(Tombstone {
             version,
             at,
@@ -260,6 +268,7 @@ impl Table {
         let gone: Vec<_> = tainted.chain(unexpired).collect();
         gone.into_iter().try_for_each(|id| self.retire(id, step))?;
         self.roll_back_sampled_time(version);
+        self.undo_removal(version);
         self.rolled_back_at = step.version;
         self.changes.rewritten(step.version, tombstone.interval.into());
         Ok(())

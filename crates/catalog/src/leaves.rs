@@ -11,7 +11,7 @@ use crate::{
     sample_leaves::{sample_in, sample_to_read},
 };
 use baton_types::{
-    Content, FileId, Interval, Intervals, Level, SegmentMeta, Summary, SummaryId, Version,
+    Content, FileId, Format, Interval, Intervals, Level, SegmentMeta, Summary, SummaryId, Version,
     scan::{Expr, Scan},
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -132,6 +132,16 @@ impl Table {
             self.require_sound_leaf(leaf, read_at, &inputs)?;
             let is_due = leaf.spans.hull().to <= self.closing.due_before;
             require!(is_due || !deletes_raw_rows, Stale, "the raw rows of these days are to be kept");
+        }
+
+        // A sketch of distinct values loses the forgotten ones only now, so a cached partial would go on counting them.
+        let forgets = |leaf: &&Arc<SegmentEntry>| {
+            let mut applied = self.tombstones.iter().filter(|it| it.version <= read_at).filter_map(|it| it.over(leaf));
+            applied.any(|hidden| !hidden.blank.is_empty())
+        };
+        let changed: Intervals = inputs.iter().filter(forgets).flat_map(|leaf| leaf.file.spans.iter()).collect();
+        if !changed.is_empty() && step.format >= Format::V0_3_1 {
+            self.changes.rewritten(step.version, changed);
         }
 
         // A summary above an input would descend to it for whatever it cannot answer itself.

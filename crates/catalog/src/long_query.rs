@@ -8,7 +8,7 @@
 //! fenced: both would give a right answer, and the first end that is committed is final.
 
 use crate::{Catalog, Refusal, commit::require};
-use baton_types::{FileId, Millis, QueryId, Version};
+use baton_types::{FileId, Millis, QueryId, Version, format::Since0_3_1};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -42,6 +42,9 @@ pub struct LongQuery {
     /// The object at [`Self::saved_path`], once it has been stored. Another broker can run the query from it.
     pub saved: Option<StoredObject>,
     takeovers: u8,
+    /// The time that coordinators have measured since it ended.
+    #[serde(with = "Since0_3_1")]
+    pub kept_for: Millis,
 }
 
 /// The size and the hash of an object in deep storage.
@@ -92,6 +95,8 @@ pub enum QueryOp {
     TakeOver {
         changed: Version,
     },
+    /// Sets [`LongQuery::kept_for`].
+    KeptFor(Millis),
 }
 
 impl LongQuery {
@@ -165,8 +170,17 @@ impl Catalog {
                 self.require_room_for_query(owner, self.at)?;
                 self.forget_oldest_if_many(owner);
                 let state = QueryState::Running(0);
-                let query =
-                    LongQuery { owner, pinned, began: changed, changed, changed_at, state, saved: None, takeovers: 0 };
+                let query = LongQuery {
+                    owner,
+                    pinned,
+                    began: changed,
+                    changed,
+                    changed_at,
+                    state,
+                    saved: None,
+                    takeovers: 0,
+                    kept_for: 0,
+                };
                 self.long_queries.insert(id, Arc::new(query));
             }
             QueryOp::Report(state) => self.renew_long_query(id)?.state = state,
@@ -176,6 +190,11 @@ impl Catalog {
                     self.long_queries.get(&id).is_some_and(|it| it.changed == changed && it.can_be_taken_over());
                 require!(is_abandoned, Stale, "query {id} has a broker, or cannot be taken over");
                 self.renew_long_query(id)?.takeovers += 1;
+            }
+            QueryOp::KeptFor(time) => {
+                if let Some(query) = self.long_queries.get_mut(&id) {
+                    Arc::make_mut(query).kept_for = time;
+                }
             }
             QueryOp::Forget => {
                 self.long_queries.remove(&id);

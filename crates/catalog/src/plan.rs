@@ -190,6 +190,8 @@ impl Table {
 
     /// The visible rows of a raw segment or a leaf within `wanted`, unless there are surely none.
     pub fn rows_of(&self, segment: &SegmentEntry, wanted: &Intervals) -> Option<SegmentPiece> {
+        // A query can list many times, and each piece takes only those that concern it.
+        let wanted = &wanted.touching(&segment.file.spans);
         let (intervals, hidden) = self.apply_tombstones(wanted, |tombstone| tombstone.over_during(segment, wanted));
         let piece = SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden };
         segment.file.spans.meets(&piece.intervals).then_some(piece)
@@ -231,8 +233,11 @@ impl Table {
         let entries = self.tails[piece.partition.0 as usize].entries_in(&piece.offsets);
         let files = entries.iter().flat_map(|entry| &entry.files);
         files.filter(|file| file.spans.meets(&piece.intervals)).map(|file| {
-            let TailPiece { intervals, offsets, hidden, .. } = piece.clone();
-            (SegmentPiece { file: file.file, section: 0, intervals, offsets: Some(offsets), hidden }, &file.spans)
+            let (intervals, offsets) = (piece.intervals.touching(&file.spans), Some(piece.offsets.clone()));
+            (
+                SegmentPiece { file: file.file, section: 0, intervals, offsets, hidden: piece.hidden.clone() },
+                &file.spans,
+            )
         })
     }
 

@@ -1,8 +1,8 @@
 //! The newest rejected events and their reasons, for `sys.rejected`. The catalog has only their count, and the names of their
 //! files. The whole records are kept apart from these samples: see `replay.rs`.
 
-use crate::{Refusal, Table, commit::Step};
-use baton_types::{FileId, FileRef, Millis, Offsets, Partition, time::DAY};
+use crate::{Age, Refusal, Table, commit::Step};
+use baton_types::{FileId, FileRef, Millis, Offsets, Partition, format::Since0_3_1, time::DAY};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,6 +47,8 @@ pub struct KeptRejects {
     pub partition: Partition,
     pub offsets: Offsets,
     pub at: Millis,
+    #[serde(with = "Since0_3_1")]
+    pub(crate) age: Age,
 }
 
 impl KeptRejects {
@@ -81,7 +83,16 @@ impl Table {
 
     pub(crate) fn forget_rejects(&mut self, before: Millis, step: &mut Step) {
         self.forget_oldest_rejects(self.rejects.iter().take_while(|kept| kept.at < before).count(), step);
-        self.forget_records(before, step);
+        self.forget_oldest_records(self.record_files.iter().take_while(|it| it.at < before).count(), step);
+    }
+
+    /// Adds measured time to the ages of the rejected events, and forgets those that have had their lifetime.
+    pub(crate) fn age_rejects(&mut self, elapsed: Millis, step: &mut Step) {
+        let ages = self.rejects.iter_mut().map(|it| &mut it.age);
+        ages.chain(self.record_files.iter_mut().map(|it| &mut it.age)).for_each(|age| age.add(elapsed));
+        let is_outlived = |age: Age| age.millis() >= KeptRejects::LIFETIME;
+        self.forget_oldest_rejects(self.rejects.iter().take_while(|it| is_outlived(it.age)).count(), step);
+        self.forget_oldest_records(self.record_files.iter().take_while(|it| is_outlived(it.age)).count(), step);
     }
 
     fn forget_oldest_rejects(&mut self, files: usize, step: &mut Step) {

@@ -4,10 +4,10 @@
 //! the files that it read, so no record is replayed twice.
 
 use crate::{
-    Refusal, RejectFile, Table,
+    Age, Refusal, RejectFile, Table,
     commit::{Step, require},
 };
-use baton_types::{FileId, LoadId, Millis, Version, shaping::Envelope, time::DAY};
+use baton_types::{FileId, LoadId, Millis, Version, format::Since0_3_1, shaping::Envelope, time::DAY};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct RejectedRecord {
     pub envelope: Option<Envelope>,
     /// The built-in log has JSON, whatever format the table's source has by now.
     pub is_from_kafka: bool,
+    /// The version that first rejected it. It is set when the record leaves its first file: see [`RecordFile::stamp`].
+    #[serde(with = "Since0_3_1")]
+    pub rejected_at: Version,
 }
 
 /// A file that holds a `Vec<RejectedRecord>`.
@@ -41,6 +44,26 @@ pub struct RecordFile {
     pub at: Millis,
     /// The earliest version at which one of its records was last tried. It lets a replay pass over its own leftovers.
     pub tried_at: Version,
+    /// The version that rejected its oldest record. It is 0 if that was before format 8.
+    #[serde(with = "Since0_3_1")]
+    pub(crate) rejected_at: Version,
+    /// That of its newest record.
+    #[serde(with = "Since0_3_1")]
+    pub(crate) age: Age,
+}
+
+impl RecordFile {
+    /// Gives the file's records the version that rejected each, which the catalog knows and their ingester did not.
+    pub fn stamp(&self, mut records: Vec<RejectedRecord>) -> Vec<RejectedRecord> {
+        records.iter_mut().for_each(|record| record.rejected_at = record.rejected_at.max(self.rejected_at));
+        records
+    }
+
+    /// Whether the two files' records may be put into one file, which is kept until its newest record is old enough.
+    fn is_of_same_day(&self, other: &Self) -> bool {
+        self.at.div_euclid(DAY) == other.at.div_euclid(DAY)
+            && self.age.millis().abs_diff(other.age.millis()) < DAY as u64
+    }
 }
 
 /// Finishes a load of the rows that some files of rejected records gave, and removes those files.
@@ -77,13 +100,14 @@ impl Table {
     /// Small files of one day, if there are enough of them to merge.
     pub fn record_files_to_merge(&self) -> Option<Vec<&RecordFile>> {
         let small: Vec<_> = self.record_files.iter().filter(|it| it.records.file.bytes < SMALL_FILE_BYTES).collect();
-        let mut days = small.chunk_by(|one, next| one.at.div_euclid(DAY) == next.at.div_euclid(DAY));
+        let mut days = small.chunk_by(|one, next| one.is_of_same_day(next));
         Some(batch(days.find(|day| day.len() >= LEAST_FILES_MERGED)?.iter().copied()))
     }
 
     pub(crate) fn keep_records(&mut self, records: RejectFile, step: &mut Step) -> Result<(), Refusal> {
         step.admit_ref(&records.file)?;
-        self.record_files.push_back(RecordFile { records, at: step.at, tried_at: step.version });
+        let (rejected_at, age) = (step.version_since_0_3_1(), Age::default());
+        self.record_files.push_back(RecordFile { records, at: step.at, tried_at: step.version, rejected_at, age });
         let mut bytes = 0u64;
         let kept = self.record_files.iter().rev().take(MAX_FILES).take_while(|it| {
             bytes = bytes.saturating_add(it.records.file.bytes);
@@ -93,13 +117,10 @@ impl Table {
         Ok(())
     }
 
-    pub(crate) fn forget_records(&mut self, before: Millis, step: &mut Step) {
-        self.forget_oldest_records(self.record_files.iter().take_while(|it| it.at < before).count(), step);
-    }
-
-    fn forget_oldest_records(&mut self, files: usize, step: &mut Step) {
+    pub(crate) fn forget_oldest_records(&mut self, files: usize, step: &mut Step) {
         let forgotten = std::iter::from_fn(|| self.record_files.pop_front()).take(files);
         step.retired.extend(forgotten.map(|it| it.records.file));
+        self.tidy_removals();
     }
 
     pub(crate) fn merge_record_files(
@@ -146,19 +167,24 @@ impl Table {
         })?;
         if let Some(records) = output {
             step.admit_ref(&records.file)?;
-            self.record_files.insert(newest + 1, RecordFile { records, at: self.record_files[newest].at, tried_at });
+            let rejected_at =
+                places.iter().map(|place| self.record_files[*place].rejected_at).min().unwrap_or_default();
+            self.record_files
+                .insert(newest + 1, RecordFile { records, tried_at, rejected_at, ..self.record_files[newest] });
         }
         step.retired.extend(places.into_iter().rev().map(|place| self.record_files.remove(place).records.file));
+        self.tidy_removals();
         Ok(())
     }
 }
 
+/// The first of the files, as many as one merge or one request of a replay takes.
 fn batch<'a>(files: impl Iterator<Item = &'a RecordFile>) -> Vec<&'a RecordFile> {
-    let mut bytes = 0;
-    let has_room = |file: &&RecordFile| {
+    let (mut bytes, mut first) = (0, None);
+    let has_room = |file: &&'a RecordFile| {
         let before = bytes;
         bytes += file.records.file.bytes;
-        before < BATCH_BYTES
+        before < BATCH_BYTES && first.get_or_insert(*file).is_of_same_day(file)
     };
     files.take(BATCH_FILES).take_while(has_room).collect()
 }

@@ -62,6 +62,7 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
             table.require_current(filter)?;
             check_stored_filter(filter)
         }
+        TableOp::FinishReplay(replay) => table.check_replay(replay),
         _ => Ok(()),
     }
 }
@@ -77,6 +78,7 @@ impl Catalog {
         );
         table.spec.validate_change(next).map_err(invalid)?;
         self.check_row_filters(next)?;
+        table.check_widened_keys(next)?;
         table.check_widening(next)
     }
 }

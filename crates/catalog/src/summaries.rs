@@ -4,7 +4,10 @@ use crate::{
     Origin, Refusal, SegmentEntry, Table,
     commit::{Step, require},
 };
-use baton_types::{Content, FileId, Interval, Intervals, SegmentMeta, SummaryId, SummarySection, Version};
+use baton_types::{
+    Content, FileId, Format, Interval, Intervals, Millis, SegmentMeta, SummaryId, SummarySection, Version,
+};
+use std::sync::Arc;
 
 fn require_summaries(file: &SegmentMeta) -> Result<&[SummarySection], Refusal> {
     match &file.content {
@@ -25,6 +28,20 @@ impl Table {
         kept.filter(|id| tried.contains(id) && built.iter().all(|section| section.summary != *id)).collect()
     }
 
+    /// The earliest time in the segments that become the children of a summary of `covers`.
+    pub fn start_of_rows_below<'a>(
+        &self,
+        covers: impl Iterator<Item = &'a SegmentEntry>,
+        absorbs: &[FileId],
+    ) -> Millis {
+        let start = |segment: &SegmentEntry| segment.file.spans.hull().from;
+        let start_below = |segment: &SegmentEntry| {
+            let children = self.timeline.children(Some(segment.id()), Interval::ALL).map(|child| start(child));
+            absorbs.contains(&segment.id()).then(|| children.min()).flatten().unwrap_or(start(segment))
+        };
+        covers.map(start_below).min().unwrap_or(Interval::ALL.from)
+    }
+
     /// Applies [`crate::TableOp::Summarise`].
     pub(crate) fn summarise(
         &mut self,
@@ -42,7 +59,12 @@ impl Table {
         require!(children.iter().all(|child| child.parent == parent), Stale, "the segments are no longer siblings");
         require!(absorbs.iter().all(|id| covers.contains(id)), Invalid, "a summary absorbs only what it covers");
         let unprofitable = self.unprofitable(tried, require_summaries(&file)?);
-        let spans: Intervals = children.iter().flat_map(|child| child.file.spans.iter()).collect();
+        let mut spans: Intervals = children.iter().flat_map(|child| child.file.spans.iter()).collect();
+        if step.format >= Format::V0_3_1 {
+            // An absorbed summary may reach back into expired time, of which the job has left out the rows.
+            let below = self.start_of_rows_below(children.iter().map(Arc::as_ref), absorbs);
+            spans = spans.intersect(&Interval::new(below.min(file.spans.hull().from), Interval::ALL.to).into());
+        }
         file.spans = spans.coarsen(SegmentMeta::MAX_SPANS);
         step.admit([&file])?;
         let id = file.file.id;

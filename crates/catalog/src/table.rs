@@ -1,14 +1,17 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, EarlierDefinition, Expiry, KeptRejects, Physical, RecordFile, Refusal, RequestKey, SampledLoad,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Origin, Physical, RecordFile, Refusal, RequestKey, SampledLoad,
     SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
+    removal::Removal,
 };
 use baton_types::{
     Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta, TableId,
-    TableSpec, Version, format::Since0_3, sample::ValueRanges,
+    TableSpec, Version,
+    format::{Since0_3, Since0_3_1},
+    sample::ValueRanges,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -54,6 +57,9 @@ pub struct Table {
     /// The files with the `rejected` records that can still be replayed, oldest first.
     #[serde(with = "Since0_3")]
     pub record_files: Vector<RecordFile>,
+    /// The deletions and replacements that came after some of those records, oldest first.
+    #[serde(with = "Since0_3_1")]
+    pub(crate) removals: Vector<Removal>,
     /// The cold segments that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
@@ -78,6 +84,9 @@ pub struct Load {
     pub uploads: OrdMap<RequestKey, Version>,
     /// When the load began or last staged a file.
     pub at: Millis,
+    /// The version at which it began.
+    #[serde(with = "Since0_3_1")]
+    pub began: Version,
 }
 
 impl Load {
@@ -111,6 +120,7 @@ impl Table {
             earlier_definitions: Vec::new(),
             rejects: Vector::new(),
             record_files: Vector::new(),
+            removals: Vector::new(),
             unreadable: Arc::default(),
             rolled_back_at: Version::default(),
             changes: Changes::default(),
@@ -168,6 +178,15 @@ impl Table {
 
     pub(crate) fn reject_files(&self) -> impl Iterator<Item = FileRef> + '_ {
         self.rejects.iter().map(|it| it.rejects.file).chain(self.record_files.iter().map(|it| it.records.file))
+    }
+
+    /// Whether rows have been saved or loaded after `version` whose time is in `window`.
+    pub fn has_gained_rows(&self, version: Version, window: Interval) -> bool {
+        let saved = self.changes.after(version).into_iter().flatten().filter(|change| change.appended.is_some());
+        let segments = self.timeline.descendants(None, window);
+        let loaded = segments.iter().filter(|segment| segment.origin == Origin::Load && segment.as_of > version);
+        let mut batches = saved.map(|change| &change.spans).chain(loaded.map(|segment| &segment.file.spans));
+        batches.any(|spans| spans.iter().any(|span| window.contains(span.to - 1)))
     }
 
     pub fn unreadable_segments(&self) -> impl Iterator<Item = (&Arc<SegmentEntry>, &str)> {
@@ -322,6 +341,12 @@ impl Changes {
 
     pub fn partitions(&self) -> impl Iterator<Item = Partition> {
         self.recent.iter().filter_map(|change| Some(change.appended.as_ref()?.0))
+    }
+
+    /// The versions from `version` on that deleted rows, as far as they are remembered.
+    pub fn deletions_since(&self, version: Version) -> impl Iterator<Item = Version> {
+        let since = self.recent.iter().rev().take_while(move |it| it.version >= version);
+        since.filter(|it| it.only_removes).map(|it| it.version)
     }
 
     /// The changes after `version`, newest first. `None` if some of them have been forgotten.

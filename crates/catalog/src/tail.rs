@@ -474,7 +474,7 @@ impl Table {
             self.keep_records(records, step)?;
         }
         if let Some(rejects) = rejects {
-            self.keep_rejects(KeptRejects { rejects, partition, offsets, at: step.at }, step)?;
+            self.keep_rejects(KeptRejects { rejects, partition, offsets, at: step.at, age: Default::default() }, step)?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 use crate::{Corrections, Forgetting, Origin, Reach, SegmentEntry};
 use baton_types::{FileId, HiddenRows, Interval, Intervals, Millis, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Hides the rows in `interval` that match `filter` and that the table had at `version`, up to the `fence`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,7 +14,7 @@ pub struct Tombstone {
     pub version: Version,
     pub at: Millis,
     pub interval: Interval,
-    pub filter: Filter,
+    pub filter: Arc<Filter>,
     /// For each partition, the first offset that the tombstone spares.
     pub fence: Vec<Offset>,
     pub cause: Cause,

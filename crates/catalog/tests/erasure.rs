@@ -2,8 +2,8 @@
 
 use baton_catalog::{Catalog, Closing, Draft, Forget, Op, Probe, Refusal, Table, TableOp};
 use baton_types::{
-    Column, ColumnType, Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, SegmentMeta, Span,
-    SummarySection, TableId, TableSpec, Value, Version,
+    Choices, Column, ColumnType, Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, SegmentMeta,
+    Span, Summary, SummarySection, TableId, TableSpec, Value, Version,
     scan::{Expr, Filter, Scan},
     time::{DAY, MINUTE},
 };
@@ -36,7 +36,7 @@ fn is(column: &str, value: i64) -> Filter {
 }
 
 fn forget_user(interval: Interval, filter: Filter, may_drop_summaries: bool) -> TableOp {
-    let forget = Forget { columns: vec!["user".into()], may_drop_summaries };
+    let forget = Forget { columns: vec!["user".into()], may_drop_summaries, expected: None };
     TableOp::Forget { interval, filter, forget, probe: None }
 }
 
@@ -200,4 +200,45 @@ fn a_forgetting_waits_for_the_rewrite_of_a_leaf_with_a_summary_that_no_day_lists
     fixture.change(fixture.roll_up(3, 6, fixture.0.version)).unwrap();
     fixture.change(TableOp::Tidy).unwrap();
     assert!(fixture.table().tombstones.is_empty());
+}
+
+#[test]
+fn a_cached_partial_does_not_outlive_the_rewrite_of_a_leaf_that_forgets() {
+    let mut fixture = Fixture::new(&["user"], Some(Span(DAY)));
+    fixture.tick_until_due();
+    fixture.change(fixture.roll_up(RAW, 2, fixture.0.version)).unwrap();
+    fixture.change(forget_user(Interval::ALL, is("user", 7), false)).unwrap();
+    let cached_at = fixture.0.version;
+    fixture.change(fixture.roll_up(2, 3, cached_at)).unwrap();
+    assert_eq!(fixture.table().plan_appended(cached_at, &Intervals::all()), None);
+}
+
+#[test]
+fn all_pieces_share_the_lists_of_deletions_and_take_only_their_own_times() {
+    let mut fixture = Fixture::new(&[], None);
+    let days = [0, 2, 4].map(|day| Interval::new(NOW + day * DAY, NOW + (day + 1) * DAY));
+    (2..).zip(days).for_each(|(nonce, day)| fixture.load(nonce, day));
+    let Filter::In(user, _) = is("user", 0) else { unreachable!() };
+    for users in [0..1, 1..2, 2..1_000] {
+        let filter = Filter::In(user.clone(), users.map(Value::Long).collect());
+        fixture.change(TableOp::Delete { interval: Interval::ALL, filter, probe: None }).unwrap();
+    }
+    let plan = fixture.table().plan(&Scan::count(Filter::TRUE), &days.into_iter().collect(), |_| false);
+    let pieces: Vec<_> = plan.segments.iter().map(|planned| &planned.piece).collect();
+    assert_eq!(pieces.len(), 3);
+    for piece in &pieces {
+        assert_eq!((piece.hidden.len(), piece.intervals.length()), (2, DAY));
+        assert!(piece.hidden.iter().zip(&pieces[0].hidden).all(|(one, other)| Arc::ptr_eq(&one.filter, &other.filter)));
+    }
+}
+
+#[test]
+fn a_summary_that_tuning_chose_does_not_keep_an_erased_value_in_its_filter() {
+    let mut fixture = Fixture::new(&[], None);
+    let of = |filter| Arc::new(Summary::groups(filter, Vec::new(), []));
+    let others = vec![of(is("user", 8)), of(is("shop", 7))];
+    let choices = Choices { summaries: [&others[..], &[of(is("user", 7))]].concat(), ..Choices::default() };
+    fixture.change(TableOp::Tune { revision: fixture.table().physical.revision, choices: choices.into() }).unwrap();
+    fixture.change(TableOp::Delete { interval: Interval::ALL, filter: is("user", 7), probe: None }).unwrap();
+    assert_eq!(fixture.table().physical.choices.summaries, others);
 }

@@ -43,6 +43,7 @@ fn report(batches: &[Value]) -> String {
         format!("replayed {}, which gave {}\n", count(total("accepted"), "event"), count(total("rows"), "row"));
     let others = [
         ("filtered", "event", "gave no row".into()),
+        ("deleted", "row", "left out as deleted or replaced".into()),
         ("too_old", "row", "left out as older than the retention".into()),
         ("rejected", "event", format!("rejected again and kept ({})", reason.map(terminal::cell).unwrap_or_default())),
         ("lost", "event", "lost from deep storage".into()),

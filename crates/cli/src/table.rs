@@ -93,7 +93,10 @@ enum Command {
 pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> {
     let client = &Client::new(&connection)?;
     let post = |table: &str, change, body| client.request(Method::POST, &["tables", table, change]).json(&body);
-    let rows = |count: &Value| terminal::count(count["rows"].as_u64().unwrap_or(0), "row");
+    let rows = |count: &Value| match count["rows"].as_u64() {
+        Some(rows) => terminal::count(rows, "row"),
+        None => "rows (some are unavailable, so they cannot be counted)".into(),
+    };
     let (done, reply) = match command {
         Command::List => {
             let tables = client.get(&["tables"]).await?;

@@ -8,10 +8,10 @@ use crate::{
     placer::Placer,
     suspects::Suspects,
     term::TICK,
-    upkeep::{self, UpkeepTask},
+    upkeep::{self, UpkeepPolicy, UpkeepTask},
 };
 use baton_catalog::{Refusal, Role, SegmentEntry, Table};
-use baton_types::{EnvExt, FileId, Interval, Intervals, Level, NodeId, TableId, Version};
+use baton_types::{EnvExt, FileId, Interval, Intervals, Level, Millis, NodeId, TableId, Version};
 use baton_wire::{CallError, JobStatus, Ping, RunJob};
 use parking_lot::Mutex;
 use std::{
@@ -302,7 +302,11 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
 
     let planned_from = table.clone();
     let now = term.env.now();
-    let policy = term.config.policy.fitted_to(&servers);
+    let policy = UpkeepPolicy {
+        expired_slack: term.config.expiry_undo.as_millis() as Millis,
+        format: term.catalog().format,
+        ..term.config.policy.fitted_to(&servers)
+    };
     let planning = term.env.compute(move || {
         let mut busy = busy;
         let mut tasks = Vec::new();
@@ -384,7 +388,9 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
             // A server counts as up for a moment after its death, and a job that never reached it has not killed it.
             term.call(server, Ping, PING_TIMEOUT).await?;
             // A silence is waited out for as long as the job has run, which is what starting again elsewhere would cost.
-            let done = term.call_tolerating_silence(server, job, TIMEOUT, |worked| worked).await;
+            let done = term
+                .call_tolerating_silence(server, job.sharing_filters(term.catalog().format), TIMEOUT, |worked| worked)
+                .await;
             server_died = matches!(done, Err(CallError::Unreachable(_)));
             // A job that failed does not report its CPU time, so it counts as one busy thread.
             let cpu = done.as_ref().map_or(started.elapsed(), |done| done.cpu);

@@ -2,7 +2,8 @@
 
 use crate::term::Term;
 use baton_catalog::{LongQuery, Op, QueryOp, QueryState};
-use baton_types::{Millis, QueryId, Version, time::DAY};
+use baton_types::{Format, Millis, QueryId, Version, time::DAY};
+use futures::future::join_all;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -10,8 +11,8 @@ use tokio::time::{Instant, sleep, timeout};
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a query's outcome can be fetched after it has ended.
 const RESULT_RETENTION: Millis = DAY;
-/// The wall clock may leap, so a leader also measures this much time before it removes an outcome.
-const MIN_MEASURED_RETENTION: Duration = Duration::from_secs(3_600);
+/// How often the time that an outcome has been kept is committed, which bounds what a change of leader loses of it.
+const RECORD_EVERY: Duration = Duration::from_secs(600);
 /// How often the leases and outcomes are looked at.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of one listing or deletion of results.
@@ -21,24 +22,29 @@ const LAPSED: &str = "the query's broker stopped, or lost touch with the cluster
 /// Fails the queries whose leases have lapsed, and forgets the outcomes that are old enough.
 pub(crate) async fn end_lapsed(term: Arc<Term>) {
     // When this leader first saw each query's record as it is now. Measuring from then needs no wall clock.
-    let mut first_seen = BTreeMap::<(QueryId, Version), Instant>::new();
+    let mut first_seen = BTreeMap::<(QueryId, Version, Millis), Instant>::new();
     loop {
         sleep(CHECK_INTERVAL).await;
         let catalog = term.catalog();
         let earlier = std::mem::take(&mut first_seen);
+        let mut commits = Vec::new();
         for (&id, query) in &catalog.long_queries {
-            let since = earlier.get(&(id, query.changed)).copied().unwrap_or_else(Instant::now);
-            first_seen.insert((id, query.changed), since);
-            let is_old = term.env.now().saturating_sub(query.changed_at) >= RESULT_RETENTION;
+            let state = (id, query.changed, query.kept_for);
+            let since = earlier.get(&state).copied().unwrap_or_else(Instant::now);
+            first_seen.insert(state, since);
+            let kept_for = query.kept_for.saturating_add(since.elapsed().as_millis() as Millis);
             let op = if query.is_running() && since.elapsed() >= LEASE_TIMEOUT {
                 QueryOp::Report(QueryState::failed("unavailable", LAPSED))
-            } else if !query.is_running() && is_old && since.elapsed() >= MIN_MEASURED_RETENTION {
+            } else if !query.is_running() && kept_for >= RESULT_RETENTION {
                 QueryOp::Forget
+            } else if !query.is_running() && since.elapsed() >= RECORD_EVERY && catalog.format >= Format::V0_3_1 {
+                QueryOp::KeptFor(kept_for)
             } else {
                 continue;
             };
-            _ = term.committer.commit(vec![Op::Query(id, op)]).await;
+            commits.push(term.committer.commit(vec![Op::Query(id, op)]));
         }
+        join_all(commits).await;
     }
 }
 

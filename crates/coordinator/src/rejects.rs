@@ -52,7 +52,7 @@ async fn merge(term: &Term, table: &Table, inputs: Vec<&RecordFile>) -> Result<(
 async fn read(deep: &dyn Store, input: &RecordFile) -> Result<Option<Vec<RejectedRecord>>, StoreError> {
     let file = input.records.file;
     match deep.get_range(&file.object().path(), file.range()).await {
-        Ok(bytes) => Ok(RejectFile::decode(&bytes, &file)),
+        Ok(bytes) => Ok(RejectFile::decode(&bytes, &file).map(|records| input.stamp(records))),
         Err(StoreError::NotFound(_)) => Ok(None),
         Err(error) => Err(error),
     }

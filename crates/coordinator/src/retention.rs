@@ -6,7 +6,7 @@
 use crate::term::Term;
 use baton_catalog::{KeptRejects, Op, PacedClock, Table, TableOp, Tick};
 use baton_types::{
-    EnvExt, Interval, Millis, TableId, TableSpec, Version,
+    EnvExt, Format, Interval, Millis, TableId, TableSpec, Version,
     time::{DAY, MINUTE, SECOND},
 };
 use futures::future::join_all;
@@ -60,25 +60,42 @@ struct RunningClock {
     committed: PacedClock,
     current: PacedClock,
     read_at: Instant,
+    /// The catalog's version at that time.
+    version: Version,
+}
+
+/// The clock, turned back if rows that have arrived since `version` show that its hands are ahead. Those rows are dated by
+/// their producers' clocks, which do not jump with the cluster's.
+fn judged_by_new_rows(clock: PacedClock, table: &Table, version: Version) -> PacedClock {
+    let retained = table.spec.retention.max(table.spec.keep.raw).map_or(DAY, |span| span.0);
+    let is_ahead = clock.disputed_time(retained).is_some_and(|time| table.has_gained_rows(version, time));
+    if is_ahead { clock.turned_back() } else { clock }
 }
 
 impl Timers {
     /// Advances the table's clock to `now`, and returns the tick that would commit it.
-    fn tick(&mut self, table: &Table, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
+    fn tick(&mut self, table: &Table, version: Version, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
             let elapsed = (now - running.read_at).min(MAX_MEASUREMENT);
-            let advanced = running.current.advanced(elapsed.as_millis() as Millis, wall);
+            // The wall clock may have jumped since the last look, so both of its readings are held against the rows.
+            let judged = |clock| judged_by_new_rows(clock, table, running.version);
+            let advanced = judged(judged(running.current).advanced(elapsed.as_millis() as Millis, wall));
             // The time during which our own last tick was being committed counts too.
             let is_ours = [running.committed, running.current].contains(&committed);
             if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
         });
-        self.clock = Some(RunningClock { committed, current, read_at: now });
+        self.clock = Some(RunningClock { committed, current, read_at: now, version });
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
     fn has_time_to_record(&self) -> bool {
         self.clock.is_some_and(|it| it.current.measured() - it.committed.measured() >= RECORD_CLOCKS_EVERY)
+    }
+
+    /// Whether the clock has been turned back, which the next leader must not miss.
+    fn has_turned_back(&self) -> bool {
+        self.clock.is_some_and(|it| it.current.is_far_behind(it.committed))
     }
 
     /// The ops that end the rollback windows which have run out.
@@ -137,14 +154,16 @@ pub(crate) async fn expire(term: Arc<Term>) {
             if is_untidy {
                 ops.push(TableOp::Tidy);
             }
-            let outlived = term.env.now() - KeptRejects::LIFETIME;
-            if table.has_rejects_before(outlived) {
-                ops.push(TableOp::ForgetRejects(outlived));
-            }
+            // From format 8 on, rejected events age by the ticks themselves.
+            let clock = table.expiry.clock.filter(|_| catalog.format < Format::V0_3_1);
+            let outlived = clock.map(|clock| clock.irreversible_now().saturating_sub(KeptRejects::LIFETIME));
+            ops.extend(outlived.filter(|time| table.has_rejects_before(*time)).map(TableOp::ForgetRejects));
             if !ops.is_empty() {
                 changes.push((table.id, ops));
             }
-            let tick = term.agreed_time().and_then(|wall| timers.tick(table, now, wall, term.config.expiry_undo));
+            let tick = term
+                .agreed_time()
+                .and_then(|wall| timers.tick(table, catalog.version, now, wall, term.config.expiry_undo));
             if let Some(tick) = tick {
                 ticks.push((table, tick));
             }
@@ -152,9 +171,10 @@ pub(crate) async fn expire(term: Arc<Term>) {
         }
         // An idle cluster in which no rows age commits nothing. Time that is lost by that can only delay a later deletion.
         let is_idle = std::mem::replace(&mut last_version, catalog.version) == catalog.version;
-        let has_ageing_rows = catalog.tables.values().any(|table| table.spec.needs_clock());
+        let has_ageing_rows =
+            catalog.tables.values().any(|table| table.spec.needs_clock() || table.has_rejects_before(Millis::MAX));
         let is_recording = (has_ageing_rows || !is_idle) && timers.values().any(Timers::has_time_to_record);
-        ticks.retain(|(table, tick)| is_recording || table.is_changed_by(*tick));
+        ticks.retain(|(table, tick)| is_recording || table.is_changed_by(*tick) || timers[&table.id].has_turned_back());
         changes.extend(ticks.into_iter().map(|(table, tick)| (table.id, vec![TableOp::Tick(tick)])));
         let pause = (4 * started.elapsed()).clamp(PAUSE, MAX_PAUSE);
         // A change that is refused is looked at again in the next round.
@@ -215,6 +235,40 @@ pub(crate) async fn snapshot(term: Arc<Term>, unsnapshotted: Arc<AtomicU64>) {
                 tracing::warn!(%version, ?failed, "cannot store a snapshot of the catalog");
                 sleep(10 * PAUSE).await;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_catalog::{Catalog, Draft};
+    use baton_types::{Content, FileId, FileRef, LoadId, SegmentMeta};
+
+    #[test]
+    fn rows_of_its_own_time_show_that_a_wall_clock_which_went_back_is_right() {
+        const START: Millis = 20_000 * DAY;
+        let (wall, table, load) = (START - 365 * DAY, TableId(1), LoadId(1));
+        for (time, is_turned_back) in [(wall, true), (START, false), (0, false)] {
+            let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
+            let file = SegmentMeta {
+                file: FileRef { id: FileId::default(), bytes: 1, checksum: 0, packed: None },
+                decoded_bytes: 1,
+                spans: Interval::new(time, time + 1).into(),
+                content: Content::Rows { rows: 1, key: None, layout: Default::default() },
+                ranges: None,
+            };
+            let mut draft = Draft::new(&Catalog::default(), START, 0);
+            draft.add([Op::CreateTable(spec.unwrap().into()), Op::StartClocks(START)]).unwrap();
+            let loading = [
+                TableOp::BeginLoad { load, replace: None },
+                TableOp::Stage { load, files: vec![file] },
+                TableOp::FinishLoad { load, files: 1 },
+            ];
+            draft.add(loading.map(|op| Op::Table(table, op))).unwrap();
+            let behind = PacedClock::starting_at(START).advanced(SECOND, wall);
+            let judged = judged_by_new_rows(behind, &draft.catalog().tables[&table], Version(0));
+            assert_eq!(judged.advanced(SECOND, START).irreversible_now() < START - DAY, is_turned_back);
         }
     }
 }

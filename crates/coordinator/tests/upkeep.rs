@@ -553,3 +553,63 @@ fn the_old_samples_serve_until_those_with_new_weights_are_built() {
     assert!(sampling.method != Method::UNWEIGHTED && rows <= 10_000_000, "{rows} rows of {sampling}");
     assert_eq!(world.rows_sampled_at(9), world.rows);
 }
+
+impl World {
+    /// Changes the definition at the time `now`, and lets its undo period of no length pass.
+    fn age(&mut self, now: Millis, change: impl FnOnce(&mut TableSpec)) {
+        let mut spec = TableSpec::clone(&self.table().spec);
+        change(&mut spec);
+        self.commit([Op::Table(TABLE, TableOp::Update(spec.into())), Op::StartClocks(now)]);
+        let expiry = self.table().expiry.clone();
+        self.commit([Op::Table(TABLE, TableOp::Tick(expiry.tick(expiry.clock.unwrap(), 0)))]);
+    }
+
+    fn due(&self, now: Millis) -> Vec<UpkeepTask> {
+        upkeep::due(&self.table(), self.catalog.version, now, Interval::ALL, &BTreeSet::new(), &UpkeepPolicy::default())
+    }
+}
+
+#[test]
+fn no_leaf_is_merged_across_a_day_without_rows() {
+    let mut world = World { cells: Some((0, 100)), ..World::new() };
+    world.age(LATER, |spec| spec.keep = Keep { raw: Some(Span(DAY)), sample: Some(0), ..Keep::default() });
+    for day in [0, 1, 3, 4] {
+        world.hand_off(Partition(0), Interval::new(START + day * DAY, START + (day + 1) * DAY), 100_000);
+        world.settle(LATER);
+    }
+    let table = world.table();
+    let days = [Interval::new(START, START + 2 * DAY), Interval::new(START + 3 * DAY, START + 5 * DAY)];
+    assert_eq!(table.rolled_up_days(Interval::ALL).as_slice(), days);
+    assert_eq!(table.leaves(Interval::ALL).count(), 2);
+}
+
+#[test]
+fn summaries_are_renewed_without_the_time_that_has_expired() {
+    let mut world = World::with_history();
+    let border = START + 10 * DAY;
+    world.age(LATER, |spec| spec.retention = Some(Span(LATER - border)));
+    let start = |world: &World| world.table().timeline.iter().map(|it| it.file.spans.hull().from).min().unwrap();
+    assert!(start(&world) < border - DAY);
+    world.settle(LATER);
+    assert_eq!(start(&world), border);
+}
+
+#[test]
+fn a_segment_is_purged_once_its_oldest_row_has_long_expired() {
+    for (expired, tasks) in [(HOUR, vec![]), (2 * DAY, vec!["purge"])] {
+        let mut world = World::new();
+        world.hand_off(Partition(0), Interval::new(START, START + 5 * DAY), 100);
+        world.age(LATER, |spec| spec.retention = Some(Span(LATER - START - expired)));
+        assert_eq!(world.due(LATER).iter().map(|task| task.kind).collect::<Vec<_>>(), tasks);
+    }
+}
+
+#[test]
+fn a_purge_does_not_depend_on_a_merge_with_other_segments() {
+    let mut world = World::new();
+    (0..4).for_each(|day| world.hand_off(Partition(0), Interval::new(START + day * DAY, START + (day + 1) * DAY), 100));
+    let interval = Interval::new(START, START + HOUR);
+    world.commit([Op::Table(TABLE, TableOp::Delete { interval, filter: Filter::TRUE, probe: None })]);
+    let tasks: Vec<_> = world.due(LATER).iter().map(|task| (task.kind, task.locks.len())).collect();
+    assert_eq!(tasks, [("merge", 3), ("purge", 1)]);
+}

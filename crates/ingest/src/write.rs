@@ -115,6 +115,7 @@ impl Parser {
                     payload: Bytes::copy_from_slice(payload),
                     envelope: envelope.cloned(),
                     is_from_kafka: *is_from_kafka,
+                    rejected_at: Default::default(),
                 });
                 if unstored.samples.len() < Checkpoint::MAX_REJECTS {
                     let sample =

@@ -210,6 +210,7 @@ impl Rig {
         let pieces =
             vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
         let request = RunScan {
+            filters: Default::default(),
             origin: Default::default(),
             striping: None,
             query: QueryId(0),

@@ -74,7 +74,7 @@ impl Server {
                     blank: Vec::new(),
                     interval: Interval::ALL,
                     below: None,
-                    filter: Filter::Not(Box::new(shard)),
+                    filter: Filter::Not(Box::new(shard)).into(),
                 };
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }

@@ -75,10 +75,12 @@ impl Server {
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
         let _kept = self.segment_cache.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
         let opened = self.open_for_job(request.inputs()).await?;
-        let RunJob { limits, memory_bytes, read_at, spec, job, samples } = request;
+        let RunJob { limits, memory_bytes, read_at, spec, mut job, mut samples, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
         let run = JobContext { read_at, spec, opened, limits: limits.within(memory), memory, cpu: Mutex::default() };
+        let narrowed = self.keep_to_first_days(&run, &mut job, &mut samples).await;
         let mut outputs = match &job {
+            _ if narrowed.is_err() => narrowed.map(|()| Vec::new()),
             Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
             Job::Summarise { sections, spans } => {

@@ -11,6 +11,7 @@ mod job;
 mod ranges;
 mod read_through;
 mod recheck;
+mod roll_up;
 mod sample;
 mod scrub;
 mod segment_cache;

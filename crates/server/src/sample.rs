@@ -50,7 +50,7 @@ fn all_but(filter: &Filter) -> HiddenRows {
     HiddenRows {
         interval: Interval::ALL,
         below: None,
-        filter: Filter::Not(Box::new(filter.clone())),
+        filter: Filter::Not(Box::new(filter.clone())).into(),
         blank: Vec::new(),
     }
 }

@@ -162,6 +162,9 @@ pub(crate) fn leaf_sections(
     let cannot_keep = |why: &dyn std::fmt::Display| {
         Failure::CannotKeep(format!("the rows of {} stay as they are, since the {definition} {why}", spans.hull()))
     };
+    // Raw rows can stay as they are, but a leaf must be rewritten even if the cells that a deletion merges overflow.
+    let is_of_leaves = inputs.iter().any(|input| input.segment.sections()[input.section].summary().is_some());
+    let write_section = if is_of_leaves { summary::section_of_any_sums } else { summary::section };
     let mut file = SummaryWriter::default();
     for level in Closing::LEVELS {
         let room = GroupMemory { grant, worthwhile_bytes: u64::MAX };
@@ -177,7 +180,7 @@ pub(crate) fn leaf_sections(
         }
         summary::forget_distinct_values(&mut partial, definition, inputs.iter().flat_map(|input| &input.hidden))?;
         let mut section = SummaryWriter::default();
-        if !summary::section(&mut section, definition, level, partial)? {
+        if !write_section(&mut section, definition, level, partial)? {
             return Err(cannot_keep(&"has a sum that does not fit 64 bits, or too many rows"));
         }
         file.append(&section);

@@ -85,6 +85,7 @@ fn piece(&file: &FileRef) -> SegmentPiece {
 
 fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
     RunScan {
+        filters: Default::default(),
         origin: Default::default(),
         striping: None,
         query: QueryId(0),
@@ -235,9 +236,17 @@ impl Rig {
 
     async fn run_job_within(&self, job: Job, memory_bytes: u64) -> Result<Vec<SegmentMeta>, CallError> {
         let limits = FileLimits { rows: u64::MAX, bytes: u64::MAX };
-        self.call(RunJob { limits, memory_bytes, read_at: Version(2), spec: spec().into(), job, samples: Vec::new() })
-            .await
-            .map(|done| done.files)
+        self.call(RunJob {
+            limits,
+            memory_bytes,
+            read_at: Version(2),
+            spec: spec().into(),
+            job,
+            samples: Vec::new(),
+            filters: Default::default(),
+        })
+        .await
+        .map(|done| done.files)
     }
 
     /// It may decline for a while, but must never be wrong.
@@ -527,7 +536,7 @@ async fn ranges_of_a_file_give_the_same_answers_as_a_copy_of_it() {
         blank: Vec::new(),
         interval: Interval::new(0, 195_000),
         below: None,
-        filter: text_in(&["02", "48"]),
+        filter: text_in(&["02", "48"]).into(),
     };
     for filter in filters.into_iter().chain([Filter::TRUE]) {
         for (interval, hidden) in [(Interval::ALL, vec![]), (Interval::new(8_191, 196_609), vec![hidden.clone()])] {

@@ -5,6 +5,7 @@ use crate::{
     scan::Filter,
 };
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Enough to fetch a file and to know that it is the right one, whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -174,7 +175,8 @@ pub struct HiddenRows {
     pub interval: Interval,
     /// If this is set, only rows whose `__offset` is below it are hidden.
     pub below: Option<Offset>,
-    pub filter: Filter,
+    /// It can list many values, so all pieces share their tombstone's.
+    pub filter: Arc<Filter>,
     /// If any columns are named here, the rows stay, and only their values in these columns are hidden: they read as
     /// null. That is only for rolled-up leaves.
     pub blank: Vec<String>,

@@ -134,6 +134,12 @@ impl Intervals {
         self.iter().any(|interval| other.overlaps(interval))
     }
 
+    /// Those of its intervals that have an instant in common with `other`, whole.
+    pub fn touching(&self, other: &Self) -> Self {
+        let near = |theirs: Interval| self.ending_after(theirs.from).iter().take_while(move |it| it.from < theirs.to);
+        other.iter().flat_map(near).copied().collect()
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         self.iter().chain(other.iter()).collect()
     }

@@ -80,7 +80,10 @@ pub fn answer<C: Call>(reply: C::Reply) -> Result<Bytes, CallError> {
 }
 
 pub fn decode_request(bytes: &[u8]) -> Result<Request, CallError> {
-    format::decode(bytes).map_err(|error| CallError::Failed(format!("an unreadable request: {error}")))
+    let mut request =
+        format::decode(bytes).map_err(|error| CallError::Failed(format!("an unreadable request: {error}")))?;
+    crate::shared_filters::restore(&mut request)?;
+    Ok(request)
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

@@ -9,6 +9,7 @@ mod leader;
 mod log_messages;
 mod messages;
 mod origin;
+mod shared_filters;
 mod tcp;
 mod user_messages;
 
@@ -19,5 +20,6 @@ pub use leader::{HEARTBEAT, Leader};
 pub use log_messages::*;
 pub use messages::*;
 pub use origin::{Origin, Span, TraceContext, set_traced_share};
+pub use shared_filters::SharedFilters;
 pub use tcp::{Credentials, NODE_NAME, TcpTransport, Tls, membership_of, serve, serve_with};
 pub use user_messages::*;

@@ -3,13 +3,13 @@
 use crate::{
     AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, CopyUnsaved, FetchLog, FetchRuns,
     FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce,
-    ReleaseLog, Striping, Usage,
+    ReleaseLog, SharedFilters, Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
     Offsets, Partition, QueryId, SegmentMeta, Summary, TableId, TableSpec, Version,
-    format::Since0_3,
+    format::{Since0_3, Since0_3_1},
     scan::{Grouping, Priority, Scan, Trial},
 };
 use serde::{Deserialize, Serialize};
@@ -417,6 +417,8 @@ pub struct RunScan {
     /// The result will be committed, so a server checks the columns that it read again before it replies.
     pub verify: bool,
     pub origin: Origin,
+    #[serde(with = "Since0_3_1")]
+    pub filters: SharedFilters,
 }
 
 /// One unit of a query's work: a segment's or a tail's share of it.
@@ -538,6 +540,8 @@ pub struct RunJob {
     pub job: Job,
     /// Samples that the job writes too. Their files follow those of `job`.
     pub samples: Vec<SampleSource>,
+    #[serde(with = "Since0_3_1")]
+    pub filters: SharedFilters,
 }
 
 impl RunJob {

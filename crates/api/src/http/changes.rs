@@ -7,9 +7,9 @@ use super::{
 use crate::{ApiError, Code, Query};
 use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
-use baton_catalog::{Cause, Forget, Op, TableOp, Tail, check_stored_filter};
+use baton_catalog::{Cause, Forget, ForgetOutcome, Op, Table, TableOp, Tail, check_stored_filter};
 use baton_types::{
-    Env, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
+    Env, Format, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
     scan::{Filter, Scan},
     time,
 };
@@ -68,6 +68,14 @@ pub(super) async fn count(
     Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
 }
 
+/// The `rows` of a dry run, which are null if some cannot be read. Removing those is the way to recover from their loss.
+fn unless_missing<T: Into<Value>>(counted: Result<T, ApiError>) -> Result<Value, ApiError> {
+    match counted {
+        Err(error) if error.code == Code::MissingData => Ok(Value::Null),
+        counted => counted.map(Into::into),
+    }
+}
+
 pub async fn drop(access: TableAdmin, revision: IfMatch, Options(mode): Options<Mode>) -> Reply {
     revision.require(&access.table)?;
     if mode.dry_run {
@@ -100,15 +108,21 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
             let stored = access.table.spec.columns.find(&name).ok_or_else(unknown)?.stored_columns();
             columns.extend(stored.into_iter().map(|it| it.name));
         }
-        return forget(access, mode, interval, filter, Forget { columns, may_drop_summaries: what.drop_summaries })
-            .await;
+        return forget(
+            access,
+            mode,
+            interval,
+            filter,
+            Forget { columns, may_drop_summaries: what.drop_summaries, expected: None },
+        )
+        .await;
     }
     // The commit makes the final check. Checking here too lets a dry run report the refusal, and saves probing for a
     // deletion that would be refused.
     access.table.require_applicable(interval, &filter).map_err(CallError::from)?;
     if mode.dry_run {
         check_stored_filter(&filter).map_err(CallError::from)?;
-        return Ok(json!({"rows": count(&access, interval, filter).await?}).into());
+        return Ok(json!({"rows": unless_missing(count(&access, interval, filter).await)?}).into());
     }
     let probe = access.service.broker.probe(access.table.id, interval, &filter).await;
     commit_deletion(&access, TableOp::Delete { interval, filter, probe }, json!({})).await
@@ -127,17 +141,24 @@ async fn commit_deletion(access: &TableAdmin, deletion: TableOp, reply: Value) -
 
 /// Handles a deletion that names columns to forget. The reply says in which interval rolled-up rows are still counted.
 async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filter, forget: Forget) -> Reply {
-    let dropped = access.table.judge_forgetting(interval, &filter, &forget).map_err(CallError::from)?;
-    let dropped: Vec<_> = dropped.iter().map(|summary| summary.definition.to_string()).collect();
-    let rolled_up = access.table.rolled_up_days(interval).intersect(&interval.into());
-    let still_counted_in = (!rolled_up.is_empty()).then(|| rolled_up.hull().to_string());
-    let mut reply = json!({"still_counted_in": still_counted_in, "dropped_summaries": dropped});
+    let judge = |table: &Table| table.judge_forgetting(interval, &filter, &forget).map_err(CallError::from);
+    let describe = |ForgetOutcome { still_counted_in, dropped }: &ForgetOutcome| {
+        let dropped: Vec<_> = dropped.iter().map(|summary| summary.definition.to_string()).collect();
+        json!({"still_counted_in": still_counted_in.map(|it| it.to_string()), "dropped_summaries": dropped})
+    };
+    let mut reply = describe(&judge(&access.table)?);
     if mode.dry_run {
         check_stored_filter(&filter).map_err(CallError::from)?;
-        reply["rows"] = count(&access, Intervals::from(interval).subtract(&rolled_up), filter).await?.into();
+        let rolled_up = access.table.rolled_up_days(interval);
+        reply["rows"] = unless_missing(count(&access, Intervals::from(interval).subtract(&rolled_up), filter).await)?;
         return Ok(reply.into());
     }
     let probe = access.service.broker.probe(access.table.id, interval, &filter).await;
+    // Days may have been rolled up during the probe. If more are before the commit, that is refused.
+    let head = access.service.broker.head().await.map_err(CallError::from)?;
+    let outcome = judge(head.tables.get(&access.table.id).unwrap_or(&access.table))?;
+    let reply = describe(&outcome);
+    let forget = Forget { expected: (head.format >= Format::V0_3_1).then(|| outcome.into()), ..forget };
     commit_deletion(&access, TableOp::Forget { interval, filter, forget, probe }, reply).await
 }
 
@@ -156,7 +177,8 @@ pub async fn rollback(
         let why = format!("version {version} is no replacement that can still be undone; `baton status` lists those");
         return Err(Code::NotFound.because(why));
     };
-    let rows = access.service.broker.count_visible(&access.caller.catalog, &access.table, added).await?;
+    let counted = access.service.broker.count_visible(&access.caller.catalog, &access.table, added).await;
+    let rows = unless_missing(counted.map_err(ApiError::from))?;
     Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
 }
 
@@ -182,7 +204,7 @@ pub async fn set_clock(
         return access.change("setting the clock", TableOp::SetClock(now.min(clock))).await;
     }
     let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&access.table.spec, now));
-    Ok(json!({"rows": count(&access, expiring, Filter::TRUE).await?}).into())
+    Ok(json!({"rows": unless_missing(count(&access, expiring, Filter::TRUE).await)?}).into())
 }
 
 /// Returns the leading coordinator's report on a partition, and the partition's tail.

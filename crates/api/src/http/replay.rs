@@ -20,7 +20,8 @@ pub struct Batch {
 
 pub async fn replay(access: TableAdmin, Json(Batch { up_to }): Json<Batch>) -> Reply {
     let (broker, up_to) = (&access.service.broker, up_to.unwrap_or(access.caller.catalog.version));
-    let Some(StagedReplay { replay, rows, lost, reason }) = broker.stage_replay(&access.table, up_to).await? else {
+    let Some(StagedReplay { replay, rows, deleted, lost, reason }) = broker.stage_replay(&access.table, up_to).await?
+    else {
         return Ok(json!({"done": true, "up_to": up_to}).into());
     };
     let reply = json!({
@@ -28,6 +29,7 @@ pub async fn replay(access: TableAdmin, Json(Batch { up_to }): Json<Batch>) -> R
         "up_to": up_to,
         "accepted": replay.accepted,
         "rows": rows,
+        "deleted": deleted,
         "filtered": replay.filtered,
         "too_old": replay.too_old,
         "rejected": replay.rest.as_ref().map_or(0, |rest| rest.events),

@@ -290,7 +290,9 @@ impl<'a> Round<'_, 'a> {
             trial: self.trial(rows(sub_requests)),
             priority: self.priority,
             verify: self.reader.options.verify,
-        };
+            filters: Default::default(),
+        }
+        .sharing_filters(self.reader.catalog.format);
         peers.earn_hedge(rows(sub_requests));
         let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| HeavyRequest::new(&self.reader.busy, target.node));
         let is_suspect = sub_requests.iter().any(|sub_request| sub_request.was_on_failed_node);

@@ -12,12 +12,12 @@ use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const FOLDER: &str = "query-log";
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -62,6 +62,8 @@ pub(crate) struct QueryLog {
     fresh: Mutex<Fresh>,
     saved: Mutex<Saved>,
     others: tokio::sync::Mutex<Others>,
+    /// The wall clock's first reading, and when that was taken.
+    started: OnceLock<(Millis, Instant)>,
 }
 
 /// A file's broker, and when it was written.
@@ -79,9 +81,9 @@ impl QueryLog {
     pub fn new(broker_name: &str, max_bytes: usize, retention: Duration, seed: u64) -> Self {
         // A node's name may hold characters that a path may not.
         let broker_name = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(broker_name.as_bytes()));
-        let (draws, threshold, fresh, saved, others) = Default::default();
+        let (draws, threshold, fresh, saved, others, started) = Default::default();
         let retention = retention.as_millis() as Millis;
-        Self { broker_name, max_bytes, retention, seed, draws, threshold, fresh, saved, others }
+        Self { broker_name, max_bytes, retention, seed, draws, threshold, fresh, saved, others, started }
     }
 
     fn draw(&self) -> u64 {
@@ -110,10 +112,19 @@ impl QueryLog {
         }
     }
 
+    /// Tells whether a time is further from now than entries are kept, both by the wall clock and by the time that has
+    /// been measured since this broker started. So a leap of the wall clock deletes nothing.
+    fn is_outlived(&self, broker: &Broker) -> impl Fn(Millis) -> bool + Send + use<> {
+        let (wall, retention) = (broker.env.now(), self.retention as u64);
+        let (first_reading, taken) = *self.started.get_or_init(|| (wall, Instant::now()));
+        let measured = first_reading.saturating_add(taken.elapsed().as_millis() as Millis);
+        move |time| wall.abs_diff(time) >= retention && measured.abs_diff(time) >= retention
+    }
+
     /// Whether an entry may still be kept: it is not too old, and its table has not been dropped.
     fn is_kept(&self, broker: &Broker) -> impl Fn(&LoggedScan) -> bool + Send + use<> {
-        let (catalog, now, retention) = (broker.newest(), broker.env.now(), self.retention);
-        move |entry| entry.age(now) < retention && catalog.tables.contains_key(&entry.table)
+        let (catalog, is_outlived) = (broker.newest(), self.is_outlived(broker));
+        move |entry| !is_outlived(entry.at) && catalog.tables.contains_key(&entry.table)
     }
 
     /// One sample from two, within the log's bytes.
@@ -190,7 +201,7 @@ impl QueryLog {
     /// Deletes the files that no broker has renewed for as long as entries are kept: those of brokers that are gone.
     pub async fn delete_abandoned(&self, broker: &Broker) -> Result<(), StoreError> {
         for path in within_timeout(broker.deep.list(FOLDER)).await? {
-            if parse_path(&path).is_some_and(|(_, written)| broker.env.now() - written > self.retention) {
+            if parse_path(&path).is_some_and(|(_, written)| self.is_outlived(broker)(written)) {
                 within_timeout(broker.deep.delete(&path)).await?;
             }
         }

@@ -95,7 +95,12 @@ pub(super) fn copy_as_compaction(table: &Table, host: &SegmentEntry, copy: &Summ
     let mut input = table.rows_of(host, &table.kept().into());
     if let Some(input) = input.as_mut().filter(|_| !copy.filter.is_true()) {
         let filter = Filter::Not(Box::new(copy.filter.clone()));
-        input.hidden.push(HiddenRows { blank: Vec::new(), interval: Interval::ALL, below: None, filter });
+        input.hidden.push(HiddenRows {
+            blank: Vec::new(),
+            interval: Interval::ALL,
+            below: None,
+            filter: filter.into(),
+        });
     }
     (spec, input.into_iter().collect())
 }

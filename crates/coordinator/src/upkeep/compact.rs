@@ -28,8 +28,11 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
         let rows = segments.iter().map(|segment| size(segment)).sum();
         cutting(kind, segments, if splits(rows) { Cut::Months } else { Cut::Time })
     };
+    // A purge that is due has a job of its own, since a merge can keep failing for the sake of another segment.
+    let must_be_purged = |segment: &SegmentEntry| context.needs_purge(segment) && !erase::may_wait(context, segment);
     let movable = |rewrites| {
-        raw().filter(move |segment| policy.compaction && !segment.is_shard() && segment.rewrites() < rewrites)
+        let can_move = move |segment: &SegmentEntry| !segment.is_shard() && segment.rewrites() < rewrites;
+        raw().filter(move |segment| policy.compaction && can_move(segment) && !must_be_purged(segment))
     };
 
     let mergeable = |fan_in: usize, rewrites: u8| {
@@ -66,7 +69,7 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
 
     let taken: std::collections::BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
     for segment in raw().filter(|segment| !taken.contains(&segment.id())) {
-        if table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some()) {
+        if context.needs_purge(segment) {
             tasks.push(UpkeepTask { is_deferred: erase::may_wait(context, segment), ..task("purge", &[segment]) });
         } else if policy.compaction && needs_sorting(context, segment) {
             tasks.push(UpkeepTask { is_paced: true, ..task("sort", &[segment]) });

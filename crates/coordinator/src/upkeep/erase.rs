@@ -30,6 +30,7 @@ pub(super) fn may_wait(UpkeepContext { table, now, .. }: &UpkeepContext, segment
     let longest = |tombstone: &Tombstone| {
         if segment.is_derived() && !table.can_correct(segment, tombstone) { MAX_RENEWAL_WAIT } else { MAX_PURGE_WAIT }
     };
-    let mut applying = table.tombstones.iter().filter(|tombstone| tombstone.over(segment).is_some());
-    applying.all(|tombstone| is_erasure(tombstone) && is_younger(tombstone, longest(tombstone)))
+    let mut applying = table.tombstones.iter().filter(|tombstone| tombstone.over(segment).is_some()).peekable();
+    applying.peek().is_some()
+        && applying.all(|tombstone| is_erasure(tombstone) && is_younger(tombstone, longest(tombstone)))
 }

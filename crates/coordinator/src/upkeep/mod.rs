@@ -14,7 +14,8 @@ mod summarise;
 use crate::members::{Liveness, Member};
 use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
-    Content, FileId, FileLimits, Interval, Intervals, Millis, NodeId, SegmentMeta, SummaryId, Version, time::MINUTE,
+    Content, FileId, FileLimits, Format, Interval, Intervals, Millis, NodeId, SegmentMeta, SummaryId, Version,
+    time::{DAY, MINUTE},
 };
 use baton_wire::{Cut, Job, RunJob};
 use std::{
@@ -48,12 +49,26 @@ pub struct UpkeepPolicy {
     pub summary_rows: u64,
     /// A table with fewer rows has samples only if its table file or tuning asks for some.
     pub sample_rows: u64,
+    /// A segment is rewritten once its oldest row lies this far before the rows that are kept. So one that expires
+    /// gradually is not rewritten at every step.
+    pub expired_slack: Millis,
+    /// The cluster's format.
+    pub format: Format,
 }
 
 impl Default for UpkeepPolicy {
     fn default() -> Self {
         let file = FileLimits { rows: 8_000_000, bytes: 512 << 20 };
-        Self { compaction: true, file, job_bytes: u64::MAX, fan_in: 10, summary_rows: 200_000, sample_rows: 4_000_000 }
+        Self {
+            compaction: true,
+            file,
+            job_bytes: u64::MAX,
+            fan_in: 10,
+            summary_rows: 200_000,
+            sample_rows: 4_000_000,
+            expired_slack: DAY,
+            format: Format::NEWEST,
+        }
     }
 }
 
@@ -142,6 +157,16 @@ struct UpkeepContext<'a> {
 }
 
 impl UpkeepContext<'_> {
+    /// Whether the segment is to be rewritten without rows that expiry has deleted.
+    fn has_outlived_rows(&self, segment: &SegmentEntry) -> bool {
+        segment.file.spans.hull().from.saturating_add(self.policy.expired_slack) < self.table.kept().from
+    }
+
+    /// Whether a raw segment or a leaf is to be rewritten without the rows that have left the table.
+    fn needs_purge(&self, segment: &SegmentEntry) -> bool {
+        has_tombstones(self.table, segment) || self.has_outlived_rows(segment)
+    }
+
     fn task(&self, kind: &'static str, segments: &[&SegmentEntry], work: Work) -> UpkeepTask {
         let interval = segments.iter().map(|segment| segment.file.spans.hull()).collect::<Intervals>().hull();
         let rows = segments.iter().map(|it| it.rows()).sum();
@@ -217,6 +242,10 @@ pub fn due(
     tasks
 }
 
+fn has_tombstones(table: &Table, segment: &SegmentEntry) -> bool {
+    table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some())
+}
+
 fn is_seal(segment: &SegmentEntry) -> bool {
     matches!(segment.origin, Origin::Stream { .. })
 }
@@ -265,10 +294,14 @@ impl UpkeepTask {
                 }
                 Job::Compact { inputs, cut }
             }
-            Work::Summarise { summaries, absorbs } => Job::Summarise {
-                sections: summarise::sources(table, summaries, &segments, absorbs, spans.hull()),
-                spans,
-            },
+            Work::Summarise { summaries, absorbs } => {
+                let start = table.start_of_rows_below(segments.iter().map(|it| &***it), absorbs).min(table.kept().from);
+                let spans = spans.intersect(&Interval::new(start, Interval::ALL.to).into());
+                Job::Summarise {
+                    sections: summarise::sources(table, summaries, &segments, absorbs, spans.hull()),
+                    spans,
+                }
+            }
             Work::Attach(summaries) => {
                 let children: Vec<_> = table.timeline.children(Some(self.locks[0]), Interval::ALL).collect();
                 let sections = summarise::sources(table, summaries, &children, &[], spans.hull());
@@ -295,7 +328,15 @@ impl UpkeepTask {
             Work::Sample => Job::OnlySamples,
             Work::Dissolve(_) => return None,
         };
-        Some(RunJob { limits, memory_bytes: u64::MAX, read_at: self.read_at, spec, job, samples })
+        Some(RunJob {
+            limits,
+            memory_bytes: u64::MAX,
+            read_at: self.read_at,
+            spec,
+            job,
+            samples,
+            filters: Default::default(),
+        })
     }
 
     /// What to commit once the job has written `outputs`, and the files that servers must load first.

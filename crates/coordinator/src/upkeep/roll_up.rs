@@ -1,6 +1,6 @@
 //! Decides when raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
 
-use super::{UpkeepContext, UpkeepPolicy, UpkeepTask, Work, erase, runs, sample, tier};
+use super::{UpkeepContext, UpkeepPolicy, UpkeepTask, Work, erase, has_tombstones, runs, sample, tier};
 use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
 use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
 use baton_wire::{Job, LeafSource, SampleSource};
@@ -33,6 +33,7 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
         }
     }
 
+    let rolled_up = if groups.is_empty() { Intervals::default() } else { table.rolled_up_days(Interval::ALL) };
     let mut tasks = Vec::new();
     for ((days, _), group) in groups {
         let task = |kind, segments: &[&SegmentEntry], days| context.task(kind, segments, Work::RollUp { days });
@@ -57,22 +58,49 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
         }
 
         let is_last = table.timeline.children(None, due_days).all(|segment| segment.is_rolled_up());
-        tasks.extend(due_for_samples(context, samples, days, is_last));
-
-        let (with_tombstones, clean): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
-            leaves.into_iter().partition(|leaf| has_tombstones(table, leaf));
-        let purge =
-            |leaf| UpkeepTask { is_deferred: erase::may_wait(context, leaf), ..task("purge leaf", &[leaf], days) };
-        tasks.extend(with_tombstones.into_iter().map(purge));
-        let (of_one_hour, clean) = merges_within_hours(context, clean);
-        tasks.extend(of_one_hour.iter().map(|run| task("merge leaves", run, days)));
-        let bytes = |leaf: &SegmentEntry| leaf.file.decoded_bytes;
-        let most_bytes = policy.file.bytes / LEAF_SHARE_OF_A_FILE;
-        let small = clean.into_iter().filter(|leaf| policy.compaction && bytes(leaf) < most_bytes / 2).collect();
-        let merged = tier(small, bytes, |_, total, largest| total >= largest + largest / 4);
-        let merges = runs(&merged, bytes, most_bytes).filter(|run| run.len() > 1);
-        tasks.extend(merges.map(|run| task("merge leaves", run, days)));
+        for samples in by_consecutive_days(samples, &rolled_up) {
+            tasks.extend(due_for_samples(context, samples, days, is_last));
+        }
+        for leaves in by_consecutive_days(leaves, &rolled_up) {
+            tasks.extend(due_for_leaves(context, leaves, days));
+        }
     }
+    tasks
+}
+
+/// Groups leaves so that no day without a leaf lies between those of a group. A leaf across such a day would fix its
+/// list of summaries before it has any rows.
+fn by_consecutive_days<'a>(
+    leaves: Vec<&'a SegmentEntry>,
+    rolled_up: &Intervals,
+) -> impl Iterator<Item = Vec<&'a SegmentEntry>> {
+    let mut groups = BTreeMap::<usize, Vec<_>>::new();
+    for leaf in leaves {
+        let run = rolled_up.as_slice().partition_point(|days| days.to <= leaf.file.spans.hull().from);
+        groups.entry(run).or_default().push(leaf);
+    }
+    groups.into_values()
+}
+
+/// Purges and merges leaves of summaries.
+fn due_for_leaves(context: &UpkeepContext, leaves: Vec<&SegmentEntry>, days: Interval) -> Vec<UpkeepTask> {
+    let UpkeepContext { policy, .. } = *context;
+    let task = |kind, segments: &[&SegmentEntry]| context.task(kind, segments, Work::RollUp { days });
+    let (to_purge, clean): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
+        leaves.into_iter().partition(|leaf| context.needs_purge(leaf));
+    let purge = |leaf| UpkeepTask { is_deferred: erase::may_wait(context, leaf), ..task("purge leaf", &[leaf]) };
+    let mut tasks: Vec<_> = to_purge.into_iter().map(purge).collect();
+    let (of_one_hour, clean) = merges_within_hours(context, clean);
+    tasks.extend(of_one_hour.iter().map(|run| task("merge leaves", run)));
+    let most_bytes = policy.file.bytes / LEAF_SHARE_OF_A_FILE;
+    // Cells that compress well count by the memory that they take in a job. A run can come out half as large again
+    // as is asked for.
+    let bytes = |leaf: &SegmentEntry| {
+        leaf.file.decoded_bytes.max((share_of_a_job(policy, leaf) * 1.5 * most_bytes as f64) as u64)
+    };
+    let small = clean.into_iter().filter(|leaf| policy.compaction && bytes(leaf) < most_bytes / 2).collect();
+    let merged = tier(small, bytes, |_, total, largest| total >= largest + largest / 4);
+    tasks.extend(runs(&merged, bytes, most_bytes).filter(|run| run.len() > 1).map(|run| task("merge leaves", run)));
     tasks
 }
 
@@ -129,10 +157,6 @@ fn merges_within_hours<'a>(
     (merges, others)
 }
 
-fn has_tombstones(table: &Table, segment: &SegmentEntry) -> bool {
-    table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some())
-}
-
 /// Purges and merges the leaves of each sample. Every roll-up adds some, so until the last one they are merged many at a time.
 fn due_for_samples(
     context: &UpkeepContext,
@@ -140,14 +164,14 @@ fn due_for_samples(
     days: Interval,
     is_last: bool,
 ) -> Vec<UpkeepTask> {
-    let UpkeepContext { table, policy, .. } = *context;
+    let UpkeepContext { policy, .. } = *context;
     let task = |kind, segments: &[&SegmentEntry]| context.task(kind, segments, Work::RollUp { days });
     let mut by_sample = BTreeMap::<Option<SummaryId>, Vec<&SegmentEntry>>::new();
     let mut tasks = Vec::new();
     let most_fill = policy.file.rows / 2;
     let fill = |leaf: &SegmentEntry| policy.fill(leaf);
     for leaf in leaves {
-        if has_tombstones(table, leaf) {
+        if context.needs_purge(leaf) {
             tasks.push(UpkeepTask { is_deferred: erase::may_wait(context, leaf), ..task("purge sample", &[leaf]) });
         } else if policy.compaction && fill(leaf) < most_fill / 2 {
             by_sample.entry(leaf.rolled_up_sample()).or_default().push(leaf);

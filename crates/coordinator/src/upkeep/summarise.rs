@@ -1,9 +1,9 @@
 //! Decides when summaries are built, merged and brought up to date, and what they are built from.
 
-use super::{UpkeepContext, UpkeepTask, Work, erase, is_seal, runs, sample, scope::MergeScope, tier};
+use super::{UpkeepContext, UpkeepTask, Work, erase, has_tombstones, is_seal, runs, sample, scope::MergeScope, tier};
 use baton_catalog::{KeptSummary, PlannedSegment, SegmentEntry, Table};
 use baton_types::{
-    FileId, Interval, Intervals, Level, Millis, SummaryId,
+    FileId, Format, Interval, Intervals, Level, Millis, SummaryId,
     scan::{Expr, Filter, Output, Scan},
     time::{MINUTE, SECOND},
 };
@@ -48,12 +48,18 @@ pub(super) fn due(
     };
     let (summaries, mut raw): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
         siblings.iter().partition(|segment| segment.is_summary());
+    // Before format 8 a renewed summary keeps its spans, and so would be renewed for ever.
+    let has_outlived_rows =
+        |segment: &SegmentEntry| policy.format >= Format::V0_3_1 && context.has_outlived_rows(segment);
     let (stale, fresh): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
-        summaries.iter().partition(|segment| is_stale(table, segment));
+        summaries.iter().partition(|segment| is_stale(table, segment) || has_outlived_rows(segment));
 
     // Children go first, since a parent's summary is cheap to build from theirs.
     let children = |segment: &SegmentEntry| table.timeline.children(Some(segment.id()), Interval::ALL);
-    let ready = stale.into_iter().filter(|segment| !children(segment).any(|child| is_stale(table, child)));
+    let ready = stale.into_iter().filter(|segment| {
+        !children(segment).any(|child| is_stale(table, child))
+            && (is_stale(table, segment) || !children(segment).any(|child| has_outlived_rows(child)))
+    });
     let renew = |segment| UpkeepTask {
         is_deferred: erase::may_wait(context, segment),
         ..task("renew summary", &[segment], true)
@@ -126,7 +132,7 @@ fn fit_one_file(context: &UpkeepContext, summaries: &[&SegmentEntry]) -> bool {
 
 /// Whether the segment is a summary of rows that have since been deleted or replaced.
 pub(super) fn is_stale(table: &Table, segment: &SegmentEntry) -> bool {
-    segment.is_summary() && table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some())
+    segment.is_summary() && has_tombstones(table, segment)
 }
 
 /// Whether building this level of a summary over `covers` is known not to be worthwhile. A level that shrank too little in

@@ -419,9 +419,12 @@ async fn a_leap_of_the_clock_does_not_take_a_fresh_result_away() {
     rig.propose(Op::Query(id, QueryOp::Begin { owner: QueryOwner::default(), pinned })).await.unwrap();
     rig.propose(Op::Query(id, QueryOp::Report(QueryState::failed("invalid", "no such table")))).await.unwrap();
     rig.process(&rig.leading().await).skew.store(365 * DAY, Relaxed);
-    sleep(seconds(3_500)).await;
+    sleep(seconds(3_700)).await;
+    assert!((3_600_000..3_700_000).contains(&rig.catalog().await.long_queries[&id].kept_for));
+    rig.propose(Op::Query(id, QueryOp::KeptFor(DAY - 100_000))).await.unwrap();
+    sleep(seconds(90)).await;
     assert!(rig.catalog().await.long_queries.contains_key(&id));
-    sleep(seconds(200)).await;
+    sleep(seconds(20)).await;
     assert!(rig.catalog().await.long_queries.is_empty());
 }
 

@@ -91,7 +91,7 @@ impl Chosen {
                 blank: Vec::new(),
                 interval: Interval::ALL,
                 below: None,
-                filter: Filter::Not(Box::new(chosen)),
+                filter: Filter::Not(Box::new(chosen)).into(),
             }
         })
     }

@@ -227,6 +227,20 @@ impl AggregateState {
         sums.add(group, total);
     }
 
+    /// Takes parts out of each sum of longs until it fits 64 bits, and returns them with their groups.
+    pub fn take_excess(&mut self, groups: usize) -> Vec<(u32, i64)> {
+        let Accumulator::LongSum(sums) = &mut self.accumulator else { return Vec::new() };
+        let mut parts = Vec::new();
+        for group in 0..groups as u32 {
+            while i64::try_from(sums.get(group)).is_err() {
+                let part = if sums.get(group) > 0 { i64::MAX } else { i64::MIN };
+                sums.add(group, -i128::from(part));
+                parts.push((group, part));
+            }
+        }
+        parts
+    }
+
     /// As [`Self::add`] for `ApproxDistinct`, given the values' [`sparse_entry`](crate::sketch::sparse_entry).
     pub fn add_sparse_entries(&mut self, targets: Targets, entries: &[u32]) {
         let Accumulator::Distinct(each) = &mut self.accumulator else {

@@ -154,7 +154,7 @@ impl<'a> CostModel<'a> {
     /// overrun.
     fn can_select(&self, input: &Input) -> bool {
         let scan = input.rewritten.as_deref().unwrap_or(self.scan);
-        let filters = input.hidden.iter().map(|hidden| &hidden.filter).chain([&scan.filter]);
+        let filters = input.hidden.iter().map(|hidden| &*hidden.filter).chain([&scan.filter]);
         !self.may_overrun
             && are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
     }

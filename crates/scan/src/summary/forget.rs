@@ -57,7 +57,7 @@ fn matching_cells(HiddenRows { interval: Interval { from, to }, filter, .. }: &H
     // The interval covers whole cells, so the minute in which a cell starts tells whether it is inside.
     let time = Expr::TimeFloor(Level::Minute.grain());
     let within = Filter::Range(time, Bound::Included(Value::Long(*from)), Bound::Excluded(Value::Long(*to)));
-    Filter::All(vec![within, filter.clone()])
+    Filter::All(vec![within, Filter::clone(filter)])
 }
 
 /// Takes forgotten values out of the sketches of distinct values in a partial of [`super::scan`]. A small sketch keeps

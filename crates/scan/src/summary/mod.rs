@@ -18,7 +18,7 @@ use crate::{
     partial::{Body, state::operand},
     vector::Vector,
 };
-use arrow_array::{ArrayRef, BinaryArray, RecordBatch};
+use arrow_array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use baton_segment::{Field, Kind, MAX_SECTION_ROWS, Rows, Section, SummaryWriter};
 use baton_types::{
     Column, ColumnType, DRAW, Level, QueryError, Summary, SummaryId, SummaryShape, TIME,
@@ -106,18 +106,38 @@ pub(crate) fn prepare(scan: &Scan, inputs: &mut [Input]) {
         return;
     }
     // Path columns are substituted second, since a path column still has the values that a forgotten column had.
+    let mut scans = SharedScans::default();
     for input in inputs {
         let (Ok(section), Ok(scan)) = (input.section(), input.scan(scan)) else { continue };
-        input.rewritten = Some(Arc::new(path_column::rewrite(scan, &|name| section.has_column(name))));
+        input.rewritten = Some(scans.share(path_column::rewrite(scan, &|name| section.has_column(name))));
+    }
+}
+
+/// The scans that the latest inputs were given. A scan can list many values, so inputs share those that are equal.
+#[derive(Default)]
+struct SharedScans(Vec<Arc<Scan>>);
+
+impl SharedScans {
+    /// Only so many are compared, lest the time grow with the square of the inputs.
+    const COMPARED: usize = 16;
+
+    fn share(&mut self, scan: Scan) -> Arc<Scan> {
+        let known = self.0.iter().rev().take(Self::COMPARED).find(|known| ***known == scan).cloned();
+        known.unwrap_or_else(|| {
+            let scan = Arc::new(scan);
+            self.0.push(scan.clone());
+            scan
+        })
     }
 }
 
 fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
+    let mut scans = SharedScans::default();
     let mut known = Vec::<(SummaryId, Option<Arc<Scan>>)>::new();
     for input in inputs {
         let Ok(section) = input.section() else { continue };
         let (Some((id, _)), Some(summary)) = (section.summary(), section.definition()) else {
-            input.rewritten = forget::blank_columns(scan, None, &input.hidden).map(Arc::new);
+            input.rewritten = forget::blank_columns(scan, None, &input.hidden).map(|it| scans.share(it));
             continue;
         };
         let position = known.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
@@ -128,8 +148,10 @@ fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
         let rewritten = known[position].1.clone();
         // If the summary does not answer the scan, `rewritten` stays `None`, and `Input::scan` then returns an error.
         let answered = rewritten.as_deref().or(is_plain(summary).then_some(scan));
-        input.rewritten =
-            answered.and_then(|it| forget::blank_columns(it, Some(summary), &input.hidden)).map(Arc::new).or(rewritten);
+        input.rewritten = answered
+            .and_then(|it| forget::blank_columns(it, Some(summary), &input.hidden))
+            .map(|it| scans.share(it))
+            .or(rewritten);
     }
 }
 
@@ -158,6 +180,31 @@ pub fn scan(summary: &Summary, level: Level) -> Scan {
 ///
 /// Returns false, and adds no section, if the partial has no rows or too many, or if a sum does not fit 64 bits.
 pub fn section(file: &mut SummaryWriter, summary: &Summary, level: Level, partial: Partial) -> Result<bool> {
+    section_with_parts(file, summary, level, partial, &[])
+}
+
+/// As [`section`], for cells that have nowhere else to go. A sum that does not fit 64 bits is continued in further rows
+/// of its cell, which count no raw rows.
+pub fn section_of_any_sums(
+    file: &mut SummaryWriter,
+    summary: &Summary,
+    level: Level,
+    mut partial: Partial,
+) -> Result<bool> {
+    let cells = partial.len();
+    let Body::Groups(groups) = &mut partial.0 else { panic!("not the partial of a summary's scan") };
+    let parts: Vec<_> = groups.states.iter_mut().map(|state| state.take_excess(cells)).collect();
+    section_with_parts(file, summary, level, partial, &parts)
+}
+
+/// `parts` has, for each aggregate, the amounts that are to be added to the sums of some groups.
+fn section_with_parts(
+    file: &mut SummaryWriter,
+    summary: &Summary,
+    level: Level,
+    partial: Partial,
+    parts: &[Vec<(u32, i64)>],
+) -> Result<bool> {
     if partial.is_empty() || partial.len() > MAX_SECTION_ROWS {
         return Ok(false);
     }
@@ -172,6 +219,25 @@ pub fn section(file: &mut SummaryWriter, summary: &Summary, level: Level, partia
     order.insert(order.len().min(1), TIME);
     let mut rows = Rows::with_schema(&batch.schema()).map_err(|error| unfit(&error))?;
     rows.push_batch(&batch).map_err(|error| unfit(&error))?;
+    for (position, parts) in parts.iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
+        let aggregate = &summary.aggregates()[position];
+        let sum = state_field(&aggregate.function, &value_column(position, aggregate)).expect("a sum is stored").name;
+        for &(group, part) in parts {
+            let cell = batch.slice(group as usize, 1);
+            let long = |value| Arc::new(Int64Array::from(vec![value])) as ArrayRef;
+            let columns = cell.schema_ref().fields().iter().zip(cell.columns()).filter_map(|(field, column)| {
+                let value = match field.name().as_str() {
+                    name if order.contains(&name) => column.clone(),
+                    name if name == sum => long(part),
+                    name if name == ROWS || name.starts_with("NULLS(") => long(0),
+                    _ => return None,
+                };
+                Some((field.name(), value))
+            });
+            let further = RecordBatch::try_from_iter(columns).map_err(|error| unfit(&error))?;
+            rows.push_batch(&further).map_err(|error| unfit(&error))?;
+        }
+    }
     drop(batch);
     file.push(summary, level, &rows, &order).map_err(|error| unfit(&error))?;
     Ok(true)

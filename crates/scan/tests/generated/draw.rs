@@ -122,7 +122,7 @@ impl Draw {
             blank: Vec::new(),
             interval: draw.interval(),
             below: (draw.below(2) == 0).then(|| offset(draw)),
-            filter: if draw.below(3) == 0 { Filter::TRUE } else { draw.filter(0) },
+            filter: if draw.below(3) == 0 { Filter::TRUE } else { draw.filter(0) }.into(),
         });
         input
     }

@@ -1,0 +1,148 @@
+//! The deletions and replacements that kept rejected records have missed, which a replay applies to their rows.
+//!
+//! A tombstone reaches only stored rows, and goes once they have been rewritten. A [`Removal`] stays for as long as the
+//! table keeps a record that was rejected before it.
+
+use crate::{Cause, Refusal, Replay, Table, commit::require, encode};
+use baton_types::{Format, Interval, Version, scan::Filter, time};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A table remembers the conditions of at most this many removals, with at most this many bytes, since they are in
+/// every snapshot.
+const MAX_REMOVALS: usize = 1_000;
+const MAX_BYTES: u64 = 4 << 20;
+
+/// One deletion or replacement, or several old ones whose conditions have been forgotten.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Removal {
+    /// The version that committed it.
+    version: Version,
+    /// It covers the records that were rejected up to this version. For a replacement, that is when it began.
+    covers: Version,
+    interval: Interval,
+    /// `None` if it has been forgotten.
+    filter: Option<Arc<Filter>>,
+    /// The encoded size of `filter`.
+    bytes: u64,
+}
+
+/// What a replay must do about the rows in `interval` of the records that were rejected up to the version `covers`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ReplayRule {
+    pub covers: Version,
+    pub interval: Interval,
+    pub action: ReplayAction,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ReplayAction {
+    /// Leave out the rows that match.
+    LeaveOut(Arc<Filter>),
+    /// Keep each record that has such a row for a later replay, for this reason.
+    HoldBack(String),
+}
+
+impl Table {
+    /// The rules by which a replay has the outcome that its records would have had if they had never been rejected.
+    /// Wherever that outcome is not known yet, the records are held back.
+    pub fn replay_rules(&self) -> Vec<ReplayRule> {
+        let of_removal = |&Removal { version, covers, interval, ref filter, .. }: &Removal| {
+            let can_be_undone = self.tombstones.iter().any(|it| it.version == version && it.is_restorable());
+            let action = match filter {
+                _ if can_be_undone => ReplayAction::HoldBack(format!(
+                    "its time was replaced at version {version}, which can still be undone"
+                )),
+                Some(filter) if self.require_current(filter).is_ok() => ReplayAction::LeaveOut(filter.clone()),
+                Some(_) => ReplayAction::HoldBack(format!(
+                    "the deletion at version {version} may cover it, and a column of its condition has since been \
+                     dropped or widened"
+                )),
+                None => ReplayAction::HoldBack(format!(
+                    "a deletion up to version {version} may cover it, and there have been too many since to remember it"
+                )),
+            };
+            ReplayRule { covers, interval, action }
+        };
+        let hold =
+            |interval, why| ReplayRule { covers: Version(u64::MAX), interval, action: ReplayAction::HoldBack(why) };
+        let replacing = self.loads.values().filter_map(|load| load.replace);
+        let mut rules: Vec<_> = replacing.map(|it| hold(it, format!("a replacement of {it} is under way"))).collect();
+        // Only the slow hand of the clock can say that a row is too old, and a load takes no row that is hidden.
+        let hidden = Interval::new(self.expiry.accepted_from, self.expiry.visible_from);
+        if !hidden.is_empty() {
+            let border = time::format(hidden.to);
+            rules.push(hold(hidden, format!("rows before {border} have expired by a clock that may be ahead")));
+        }
+        rules.extend(self.removals.iter().map(of_removal));
+        rules
+    }
+
+    /// Refuses a replay whose rows a deletion or a replacement has overtaken since it read its [`Self::replay_rules`].
+    pub(crate) fn check_replay(&self, replay: &Replay) -> Result<(), Refusal> {
+        let Some(load) = self.loads.get(&replay.load) else { return Ok(()) };
+        let has_rows_in = |interval| load.files.values().any(|file| file.spans.overlaps(interval));
+        // Of what came before format 8, only the table's recent changes and its tombstones tell.
+        let inputs = self.record_files.iter().filter(|it| replay.inputs.contains(&it.records.file.id));
+        if let Some(since) = inputs.filter(|it| it.rejected_at == Version::default()).map(|it| it.tried_at).min() {
+            let tombstones = self.tombstones.iter().filter(|it| it.version >= since && it.cause != Cause::Expired);
+            let versions = tombstones.filter(|it| has_rows_in(it.interval)).map(|it| it.version);
+            let is_remembered = |version: &Version| self.removals.iter().any(|it| it.version <= *version);
+            require!(
+                versions.chain(self.changes.deletions_since(since)).all(|version| is_remembered(&version)),
+                Invalid,
+                "rows were deleted or replaced after these events were rejected, and before `baton upgrade finish`; a \
+                 replay cannot apply that, and might bring the rows back, so discard the events"
+            );
+        }
+        // A file's spans can cover time without rows, so a replacement that the replay has seen is no obstacle. Before
+        // format 8 no load says when it began, and all are.
+        let replacing = self.loads.values().filter(|it| it.began >= load.began).filter_map(|it| it.replace);
+        let removed = self.removals.iter().filter(|it| it.covers >= load.began).map(|it| it.interval);
+        require!(
+            !replacing.chain(removed).any(has_rows_in),
+            Stale,
+            "a deletion or a replacement came in between; run it again"
+        );
+        Ok(())
+    }
+
+    /// Remembers the deletion or replacement at `version`, if the table keeps records that it `covers`.
+    pub(crate) fn note_removal(
+        &mut self,
+        version: Version,
+        covers: Version,
+        interval: Interval,
+        filter: Arc<Filter>,
+        format: Format,
+    ) {
+        if format < Format::V0_3_1 || self.record_files.iter().all(|it| it.rejected_at > covers) {
+            return;
+        }
+        let bytes = encode(&filter).len() as u64;
+        self.removals.push_back(Removal { version, covers, interval, filter: Some(filter), bytes });
+        while self.removals.len() > MAX_REMOVALS || self.removals.iter().map(|it| it.bytes).sum::<u64>() > MAX_BYTES {
+            let oldest = self.removals.pop_front().expect("there are too many");
+            if self.removals.is_empty() {
+                self.removals.push_back(oldest.clone());
+            }
+            let next = &mut self.removals[0];
+            let hull =
+                Interval::new(oldest.interval.from.min(next.interval.from), oldest.interval.to.max(next.interval.to));
+            *next = Removal { covers: oldest.covers.max(next.covers), interval: hull, filter: None, bytes: 0, ..*next };
+        }
+    }
+
+    /// Forgets the replacement at `version`, which has been rolled back.
+    pub(crate) fn undo_removal(&mut self, version: Version) {
+        self.removals.retain(|it| it.version != version || it.filter.is_none());
+    }
+
+    /// Forgets the removals that cover no kept record.
+    pub(crate) fn tidy_removals(&mut self) {
+        if !self.removals.is_empty() {
+            let oldest = self.record_files.iter().map(|it| it.rejected_at).min();
+            self.removals.retain(|it| oldest.is_some_and(|oldest| oldest <= it.covers));
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# Every use of the wall clock
+
+A wall clock deleted something three times, so this lists all its readers: `Env::now`, `Store::now`, files' times, and the `at` of
+commits. **A new use belongs here, and must not decide a deletion.**
+
+## What is deleted as time passes
+
+| What | What it goes by |
+|---|---|
+| Expired rows, raw rows under `keep.raw`, and events that are too old, also in a replay | The slow hand of the table's clock, and then an undo period of measured time (`catalog/src/clock.rs`) |
+| Rejected events | Measured time, which ticks add to each file's age. Before format 8, the slow hand |
+| Results of long queries | Measured time, which is committed every ten minutes |
+| The query log, and the files of brokers that are gone | The wall clock and the broker's measured time must agree. A broker that starts under a wrong clock can still drop the log, which holds no rows |
+| Replaced rows, abandoned loads, garbage, leases, the built-in log's events, servers' caches and extra copies | The monotonic clock |
+| Temporary files of a folder (`storage/src/store/dir.rs`) | Their time of modification. None has been acknowledged, and its write fails if it is swept early |
+
+## The other readers
+
+| Where | What for | What a wrong clock does |
+|---|---|---|
+| `coordinator/src/term.rs`, `propose.rs`, `wire/src/leader.rs` | The time that nodes agree on, which tables' clocks start from and follow | Hides rows early, or moves them off the servers, for a while. See [a wrong start](bugs/known_clock_wrong_at_creation.md) |
+| `coordinator/src/commit.rs`, `election.rs` | A commit's `at`. It is shown, limits `set-clock`, and groups rejected events by day | Wrong times in the status |
+| `coordinator/src/jobs.rs`, `upkeep`, `server/src/compact.rs` | Which files are merged when, and how long a purge waits | Other cuts of the same rows |
+| `ingest/src/read.rs`, `held.rs` | The phase of checkpoints, and how long a fetched entry has waited | An earlier or later seal |
+| `broker/src/lib.rs`, `reuse/prefetch.rs`, `busy` | `NOW()`, and the time that is read ahead or copied | The query asks about another window |
+| `broker/src/tuning` | The weights of logged scans | Other choices of summaries |
+| `api/src/http/changes.rs`, `tables.rs`, `table_file.rs` | Dry runs, and refusing times in the future | A wrong count, or a refusal |
+| `api/src/http/long_queries.rs`, `takeover.rs` | Which queries count as running, and the time left to one that is taken over | A refusal, or a query that times out |
+| `api/src/service.rs`, `http/cluster.rs` | Times in `sys.queries` and the status | Wrong times |
+| `cli` | Certificates' validity, the demo's events, logs and traces | Nodes refuse each other's certificates |
