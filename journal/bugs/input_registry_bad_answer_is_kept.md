@@ -2,11 +2,11 @@
 
 **How it showed.** The schema's records were rejected long after the registry was mended.
 
-**Cause.** A failure was cached like a schema.
+**Cause.** A failure was cached like a schema, and nothing ever expired.
 
-**Fix.** A schema that cannot be used, or has another format than the table, expires after 10 s. A usable one is still kept, so an
-id that comes to mean another usable schema is not noticed until the ingester restarts.
+**Fix.** Each schema in use is asked for again every 30 s, and replaced if the answer can be used. That also covers an id that has
+come to mean another schema. If the registry fails or no longer knows the id, the cached schema stays.
 
 **Test.** The script of this name.
 
-**Cost.** A request and a compilation every 10 s for each such schema in use.
+**Cost.** A request and a compilation every 30 s for each schema in use. While a registry hangs, that holds up one partition for 5 s.

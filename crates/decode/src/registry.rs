@@ -1,5 +1,5 @@
-//! Fetches schemas from a registry with Confluent's API. A schema never changes once it has an id, so each is fetched once.
-//! Only an answer that is of no use is asked for again, since the registry may have been mended.
+//! Fetches schemas from a registry with Confluent's API. A schema should never change once it has an id. But a registry can
+//! be mended, restored or set up anew, so each answer is checked again from time to time.
 //!
 //! A record is rejected only on the registry's own word: it has no such schema, or gives one that cannot be used. Any other
 //! failure is an error, on which the partition waits, since the records are most likely sound.
@@ -18,14 +18,14 @@ use std::{
     error::Error,
     time::Duration,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 16;
 /// An id that the registry does not know is asked for again after this long, since a replica may lag behind its leader.
 const REPLICA_LAG: Duration = Duration::from_secs(1);
-/// An answer that is of no use is believed for this long. A schema that fails may take a second to compile.
-const UNUSABLE_KEPT_FOR: Duration = Duration::from_secs(10);
+/// A schema that is in use is asked for again this often.
+const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The `error_code` with which a registry says that it has no such schema. A proxy's or a wrong path's 404 lacks it.
 const SCHEMA_NOT_FOUND: u32 = 40403;
 /// The size limit of a registry's reply. It exceeds a schema's, since the reply has the schema as an escaped JSON
@@ -45,8 +45,8 @@ pub struct RegistryError {
 /// A cache of the compiled schemas of any number of registries and table files.
 #[derive(Default)]
 pub struct Registry {
-    /// Each schema, and when it expires if it does.
-    cache: Mutex<BTreeMap<CacheKey, (Compiled, Option<Instant>)>>,
+    /// Each schema, and when it was last asked for.
+    cache: Mutex<BTreeMap<CacheKey, (Compiled, Instant)>>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +97,12 @@ impl Registry {
         let key = |id| CacheKey::Registered { url: url.clone(), credentials: source.credentials.clone(), id };
         let mut ids = BTreeSet::new();
         ids.extend(records.filter_map(schema_id));
+        let due: Vec<_> = ids.iter().map(|id| (*id, key(*id))).filter(|(_, key)| self.take_due_check(key)).collect();
+        if !due.is_empty()
+            && let Ok(connection) = Connection::new(url, &source.credentials)
+        {
+            self.check_again(&connection, due).await;
+        }
         schemas.by_id.extend(ids.into_iter().map(|id| (id, self.cached(&key(id)))));
         for pause in [Duration::ZERO, REPLICA_LAG] {
             let missing: Vec<_> = schemas.by_id.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
@@ -108,8 +114,7 @@ impl Registry {
             let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
             while let Some((id, schema)) = fetched.try_next().await? {
                 if let Some(schema) = &schema {
-                    let is_usable = schema.as_ref().is_ok_and(|it| it.format() == source.format);
-                    self.remember(key(id), schema.clone(), (!is_usable).then(|| Instant::now() + UNUSABLE_KEPT_FOR));
+                    self.remember(key(id), schema.clone());
                 }
                 schemas.by_id.insert(id, schema);
             }
@@ -123,21 +128,38 @@ impl Registry {
             return schema;
         }
         let schema = compile(format, text).await;
-        self.remember(key, schema.clone(), None);
+        self.remember(key, schema.clone());
         schema
     }
 
     fn cached(&self, key: &CacheKey) -> Option<Compiled> {
-        let (schema, expiry) = self.cache.lock().get(key)?.clone();
-        expiry.is_none_or(|expiry| Instant::now() < expiry).then_some(schema)
+        Some(self.cache.lock().get(key)?.0.clone())
     }
 
-    fn remember(&self, key: CacheKey, schema: Compiled, expiry: Option<Instant>) {
+    /// Whether a cached schema is to be asked for again. Only one caller is told so.
+    fn take_due_check(&self, key: &CacheKey) -> bool {
+        let mut cache = self.cache.lock();
+        let due = cache.get_mut(key).filter(|(_, asked)| asked.elapsed() >= CHECK_INTERVAL);
+        due.map(|(_, asked)| *asked = Instant::now()).is_some()
+    }
+
+    /// Asks again for schemas that are cached. Ingestion must outlast a registry that is down or has lost them, so one
+    /// is replaced only by another that can be used, and all this takes no longer than one request may.
+    async fn check_again(&self, connection: &Connection<'_>, due: Vec<(u32, CacheKey)>) {
+        let check = |(id, key)| async move {
+            if let Ok(Some(schema @ Ok(_))) = connection.schema(id).await {
+                self.remember(key, schema);
+            }
+        };
+        _ = timeout(REQUEST_TIMEOUT, stream::iter(due).for_each_concurrent(REQUESTS_AT_ONCE, check)).await;
+    }
+
+    fn remember(&self, key: CacheKey, schema: Compiled) {
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_SCHEMAS {
             cache.clear();
         }
-        cache.insert(key, (schema, expiry));
+        cache.insert(key, (schema, Instant::now()));
     }
 }
 

@@ -55,13 +55,6 @@ pub enum Schema {
 }
 
 impl Schema {
-    pub fn format(&self) -> RecordFormat {
-        match self {
-            Self::Avro(_) => RecordFormat::Avro,
-            Self::Protobuf(_) => RecordFormat::Protobuf,
-        }
-    }
-
     pub fn parse(format: RecordFormat, text: &SchemaText) -> Result<Self, String> {
         if text.imports.len() > MAX_IMPORTS {
             return Err(format!("it refers to over {MAX_IMPORTS} other schemas"));

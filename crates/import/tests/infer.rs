@@ -285,6 +285,7 @@ fn text_for_json_or_an_array_is_read_alike_from_csv_and_parquet() {
         ("[1.10, null]", array, r#"["1.10",null]"#),
         ("[1] 2", array, "refused"),
         (r#"{"a": "b"}"#, path, "b"),
+        ("NA", r#"{"name": "x", "type": "string"}, {"name": "n", "type": "long", "from": "x"}"#, "refused"),
     ] {
         let columns_of_file: [(_, ArrayRef); 2] =
             [("__time", Arc::new(Int64Array::from(vec![0]))), ("x", Arc::new(StringArray::from(vec![text])))];
@@ -296,5 +297,28 @@ fn text_for_json_or_an_array_is_read_alike_from_csv_and_parquet() {
             let stored = stored(name, bytes, columns);
             assert_eq!(stored.split(": ").next(), Some(expected), "{text} in {name}: {stored}");
         }
+    }
+}
+
+#[test]
+fn a_file_is_doubted_only_if_it_may_hold_rows_that_shaping_would_change() {
+    let (export, events) = ("__time,n\n1970-01-01T00:00:00.000Z,1\n", "__time,n\n0,1\n");
+    let helper = r#"{"name": "h", "type": "long", "stored": false}"#;
+    for (column, source, doubts) in [
+        ("}".into(), r#""where": "n > 0""#, [false, false]),
+        (r#", "from": "a.n"}"#.into(), "", [true, true]),
+        (r#", "from": "n.inner"}"#.into(), "", [true, false]),
+        (r#", "as": "n * 2"}"#.into(), "", [true, false]),
+        (format!(r#", "as": "h"}}, {helper}"#), "", [true, true]),
+        (format!("}}, {helper}"), r#""where": "h > 0""#, [true, false]),
+        ("}".into(), r#""explode": "n""#, [true, false]),
+    ] {
+        let columns = format!(r#"{{"name": "__time", "type": "timestamp"}}, {{"name": "n", "type": "long"{column}"#);
+        let spec = format!(r#"{{"name": "t", "columns": [{columns}], "source": {{{source}}}}}"#);
+        let is_doubted = |text: &'static str| {
+            let input = Input::open("a.csv".into(), Source::memory(text.into()), None).unwrap();
+            input.fields().unwrap().doubt(&TableSpec::from_json(&spec).unwrap()).is_some()
+        };
+        assert_eq!([export, events].map(is_doubted), doubts, "{spec}");
     }
 }

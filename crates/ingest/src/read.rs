@@ -15,7 +15,7 @@ use baton_catalog::{Bookmarks, Cutoff, LogIdentity, LogPartition, RowDigest, Tai
 use baton_decode::Schemas;
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, Millis, Offsets, Reservation, SegmentMeta, Source, TableSpec};
+use baton_types::{EnvExt, FileId, Millis, Offsets, Partition, Reservation, SegmentMeta, Source, TableSpec};
 use baton_wire::Ingestion;
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 use tokio::{
@@ -25,6 +25,9 @@ use tokio::{
 
 /// How many checkpoints are encoded at once. Each takes a thread, and one tick wakes every partition.
 const PARSERS: usize = 16;
+/// A table's `as` and `where` can take any time, so its checkpoints are parsed in turns of about this length. Between
+/// turns, other partitions get the thread and the memory, and work that is no longer wanted ends.
+const TURN: Duration = Duration::from_millis(250);
 /// The pause after a schema registry has failed. It is longer than other pauses, since every partition asks the same registry.
 const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A partition that has waited this long for schemas says so. One unknown id takes a second, since it is asked for twice.
@@ -236,40 +239,93 @@ impl Checkpointer {
         let expected_bytes = charge.bytes() * if may_grow { EXPECTED_GROWTH } else { 1 };
         let reserved_bytes = ENCODING_COPIES * expected_bytes as u64;
         let budgets = self.context.memory.budgets.clone();
-        let memory = budgets.checkpoints.reserve(reserved_bytes).await;
-        let thread = self.parsers.clone().acquire_owned().await;
-        let (log, schemas) = (log.clone(), schemas.clone());
-        let mut left = std::mem::take(fetches);
         let most_bytes = if may_grow { expected_bytes.max(self.context.config.checkpoint_bytes) } else { usize::MAX };
-        let encoded = self.context.env.compute(move || {
-            let _until_encoded = (memory, thread);
-            let mut rows = Rows::of_partition(&spec, partition);
-            let mut headroom = Headroom::new(&budgets, reserved_bytes);
-            let all = left[0].offsets.start..left[left.len() - 1].offsets.end;
-            let cutoffs = vec![Cutoff { offsets: all.clone(), accepted_from }];
-            let mut parser = Parser::new(&spec, &rows, &schemas, (partition, &log), cutoffs)?;
-            let mut taken = CheckpointRange { offsets: all.start..all.start, ..CheckpointRange::default() };
-            while let Some(fetched) = left.pop_front_if(|_| taken.offsets.is_empty() || rows.memory() < most_bytes) {
-                parser.parse(&mut rows, &fetched, &all, |rows, step_bytes| {
+        let (fetched_bytes, mut draft) = (charge.bytes(), Draft::new(&spec, partition, std::mem::take(fetches)));
+        let (file, digest, left_bytes) = loop {
+            let memory = budgets.checkpoints.reserve(reserved_bytes).await;
+            let thread = self.parsers.clone().acquire_owned().await;
+            let (spec, log, schemas, budgets) = (spec.clone(), log.clone(), schemas.clone(), budgets.clone());
+            let turn = self.context.env.compute(move || {
+                let _until_the_turn_ends = (memory, thread);
+                let mut headroom = Headroom::new(&budgets, reserved_bytes);
+                if draft.parser.is_none() {
+                    let cutoffs = vec![Cutoff { offsets: draft.unparsed.clone(), accepted_from }];
+                    draft.parser = Some(Parser::new(&spec, &draft.rows, &schemas, (partition, &log), cutoffs)?);
+                }
+                let turn_ends = spec.has_sql().then(|| Instant::now() + TURN);
+                let is_whole = draft.parse(most_bytes, turn_ends, |rows, step_bytes| {
                     if may_grow {
                         headroom.cover(ENCODING_COPIES * rows.memory() as u64 + step_bytes as u64);
                     }
                 });
-                taken.add(&fetched);
+                if !is_whole {
+                    return Ok((draft, None));
+                }
+                let rows = std::mem::replace(&mut draft.rows, Rows::with_fields(Vec::new()));
+                let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));
+                let mut segments = write::encode(&rows, WriteKind::Checkpoint)?;
+                assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
+                let file = segments.pop().map(described).transpose()?;
+                let left_bytes: usize = draft.left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
+                Ok((draft, Some((file, RowDigest(rows.digest()), left_bytes))))
+            });
+            let encoded;
+            (draft, encoded) = turn.await?;
+            match encoded {
+                Some(encoded) => break encoded,
+                None => charge.set(fetched_bytes + draft.rows.memory()),
             }
-            let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));
-            let mut segments = write::encode(&rows, WriteKind::Checkpoint)?;
-            assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
-            let file = segments.pop().map(described).transpose()?;
-            let left_bytes: usize = left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
-            Ok((taken, file, RowDigest(rows.digest()), parser.unstored, (left, left_bytes)))
-        });
-        let (CheckpointRange { offsets, log, bookmarks }, file, digest, unstored, (left, left_bytes)) = encoded.await?;
+        };
+        let Draft { taken: CheckpointRange { offsets, log, bookmarks }, parser, left, .. } = draft;
+        let unstored = parser.map(|parser| parser.unstored).unwrap_or_default();
         *fetches = left;
         charge.set(left_bytes);
         let mut charge = self.context.memory.charge();
         charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + unstored.memory());
         Ok(UnsavedCheckpoint { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge })
+    }
+}
+
+/// A checkpoint whose records are being parsed.
+struct Draft {
+    rows: Rows,
+    /// It is made in the first turn, off the network's threads.
+    parser: Option<Parser>,
+    /// The fetches that have been parsed whole, and the others.
+    taken: CheckpointRange,
+    left: VecDeque<Fetched>,
+    unparsed: Offsets,
+}
+
+impl Draft {
+    fn new(spec: &TableSpec, partition: Partition, left: VecDeque<Fetched>) -> Self {
+        let unparsed = left[0].offsets.start..left[left.len() - 1].offsets.end;
+        let taken = CheckpointRange { offsets: unparsed.start..unparsed.start, ..CheckpointRange::default() };
+        Self { rows: Rows::of_partition(spec, partition), parser: None, taken, left, unparsed }
+    }
+
+    /// Parses whole fetches until the rows have `most_bytes`. Returns `false` if the turn has ended before that.
+    fn parse(
+        &mut self,
+        most_bytes: usize,
+        turn_ends: Option<Instant>,
+        mut make_room: impl FnMut(&Rows, usize),
+    ) -> bool {
+        let parser = self.parser.as_mut().expect("the first turn has made it");
+        while let Some(fetched) = self.left.front() {
+            let is_begun = self.unparsed.start > fetched.offsets.start;
+            if !is_begun && !self.taken.offsets.is_empty() && self.rows.memory() >= most_bytes {
+                break;
+            }
+            if let Some(next) = parser.parse(&mut self.rows, fetched, &self.unparsed, turn_ends, &mut make_room) {
+                self.unparsed.start = next;
+                return false;
+            }
+            self.unparsed.start = fetched.offsets.end;
+            self.taken.add(fetched);
+            self.left.pop_front();
+        }
+        true
     }
 }
 

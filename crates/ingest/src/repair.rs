@@ -230,7 +230,7 @@ impl Repairer {
                     let (definition, log, offsets) = (definition.clone(), log.clone(), offsets.clone());
                     let parse = move || {
                         let mut parser = Parser::new(&definition, &rows, &schemas, (partition, &log), cutoffs)?;
-                        parser.parse(&mut rows, &fetched, &offsets, |_, _| {});
+                        parser.parse(&mut rows, &fetched, &offsets, None, |_, _| {});
                         Ok::<_, baton_segment::Error>(rows)
                     };
                     rows = self.context.env.compute(parse).await?;

@@ -10,9 +10,12 @@ use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
 use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
 use bytes::Bytes;
 use std::sync::Arc;
+use tokio::time::Instant;
 
 /// Records are parsed in steps of this size, so that little memory need be set aside for the worst that they could grow to.
 const STEP_BYTES: usize = 64 << 10;
+/// In a turn, steps start with one record and double up to this many, so that costly records overrun it by little.
+const MOST_RECORDS_IN_TIMED_STEP: usize = 128;
 
 /// The records that were read and not stored.
 #[derive(Default)]
@@ -70,14 +73,16 @@ impl Parser {
     }
 
     /// Adds the rows of those of the fetched records that lie in `offsets`. Before each few records, `make_room` is
-    /// given the rows so far, and the most memory that those records can need.
+    /// given the rows so far, and the most memory that those records can need. If the turn ends first, this returns
+    /// the offset to go on from. The rows are the same however the work is divided.
     pub fn parse<'a>(
         &mut self,
         rows: &mut Rows,
         fetched: &'a Fetched,
         offsets: &Offsets,
+        turn_ends: Option<Instant>,
         mut make_room: impl FnMut(&Rows, usize),
-    ) {
+    ) -> Option<Offset> {
         let cutoffs = &self.cutoffs;
         let record = |(position, (offset, payload)): (usize, &'a (Offset, Bytes))| {
             let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
@@ -90,16 +95,24 @@ impl Parser {
         let records: Vec<_> =
             fetched.records.iter().enumerate().map(record).filter(|it| offsets.contains(&it.offset)).collect();
         let mut rest = &records[..];
+        let mut most_records = if turn_ends.is_some() { 1 } else { usize::MAX };
         while !rest.is_empty() {
             let (mut count, mut bytes) = (0, 0);
-            while count < rest.len() && bytes < STEP_BYTES {
+            while count < rest.len().min(most_records) && bytes < STEP_BYTES {
                 bytes += rest[count].payload.len();
                 count += 1;
             }
             make_room(rows, baton_decode::most_memory(bytes));
             self.parse_records(rows, &rest[..count]);
             rest = &rest[count..];
+            if let Some(end) = turn_ends {
+                if Instant::now() >= end {
+                    return rest.first().map(|next| next.offset);
+                }
+                most_records = MOST_RECORDS_IN_TIMED_STEP.min(2 * most_records);
+            }
         }
+        None
     }
 
     fn parse_records(&mut self, rows: &mut Rows, records: &[Record]) {

@@ -3,7 +3,7 @@
 use super::{
     Input, Layout, OnRecord,
     cells::{Cell, Cells, Quoting, Splitter},
-    fields::is_exported_time,
+    fields::{field_of, is_exported_time},
 };
 use anyhow::{Context, bail, ensure};
 use baton_decode::is_meant_as_json;
@@ -47,6 +47,8 @@ enum Use {
     Text,
     Double,
     Typed,
+    /// A string column and one of another type both take it, so the text stays as it is.
+    TextAndTyped,
     /// The table wants an array, or looks inside the value.
     Nested,
     Json,
@@ -126,6 +128,12 @@ impl Csv {
         }
         let arrays = spec.source.explode.iter().chain(&spec.source.key_value_lists);
         arrays.filter_map(|path| parse_path(path).ok()).for_each(|path| add(&path, Use::Nested));
+        for column in spec.columns.declared().iter().filter(|column| column.kind == ColumnType::String) {
+            let position = field_of(spec, column).and_then(|field| self.names.iter().position(|name| *name == field));
+            if let Some(used @ (Use::Double | Use::Typed)) = position.map(|position| &mut uses[position]) {
+                *used = Use::TextAndTyped;
+            }
+        }
         uses
     }
 
@@ -149,8 +157,8 @@ impl Csv {
             for (((used, key), name), cell) in uses.iter().zip(&keys).zip(&self.names).zip(record.iter()) {
                 let text = match used {
                     Use::Ignored => continue,
-                    Use::Text if nulls.is_null_as_text(cell) => continue,
-                    Use::Text => cell.text,
+                    Use::Text | Use::TextAndTyped if nulls.is_null_as_text(cell) => continue,
+                    Use::Text | Use::TextAndTyped => cell.text,
                     // Most writers mean a missing value by it, but an export means the double.
                     Use::Double if cell.text == "NaN" && self.is_like_an_export && !nulls.are_given => cell.text,
                     _ if nulls.is_null(cell.text) => continue,
@@ -175,7 +183,8 @@ impl Csv {
 
 /// Whether a cell is a number as JSON writes them.
 fn is_number(cell: &str) -> bool {
-    matches!(cell.as_bytes(), [b'-' | b'0'..=b'9', ..]) && serde_json::from_str::<&RawValue>(cell).is_ok()
+    matches!(cell.as_bytes(), [b'-' | b'0'..=b'9', ..])
+        && serde_json::from_str::<&RawValue>(cell).is_ok_and(|number| number.get() == cell)
 }
 
 /// The cells that mean null. An empty one always does, but among strings `""` is the empty string.

@@ -4,6 +4,7 @@
 //! twice. Neither can rows be taken for shaped unasked, since an `as` may be there to mask a value. So in doubt a load asks.
 
 use super::{Input, Layout};
+use anyhow::ensure;
 use arrow_schema::{DataType, TimeUnit};
 use baton_types::{
     TIME, TableSpec,
@@ -38,7 +39,11 @@ impl Input {
                 let time = schema.field_with_name(TIME).map(|field| field.data_type());
                 let is_like_an_export = writer.is_some_and(|it| it.starts_with("parquet-rs"))
                     && matches!(time, Ok(DataType::Timestamp(TimeUnit::Millisecond, _)));
-                Fields { names: schema.fields().iter().map(|field| field.name().clone()).collect(), is_like_an_export }
+                let mut names = IndexSet::new();
+                for field in schema.fields() {
+                    ensure!(names.insert(field.name().clone()), "it has two columns {:?}; rename one", field.name());
+                }
+                Fields { names, is_like_an_export }
             }
             Layout::Csv(csv) => {
                 Fields { names: csv.names.iter().cloned().collect(), is_like_an_export: csv.is_like_an_export }
@@ -86,6 +91,9 @@ impl Fields {
         }
         let lacking = |column: &DeclaredColumn| field_of(spec, column).filter(|field| !self.names.contains(field));
         let lacking_helper = spec.columns.declared().iter().filter(|it| !it.stored).find_map(lacking);
+        if let Some(field) = lacking_helper.as_ref().filter(|_| is_export && spec.source.condition.is_some()) {
+            return Some(format!("it looks like an export, and lacks {field:?}, which the table's where may need"));
+        }
         let doubt = |column: &DeclaredColumn| {
             let DeclaredColumn { name, sql, .. } = column;
             let is_moved =
