@@ -208,6 +208,12 @@ impl Credentials {
         Self(all)
     }
 
+    /// Whether these name the same settings as `earlier`, all as [`Self::HIDDEN`]. It compares no values, since the answer
+    /// would confirm a guess at one.
+    pub fn leaves_unchanged(&self, earlier: &Self) -> bool {
+        self.0.keys().eq(earlier.0.keys()) && self.0.values().all(|value| value == Self::HIDDEN)
+    }
+
     /// Puts the values of `earlier` in the place of those that are [`Self::HIDDEN`].
     pub fn fill_from(&mut self, earlier: &Self) -> Result<(), SpecError> {
         for (name, value) in self.0.iter_mut().filter(|(_, value)| *value == Self::HIDDEN) {

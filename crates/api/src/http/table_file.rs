@@ -24,10 +24,10 @@ pub async fn compile(
 /// them do that: an address gets to see the credentials, and those may open topics that are not meant for the table's owner.
 pub fn connects_differently(current: &TableSpec, next: &TableSpec) -> bool {
     let adds_topic = next.topics().iter().any(|topic| !current.topics().contains(topic));
-    let (current, mut next) = (&current.source, next.source.clone());
+    let (current, next) = (&current.source, &next.source);
     adds_topic
-        || next.credentials.fill_from(&current.credentials).is_err()
-        || (&current.kafka, &current.registry, &current.credentials) != (&next.kafka, &next.registry, &next.credentials)
+        || (&current.kafka, &current.registry) != (&next.kafka, &next.registry)
+        || !next.credentials.leaves_unchanged(&current.credentials)
 }
 
 /// Turns `source.start` into offsets, for the topics that `current` does not read yet. This happens before the reply, so
