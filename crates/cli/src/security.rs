@@ -42,6 +42,9 @@ pub struct Security {
     #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true)]
     #[arg(default_value_t = false, default_missing_value = "true", action = clap::ArgAction::Set)]
     allow_unauthenticated_network: bool,
+    /// Without those two, the names by which clients may call a node, beside localhost, its addresses and its advertised name
+    #[arg(long, value_name = "HOST,...")]
+    host_names: Option<String>,
     /// `key=value` lines for librdkafka, such as security.protocol and sasl.password
     #[arg(long, value_name = "FILE")]
     kafka_properties: Option<PathBuf>,
@@ -94,9 +97,13 @@ impl Security {
         Ok(())
     }
 
-    /// Whether any client on this machine is trusted without credentials.
-    pub fn trusts_loopback(&self) -> bool {
-        self.tls.is_none() && self.admin_token_file.is_none() && !self.allow_unauthenticated_network
+    /// The names that a node answers to, if it must refuse others: those that it was told of, and the one that it
+    /// advertises. With a token a page of another site can do nothing, and with TLS its browser refuses the certificate.
+    pub fn host_names(&self, advertised: Option<&str>) -> Option<Arc<[String]>> {
+        let advertised = advertised.and_then(|it| Some(it.rsplit_once(':')?.0.to_owned()));
+        let is_open = self.tls.is_none() && self.admin_token_file.is_none();
+        let listed = self.host_names.iter().flat_map(|names| names.split(',')).map(|name| name.trim().to_owned());
+        is_open.then(|| listed.chain(advertised).collect())
     }
 
     pub fn between_nodes(&self) -> anyhow::Result<Option<Tls>> {

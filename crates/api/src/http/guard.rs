@@ -17,21 +17,23 @@ use std::{marker::PhantomData, net::IpAddr, ops::Deref, sync::Arc};
 
 /// Rejects cross-site requests and DNS rebinding. A browser names another site's page in `Origin`. If that page has
 /// pointed its own name at this machine instead, the name is in `Host`.
-pub fn same_site(headers: &HeaderMap, only_local_names: bool) -> Result<(), ApiError> {
+pub fn same_site(headers: &HeaderMap, host_names: Option<&[String]>) -> Result<(), ApiError> {
     let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
     let host = text(header::HOST);
     if text(header::ORIGIN).is_some_and(|origin| host.is_none() || origin.split_once("://").map(|it| it.1) != host) {
         return Err(Code::Forbidden.because("a page of another site may not use this cluster"));
     }
-    if only_local_names && host.is_some_and(|host| !is_local(host)) {
-        return Err(Code::Forbidden.because("without --admin-token-file, call this node localhost or by its address"));
+    if host.zip(host_names).is_some_and(|(host, names)| !is_known(host, names)) {
+        let why = "without --admin-token-file, call this node localhost, by its address, or by one of its --host-names";
+        return Err(Code::Forbidden.because(why));
     }
     Ok(())
 }
 
-fn is_local(host: &str) -> bool {
-    let local = |name: &str| name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    host.parse::<Authority>().is_ok_and(|it| local(it.host()))
+fn is_known(host: &str, names: &[String]) -> bool {
+    let is_address = |name: &str| name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    let is_named = |name: &str| name == "localhost" || names.iter().any(|it| it.eq_ignore_ascii_case(name));
+    host.parse::<Authority>().is_ok_and(|it| is_address(it.host()) || is_named(it.host()))
 }
 
 /// What the `Authorization` header holds.

@@ -38,9 +38,9 @@ const SHORT_BUFFER_BYTES: usize = 16 << 10;
 pub struct Site {
     pub router: Router,
     pub tls: Option<TlsAcceptor>,
-    /// Refuses any `Host` other than localhost or an IP address. A node that trusts whoever reaches it on loopback must
-    /// not answer to a name that someone else controls.
-    pub only_local_names: bool,
+    /// If this is set, a `Host` must be localhost, an IP address or one of these. A node that trusts whoever reaches it
+    /// must not answer to a name that someone else controls.
+    pub host_names: Option<Arc<[String]>>,
 }
 
 /// Serves until `stop`, and returns when the requests then in flight have been answered. The node's `memory_bytes` limit
@@ -63,8 +63,11 @@ async fn handshake_and_serve(stream: TcpStream, site: Site, buffer_bytes: usize,
     }
 }
 
-async fn respond(mut router: Router, only_local: bool, request: Request<Incoming>) -> Result<Response, Infallible> {
-    if let Err(refusal) = guard::same_site(request.headers(), only_local) {
+async fn respond(
+    Site { mut router, host_names, .. }: Site,
+    request: Request<Incoming>,
+) -> Result<Response, Infallible> {
+    if let Err(refusal) = guard::same_site(request.headers(), host_names.as_deref()) {
         return Ok(refusal.into_response());
     }
     let traceparent = request.headers().get("traceparent").and_then(|header| header.to_str().ok());
@@ -82,7 +85,7 @@ async fn serve_connection(
     buffer_bytes: usize,
     stop: CancellationToken,
 ) {
-    let answer = service_fn(move |request| respond(site.router.clone(), site.only_local_names, request));
+    let answer = service_fn(move |request| respond(site.clone(), request));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(buffer_bytes);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), answer));

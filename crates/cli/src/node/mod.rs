@@ -170,7 +170,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
             std::future::pending().await
         };
-        let site = Site { router, tls, only_local_names: security.trusts_loopback() };
+        let site = Site { router, tls, host_names: security.host_names(args.advertise.as_deref()) };
         let serving = futures::future::join(
             http::serve(clients, site, args.settings.memory(), stop.clone()),
             OptionFuture::from(postgres),

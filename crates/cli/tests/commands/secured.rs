@@ -393,8 +393,9 @@ fn with_tls_everywhere_events_flow_and_strangers_stay_out() {
 
 #[test]
 fn an_open_cluster_stays_on_loopback_and_away_from_other_sites() {
-    let cluster = cluster(&[]);
+    let cluster = cluster(&["--allow-unauthenticated-network", "--host-names", "baton.example,other.example"]);
     let status = |headers: &[(&str, &str)]| cluster.request("POST", "/v1/sql", headers, br#"{"query": "SELECT 1"}"#).0;
+    assert_eq!(status(&[("Host", "other.example:8888"), ("Origin", "http://other.example:8888")]), 200);
     assert_eq!(status(&[("Origin", cluster.url())]), 200);
     assert_eq!(status(&[("Host", "localhost:1"), ("Origin", "http://localhost:1")]), 200);
     assert_eq!(status(&[("Origin", "https://evil.example")]), 403);
