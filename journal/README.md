@@ -31,7 +31,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
 | [cold-reads](cold-reads.md) | Old rows in deep storage alone: whole columns, pages or row groups |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
-| [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |
+| [rot](rot.md) | Bits that rot after their check: jobs check copies, and scans check what they have read |
+| [row-filters](row-filters.md) | What a user with a row filter wrote runs on copies of that user's own rows |
 | [erasure](erasure.md) | How a deletion comes to cost only what it touches |
 | [wall-clock](wall-clock.md) | Every use of the wall clock, and what each deletion goes by instead |
 | [expiry](expiry.md) | Which time retention believes, how expiry is undone, and events that are too old |

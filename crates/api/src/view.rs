@@ -3,8 +3,8 @@
 //! Every query of every protocol reads through this. A row filter becomes part of the [`Scan`] itself, which is what
 //! caches are keyed by and what summaries are matched against, so neither can give a row that the filter leaves out.
 //!
-//! How much a scan reads depends on the values in hidden rows, since whole files and blocks are skipped by what they
-//! hold. So nothing that tells how a filtered scan was answered may leave the broker.
+//! Nodes keep what the user wrote from every trace of the hidden rows: see [`Filter::Restricted`]. But how much they read
+//! to apply the row filter depends on all rows. So nothing that tells how a filtered scan was answered may leave the broker.
 
 use crate::{
     access::Caller,
@@ -46,9 +46,11 @@ impl RestrictedSnapshot {
     fn restrict<'a>(&self, asked: &'a TableScan) -> Result<Cow<'a, TableScan>, QueryError> {
         let Some(rows) = self.caller.rows(&asked.table, Right::Read)? else { return Ok(Cow::Borrowed(asked)) };
         self.filtered.store(true, Ordering::Relaxed);
-        // The row filter comes first. Otherwise arithmetic in the query's own filter could fail on a hidden row, and
-        // the error would reveal that row.
-        let filter = Filter::All([rows, &asked.scan.filter].iter().flat_map(|it| it.conjuncts()).cloned().collect());
+        let filter = Filter::restricted(rows.clone(), asked.scan.filter.clone());
+        // Until an upgrade is finished, some nodes may know only a plain `AND`. The row filter comes first in it, so that
+        // the query's own conditions cannot fail on a hidden row.
+        let is_known = self.format() >= Format::V0_3_1;
+        let filter = if is_known { filter } else { Filter::All(filter.conjuncts().into_iter().cloned().collect()) };
         Ok(Cow::Owned(TableScan { scan: Arc::new(Scan { filter, ..Scan::clone(&asked.scan) }), ..asked.clone() }))
     }
 }

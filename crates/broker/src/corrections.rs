@@ -183,14 +183,10 @@ impl<'a> Reader<'a> {
             Err(QueryError::Missing(_) | QueryError::Invalid(_)) => return Ok(None),
             replies => replies?,
         };
-        let (effort, reserved, pending_rechecks) =
-            (replies.bytes() + erased.effort(), self.reservation(), replies.pending_rechecks.clone());
+        let (effort, reserved) = (replies.bytes() + erased.effort(), self.reservation());
         let subtract = move || {
             let total = replies.merge_into(None, &scan, &reserved)?;
-            let Some(rest) = erased.subtract_from(total, &scan) else { return Ok(None) };
-            let mut replies = Replies::of_partial(rest.encode());
-            replies.pending_rechecks = pending_rechecks;
-            Ok(Some(replies))
+            Ok(erased.subtract_from(total, &scan).map(|rest| Replies::of_partial(rest.encode())))
         };
         self.work(effort, subtract).await
     }

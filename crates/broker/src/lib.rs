@@ -18,7 +18,6 @@ mod pinned;
 mod probe;
 mod quarantine;
 mod quota;
-mod rechecks;
 mod rejects;
 mod replay;
 mod reuse;
@@ -134,11 +133,13 @@ pub struct QueryOptions {
     pub cache: bool,
     /// Whether summaries and second copies may be read in place of raw rows.
     pub summaries: bool,
-    /// See [`baton_wire::RunScan::verify`].
-    pub verify: bool,
+    /// Whether it is a deletion's probe.
+    pub is_probe: bool,
     /// Whether its scans go into the query log, and the [`user_tag`] that they have there.
     pub is_logged: bool,
     pub user: u64,
+    /// Whether that user is an admin of the cluster, who may learn what others have asked.
+    pub is_admin: bool,
     /// Whether it has a [`Lease`]. The broker sets this.
     pub is_long: bool,
     /// Its user's limits, if it has any.
@@ -164,9 +165,10 @@ impl QueryOptions {
             allow_partial: false,
             cache: true,
             summaries: true,
-            verify: false,
+            is_probe: false,
             is_logged: true,
             user: 0,
+            is_admin: true,
             is_long: false,
             quota: None,
             trace: None,
@@ -223,6 +225,10 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const SMALL_UPLOAD_SIZE: usize = 64 << 10;
 /// An upload takes up to this many times its size in memory while it is read and checked.
 pub const UPLOAD_COPIES: u64 = 2;
+/// Checking an upload holds the values of its compressed dictionaries up to this many times.
+const EXPANDED_COPIES: u64 = 3;
+/// A single row cannot be cut, so its file may take this much memory however small the limit on files is.
+const MAX_ROW_BYTES: u64 = 16 << 20;
 
 /// The broker role of one node. The HTTP and SQL layers run queries and propose changes through it.
 pub struct Broker {
@@ -233,7 +239,6 @@ pub struct Broker {
     leader: Arc<Leader>,
     deep: Arc<dyn Store>,
     peers: Peers,
-    rechecks: rechecks::Rechecks,
     busy: busy::BusyTables,
     /// Scans the mirrors of tails.
     pool: Arc<Pool>,
@@ -243,6 +248,8 @@ pub struct Broker {
     quarantine: quarantine::Quarantine,
     /// See [`Config::upload_bytes`].
     pub uploads: Budget,
+    /// The memory for what uploads expand to while they are checked. It is apart, since those hold some of `uploads`.
+    upload_checks: Budget,
     node_bytes: usize,
     round_rows: u64,
     sieves: SieveSizes,
@@ -274,9 +281,9 @@ impl Broker {
                 config.mirror_bytes - Pool::peak_bytes(config.mirror_pool_bytes()) as u64,
             ),
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
-            rechecks: rechecks::Rechecks::new(env.clone(), transport.clone()),
             peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
+            upload_checks: Budget::new(config.upload_bytes / UPLOAD_COPIES),
             windows: WindowCache::new(
                 config.cache_bytes,
                 config.background_refresh,
@@ -519,15 +526,18 @@ impl Broker {
         // The head has every load that has begun. If this one has ended, the catalog will refuse the file.
         let one_in = into.loads.get(&load).and_then(|load| load.sampled).map_or(1, |sampled| sampled.one_in);
         let spec = into.spec.clone();
-        let max_bytes = self.max_upload_bytes();
-        let (id, is_small) = (self.env.new_file(catalog.version), is_small_upload(&upload));
+        let refused = |error| Refusal::Invalid(format!("the uploaded file will not do: {error}"));
+        let UploadSize { is_small, expanded_bytes } =
+            size_of_upload(&upload, self.max_upload_bytes()).map_err(refused)?;
+        let memory = self.upload_checks.reserve(EXPANDED_COPIES * expanded_bytes).await;
+        let id = self.env.new_file(catalog.version);
         let check = move || {
+            let _until_checked = memory;
             let key = key.map(|key| upload_key(key, &upload));
-            (key, check_upload(upload, &spec, id, max_bytes, upload_drawer(load, key, id).among_one_in(one_in)))
+            (key, check_upload(upload, &spec, id, upload_drawer(load, key, id).among_one_in(one_in)))
         };
         let (key, checked) = if is_small { check() } else { self.env.compute(check).await };
-        let (file, bytes) =
-            checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
+        let (file, bytes) = checked.map_err(refused)?;
         let stored = timeout(LOAD_TIMEOUT, self.deep.create(&id.path(), bytes)).await;
         let stored = stored.map_err(|_| CallError::Failed("deep storage does not answer".into()))?;
         stored.map_err(|error| CallError::Failed(format!("deep storage: {error}")))?;
@@ -540,10 +550,25 @@ impl Broker {
     }
 }
 
-/// Whether checking the file and giving its rows draws is quick. Constant columns let a small file have many rows.
-fn is_small_upload(upload: &Bytes) -> bool {
-    let has_few_rows = |segment: Segment| segment.sections().iter().all(|section| section.rows() <= SMALL_UPLOAD_SIZE);
-    upload.len() <= SMALL_UPLOAD_SIZE && Segment::from_bytes(upload.clone()).ok().is_none_or(has_few_rows)
+/// What checking an upload takes, as far as its footer tells.
+struct UploadSize {
+    /// Whether checking it and giving its rows draws is quick. Constant columns let a small file have many rows.
+    is_small: bool,
+    /// The memory that it takes beside its own bytes.
+    expanded_bytes: u64,
+}
+
+/// Reads only the footer, and refuses a file that would take more than `max_bytes` in memory.
+fn size_of_upload(upload: &Bytes, max_bytes: u64) -> baton_segment::Result<UploadSize> {
+    let segment = Segment::from_bytes(upload.clone())?;
+    let (bytes, rows) = (segment.decoded_bytes(), segment.sections().iter().map(|it| it.rows()).sum::<usize>());
+    let max_bytes = if rows > 1 { max_bytes } else { max_bytes.max(MAX_ROW_BYTES) };
+    if bytes > max_bytes {
+        let way_out = if rows > 1 { "cut it into files of" } else { "a row may take" };
+        return Err(baton_segment::Error::Input(format!("it takes {bytes} bytes in memory; {way_out} {max_bytes}")));
+    }
+    let is_small = bytes <= SMALL_UPLOAD_SIZE as u64 + segment.metadata_bytes() && rows <= SMALL_UPLOAD_SIZE;
+    Ok(UploadSize { is_small, expanded_bytes: bytes - upload.len() as u64 })
 }
 
 /// Mixes the file into its key, so that a client that gives two files one key loses neither.
@@ -562,15 +587,9 @@ fn check_upload(
     bytes: Bytes,
     spec: &TableSpec,
     id: FileId,
-    max_bytes: u64,
     drawer: DrawGenerator,
 ) -> baton_segment::Result<(SegmentMeta, Bytes)> {
     let segment = Segment::from_bytes(bytes)?;
-    // A single event can be larger than a small limit, and cannot be cut.
-    if segment.decoded_bytes() > max_bytes && segment.sections().iter().any(|section| section.rows() > 1) {
-        let why = format!("it takes {} bytes in memory; cut it into files of {max_bytes}", segment.decoded_bytes());
-        return Err(baton_segment::Error::Input(why));
-    }
     segment.verify()?;
     segment.verify_declared_types(spec)?;
     let table = Rows::new(spec);

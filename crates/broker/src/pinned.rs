@@ -300,18 +300,18 @@ impl Snapshot for Pinned {
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {
         let Ok((reader, intervals)) = self.reader(scan) else { return Vec::new() };
-        let plan = reader.plan(&intervals);
+        let (plan, is_admin) = (reader.plan(&intervals), self.options.is_admin);
         let (mut lines, raw_rows) = match self.finished.lock().iter().find(|(ran, _)| ran == scan) {
-            Some((_, trace)) => (trace.describe(reader.table, true), trace.read().raw),
+            Some((_, trace)) => (trace.describe(reader.table, true, is_admin), trace.read().raw),
             None => {
                 let mut trace = Trace::default();
                 trace.planned(&plan);
                 let raw = plan.segments.iter().filter(|planned| planned.summary().is_none());
-                (trace.describe(reader.table, false), raw.map(|planned| planned.segment.rows()).sum())
+                (trace.describe(reader.table, false, is_admin), raw.map(|planned| planned.segment.rows()).sum())
             }
         };
         if raw_rows >= self.broker.tuning.min_rows {
-            lines.extend(baton_tuning::suggestions(&scan.scan, reader.table));
+            lines.extend(baton_tuning::suggestions(&scan.scan, reader.table, is_admin));
         }
         lines
     }

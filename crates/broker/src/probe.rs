@@ -175,12 +175,12 @@ impl<'a> Search<'a> {
         self.table.corrections(times, columns, found, moments)
     }
 
-    /// Reads a plan with checksums verified, and retries on overload until the search's deadline.
+    /// Reads a plan, and retries on overload until the search's deadline.
     async fn read(&self, scan: &Arc<Scan>, plan: ScanPlan<'a>) -> Result<RecordBatch, QueryError> {
         while Instant::now() < self.deadline {
             let id = QueryId(self.broker.env.random());
             let options =
-                QueryOptions { timeout: PROBE_TIMEOUT, summaries: false, verify: true, ..QueryOptions::new(id) };
+                QueryOptions { timeout: PROBE_TIMEOUT, summaries: false, is_probe: true, ..QueryOptions::new(id) };
             let (reader, strategy) =
                 (Reader::new(self.broker, self.catalog, self.table, scan, options), Strategy::first(scan));
             *reader.priority.lock() = Priority::Foreseen;

@@ -2,7 +2,11 @@
 
 use baton_catalog::{Closing, Table, has_buckets_made_of};
 use baton_scan::summary;
-use baton_types::{DRAW, Interval, Intervals, Level, Missing, QueryError, Summary, scan::Scan, time};
+use baton_types::{
+    DRAW, Interval, Intervals, Level, Missing, QueryError, Summary,
+    scan::{Filter, Scan},
+    time,
+};
 
 /// An error names at most so many intervals. Beyond that, the time between close ones is named too.
 const MAX_INTERVALS: usize = 64;
@@ -33,11 +37,16 @@ fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
     let raw_from = time::format(Level::Day.grain().bucket(leaves_end - 1).to);
     let hours = Intervals::from(gone).widen(&finest.grain()).hull();
 
-    let way_out = if !kept
-        .iter()
-        .any(|it| summary::answers(&it.definition, scan) && !table.closing.miscounts(&it.definition, scan))
-    {
-        let names: Vec<_> = kept.iter().map(|it| described(&it.definition)).collect();
+    let answers =
+        |it: &Summary| summary::answers(it, scan) && table.may_use(it, scan) && !table.closing.miscounts(it, scan);
+    let way_out = if !kept.iter().any(|it| answers(&it.definition)) {
+        // What tuning chose comes from others' queries. Every closed day keeps a count of its rows.
+        let is_named = |it: &Summary| table.declares(it) || *it == Summary::groups(Filter::TRUE, Vec::new(), []);
+        let (named, chosen): (Vec<_>, Vec<_>) = kept.iter().map(|it| &*it.definition).partition(|it| is_named(it));
+        let mut names: Vec<_> = named.into_iter().map(described).collect();
+        if table.spec.keep.tuned || !chosen.is_empty() {
+            names.push("those that tuning chose, if any".into());
+        }
         format!("ask only what one of these keeps: {}", names.join("; "))
     } else if !has_buckets_made_of(scan, finest, hours) {
         "use time buckets that are made of whole hours in UTC".into()

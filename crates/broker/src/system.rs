@@ -24,19 +24,26 @@ enum Builder {
     Catalog(fn(&Catalog) -> RecordBatch),
     Status(fn(&Catalog, &Status) -> RecordBatch),
     Rejects(fn(&Catalog, &Rejects) -> RecordBatch),
-    /// From the whole log, of which it shows only sums.
-    LogTotals(fn(&Catalog, &[LoggedScan]) -> RecordBatch),
+    /// From the whole log, of which it shows only sums. The flag says whether the reader is an admin.
+    LogTotals(fn(&Catalog, &[LoggedScan], bool) -> RecordBatch),
     /// From those entries of the log that the reader may see.
-    LogEntries(fn(&Catalog, &[LoggedScan]) -> RecordBatch),
+    LogEntries(fn(&Catalog, &[LoggedScan], bool) -> RecordBatch),
 }
 
 impl Builder {
-    fn make(self, catalog: &Catalog, status: &Status, log: &[LoggedScan], rejects: &Rejects) -> RecordBatch {
+    fn make(
+        self,
+        catalog: &Catalog,
+        status: &Status,
+        log: &[LoggedScan],
+        rejects: &Rejects,
+        to_admin: bool,
+    ) -> RecordBatch {
         match self {
             Self::Rejects(make) => make(catalog, rejects),
             Self::Catalog(make) => make(catalog),
             Self::Status(make) => make(catalog, status),
-            Self::LogTotals(make) | Self::LogEntries(make) => make(catalog, log),
+            Self::LogTotals(make) | Self::LogEntries(make) => make(catalog, log, to_admin),
         }
     }
 }
@@ -64,8 +71,9 @@ const TABLES: [(&str, Builder); 10] = [
 
 pub(crate) fn schemas() -> Vec<(&'static str, SchemaRef)> {
     static SCHEMAS: LazyLock<Vec<(&str, SchemaRef)>> = LazyLock::new(|| {
-        let schema =
-            |builder: &Builder| builder.make(&Catalog::default(), &Status::default(), &[], &Rejects::new()).schema();
+        let schema = |builder: &Builder| {
+            builder.make(&Catalog::default(), &Status::default(), &[], &Rejects::new(), true).schema()
+        };
         TABLES.iter().map(|(name, builder)| (*name, schema(builder))).collect()
     });
     SCHEMAS.clone()
@@ -103,7 +111,7 @@ pub(crate) async fn read(
         log.retain(|entry| entry.user == user);
     }
     let build = move || {
-        let rows = builder.make(&catalog, &status, &log, &rejects);
+        let rows = builder.make(&catalog, &status, &log, &rejects, only_user.is_none());
         let bytes = rows.get_array_memory_size();
         memory.shrink_to(bytes);
         memory.grow(bytes - memory.bytes())?;

@@ -146,7 +146,7 @@ impl Trace {
     }
 
     /// The lines that `EXPLAIN` shows. `ran` says whether the scan was run, or only planned.
-    pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {
+    pub fn describe(&self, table: &Table, ran: bool, to_admin: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
         if self.is_prefetched {
             lines.push("prefetched: the window's edge was read before it slid".into());
@@ -159,7 +159,7 @@ impl Trace {
             lines.push(format!("sieve: groups made in {open} of {all} buckets, the rest bounded"));
         }
         for ((id, level), pieces) in &self.summaries {
-            let summary = table.definition_of(*id).map(ToString::to_string).unwrap_or_default();
+            let summary = table.definition_of(*id).map(|it| table.summary_name(it, to_admin)).unwrap_or_default();
             let level = level.map(|level| format!(" per {}", level.name())).unwrap_or_default();
             lines.push(format!("{summary}{level}: {pieces} pieces"));
         }

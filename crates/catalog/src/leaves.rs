@@ -40,6 +40,31 @@ impl Table {
         kept.map(|it| &*it.definition)
     }
 
+    /// Whether the table file declares this summary, or did when some closed days got it.
+    pub fn declares(&self, summary: &Summary) -> bool {
+        let mut kept = self.physical.summaries.iter().chain(self.closing.summaries());
+        kept.any(|it| it.is_declared && *it.definition == *summary)
+    }
+
+    /// Whether the summary's definition may show what some user asked. Only admins are then shown it.
+    pub fn is_confidential(&self, summary: &Summary) -> bool {
+        !summary.is_sample() && (summary.has_constants() || !summary.filter.is_true()) && !self.declares(summary)
+    }
+
+    /// How a summary is named to a user who is an admin, or to one who is not.
+    pub fn summary_name(&self, summary: &Summary, to_admin: bool) -> String {
+        if to_admin || !self.is_confidential(summary) {
+            summary.to_string()
+        } else {
+            "summary that tuning chose".into()
+        }
+    }
+
+    /// Whether a summary that answers `scan` may be used for it.
+    pub fn may_use(&self, summary: &Summary, scan: &Scan) -> bool {
+        !summary.is_revealing_to(scan) || self.declares(summary)
+    }
+
     /// Adds the pieces of a leaf to the plan, and the time that it cannot answer for to the plan's `gone`.
     pub(crate) fn plan_leaf<'a>(
         &self,

@@ -48,6 +48,9 @@ pub struct Settings {
     /// What one query may hold on a broker above its scans, with its result [default: 512MiB, or 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<Size>,
+    /// It has no effect any more, and is accepted so that a node of an earlier release can be upgraded with its settings
+    #[arg(long, hide = true)]
+    recheck_interval: Option<Span>,
     #[command(flatten)]
     pub security: Security,
     #[command(flatten)]
@@ -194,7 +197,6 @@ role_settings!(Server, "Servers", baton_server::Config {
     "How much of its disk is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,
     "How much of its files' originals in deep storage is checked each second" deep_scrub_rate: Size = deep_scrub_bytes_per_second,
     "The least time that the check takes for a file" scrub_pause: Span = scrub_pause,
-    "How soon the columns that scans have used are checked again; later if that takes over 0.5% of the threads" recheck_interval: Span = recheck_interval,
 });
 
 role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {

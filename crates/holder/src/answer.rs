@@ -3,7 +3,7 @@
 use crate::Exchange;
 use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
-use baton_wire::{CallError, RecheckId, RowsRead, RunScan, Scanned};
+use baton_wire::{CallError, RowsRead, RunScan, Scanned};
 use bytes::Bytes;
 use metrics::counter;
 use std::sync::Arc;
@@ -15,7 +15,6 @@ pub struct ScanAnswer {
     /// How many pieces the request has.
     asked: usize,
     limits: Limits,
-    verify: bool,
     /// What the rounds so far have given. It counts in the pool's memory while the next ones wait or run.
     partial: Option<(Partial, Held)>,
     stats: Stats,
@@ -32,16 +31,10 @@ impl ScanAnswer {
             scan: request.scan.clone(),
             asked: request.pieces.len(),
             limits,
-            verify: request.verify,
             partial: None,
             stats: Stats::default(),
             declined: Vec::new(),
         }
-    }
-
-    /// The scan, if what it has read must be checked again before it counts.
-    pub fn scan_to_verify(&self) -> Option<&Scan> {
-        self.verify.then_some(&self.scan)
     }
 
     /// Tells the broker that the piece at this position of the request is not in the answer, and why.
@@ -76,15 +69,15 @@ impl ScanAnswer {
         Ok(())
     }
 
-    /// The encoded reply. See [`Scanned::recheck`].
-    pub async fn finish(self, exchange: &Arc<Exchange>, recheck: Option<RecheckId>) -> Result<Bytes, CallError> {
+    /// The encoded reply.
+    pub async fn finish(self, exchange: &Arc<Exchange>) -> Result<Bytes, CallError> {
         let Self { query, scan, asked, limits, partial, stats, mut declined, .. } = self;
         let partial = partial.map_or_else(|| Partial::empty(&scan), |(partial, _)| partial);
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
         let read = rows_read(stats);
-        let wrap = move |produced| Scanned { produced, covered, declined, read, recheck };
+        let wrap = move |produced| Scanned { produced, covered, declined, read, recheck: None };
         exchange.reply::<RunScan>(partial, limits.grouping, wrap).await
     }
 }

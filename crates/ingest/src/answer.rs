@@ -49,7 +49,7 @@ impl Responder {
         }
         let scanned = answer.scan(&self.pool, inputs.finish()).await.map_err(refusal)?;
         answer.add(&*self.context.env, &self.pool, scanned).await?;
-        answer.finish(&self.exchange, None).await
+        answer.finish(&self.exchange).await
     }
 
     /// Adds the piece's rows to `inputs`, or gives the reason for declining it, which is sent to the broker.

@@ -3,7 +3,7 @@
 //! Strings need none, since a dictionary says exactly which of them a file has. Each key sets four bits of one word, so
 //! a look-up is a single load.
 
-use crate::{BLOCK, Column, Result, check, format::word, pack::SLACK};
+use crate::{BLOCK, Column, Result, check, format::word, pack::SLACK, rot::Lookups};
 use bytes::Bytes;
 
 /// With this many bits for each distinct key, about one absent key in fifty is taken for present.
@@ -68,6 +68,8 @@ pub fn write(keys: &[i64], to: &mut Vec<u8>) {
 pub struct BloomFilter {
     bytes: Bytes,
     words: usize,
+    /// Set if the bytes are mapped.
+    pub lookups: Option<Lookups>,
 }
 
 impl BloomFilter {
@@ -75,13 +77,15 @@ impl BloomFilter {
     pub fn open(bytes: Bytes) -> Result<Self> {
         let words = (bytes.len() - SLACK) / 8;
         check!(words > 0, "its Bloom filter is empty");
-        Ok(Self { bytes, words })
+        Ok(Self { bytes, words, lookups: None })
     }
 
     #[inline]
     pub fn may_contain(&self, key: i64) -> bool {
         let (i, bits) = locate(key, self.words);
-        word(&self.bytes, 8 * i) & bits == bits
+        let found = word(&self.bytes, 8 * i);
+        self.lookups.iter().for_each(|lookups| lookups.note(8 * i..8 * i + 8));
+        found & bits == bits
     }
 
     /// Checks that it has every key of its column. Otherwise a search would miss rows.

@@ -14,6 +14,7 @@ mod format;
 mod mask;
 mod pack;
 mod read;
+mod rot;
 mod rows;
 mod write;
 

@@ -1,14 +1,13 @@
 //! Answers a scan: merges the pieces that this server can read intact into one partial, and declines the others.
 
-use crate::{Server, recheck::Scanning, source::OpenSegment};
+use crate::{Server, source::OpenSegment};
 use baton_catalog::SegmentPiece;
 use baton_holder::{ScanAnswer, refusal};
 use baton_scan::ScanError;
-use baton_types::{EnvExt, OFFSET, TIME, scan::Scan};
-use baton_wire::{CallError, Piece, RecheckId, RunScan};
+use baton_types::EnvExt;
+use baton_wire::{CallError, Piece, RunScan};
 use bytes::Bytes;
 use futures::future::join_all;
-use std::collections::BTreeSet;
 use std::collections::VecDeque;
 
 /// How many files one scan opens concurrently.
@@ -42,16 +41,6 @@ fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdic
     }
 }
 
-/// The names of the columns that a scan of a piece of raw rows depends on.
-fn columns_read(scan: &Scan, piece: &SegmentPiece) -> Vec<String> {
-    let mut names = BTreeSet::from([TIME, OFFSET]);
-    scan.for_each_input(&mut |input| names.extend(input.as_column().map(|column| column.name.as_str())));
-    for hidden in &piece.hidden {
-        hidden.filter.for_each_input(&mut |input| names.extend(input.as_column().map(|column| column.name.as_str())));
-    }
-    names.into_iter().map(String::from).collect()
-}
-
 impl Server {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
         let mut answer = ScanAnswer::new(&request);
@@ -62,7 +51,6 @@ impl Server {
                 Piece::Tail(_) => answer.decline(position, "a server holds no tails".into()),
             }
         }
-        let series = self.recheck.series();
         let mut left = self.scan_pieces(&mut answer, asked, false).await?;
         if let Some(striping) = request.striping {
             self.segment_cache.extra.lock().note_striping(striping);
@@ -78,7 +66,7 @@ impl Server {
         for ((position, _), why) in left {
             answer.decline(position, why);
         }
-        answer.finish(&self.exchange, Some(RecheckId { series, round: self.recheck.next_round() })).await
+        answer.finish(&self.exchange).await
     }
 
     /// Adds to the answer the pieces that can be read. Returns the others.
@@ -115,20 +103,12 @@ impl Server {
         let mut left = Vec::new();
         while !open.is_empty() {
             let inputs = open.iter().map(|((_, piece), source)| source.input(piece)).collect();
-            let on_disk = || open.iter().filter_map(|(_, source)| source.on_disk());
-            let scanning: Vec<_> = on_disk().map(|mapped| Scanning::begin(mapped)).collect();
             let scanned = answer.scan(&self.pool, inputs).await;
-            drop(scanning);
-            for mapped in on_disk() {
-                self.recheck.note(mapped).await;
-            }
             let mut changed = Vec::new();
-            for (input, ((_, piece), source)) in open.iter().enumerate() {
-                let is_corrupt = match answer.scan_to_verify() {
-                    Some(scan) => self.has_corrupt_columns(source, columns_read(scan, piece)).await,
-                    None => false,
-                };
-                if is_corrupt || !self.is_intact(source) {
+            for (input, (_, source)) in open.iter().enumerate() {
+                // A scan checks what it has read, unless a panic cuts it short.
+                let has_panicked = matches!(scanned, Err(ScanError::Panicked(_)));
+                if !self.is_intact(source) || has_panicked && self.is_corrupt(source).await {
                     changed.push(input);
                 }
             }
@@ -139,7 +119,11 @@ impl Server {
                 }
                 Verdict::Damaged(inputs) => inputs,
             };
-            for (asked @ (_, piece), _) in damaged.into_iter().rev().map(|input| open.remove(input)) {
+            for (asked @ (_, piece), source) in damaged.into_iter().rev().map(|input| open.remove(input)) {
+                if source.on_disk().is_some() && self.is_intact(&source) {
+                    tracing::error!(file = %piece.file.id, "a copy is damaged, although nothing has written to it");
+                    metrics::counter!("baton_server_rotten_files_total").increment(1);
+                }
                 self.segment_cache.suspect(piece.file);
                 left.push((asked, format!("its copy of {} is damaged or gone", piece.file.id)));
             }
@@ -147,12 +131,11 @@ impl Server {
         Ok(left)
     }
 
-    /// Whether these columns fail their checksums on this server's disk, although nothing has written to the file. A
-    /// deletion's probe has this done for a column of the whole table, so it runs on the threads that yield to queries.
-    async fn has_corrupt_columns(&self, source: &OpenSegment, columns: Vec<String>) -> bool {
+    /// Whether any of the file fails its checksums on this server's disk, although nothing has written to it.
+    async fn is_corrupt(&self, source: &OpenSegment) -> bool {
         let Some(mapped) = source.on_disk() else { return false };
         let segment = mapped.segment.clone();
-        self.env.background(move || segment.verify_columns_afresh(&columns).is_err()).await
+        self.env.background(move || segment.verify_afresh().is_err()).await
     }
 
     /// Opens pieces from the front of `rest`, at least one, until their files have about `most_bytes` of metadata.

@@ -10,7 +10,6 @@ mod extra_copies;
 mod job;
 mod ranges;
 mod read_through;
-mod recheck;
 mod roll_up;
 mod sample;
 mod scrub;
@@ -25,13 +24,12 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
 use baton_wire::{
-    AwaitRecheck, CallError, CheckOriginal, CopyAhead, Handler, Hold, Inventory, Leader, Ping, Release, Report,
-    Request, RunJob, Transport, VerifyOriginals, answer,
+    CallError, CheckOriginal, CopyAhead, Handler, Hold, Inventory, Leader, Ping, Release, Report, Request, RunJob,
+    Transport, VerifyOriginals, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ranges::{CacheSizes, RangeReader};
-use recheck::Recheck;
 use segment_cache::{CopyError, SegmentCache};
 use source::ReadThroughCache;
 use std::{
@@ -47,6 +45,8 @@ use tokio::{sync::Semaphore, time::sleep};
 const FILES_AT_ONCE: usize = 8;
 /// How often extra copies that are idle, or no longer fit, are dropped.
 const EXTRA_COPIES_TIDY_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the caches that hold values in memory are emptied.
+const FORGET_INTERVAL: Duration = Duration::from_secs(3_600);
 
 /// A server's settings.
 #[derive(Clone, Debug)]
@@ -78,8 +78,6 @@ pub struct Config {
     pub deep_scrub_bytes_per_second: u64,
     /// The least time that the scrub takes for a file.
     pub scrub_pause: Duration,
-    /// How soon the columns that scans have used are checked again. Later if that would take over 1% of the threads.
-    pub recheck_interval: Duration,
 }
 
 impl Config {
@@ -99,7 +97,6 @@ impl Config {
             scrub_bytes_per_second: 4 << 20,
             deep_scrub_bytes_per_second: 256 << 10,
             scrub_pause: Duration::from_millis(500),
-            recheck_interval: Duration::from_secs(2),
         }
     }
 }
@@ -112,7 +109,6 @@ pub struct Server {
     pool: Arc<Pool>,
     exchange: Arc<Exchange>,
     segment_cache: Arc<SegmentCache>,
-    recheck: Arc<Recheck>,
     read_through_cache: ReadThroughCache,
     ranges: RangeReader,
     /// The memory for the metadata of the files that scans keep open.
@@ -136,8 +132,6 @@ impl Server {
     ) -> Arc<Self> {
         let deep = DeepStore::new(env.clone(), deep);
         let segment_cache = SegmentCache::start(env.clone(), disk.clone(), deep.clone(), &config);
-        let recheck = Arc::new(Recheck::new(config.open_file_bytes / 2, env.random()));
-        env.start(recheck.clone().run(env.clone(), segment_cache.clone(), config.recheck_interval, config.threads));
         let reporting = segment_cache.clone();
         let report = move || Report {
             problem: reporting.problem(),
@@ -170,10 +164,20 @@ impl Server {
             deep,
             pool,
             segment_cache,
-            recheck,
         });
         server.env.start(server.clone().keep_tidying_extra_copies());
+        server.env.start(server.clone().keep_forgetting());
         server
+    }
+
+    /// Empties the caches in memory now and then, so that values which have been erased do not live on in them.
+    async fn keep_forgetting(self: Arc<Self>) {
+        loop {
+            sleep(FORGET_INTERVAL).await;
+            self.read_through_cache.forget();
+            self.ranges.forget();
+            self.pool.forget_values();
+        }
     }
 
     async fn keep_tidying_extra_copies(self: Arc<Self>) {
@@ -218,7 +222,6 @@ impl Handler for Server {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
-            Request::AwaitRecheck(AwaitRecheck(id)) => answer::<AwaitRecheck>(self.recheck.outcome(id).await),
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { turn, epoch, files }) => {
                 self.check_epoch(epoch)?;

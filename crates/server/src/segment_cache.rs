@@ -2,8 +2,9 @@
 //!
 //! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and column by
 //! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
+//! Rot leaves no such trace, so each scan also checks the bytes that it has read.
 
-use crate::{Config, extra_copies::ExtraCopies, recheck::Usage};
+use crate::{Config, extra_copies::ExtraCopies};
 use baton_holder::{DeepStore, FetchError, WantedFile};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
@@ -75,9 +76,7 @@ pub enum CopyError {
 
 /// A copy that is open.
 pub struct MappedSegment {
-    pub id: FileId,
     pub segment: Segment,
-    pub usage: Usage,
     path: String,
     /// The file's fingerprint from before it was mapped. If it differs later, something has written to the file.
     fingerprint: Option<u64>,
@@ -176,8 +175,8 @@ impl SegmentCache {
         });
         let (bytes, path) = outcome.await.map_err(|_| CopyError::Stopping)??;
         let fingerprint = self.disk.fingerprint(&path);
-        let segment = Segment::open(bytes, &file)?;
-        Ok(MappedSegment { id: file.id, segment, usage: Usage::default(), path, fingerprint })
+        let segment = Segment::open_mapped(bytes, &file)?;
+        Ok(MappedSegment { segment, path, fingerprint })
     }
 
     /// Begins an extra copy, unless the file is here, on its way, or has no room. The receiver hears when that has ended.
@@ -261,11 +260,11 @@ impl SegmentCache {
         let path = file.id.path();
         let fingerprint = self.disk.fingerprint(&path);
         let segment = match self.on_disk(self.disk.get(&path)).await {
-            Ok(bytes) => Segment::open(bytes, &file).map_err(CopyError::Damaged),
+            Ok(bytes) => Segment::open_mapped(bytes, &file).map_err(CopyError::Damaged),
             Err(error) => Err(CopyError::Store(error)),
         };
         let segment = segment.inspect_err(|_| self.suspect(file))?;
-        let mapped = Arc::new(MappedSegment { id: file.id, segment, usage: Usage::default(), path, fingerprint });
+        let mapped = Arc::new(MappedSegment { segment, path, fingerprint });
         self.open.insert(file.id, mapped.clone());
         // A mapping that outlived a release would keep the file's space.
         if !self.has(file.id) {

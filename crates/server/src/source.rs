@@ -87,6 +87,10 @@ impl ReadThroughCache {
         self.room.total() - self.room.total() / WHOLE_FILES_SHARE
     }
 
+    pub fn forget(&self) {
+        self.cache.clear();
+    }
+
     pub fn room(&self) -> Budget {
         self.room.clone()
     }

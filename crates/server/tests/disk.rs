@@ -13,9 +13,8 @@ use baton_types::{
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
 };
 use baton_wire::{
-    AwaitRecheck, Call, CallError, Cut, Handler, Heartbeat, Hold, Inventory, IsInUse, Job, Piece, Produced, RecheckId,
-    Rechecked, Release, Request, RunJob, RunScan, Scanned, SectionSource, Transport, TransportExt, VerifyOriginals,
-    Welcome, answer,
+    Call, CallError, Cut, Handler, Heartbeat, Hold, Inventory, IsInUse, Job, Piece, Produced, Release, Request, RunJob,
+    RunScan, Scanned, SectionSource, Transport, TransportExt, VerifyOriginals, Welcome, answer,
 };
 use bytes::Bytes;
 use std::{fs, ops::Bound, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
@@ -173,45 +172,19 @@ impl Rig {
     }
 
     async fn sum_where(&self, filter: Filter, pieces: Vec<SegmentPiece>, read_through: bool) -> Option<i64> {
-        self.run_sum(filter, pieces, read_through, false).await
-    }
-
-    async fn run_sum(
-        &self,
-        filter: Filter,
-        pieces: Vec<SegmentPiece>,
-        read_through: bool,
-        verify: bool,
-    ) -> Option<i64> {
-        let (scan, reply) = self.scan_sum(filter, pieces, read_through, verify).await;
+        let (scan, reply) = self.scan_sum(filter, pieces, read_through).await;
         let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
         let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
         reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().iter().flatten().sum())
     }
 
-    /// Scans the file, and returns the recheck that the reply names.
-    async fn recheck_of_a_sum(&self, file: FileRef) -> RecheckId {
-        self.scan_sum(Filter::TRUE, vec![piece(&file)], false, false).await.1.recheck.unwrap()
-    }
-
-    async fn outcome(&self, id: RecheckId) -> Rechecked {
-        until(async || self.call(AwaitRecheck(id)).await != Ok(Rechecked::NotYet)).await;
-        self.call(AwaitRecheck(id)).await.unwrap()
-    }
-
-    async fn scan_sum(
-        &self,
-        filter: Filter,
-        pieces: Vec<SegmentPiece>,
-        read_through: bool,
-        verify: bool,
-    ) -> (Arc<Scan>, Scanned) {
+    async fn scan_sum(&self, filter: Filter, pieces: Vec<SegmentPiece>, read_through: bool) -> (Arc<Scan>, Scanned) {
         let function = Function::Sum(Expr::Column(Column { name: "v".into(), kind: ColumnType::Long }));
         let output =
             Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
         let scan = Arc::new(Scan { filter, output, top: None, sieve: None });
         let asked = pieces.len();
-        let reply = self.call(RunScan { read_through, verify, ..request(scan.clone(), pieces) }).await.unwrap();
+        let reply = self.call(RunScan { read_through, ..request(scan.clone(), pieces) }).await.unwrap();
         assert_eq!(reply.covered as usize + reply.declined.len(), asked);
         (scan, reply)
     }
@@ -443,35 +416,12 @@ async fn no_job_copies_rot() {
 }
 
 #[tokio::test]
-async fn a_scan_that_is_verified_is_never_misled_by_rot() {
+async fn no_scan_is_misled_by_rot_and_the_copy_is_mended() {
     let rig = Rig::new();
     let (file, rot) = rig.held_and_rotting(1).await;
     rot();
-    until(async || {
-        let sum = rig.run_sum(Filter::TRUE, vec![piece(&file)], false, true).await;
-        sum.inspect(|sum| assert_eq!(*sum, total(1))).is_some()
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn rot_under_queries_is_found_reported_and_mended() {
-    let rig = Rig::new();
-    let (file, rot) = rig.held_and_rotting(1).await;
-    let before = rig.recheck_of_a_sum(file).await;
-    assert_eq!(rig.outcome(before).await, Rechecked::Intact);
-    rot();
-    let after = rig.recheck_of_a_sum(file).await;
-    until(async || rig.sum(&[file], false).await == Some(total(1))).await;
-    assert_eq!(rig.outcome(after).await, Rechecked::Unconfirmed);
-}
-
-#[tokio::test]
-async fn a_server_that_has_restarted_confirms_no_earlier_scan() {
-    let mut rig = Rig::new();
-    let before = rig.recheck_of_a_sum(rig.held(1).await).await;
-    rig.restart(NEVER);
-    assert_eq!(rig.outcome(before).await, Rechecked::Unconfirmed);
+    assert_eq!(rig.sum(&[file], false).await, None);
+    until(async || rig.sum(&[file], false).await.inspect(|sum| assert_eq!(*sum, total(1))).is_some()).await;
 }
 
 /// The long strings all lie in a few rows of one input, so that no guess from the averages fits.

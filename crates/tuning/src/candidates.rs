@@ -43,6 +43,12 @@ impl<'a> Conditions<'a> {
                 && picked_column(condition).is_none_or(has_few_values)
         };
         let mut constant: Vec<_> = family[0].filter.conjuncts().into_iter().filter(is_constant).collect();
+        // A summary that several tenants share must hold none of their conditions: see `Summary::is_revealing_to`.
+        if let Some((row_filter, _)) = family[0].filter.as_restricted()
+            && !all_of(constant.iter().copied().cloned()).implies(row_filter)
+        {
+            constant.retain(|condition| row_filter.implies(condition));
+        }
         constant.sort_by_cached_key(|condition| condition.to_string());
         let others = family.iter().flat_map(|scan| scan.filter.conjuncts()).filter(|it| !constant.contains(it));
         Self { varying: group_by(others, |condition| filter_columns(condition)), constant }

@@ -15,6 +15,11 @@ use baton_types::{
 };
 use std::sync::Arc;
 
+/// Whether brokers would read the summary for this scan, if tuning chose it.
+fn serves(summary: &Summary, scan: &baton_types::scan::Scan) -> bool {
+    answers(summary, scan) && !summary.is_revealing_to(scan)
+}
+
 /// Each candidate takes a measurement, so only the costliest families get a summary, and only so many copies are tried.
 const MAX_FAMILIES: usize = 64;
 const MAX_COPIES: usize = 32;
@@ -171,7 +176,7 @@ impl Pricing<'_> {
                 let leading = keys.first().and_then(|key| workload.position(&key.as_column()?.name));
                 let effect = |demand: &Demand| {
                     let scan = &demand.entry.scan;
-                    let is_served = matches!(scan.output, Output::Groups { .. }) && answers(summary, scan);
+                    let is_served = matches!(scan.output, Output::Groups { .. }) && serves(summary, scan);
                     is_served.then(|| levels.effect(workload, demand, leading))
                 };
                 (levels.bytes(summary, workload.eras, self.statistics), self.effects(effect))
@@ -184,7 +189,7 @@ impl Pricing<'_> {
                     self.statistics.bytes_per_row(&summary.filter, columns, layout).zip(share)?;
                 let key = sort_key::modelled(sort_by, workload);
                 let effect =
-                    |it: &Demand| answers(summary, &it.entry.scan).then(|| cost::copied(workload, it, &key, share));
+                    |it: &Demand| serves(summary, &it.entry.scan).then(|| cost::copied(workload, it, &key, share));
                 (self.rows() * share * bytes_per_row, self.effects(effect))
             }
         };

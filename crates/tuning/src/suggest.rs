@@ -7,7 +7,7 @@ use baton_types::{DeclaredSummary, sample::Sampling, scan::Scan};
 
 /// The advice that `EXPLAIN` shows, a line at a time. Call it for a scan that reads many raw rows. There is none for
 /// the scan of a sample.
-pub fn suggestions(scan: &Scan, table: &Table) -> Vec<String> {
+pub fn suggestions(scan: &Scan, table: &Table, to_admin: bool) -> Vec<String> {
     if Sampling::of(&scan.filter).is_some() {
         return Vec::new();
     }
@@ -19,7 +19,10 @@ pub fn suggestions(scan: &Scan, table: &Table) -> Vec<String> {
     }
     if let Some(kept) = physical.summaries.iter().find(|kept| answers(&kept.definition, scan)) {
         let why = "it is still being built, or has no buckets that fit this window, or raw rows cost less";
-        lines.push(format!("not used for all of the window: the {}; {why}", kept.definition));
+        lines.push(format!(
+            "not used for all of the window: the {}; {why}",
+            table.summary_name(&kept.definition, to_admin)
+        ));
     } else if let Some(summary) =
         summary_for(&[scan], &[]).filter(|it| it.validate(&table.spec).is_ok() && answers(it, scan))
     {

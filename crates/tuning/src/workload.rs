@@ -140,7 +140,8 @@ fn family_key(scan: &Scan) -> impl Hash + Eq {
     };
     let names = |condition| filter_columns(condition).into_iter().map(|column| &column.name).collect::<Vec<_>>();
     let conditions: BTreeSet<_> = scan.filter.conjuncts().into_iter().map(names).collect();
-    (keys, conditions, scan_columns(scan))
+    // Under a row filter, fewer summaries may serve a scan.
+    (keys, conditions, scan_columns(scan), scan.filter.as_restricted().is_some())
 }
 
 /// What each user's scans are multiplied by. A user who asks a hundred times as much as another counts ten times as
@@ -174,7 +175,7 @@ impl<'a> Workload<'a> {
         for (family, members) in families.iter().enumerate() {
             let nanos_per_selected_row = cost::nanos_per_selected_row(members);
             for &entry in members {
-                let (picks, selectivity) = selectivities(&entry.scan.filter, &columns, &measured);
+                let (picks, selectivity) = selectivities(entry.scan.filter.prunable(), &columns, &measured);
                 let filter = &entry.scan.filter;
                 let demand = |share: f64, was_read, intervals| Demand {
                     entry,

@@ -235,6 +235,15 @@ pub enum Filter {
     },
     Equal(Expr, Expr),
     Less(Expr, Expr),
+    /// Holds if both parts do. `row_filter` is that of a user's grant, and `conditions` are the user's own. Neither
+    /// those nor the scan's output may meet any trace of a row that the row filter hides: no bound, dictionary or index
+    /// that covers it. This stands only as the whole filter of a table's scan.
+    Restricted {
+        #[serde(deserialize_with = "nested")]
+        row_filter: Box<Filter>,
+        #[serde(deserialize_with = "nested")]
+        conditions: Box<Filter>,
+    },
 }
 
 /// Decodes one level deeper. A byte can stand for a level, so without a bound a short input overflows the stack.
@@ -270,22 +279,45 @@ impl Filter {
     pub fn conjuncts(&self) -> Vec<&Self> {
         match self {
             Self::All(parts) => parts.iter().flat_map(Self::conjuncts).collect(),
+            Self::Restricted { row_filter, conditions } => [row_filter.conjuncts(), conditions.conjuncts()].concat(),
             other => vec![other],
         }
     }
 
-    /// The only values of `column` for which this can hold, if it lists them.
-    pub fn values_of(&self, column: &str) -> Option<&[Value]> {
+    pub fn restricted(row_filter: Self, conditions: Self) -> Self {
+        Self::Restricted { row_filter: Box::new(row_filter), conditions: Box::new(conditions) }
+    }
+
+    /// The row filter and the user's own conditions, if this is [`Self::Restricted`].
+    pub fn as_restricted(&self) -> Option<(&Self, &Self)> {
+        if let Self::Restricted { row_filter, conditions } = self { Some((row_filter, conditions)) } else { None }
+    }
+
+    /// The part that may be compared with what is known of all rows, to skip files and blocks.
+    pub fn prunable(&self) -> &Self {
+        self.as_restricted().map_or(self, |(row_filter, _)| row_filter)
+    }
+
+    /// This, and then a further condition.
+    pub fn and(self, next: Self) -> Self {
         match self {
+            Self::Restricted { row_filter, conditions } => Self::restricted(*row_filter, conditions.and(next)),
+            first => Self::All(vec![first, next]),
+        }
+    }
+
+    /// The only values of `column` for which this can hold, if its [prunable](Self::prunable) part lists them.
+    pub fn values_of(&self, column: &str) -> Option<&[Value]> {
+        match self.prunable() {
             Self::All(parts) => parts.iter().find_map(|part| part.values_of(column)),
             Self::In(Expr::Column(it), values) if it.name == column => Some(values),
             _ => None,
         }
     }
 
-    /// The only values of `value` for which this can hold, if it lists them.
+    /// As [`Self::values_of`], for any expression.
     pub fn values_of_expr(&self, value: &Expr) -> Option<&[Value]> {
-        match self {
+        match self.prunable() {
             Self::All(parts) => parts.iter().find_map(|part| part.values_of_expr(value)),
             Self::In(it, values) if it == value => Some(values),
             _ => None,
@@ -306,6 +338,7 @@ impl Filter {
             }
             Self::Equal(left, right) => Self::Equal(expr(left)?, expr(right)?),
             Self::Less(left, right) => Self::Less(expr(left)?, expr(right)?),
+            Self::Restricted { row_filter, conditions } => Self::restricted(filter(row_filter)?, filter(conditions)?),
         })
     }
 
@@ -318,6 +351,7 @@ impl Filter {
                 value.can_fail()
             }
             Self::Equal(left, right) | Self::Less(left, right) => left.can_fail() || right.can_fail(),
+            Self::Restricted { row_filter, conditions } => row_filter.can_fail() || conditions.can_fail(),
         }
     }
 
@@ -344,6 +378,10 @@ impl Filter {
             Self::Equal(left, right) | Self::Less(left, right) => {
                 left.walk(visit);
                 right.walk(visit);
+            }
+            Self::Restricted { row_filter, conditions } => {
+                row_filter.walk(visit);
+                conditions.walk(visit);
             }
         }
     }
@@ -495,6 +533,21 @@ impl Function {
     }
 }
 
+impl Output {
+    /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
+    pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        let (values, aggregates) = match self {
+            Self::Groups { keys, aggregates } => (keys, &aggregates[..]),
+            Self::Rows(values) => (values, &[][..]),
+        };
+        values.iter().for_each(|value| value.for_each_input(visit));
+        for Aggregate { function, filter } in aggregates {
+            function.argument().into_iter().for_each(|value| value.for_each_input(visit));
+            filter.for_each_input(visit);
+        }
+    }
+}
+
 impl Scan {
     /// Counts the rows for which `filter` holds.
     pub fn count(filter: Filter) -> Self {
@@ -561,15 +614,7 @@ impl Scan {
     /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
     pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         self.filter.for_each_input(visit);
-        let (values, aggregates) = match &self.output {
-            Output::Groups { keys, aggregates } => (keys, &aggregates[..]),
-            Output::Rows(values) => (values, &[][..]),
-        };
-        values.iter().for_each(|value| value.for_each_input(visit));
-        for Aggregate { function, filter } in aggregates {
-            function.argument().into_iter().for_each(|value| value.for_each_input(visit));
-            filter.for_each_input(visit);
-        }
+        self.output.for_each_input(visit);
     }
 
     /// The types of the result's columns.

@@ -414,7 +414,7 @@ pub struct RunScan {
     pub trial: Option<Trial>,
     pub grouping: Grouping,
     pub priority: Priority,
-    /// The result will be committed, so a server checks the columns that it read again before it replies.
+    /// Always set. Servers before 0.3.1 check what they have read before they reply only if it is.
     pub verify: bool,
     pub origin: Origin,
     #[serde(with = "Since0_3_1")]
@@ -438,11 +438,11 @@ pub struct Scanned {
     /// The pieces that the node did not scan, by their position in the request, each with the reason.
     pub declined: Vec<(u32, String)>,
     pub read: RowsRead,
-    /// From servers, whose disks can change under a scan: the recheck that will cover the bytes that it read.
+    /// Only servers before 0.3.1 set this, and only brokers before 0.3.1 use it.
     pub recheck: Option<RecheckId>,
 }
 
-/// Names one of the rounds in which a server compares the columns that scans have used with their checksums.
+/// Names one of the rounds in which a server before 0.3.1 compared the columns that scans had used with their checksums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecheckId {
     /// A server draws a new one when it starts and when it finds damage. It vouches for no round of an earlier series.
@@ -450,13 +450,9 @@ pub struct RecheckId {
     pub round: u64,
 }
 
-/// Waits for a recheck. The reply comes when it has an outcome, or after [`Self::LONGEST_WAIT`].
+/// Waits for a recheck. No node sends or answers this any more.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitRecheck(pub RecheckId);
-
-impl AwaitRecheck {
-    pub const LONGEST_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
-}
 
 /// The reply to [`AwaitRecheck`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -142,7 +142,7 @@ impl<'a> Reader<'a> {
     }
 
     fn answers(&self, summary: &Summary) -> bool {
-        self.options.summaries && summary::answers(summary, self.scan)
+        self.options.summaries && summary::answers(summary, self.scan) && self.table.may_use(summary, self.scan)
     }
 
     /// Whether a summary answers the scan, which shows that such scans are expected. A second copy does not count,
@@ -243,7 +243,7 @@ impl<'a> Reader<'a> {
     /// The mirror and the stripes that this read may use. Long queries and probes are neither frequent nor urgent, so
     /// they use none.
     fn shortcuts(&self, plan: &ScanPlan, strategy: &Strategy) -> Shortcuts {
-        if self.options.is_long || self.options.verify {
+        if self.options.is_long || self.options.is_probe {
             return Shortcuts::default();
         }
         let Shortcuts { mirror, stripes } = self.broker.busy.observe(self.table.id, plan);

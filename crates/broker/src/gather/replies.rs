@@ -1,6 +1,6 @@
 //! The nodes' replies to one read, until they are merged.
 
-use crate::{exchange::KeptRuns, memory::Reservation, rechecks::PendingRechecks};
+use crate::{exchange::KeptRuns, memory::Reservation};
 use baton_scan::Partial;
 use baton_types::{QueryError, scan::Scan};
 use bytes::Bytes;
@@ -11,7 +11,6 @@ use bytes::Bytes;
 pub(crate) struct Replies {
     partials: Vec<Bytes>,
     runs: Vec<KeptRuns>,
-    pub pending_rechecks: PendingRechecks,
 }
 
 impl Replies {
@@ -27,7 +26,6 @@ impl Replies {
     pub fn with(mut self, other: Self) -> Self {
         self.partials.extend(other.partials);
         self.runs.extend(other.runs);
-        self.pending_rechecks = self.pending_rechecks.with(&other.pending_rechecks);
         self
     }
 

@@ -239,10 +239,9 @@ impl<'a> Round<'_, 'a> {
         sub_requests: &[SubRequest<'a>],
         reply: Scanned,
     ) -> Gathering<'a> {
-        let Scanned { produced, declined, read, recheck, .. } = reply;
+        let Scanned { produced, declined, read, .. } = reply;
         self.reader.trace.lock().answered(target.node, read);
-        let mut replies = self.reader.accept(target.node, peer, produced, self.grouping())?;
-        replies.pending_rechecks = self.reader.broker.rechecks.pending_rechecks(&peer.address, recheck);
+        let replies = self.reader.accept(target.node, peer, produced, self.grouping())?;
         let mine = Gathered { replies, lost: Vec::new() };
         if declined.is_empty() {
             return Ok(mine);
@@ -289,7 +288,7 @@ impl<'a> Round<'_, 'a> {
             grouping: self.grouping(),
             trial: self.trial(rows(sub_requests)),
             priority: self.priority,
-            verify: self.reader.options.verify,
+            verify: true,
             filters: Default::default(),
         }
         .sharing_filters(self.reader.catalog.format);

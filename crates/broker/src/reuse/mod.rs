@@ -42,8 +42,8 @@ pub(crate) use prefetch::keep_prefetching;
 const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE, MINUTE), (MINUTE, 1_000)];
 /// An entry's partials may take at most the cache's size divided by this.
 const LARGEST_SHARE: u64 = 8;
-/// No entry is used for longer than this. That ends a wrong partial which no recheck can find: one computed from bits
-/// that flipped and then flipped back.
+/// No entry is used for longer than this. That ends a wrong partial which no checksum can find, such as one that a
+/// fault of memory has changed.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
 
 #[derive(Clone, PartialEq, Eq, Hash)]

@@ -5,7 +5,6 @@ use crate::{
     corrections::ErasedRows,
     gather::{Reader, Replies},
     memory::Reservation,
-    rechecks::PendingRechecks,
     strategy::Strategy,
 };
 use arrow_array::RecordBatch;
@@ -28,17 +27,15 @@ const ROWS_PER_BYTE: u64 = 32;
 pub(super) struct Cached<T> {
     pub interval: Interval,
     versions: RangeInclusive<Version>,
-    pending_rechecks: PendingRechecks,
     value: T,
 }
 
 impl<T> Cached<T> {
     /// What has changed in the interval between the cached value and the pinned version. `None` if the value cannot be
-    /// brought to that version, or may have been computed from damaged bytes.
+    /// brought to that version.
     fn behind(&self, reader: &Reader) -> Option<CatchUp> {
         let subtractable = Some(&**reader.scan).filter(|scan| scan.is_subtractable());
         match reader.catalog.version {
-            _ if self.pending_rechecks.has_failed() => None,
             pinned if self.versions.contains(&pinned) => Some(CatchUp::default()),
             pinned if pinned < *self.versions.start() => None,
             _ => reader.table.plan_catch_up(*self.versions.end(), &self.interval.into(), subtractable),
@@ -49,8 +46,7 @@ impl<T> Cached<T> {
 impl Cached<Partial> {
     /// A copy that has neither indexes nor room to grow.
     fn lean(&self) -> Self {
-        let (versions, pending_rechecks) = (self.versions.clone(), self.pending_rechecks.clone());
-        Self { interval: self.interval, versions, pending_rechecks, value: self.value.lean() }
+        Self { interval: self.interval, versions: self.versions.clone(), value: self.value.lean() }
     }
 }
 
@@ -135,13 +131,11 @@ impl Update<Replies> {
             }
             _ => version..=version,
         };
-        let (cached, pending_rechecks) = cached.map(|it| (it.value, it.pending_rechecks)).unzip();
-        let pending_rechecks = pending_rechecks.unwrap_or_default().with(&rows.pending_rechecks);
-        let value = match (rows.merge_into(cached, scan, reserved)?, erased) {
+        let value = match (rows.merge_into(cached.map(|it| it.value), scan, reserved)?, erased) {
             (total, Some(erased)) => erased.subtract_from(total, scan),
             (total, None) => Some(total),
         };
-        Ok(value.map(|value| Cached { interval, versions, pending_rechecks, value }))
+        Ok(value.map(|value| Cached { interval, versions, value }))
     }
 }
 
@@ -232,7 +226,6 @@ impl Window {
         let result =
             alike.find(|result| result.behind(reader).is_some_and(|it| it.appended.is_empty() && !it.has_erasures))?;
         result.versions = *result.versions.start()..=reader.catalog.version.max(*result.versions.end());
-        result.pending_rechecks.forget_confirmed();
         Some(result.value.clone())
     }
 
@@ -255,7 +248,6 @@ impl Window {
                 return Ok(None);
             }
         };
-        let pending_rechecks = edge.pending_rechecks.clone().with(&body.pending_rechecks);
         let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
         let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), !self.was_answered());
         let is_expensive = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
@@ -286,8 +278,7 @@ impl Window {
         self.strategy.succeeded();
         if rows.get_array_memory_size() <= largest {
             self.results.retain(|result| result.interval != interval);
-            self.results
-                .insert(0, Cached { interval, versions: version..=version, pending_rechecks, value: rows.clone() });
+            self.results.insert(0, Cached { interval, versions: version..=version, value: rows.clone() });
             self.results.truncate(RESULTS_KEPT);
         }
         Ok(Some(rows))

@@ -27,11 +27,15 @@ fn keys_and_values(scan: &Scan) -> (Option<String>, Option<String>) {
     }
 }
 
-pub(crate) fn query_log(catalog: &Catalog, log: &[LoggedScan]) -> RecordBatch {
+pub(crate) fn query_log(catalog: &Catalog, log: &[LoggedScan], to_admin: bool) -> RecordBatch {
     let users: BTreeMap<_, _> = catalog.users.iter().map(|(name, user)| (user_tag(&user.token_hash), name)).collect();
     let summaries = |table: &Table, entry: &LoggedScan| {
-        let name =
-            |id| table.physical.summary(id).map_or_else(|| "(dropped)".to_owned(), |it| it.definition.to_string());
+        let name = |id| {
+            table
+                .physical
+                .summary(id)
+                .map_or_else(|| "(dropped)".to_owned(), |it| table.summary_name(&it.definition, to_admin))
+        };
         entry.summaries.iter().copied().map(name).reduce(|all, name| all + "; " + &name)
     };
     let cache = |cache| match cache {
@@ -170,7 +174,7 @@ fn level_row<'a>(
     (bytes > 0).then(|| row.used_by(uses))
 }
 
-fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
+fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
     let (physical, mut coverage, mut rows) = (&table.physical, table.coverage(), Vec::new());
     let entries = || log.iter().filter(|entry| entry.table == table.id);
     let mut add_layout = |row: Row, layout: Layout| {
@@ -190,7 +194,11 @@ fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
         add_layout(row, Layout { sort_by: Vec::new(), indexes: vec![name.clone()] });
     }
     for kept in &physical.summaries {
-        let definition = serde_json::to_string(&DeclaredSummary::of(&kept.definition)).expect("plain data");
+        let definition = if to_admin || !table.is_confidential(&kept.definition) {
+            serde_json::to_string(&DeclaredSummary::of(&kept.definition)).expect("plain data")
+        } else {
+            "(hidden)".into()
+        };
         let kind = if kept.definition.is_copy() { "copy" } else { "summary" };
         let row = Row::new(table, &ChoiceId::Summary(kept.id), kind, definition, kept.is_declared);
         let (row, built) =
@@ -208,8 +216,8 @@ fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
     rows
 }
 
-pub(crate) fn tuning(catalog: &Catalog, log: &[LoggedScan]) -> RecordBatch {
-    per_table(catalog, |table| rows_of(table, log))
+pub(crate) fn tuning(catalog: &Catalog, log: &[LoggedScan], to_admin: bool) -> RecordBatch {
+    per_table(catalog, |table| rows_of(table, log, to_admin))
         .text("kind", |(_, row)| row.kind.to_owned())
         .text("definition", |(_, row)| row.definition.clone())
         .text("origin", |(_, row)| row.origin.to_owned())

@@ -1,6 +1,6 @@
 //! What is in files: rows that are long, and bits that rot.
 
-use crate::support::{eventually, start_cluster};
+use crate::support::start_cluster;
 use baton_testkit::Cluster;
 use serde_json::{Value, json};
 use std::{fs::File, path::Path};
@@ -35,10 +35,10 @@ fn a_load_of_long_strings_is_cut_to_the_largest_file_that_servers_take() {
 }
 
 /// A table whose one file has rotted on both servers after they checked it, and the right answer to [`SUM`].
-fn rotten(flags: &[&str]) -> (Cluster, Value) {
+fn rotten() -> (Cluster, Value) {
     // Few enough for one file, which is then mostly `v`.
     let values = || (0..1_000i64).map(|i| i * i * 7_919 % 1_000_003);
-    let cluster = loaded(flags, values().map(|v| (v, String::new())));
+    let cluster = loaded(&[], values().map(|v| (v, String::new())));
     let right = json!([1_000, values().sum::<i64>()]);
 
     let servers = cluster.nodes().into_iter().filter(|node| node["role"] == "server");
@@ -66,28 +66,11 @@ fn rotten(flags: &[&str]) -> (Cluster, Value) {
 }
 
 #[test]
-fn a_sum_of_rotten_bytes_does_not_stay_in_the_cache() {
-    let (cluster, right) = rotten(&[]);
-    eventually("the sum is right again", || {
-        let row = first_row(&cluster, SUM, true);
-        assert!(!row.is_null(), "no query may fail");
-        row == right
-    });
-}
-
-#[test]
-fn a_sum_of_rotten_bytes_leaves_the_cache_if_its_server_dies_before_the_recheck() {
-    // If the kernel writes the page back just before it rots, the file's times change, and its servers notice at once.
-    // Then no wrong sum gets into the cache, and there is nothing to test.
-    let with_wrong_sum = |_| {
-        let (cluster, right) = rotten(&["--recheck-interval", "1h"]);
-        let cached = first_row(&cluster, SUM, true);
-        assert_eq!(cached[0], right[0]);
-        (cached[1] != right[1]).then_some((cluster, right))
-    };
-    let (mut cluster, right) = (0..3).find_map(with_wrong_sum).expect("the rot is always noticed at once");
+fn no_sum_is_of_rotten_bytes_nor_gets_into_the_cache() {
+    let (mut cluster, right) = rotten();
+    (0..20).for_each(|_| assert_eq!(first_row(&cluster, SUM, true), right));
     for server in ["server-0", "server-1"] {
         cluster.signal(server, libc::SIGKILL);
     }
-    eventually("the sum is right again", || first_row(&cluster, SUM, true) == right);
+    assert_eq!(first_row(&cluster, SUM, true), right);
 }

@@ -9,6 +9,7 @@ mod computed_key;
 mod feed;
 pub(crate) mod group_limit;
 mod key;
+mod own_rows;
 mod partition;
 mod rows;
 mod sift;
@@ -25,15 +26,15 @@ use crate::{
         Columns, SelectionStats, Selector,
         batch::Batch,
         bound_expr::BoundExpr,
+        columns_read::ColumnsRead,
         cost::{RowCost, StepBudget},
         find_column, full_column,
-        predicate::Predicate,
     },
     sieve::Ranking,
     summary,
     vector::Cell,
 };
-use baton_segment::{Column, Kind};
+use baton_segment::{Column, Kind, Section};
 use baton_types::{
     ColumnType,
     scan::{Aggregate, Expr, Order, Output, Scan},
@@ -42,6 +43,7 @@ use bounds::Bounds;
 use feed::{Feed, FeedScratch, Grouped};
 use group_limit::GroupLimit;
 use key::{Key, KeyScratch};
+use own_rows::OwnRows;
 use partition::Partitioner;
 use rows::RowScratch;
 use serde::{Deserialize, Serialize};
@@ -98,6 +100,8 @@ pub(crate) struct BoundScan<'a> {
     bounds: Option<Bounds<'a>>,
     /// The value of [`Aggregator::threshold`] that has been added to the selector's predicate.
     threshold: i64,
+    /// Set if the scan has a row filter, which is then all that the selector has.
+    own_rows: Option<OwnRows<'a>>,
 }
 
 /// The scan's output expressions, bound to one input. In a summary, `weights` has the number of raw rows that each row
@@ -107,7 +111,21 @@ enum Outputs<'a> {
     Rows(Vec<BoundExpr<'a>>),
 }
 
-impl BoundScan<'_> {
+impl<'a> BoundScan<'a> {
+    fn new(scan: &'a Scan, selector: Selector<'a>, budget: StepBudget) -> Self {
+        Self {
+            step: selector.step(),
+            selector,
+            scan,
+            outputs: None,
+            output_cost: RowCost::within(budget),
+            sifted: None,
+            bounds: None,
+            threshold: i64::MAX,
+            own_rows: None,
+        }
+    }
+
     pub fn needs_rows(&self) -> bool {
         self.bounds.is_none()
     }
@@ -209,6 +227,9 @@ pub(crate) struct Aggregator<'a> {
     scratch: Scratch,
 }
 
+/// What is done once outputs have been bound to an input of so many rows. See [`Aggregator::prepare_table`].
+type PrepareTable<'a, 'b> = fn(&mut Aggregator<'a>, &mut Outputs<'b>, usize) -> Result<()>;
+
 /// Buffers that are reused from batch to batch.
 #[derive(Default)]
 struct Scratch {
@@ -251,15 +272,30 @@ impl<'a> Aggregator<'a> {
         aggregator
     }
 
-    /// Binds the scan to an input.
+    /// Binds the scan to an input. The partial counts only once [`Self::close`] has passed for each.
     pub fn open(&self, input: &'a Input) -> Result<BoundScan<'a>> {
         let scan = input.scan(self.scan)?;
-        let selector = Selector::new(input, &scan.filter, self.budget)?;
-        selector.cost.check(self.memory_bytes)?;
+        let mut selector = Selector::new(input, scan.filter.prunable(), self.budget)?;
+        selector.will_read(|| ColumnsRead::of_output(&scan.output));
+        let Some((_, conditions)) = scan.filter.as_restricted() else {
+            selector.check_cost(self.memory_bytes)?;
+            return self.bind(scan, selector);
+        };
+        selector.will_read(|| ColumnsRead::of_filter(conditions));
+        let own_rows = Some(OwnRows::new(input, conditions, ColumnsRead::of_output(&scan.output)));
+        Ok(BoundScan { own_rows, ..BoundScan::new(scan, selector, self.budget) })
+    }
+
+    /// Ends the scan of an input. Fails if any bytes that were read from it have rotted.
+    pub fn close(&mut self, mut bound_scan: BoundScan) -> Result<()> {
+        self.leave_input()?;
+        bound_scan.selector.check_reads()
+    }
+
+    fn bind<'b>(&self, scan: &'b Scan, selector: Selector<'b>) -> Result<BoundScan<'b>> {
         let bounds = if self.partitioner.is_none() { Bounds::of(scan, &selector)? } else { None };
         let step = if bounds.is_some() { selector.section.rows().next_power_of_two() } else { selector.step() };
-        let output_cost = RowCost::within(self.budget);
-        Ok(BoundScan { selector, scan, outputs: None, output_cost, step, sifted: None, bounds, threshold: i64::MAX })
+        Ok(BoundScan { step, bounds, ..BoundScan::new(scan, selector, self.budget) })
     }
 
     /// What reading an input holds between steps, beside the aggregator's own memory.
@@ -290,15 +326,30 @@ impl<'a> Aggregator<'a> {
         matches!(self.scan.output, Output::Rows(_)) && self.scan.top.as_ref().is_some_and(enough)
     }
 
-    /// Takes one step: selects among `rows`, adds the selected rows to the partial, and returns true.
+    /// Takes one step among `rows`, from their start or their end. Returns how many of them it has dealt with. The caller
+    /// must offer the others again, no more than the bound scan's `step` at a time.
+    pub fn fold(&mut self, bound_scan: &mut BoundScan<'a>, rows: Range<usize>, backwards: bool) -> Result<usize> {
+        let done = match bound_scan.own_rows {
+            Some(_) => self.fold_own_rows(bound_scan, rows, backwards),
+            None => self
+                .fold_rows(bound_scan, rows.clone(), Self::prepare_table)
+                .map(|all| if all { rows.len() } else { 0 }),
+        };
+        // Rotten bytes can cause any error.
+        done.or_else(|error| bound_scan.selector.check_reads().and(Err(error)))
+    }
+
+    /// Selects among `rows`, adds the selected rows to the partial, and returns true.
     ///
     /// If so many rows are selected that they could exceed a step's budget, it adds none, shortens the step and returns
-    /// false. The caller must then offer those rows again.
-    pub fn fold(&mut self, bound_scan: &mut BoundScan<'a>, rows: Range<usize>) -> Result<bool> {
-        if self.threshold < bound_scan.threshold {
-            bound_scan.threshold = self.threshold;
-            self.apply_threshold(&mut bound_scan.selector)?;
-        }
+    /// false.
+    fn fold_rows<'b>(
+        &mut self,
+        bound_scan: &mut BoundScan<'b>,
+        rows: Range<usize>,
+        prepare_table: PrepareTable<'a, 'b>,
+    ) -> Result<bool> {
+        self.apply_threshold(bound_scan)?;
         if bound_scan.selector.selects_nothing() || self.is_satisfied() {
             return Ok(true);
         }
@@ -307,14 +358,13 @@ impl<'a> Aggregator<'a> {
             return Ok(true);
         }
         let (section, asked) = (bound_scan.selector.section, rows.len());
-        let SelectionStats { blocks, rows, indexed } = bound_scan.selector.select(rows, &mut self.batch)?;
-        self.worst_nanos += rows as usize * bound_scan.selector.cost.nanos;
-        if !self.can_afford(bound_scan, asked)? {
+        let examined = bound_scan.selector.select(rows, &mut self.batch)?;
+        self.worst_nanos += examined.rows as usize * bound_scan.selector.cost.nanos;
+        if !self.can_afford(bound_scan, asked, prepare_table)? {
             return Ok(false);
         }
         let BoundScan { outputs, sifted, scan, output_cost, .. } = bound_scan;
-        let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
-        self.stats += Stats { raw, summarised, indexed, blocks, ..Stats::default() };
+        self.count(section, examined);
         if let Some(sifter) = &mut self.sifter {
             self.stats.selected += self.batch.selected() as u64;
             self.batch.retain(|batch| sifter.sift(sifted, scan, section, batch, output_cost))?;
@@ -329,14 +379,24 @@ impl<'a> Aggregator<'a> {
         Ok(true)
     }
 
+    fn count(&mut self, section: &Section, SelectionStats { blocks, rows, indexed }: SelectionStats) {
+        let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
+        self.stats += Stats { raw, summarised, indexed, blocks, ..Stats::default() };
+    }
+
     /// Whether the rows that were selected, out of `asked`, fit a step's budget. Also binds the outputs when the first
     /// row is selected, and sets the length of the next step.
-    fn can_afford(&mut self, bound_scan: &mut BoundScan<'a>, asked: usize) -> Result<bool> {
+    fn can_afford<'b>(
+        &mut self,
+        bound_scan: &mut BoundScan<'b>,
+        asked: usize,
+        prepare_table: PrepareTable<'a, 'b>,
+    ) -> Result<bool> {
         let (selected, section) = (self.batch.selected(), bound_scan.selector.section);
         let is_new = selected > 0 && bound_scan.outputs.is_none();
         if is_new {
             let outputs = bound_scan.outputs.insert(Outputs::bind(bound_scan.scan, Columns::Section(section))?);
-            self.prepare_table(outputs, section.rows())?;
+            prepare_table(self, outputs, section.rows())?;
             self.expect_keys(outputs);
             outputs.add_cost(bound_scan.scan, Columns::Section(section), &mut bound_scan.output_cost)?;
             bound_scan.output_cost.check(self.memory_bytes)?;
@@ -355,12 +415,13 @@ impl<'a> Aggregator<'a> {
     }
 
     /// Adds the top-N threshold to the selector's predicate, so that rows that cannot win are pruned.
-    fn apply_threshold(&self, selector: &mut Selector<'a>) -> Result<()> {
-        let Some((name, order)) = leading_column(self.scan) else { return Ok(()) };
+    fn apply_threshold(&self, BoundScan { selector, scan, threshold, .. }: &mut BoundScan) -> Result<()> {
+        let Some((name, order)) = leading_column(scan).filter(|_| self.threshold < *threshold) else { return Ok(()) };
+        *threshold = self.threshold;
         match find_column(selector.section, name, Kind::Long)? {
             Some(column) if !(order.nulls_first && column.has_nulls()) => {
                 let keys = if order.descending { !self.threshold..=i64::MAX } else { i64::MIN..=self.threshold };
-                selector.restrict(Predicate::between(column, keys))
+                selector.restrict((name, column), keys)
             }
             _ => Ok(()),
         }

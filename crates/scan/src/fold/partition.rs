@@ -54,6 +54,12 @@ impl<'a> Aggregator<'a> {
         Ok(())
     }
 
+    /// Writes the table out, if it holds codes. Their strings must be read before the input's bytes are checked.
+    pub(super) fn leave_input(&mut self) -> Result<()> {
+        let has_codes = self.partitioner.as_ref().is_some_and(|it| it.coded.iter().any(Option::is_some));
+        if has_codes { self.write_run() } else { Ok(()) }
+    }
+
     /// Notes how long the keys of the rows to come can be. A run repeats a string for each group that has it.
     pub(super) fn expect_keys(&mut self, outputs: &Outputs) {
         if let (Some(partitioner), Outputs::Groups { keys, .. }) = (&mut self.partitioner, outputs) {

@@ -145,7 +145,7 @@ impl<'a> Sifter<'a> {
         self.rows.heap_bytes() + self.state.heap_bytes()
     }
 
-    fn bind(scan: &'a Scan, section: &'a Section, cost: &mut RowCost) -> Result<Sifted<'a>> {
+    fn bind<'b>(scan: &'b Scan, section: &'b Section, cost: &mut RowCost) -> Result<Sifted<'b>> {
         let Ranking { keys, function, filter, .. } = Ranking::of(scan).expect("rewriting keeps a scan's order");
         let columns = Columns::Section(section);
         let mut feed = Feed::bind(function, filter, None, columns)?;
@@ -158,11 +158,11 @@ impl<'a> Sifter<'a> {
     }
 
     /// Counts all the batch's rows in the ceilings, and returns the positions of those in open buckets.
-    pub fn sift(
+    pub fn sift<'b>(
         &mut self,
-        bound: &mut Option<Sifted<'a>>,
-        scan: &'a Scan,
-        section: &'a Section,
+        bound: &mut Option<Sifted<'b>>,
+        scan: &'b Scan,
+        section: &'b Section,
         batch: &Batch,
         cost: &mut RowCost,
     ) -> Result<Mask> {

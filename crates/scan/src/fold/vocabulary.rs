@@ -38,6 +38,10 @@ impl Vocabularies {
         hashes.clone()
     }
 
+    pub fn forget(&self) {
+        self.by_name.lock().clear();
+    }
+
     pub fn of(&self, column: &str) -> Arc<Vocabulary> {
         let mut by_name = self.by_name.lock();
         if by_name.values().map(|it| it.bytes.load(Relaxed) + it.tables.bytes()).sum::<usize>() > self.budget {

@@ -122,7 +122,7 @@ impl ExchangePlan {
         let mut counting = Vec::new();
         for (position, aggregate) in aggregates.iter().enumerate() {
             let Some(value) = distinct_value(aggregate) else { continue };
-            let wanted = Filter::All(vec![filter.clone(), aggregate.filter.clone()]);
+            let wanted = filter.clone().and(aggregate.filter.clone());
             let pairs = groups(wanted, keys.iter().chain([value]).cloned().collect(), Vec::new());
             let output = self.add_exchange(&pairs);
             let mut columns: Vec<_> = pairs.result_columns().into_iter().map(Expr::Column).collect();

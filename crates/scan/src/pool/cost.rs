@@ -144,17 +144,20 @@ impl<'a> CostModel<'a> {
         nanos(self.price(inputs, stats.blocks as f64, stats.selected as f64))
     }
 
-    /// Whether the input can be read without first checking many bytes.
+    /// Whether the input can be read in one step, and without first checking many bytes. Under a row filter, what the user's
+    /// rows cost shows only as they are copied.
     pub fn is_ready(&self, input: &Input) -> bool {
         let scan = input.rewritten.as_deref().unwrap_or(self.scan);
-        self.can_select(input) && are_open(input, |visit| scan.for_each_input(&mut |it| visit(it)))
+        scan.filter.as_restricted().is_none()
+            && self.can_select(input)
+            && are_open(input, |visit| scan.for_each_input(&mut |it| visit(it)))
     }
 
     /// Whether the input's rows can be selected here, without first checking many bytes or running a function that may
     /// overrun.
     fn can_select(&self, input: &Input) -> bool {
         let scan = input.rewritten.as_deref().unwrap_or(self.scan);
-        let filters = input.hidden.iter().map(|hidden| &*hidden.filter).chain([&scan.filter]);
+        let filters = input.hidden.iter().map(|hidden| &*hidden.filter).chain([scan.filter.prunable()]);
         !self.may_overrun
             && are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
     }
@@ -188,12 +191,16 @@ impl<'a> CostModel<'a> {
                 continue;
             }
             let look = || -> Result<_> {
-                Ok(sample(&mut Selector::new(input, &input.scan(self.scan)?.filter, StepBudget::of(0))?))
+                Ok(sample(&mut Selector::new(input, input.scan(self.scan)?.filter.prunable(), StepBudget::of(0))?))
             };
             let sampled = self.can_select(input).then(|| work_budget::within(STEPS_PER_SAMPLE, look).ok()).flatten();
             let (left, rows) = sampled.transpose()?.unwrap_or((1.0, BLIND_SHARE * BLOCK as f64));
             blocks += weight * left;
             selected += weight * left * rows;
+            // The sizes of dictionaries count hidden rows, and must not decide how a user's groups are made.
+            if self.scan.filter.as_restricted().is_some() {
+                continue;
+            }
             groups = groups.max(self.most_groups(input.section()?));
             let selected_share = left * rows / BLOCK as f64;
             likely_groups = likely_groups.max(self.most_strings(input.section()?) as f64 * selected_share);

@@ -77,11 +77,9 @@ impl Claim {
         bound_scan: &mut BoundScan<'a>,
         backwards: bool,
     ) -> Result<()> {
-        let mut rest = self.clone();
-        let Self { input, rows } = rest.cut(bound_scan.step, bound_scan.step, backwards);
-        if aggregator.fold(bound_scan, rows).map_err(|error| error.at(input))? {
-            *self = rest;
-        }
+        let Self { input, rows } = self.clone().cut(bound_scan.step, bound_scan.step, backwards);
+        let done = aggregator.fold(bound_scan, rows, backwards).map_err(|error| error.at(input))?;
+        self.cut(done, 1, backwards);
         Ok(())
     }
 }
@@ -267,11 +265,17 @@ impl<'a> ActiveLane<'a> {
         let backwards = goes_backwards(scan);
         let mut slice = TimeSlice::start();
         let mut current: Option<(usize, BoundScan)> = None;
+        let close = |aggregator: &mut Aggregator, current: Option<(usize, BoundScan)>| {
+            current.map_or(Ok(()), |(input, bound_scan)| aggregator.close(bound_scan).map_err(|error| error.at(input)))
+        };
         while let Some(mut claim) = self.job.claim(backwards) {
             let input = claim.input;
             let mut bound_scan = match current.take() {
                 Some((same, bound_scan)) if same == input => bound_scan,
-                _ => aggregator.open(&inputs[input]).map_err(|error| error.at(input))?,
+                other => {
+                    close(aggregator, other)?;
+                    aggregator.open(&inputs[input]).map_err(|error| error.at(input))?
+                }
             };
             loop {
                 let lasted = slice.over();
@@ -281,7 +285,7 @@ impl<'a> ActiveLane<'a> {
                 }
                 let must_report = lasted.is_some() || bytes > self.bytes + UNREPORTED_BYTES;
                 if must_report && !self.report(aggregator, bytes, &claim)? {
-                    return Ok(());
+                    return close(aggregator, Some((input, bound_scan)));
                 }
                 if let Some(lasted) = lasted {
                     bound_scan.shorten_step_after(lasted);
@@ -296,7 +300,7 @@ impl<'a> ActiveLane<'a> {
             }
             current = Some((input, bound_scan));
         }
-        Ok(())
+        close(aggregator, current)
     }
 
     fn take_cpu(&mut self) -> Duration {

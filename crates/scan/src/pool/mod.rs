@@ -291,6 +291,11 @@ impl Pool {
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
+    /// Drops the strings that scans have cached.
+    pub fn forget_values(&self) {
+        self.0.iter().for_each(|threads| threads.vocabularies.forget());
+    }
+
     /// For the slices that other nodes send of their runs.
     pub fn run_copier(&self) -> RunCopier {
         let storage = self.0.as_ref().map_or_else(unbounded_storage, |threads| threads.storage.clone());
@@ -365,7 +370,9 @@ impl Pool {
         let permit = (cost > disk::LONG_SCAN_TIME).then(|| disk.permit()).transpose()?;
         let lanes = estimate.lanes().min(threads.count);
         let (done, stats) = done;
-        let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned();
+        // What a vocabulary adds to a scan's memory depends on other users' scans, which a row filter must not show.
+        let is_restricted = scan.filter.as_restricted().is_some();
+        let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned() && !is_restricted;
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
         let plan = JobPlan {
             scan,
@@ -463,6 +470,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
             claim.step(&mut aggregator, &mut bound_scan, backwards)?;
             limits.check(aggregator.partial_bytes())?;
         }
+        aggregator.close(bound_scan).map_err(|error| error.at(claim.input))?;
     }
     conclude(scan, aggregator.end()?, limits)
 }
@@ -489,9 +497,10 @@ fn start(
             break;
         }
         let rows = 0..bound_scan.selector.section.rows();
-        if !aggregator.fold(&mut bound_scan, rows).map_err(|error| error.at(done))? {
+        if aggregator.fold(&mut bound_scan, rows, false).map_err(|error| error.at(done))? == 0 {
             break;
         }
+        aggregator.close(bound_scan).map_err(|error| error.at(done))?;
         done += 1;
     }
     Ok((done, aggregator.end()?))

@@ -108,6 +108,11 @@ impl Batch {
         self.runs.len()
     }
 
+    /// Those blocks, in order.
+    pub fn block_numbers(&self) -> impl Iterator<Item = usize> {
+        self.runs.iter().map(|run| run.block as usize)
+    }
+
     fn restart(&mut self) {
         (self.current, self.len, self.loading) = (0..0, 0, 0..0);
     }
@@ -182,6 +187,15 @@ impl Batch {
             self.loading.end = self.loading.start.max(end);
         }
         self.len > 0
+    }
+
+    /// Goes through all batches, and appends the rows' numbers in the section to `to`.
+    pub fn list(&mut self, to: &mut Vec<u32>) {
+        while self.advance() {
+            for (block, rows, _) in self.blocks() {
+                to.extend(rows.iter().map(|&row| (block * BLOCK) as u32 + u32::from(row)));
+            }
+        }
     }
 
     fn number_rows(&mut self) {

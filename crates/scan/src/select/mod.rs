@@ -8,11 +8,13 @@ mod arithmetic;
 pub(crate) mod batch;
 pub(crate) mod bound_expr;
 mod call;
+pub(crate) mod columns_read;
 pub(crate) mod cost;
 mod like;
 mod like_codes;
 pub(crate) mod memo;
 pub(crate) mod predicate;
+mod rot;
 mod sample;
 pub(crate) mod slots;
 
@@ -23,10 +25,16 @@ use baton_types::{
     DRAW, HiddenRows, Interval, Intervals, OFFSET, Offset, Offsets, TIME,
     scan::{Filter, Scan},
 };
+use columns_read::ColumnsRead;
 use cost::{RowCost, StepBudget};
 use predicate::Predicate;
+use rot::Reads;
 use smallvec::SmallVec;
-use std::{iter::once_with, ops::Range, sync::Arc};
+use std::{
+    iter::once_with,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 /// The number of rows in an ordinary step. Steps are shorter if rows are costly.
 pub(crate) const STEP_ROWS: usize = 2 * ZONE * BLOCK;
@@ -63,8 +71,7 @@ impl Input {
 /// Lists the input's rows in ascending order, or returns `None` if they are all the rows of its section. This is the
 /// form that [`baton_segment::Rows::push_section`] takes.
 pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
-    static EVERYTHING: Filter = Filter::TRUE;
-    let mut selector = Selector::new(input, &EVERYTHING, StepBudget::of(0))?;
+    let mut selector = Selector::of_all_rows(input, StepBudget::of(0))?;
     if matches!(selector.predicate, Predicate::Always(true)) {
         return Ok(None);
     }
@@ -72,11 +79,7 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     let (rows, step) = (selector.section.rows(), selector.step());
     for start in (0..rows).step_by(step) {
         selector.select(start..rows.min(start + step), &mut batch)?;
-        while batch.advance() {
-            for (block, rows, _) in batch.blocks() {
-                visible.extend(rows.iter().map(|&row| (block * BLOCK) as u32 + u32::from(row)));
-            }
-        }
+        batch.list(&mut visible);
     }
     Ok((visible.len() < selector.section.rows()).then_some(visible))
 }
@@ -160,6 +163,7 @@ pub(crate) struct SelectionStats {
 /// A filter that is bound to one input, together with the input's own conditions on time, offsets and tombstones.
 pub(crate) struct Selector<'a> {
     pub section: &'a Section,
+    filter: &'a Filter,
     predicate: Predicate<'a>,
     /// The most that the predicate can cost.
     pub cost: RowCost,
@@ -168,13 +172,25 @@ pub(crate) struct Selector<'a> {
     listings: SmallVec<[Listing<'a>; 1]>,
     listed: Vec<u32>,
     picked: Vec<Picked>,
+    /// Set if the section is mapped.
+    reads: Option<Box<Reads<'a>>>,
 }
 
 impl<'a> Selector<'a> {
     pub fn new(input: &'a Input, filter: &'a Filter, budget: StepBudget) -> Result<Self> {
         let section = input.section()?;
         let time = time_column(section)?;
-        let times = Predicate::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))));
+        let times = Predicate::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))))?;
+        let mut reads = section.is_mapped().then(Box::<Reads>::default);
+        if let Some(tested) = reads.as_mut().map(|reads| &mut reads.tested.columns) {
+            input.hidden.iter().map(|hidden| &*hidden.filter).chain([filter]).for_each(|it| tested.add_filter(it));
+            if !matches!(times, Predicate::Always(_)) || !input.hidden.is_empty() {
+                tested.add(TIME);
+            }
+            if input.offsets.is_some() || !input.hidden.is_empty() {
+                tested.add(OFFSET);
+            }
+        }
         let offsets = input.offsets.iter().map(|offsets| offset_within(section, offsets.clone()));
         let shown = input
             .hidden
@@ -183,7 +199,7 @@ impl<'a> Selector<'a> {
             .map(|hidden| is_hidden(hidden, section).map(Predicate::not));
         // The filter comes last, so that it cannot fail on a row that is not part of the input.
         let predicate = Predicate::all(
-            [times]
+            [Ok(times)]
                 .into_iter()
                 .chain(offsets)
                 .chain(shown)
@@ -191,16 +207,33 @@ impl<'a> Selector<'a> {
         )?;
         let mut selector = Self {
             section,
+            filter,
             predicate,
             cost: RowCost::within(budget),
             budget,
             listings: SmallVec::new(),
             listed: Vec::new(),
             picked: Vec::new(),
+            reads,
         };
         selector.choose_index()?;
         selector.predicate.add_cost(&mut selector.cost);
         Ok(selector)
+    }
+
+    pub fn of_all_rows(input: &'a Input, budget: StepBudget) -> Result<Self> {
+        static EVERYTHING: Filter = Filter::TRUE;
+        Self::new(input, &EVERYTHING, budget)
+    }
+
+    /// Refuses the scan if its filter could take too much time or memory for a single row. The conditions of deletions do not
+    /// count, since a query cannot do without them.
+    pub fn check_cost(&self, memory_bytes: usize) -> Result<()> {
+        self.cost.check(memory_bytes).or_else(|_| {
+            let mut cost = RowCost::within(self.budget);
+            Predicate::bind(self.filter, Columns::Section(self.section))?.add_cost(&mut cost);
+            cost.check(memory_bytes)
+        })
     }
 
     /// Finds the indexed equality or `IN` condition that matches the fewest rows, and replaces it with the index's row
@@ -235,8 +268,24 @@ impl<'a> Selector<'a> {
         Ok(())
     }
 
-    /// Selects only rows that also pass `predicate`, from now on.
-    pub fn restrict(&mut self, predicate: Predicate<'a>) -> Result<()> {
+    /// Says which columns the caller reads in the rows that are selected, so that those are checked too.
+    pub fn will_read(&mut self, columns: impl FnOnce() -> ColumnsRead<'a>) {
+        if let Some(reads) = &mut self.reads {
+            reads.selected.columns.extend(&columns());
+        }
+    }
+
+    /// Fails if any bytes that have been read have rotted. Nothing that was made of them counts before this has passed.
+    pub fn check_reads(&mut self) -> Result<()> {
+        let Some(reads) = &mut self.reads else { return Ok(()) };
+        reads.tested.check_all(self.section)?;
+        reads.selected.check_all(self.section)
+    }
+
+    /// Selects only rows in which a column has one of these keys, from now on.
+    pub fn restrict(&mut self, (name, column): (&'a str, &'a Column), keys: RangeInclusive<i64>) -> Result<()> {
+        self.reads.iter_mut().for_each(|reads| reads.tested.columns.add(name));
+        let predicate = Predicate::between(column, keys);
         let before = std::mem::replace(&mut self.predicate, Predicate::Always(false));
         self.predicate = Predicate::all([Ok(predicate), Ok(before)].into_iter())?;
         Ok(())
@@ -286,9 +335,19 @@ impl<'a> Selector<'a> {
     /// Selects among `rows`, and replaces the contents of `batch` with the rows that pass.
     pub fn select(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
         let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
-        if !self.listings.is_empty() {
-            return self.look_up(rows, blocks, batch);
+        if let Some(reads) = &mut self.reads {
+            reads.tested.check_if_many(self.section)?;
+            reads.selected.check_if_many(self.section)?;
+            reads.tested.note_entries(blocks.clone());
         }
+        let effort =
+            if self.listings.is_empty() { self.test(rows, blocks, batch) } else { self.look_up(rows, blocks, batch) }?;
+        self.reads.iter_mut().for_each(|reads| reads.selected.note_blocks(batch.block_numbers()));
+        Ok(effort)
+    }
+
+    /// Selects by testing every block that pruning leaves.
+    fn test(&mut self, rows: Range<usize>, blocks: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
         let (mut picked, mut effort) = (std::mem::take(&mut self.picked), SelectionStats::default());
         picked.clear();
         picked.reserve(blocks.len().min(ZONE));
@@ -297,6 +356,7 @@ impl<'a> Selector<'a> {
             effort.rows += (rows.end.min((block + 1) * BLOCK) - rows.start.max(block * BLOCK)) as u64;
             picked.push(Picked::among(block, &rows));
         });
+        self.reads.iter_mut().for_each(|reads| reads.tested.note_blocks(picked.iter().map(|it| it.block)));
         self.predicate.narrow(&mut picked)?;
         batch.select(&picked);
         self.picked = picked;
@@ -309,7 +369,7 @@ impl<'a> Selector<'a> {
         let mut candidates = self.candidates(blocks);
         let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
         drop(candidates);
-        let Self { listings, listed, predicate, .. } = self;
+        let Self { listings, listed, predicate, reads, .. } = self;
         listed.clear();
         if let Some(near) = near {
             let near = near.start.max(rows.start)..near.end.min(rows.end);
@@ -327,6 +387,7 @@ impl<'a> Selector<'a> {
             indexed: listed.len() as u64,
         };
         if !matches!(predicate, Predicate::Always(true)) {
+            reads.iter_mut().for_each(|reads| reads.tested.note_blocks(batch.block_numbers()));
             batch.retain(|batch| predicate.passing(batch, Mask::first(batch.len())))?;
         }
         Ok(effort)

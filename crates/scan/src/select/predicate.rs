@@ -12,6 +12,7 @@ use super::{
     sample,
 };
 use crate::{
+    ScanError,
     error::Result,
     vector::{Cell, Vector},
 };
@@ -105,6 +106,7 @@ impl<'a> Predicate<'a> {
             Filter::All(parts) => return Self::all(each(parts)),
             Filter::Any(parts) => return Self::any(each(parts)),
             Filter::Not(inner) => return Ok(Self::bind(inner, columns)?.not()),
+            Filter::Restricted { .. } => return Err(ScanError::Internal("a row filter is out of place".into())),
             Filter::IsNull(value) => (value, Check::IsNull),
             Filter::In(value, values) => (value, Check::In(values, Vec::new())),
             Filter::Range(value, low, high) => {

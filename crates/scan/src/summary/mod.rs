@@ -34,6 +34,11 @@ fn named(what: &str, column: &str) -> String {
     [what, "(", column, ")"].concat()
 }
 
+/// The inverse of [`named`]: the column whose count of nulls, or whose state of some function, has this name.
+pub(crate) fn state_of(name: &str) -> Option<&str> {
+    name.split_once('(')?.1.strip_suffix(')')
+}
+
 /// The column in which a summary keeps the state of a function of `column`, if the function needs more than the count
 /// of nulls.
 fn state_field(function: &Function, column: &Column) -> Option<Field> {

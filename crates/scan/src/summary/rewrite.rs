@@ -19,7 +19,12 @@ pub(super) fn rewrite(summary: &Summary, scan: &Scan) -> Option<Scan> {
     }
     let rewriter = Rewriter(summary);
     let keys = keys.iter().map(|key| rewriter.expr(key)).collect::<Option<_>>()?;
-    let filter = rewriter.filter(&scan.filter)?;
+    let filter = match scan.filter.as_restricted() {
+        Some((row_filter, conditions)) => {
+            Filter::restricted(rewriter.filter(row_filter)?, rewriter.filter(conditions)?)
+        }
+        None => rewriter.filter(&scan.filter)?,
+    };
     let aggregates = aggregates.iter().map(|it| rewriter.aggregate(it)).collect::<Option<_>>()?;
     let output = Output::Groups { keys, aggregates };
     Some(Scan { filter, output, top: scan.top.clone(), sieve: scan.sieve.clone() })

@@ -3,7 +3,7 @@
 use crate::reference::{OPERATORS, Row, double};
 use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray};
 use baton_scan::Input;
-use baton_segment::{Rows, Split};
+use baton_segment::{Compression, Rows, Split};
 use baton_types::{
     Column, ColumnType, DRAW, Grain, HiddenRows, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
     sample::{DrawGenerator, Method, Sampling, Weight},
@@ -29,6 +29,14 @@ const WORDS: [&str; 12] =
 const PATTERNS: [&str; 12] = ["", "%", "a%", "_", "%a", "a\\%", "%\\_%", "é%", "_本%", "n1%5", "%%1_", "ab"];
 /// Two days before the clocks change in Berlin, and four before a month ends.
 const START: i64 = 1_805_932_800_000;
+
+pub fn segment(spec: &TableSpec, rows: &[Row], compression: Compression, split: &Split) -> Input {
+    let columns = COLUMNS.into_iter().chain([OFFSET, DRAW].map(|name| (name, ColumnType::Long)));
+    let mut writer = Rows::with_offsets(spec);
+    writer.set_compression(compression);
+    writer.push_batch(&RecordBatch::try_from_iter(columns.map(|it| (it.0, array(rows, it)))).unwrap()).unwrap();
+    Input::whole(writer.write(split).unwrap().remove(0), 0)
+}
 
 pub struct Draw {
     rng: SmallRng,
@@ -96,13 +104,7 @@ impl Draw {
             row.insert(OFFSET, Value::Long(offset));
             row.insert(DRAW, Value::Long(DrawGenerator::of_seed(most as u64).draw(offset as u64)));
         }
-        let arrays = COLUMNS
-            .into_iter()
-            .chain([OFFSET, DRAW].map(|name| (name, ColumnType::Long)))
-            .map(|it| (it.0, array(&rows, it)));
-        let mut writer = Rows::with_offsets(spec);
-        writer.push_batch(&RecordBatch::try_from_iter(arrays).unwrap()).unwrap();
-        (Input::whole(writer.write(&Split::default()).unwrap().remove(0), 0), rows)
+        (segment(spec, &rows, Compression::Light, &Split::default()), rows)
     }
 
     fn interval(&mut self) -> Interval {

@@ -4,6 +4,8 @@
 mod draw;
 mod partitioned;
 mod reference;
+mod rot;
+mod row_filters;
 mod sieve;
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};

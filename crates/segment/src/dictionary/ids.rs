@@ -11,6 +11,7 @@ use crate::{
     prefetch, vectorized,
 };
 use bytes::Bytes;
+use std::ops::Range;
 
 pub const TAG: u8 = 1;
 /// Room for a SHA-256 with a prefix.
@@ -167,6 +168,14 @@ impl Ids {
             },
         );
         to.truncate(end);
+    }
+
+    /// Gives `note` the places of all bytes on which value `index` depends.
+    pub fn places(&self, index: usize, note: impl Fn(Range<usize>)) {
+        let (entry, [.., place]) = (self.directory + index / GROUP * GROUP_BYTES, self.line(index));
+        let distance = (place >> 8) as usize + index % GROUP * usize::from(place as u8) / 8;
+        let tail = self.tails + index * self.tail_bytes;
+        [entry..entry + GROUP_BYTES, distance..distance + 8, tail..tail + self.tail_bytes].into_iter().for_each(note);
     }
 
     /// The base, the step and the place of the line that value `index` is on.

@@ -11,7 +11,7 @@ mod symbols;
 #[cfg(test)]
 mod tests;
 
-use crate::{Compression, Error, Kind, MAX_SECTION_ROWS, Result, check, pack::SLACK};
+use crate::{Compression, Error, Kind, MAX_SECTION_ROWS, Result, check, pack::SLACK, rot::Lookups};
 use baton_types::work_budget;
 use bytes::Bytes;
 use ids::Ids;
@@ -45,6 +45,8 @@ pub struct Dictionary {
     /// See [`crate::format::ColumnEntry::expanded_bytes`].
     expanded_bytes: u64,
     encoding: Encoding,
+    /// Set if its bytes are mapped.
+    lookups: Option<Box<Lookups>>,
 }
 
 #[derive(Default)]
@@ -74,7 +76,30 @@ impl Dictionary {
             _ => None,
         };
         let encoding = encoding.ok_or_else(|| Error::Corrupt("its dictionary is malformed".into()))?;
-        Ok(Self { len, longest, expanded_bytes, encoding })
+        Ok(Self { len, longest, expanded_bytes, encoding, lookups: None })
+    }
+
+    pub(crate) fn with_lookups(self, lookups: Option<Lookups>) -> Self {
+        Self { lookups: lookups.map(Box::new), ..self }
+    }
+
+    pub(crate) fn lookups(&self) -> Option<&Lookups> {
+        self.lookups.as_deref()
+    }
+
+    /// Records that the values of these codes have just been read from mapped bytes.
+    fn note(&self, lookups: &Lookups, codes: &[i64]) {
+        let note = |place: Range<usize>| {
+            lookups.note(place.start.saturating_add(HEADER_BYTES)..place.end.saturating_add(HEADER_BYTES));
+        };
+        let note_one = |&code: &i64| match (&self.encoding, (code as usize).checked_sub(1)) {
+            (Encoding::Plain(plain), _) => plain.places(code as usize, self.longest(), note),
+            (Encoding::Absent, _) | (_, None) => {}
+            (Encoding::Ids(ids), Some(index)) => ids.places(index, note),
+            (Encoding::Symbols(symbols), Some(index)) => symbols.places(index, note),
+            (Encoding::Pages(pages), Some(index)) => pages.places(index, note),
+        };
+        lookups.note_values(codes.len(), || codes.iter().for_each(note_one));
     }
 
     /// Checks that the values ascend, that they take the bytes that the footer says, and that strings are UTF-8.
@@ -144,6 +169,13 @@ impl Dictionary {
     /// The codes may come in any order. Many at once are much faster, since they wait for memory together.
     pub fn gather(&self, codes: &mut [i64], to: &mut Vec<u8>) {
         assert!(codes.iter().fold(0, |most, &code| most.max(code as u64)) <= self.len.into());
+        let Some(lookups) = self.lookups() else { return self.decode(codes, to) };
+        let asked = codes.to_vec();
+        self.decode(codes, to);
+        self.note(lookups, &asked);
+    }
+
+    fn decode(&self, codes: &mut [i64], to: &mut Vec<u8>) {
         match &self.encoding {
             Encoding::Absent => codes.fill(to.len() as i64),
             Encoding::Plain(plain) => plain.gather(codes, self.longest(), to),
@@ -190,24 +222,26 @@ impl Dictionary {
         value
     }
 
-    /// Returns one value. A plain value is borrowed, and any other is decoded into `buffer` and charged to the thread's
-    /// [`work_budget`]. A search runs to its end whatever the budget says, so a caller that makes many searches must
-    /// check the budget between them.
+    /// Looks at one value. Decoding it, if it is not plain, is charged to the thread's [`work_budget`]. A search runs to
+    /// its end whatever the budget says, so a caller that makes many searches must check the budget between them.
     #[inline]
-    fn read<'a>(&'a self, code: u32, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        if let Encoding::Plain(plain) = &self.encoding {
-            return plain.get(code as usize, self.longest());
-        }
-        buffer.clear();
-        self.gather(&mut [code.into()], buffer);
-        _ = work_budget::spend(self.decoding_nanos() + buffer.len());
-        buffer
+    fn test(&self, code: u32, buffer: &mut Vec<u8>, test: impl FnOnce(&[u8]) -> bool) -> bool {
+        let passes = if let Encoding::Plain(plain) = &self.encoding {
+            test(plain.get(code as usize, self.longest()))
+        } else {
+            buffer.clear();
+            self.decode(&mut [code.into()], buffer);
+            _ = work_budget::spend(self.decoding_nanos() + buffer.len());
+            test(buffer)
+        };
+        self.lookups().inspect(|lookups| self.note(lookups, &[code.into()]));
+        passes
     }
 
     /// The code of `value`, if the dictionary has it.
     pub fn code(&self, value: &[u8]) -> Option<u32> {
         let code = self.partition_point(|it| it < value);
-        (code <= self.len && self.read(code, &mut Vec::new()) == value).then_some(code)
+        (code <= self.len && self.test(code, &mut Vec::new(), |it| it == value)).then_some(code)
     }
 
     /// The codes of the values that start with `prefix`, as keys.
@@ -224,7 +258,7 @@ impl Dictionary {
         let (mut from, mut to, buffer) = (1, self.len + 1, &mut Vec::new());
         while from < to {
             let middle = from.midpoint(to);
-            if before(self.read(middle, buffer)) { from = middle + 1 } else { to = middle }
+            if self.test(middle, buffer, &before) { from = middle + 1 } else { to = middle }
         }
         from
     }

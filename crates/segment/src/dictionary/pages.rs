@@ -86,6 +86,21 @@ impl Pages {
         (directory.end + SLACK <= bytes.len()).then_some(Self { bytes, history, directory })
     }
 
+    /// Gives `note` the places of all bytes on which value `index` depends: the history, two entries, and its page.
+    pub fn places(&self, index: usize, note: impl Fn(Range<usize>)) {
+        let Some((position, [entry, next])) = self.entries_around(index) else { return note(0..usize::MAX) };
+        let entries = self.directory.start + position * ENTRY_BYTES;
+        let page = word(entry, 4) as usize..word(next, 4) as usize;
+        [self.history.clone(), entries..entries + 2 * ENTRY_BYTES, page].into_iter().for_each(note);
+    }
+
+    /// The number of the page that has value `index`, its entry, and the next entry.
+    fn entries_around(&self, index: usize) -> Option<(usize, &[[u8; ENTRY_BYTES]; 2])> {
+        let entries = self.bytes[self.directory.clone()].as_chunks::<ENTRY_BYTES>().0;
+        let position = entries.partition_point(|entry| half_word(entry, 0) as usize <= index).checked_sub(1)?;
+        Some((position, entries[position..].first_chunk()?))
+    }
+
     /// Decodes the codes in ascending order, so that each page is decompressed once, and then puts the values back in
     /// the order of `codes`.
     pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {
@@ -150,10 +165,8 @@ impl<'a> Reader<'a> {
     }
 
     fn load_page_of(&mut self, index: usize) -> Option<()> {
-        let Pages { bytes, history, directory } = self.pages;
-        let entries = bytes[directory.clone()].as_chunks::<ENTRY_BYTES>().0;
-        let next = entries.partition_point(|entry| half_word(entry, 0) as usize <= index);
-        let (entry, next) = (&entries[next.checked_sub(1)?], entries.get(next)?);
+        let Pages { bytes, history, .. } = self.pages;
+        let (_, [entry, next]) = self.pages.entries_around(index)?;
         let compressed = bytes.get(word(entry, 4) as usize..word(next, 4) as usize)?;
         (self.unread, self.at) = (half_word(entry, 0) as usize..half_word(next, 0) as usize, 0);
         self.page.clear();

@@ -61,6 +61,14 @@ impl Plain {
         &self.values[self.locate(self.starts(), code, longest)]
     }
 
+    /// Gives `note` the places of all bytes on which the value of `code` depends.
+    pub fn places(&self, code: usize, longest: usize, note: impl Fn(Range<usize>)) {
+        let after = |start: usize, place: Range<usize>| start + place.start..start + place.end;
+        // The width comes first.
+        note(after(1, self.starts().place_in(&self.starts, code..code + 2)));
+        note(after(1 + self.starts.len() - self.values.len(), self.locate(self.starts(), code, longest)));
+    }
+
     pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {
         let starts = self.starts();
         for codes in codes.chunks_mut(LOOKAHEAD) {

@@ -11,6 +11,7 @@ use crate::{
 };
 use bytes::Bytes;
 use fsst::{Compressor, ESCAPE_CODE as ESCAPE};
+use std::ops::Range;
 
 pub const TAG: u8 = 2;
 /// Keeps the two numbers of a value's entry within one packed value.
@@ -80,6 +81,8 @@ fn append_symbols(compressor: &Compressor, text: &[u8], to: &mut Vec<u8>) {
 pub struct Symbols {
     bytes: Bytes,
     count: usize,
+    /// A copy of the symbols' lengths. Memory safety relies on them, and mapped bytes can change after their check.
+    lengths: Box<[u8; 256]>,
 }
 
 /// Where the parts of one value are. Invariant: both end at least [`SLACK`] before the dictionary's bytes do.
@@ -96,9 +99,9 @@ impl Symbols {
         if TABLE_BYTES + count.div_ceil(GROUP) * DIRECTORY_ENTRY_BYTES + SLACK > bytes.len() {
             return None;
         }
-        let lengths = &bytes[256 * SYMBOL_BYTES..TABLE_BYTES];
+        let lengths: Box<[u8; 256]> = Box::new(*bytes[256 * SYMBOL_BYTES..].first_chunk()?);
         let is_sound = lengths.iter().all(|&len| usize::from(len) <= SYMBOL_BYTES) && lengths[usize::from(ESCAPE)] == 0;
-        is_sound.then_some(Self { bytes, count })
+        is_sound.then_some(Self { bytes, count, lengths })
     }
 
     pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {
@@ -123,13 +126,21 @@ impl Symbols {
                     for (code, value) in codes.iter_mut().zip(&located) {
                         let start = to.len();
                         append_start(&bytes[value.head..], value.prefix, to);
-                        decode(table, &bytes[value.symbols..], value.symbol_count, to);
+                        decode(table, &self.lengths, &bytes[value.symbols..], value.symbol_count, to);
                         to.truncate(start + longest);
                         *code = to.len() as i64;
                     }
                 }
             },
         );
+    }
+
+    /// Gives `note` the places of all bytes on which value `index` depends: the table, and its group.
+    pub fn places(&self, index: usize, note: impl Fn(Range<usize>)) {
+        let entry = TABLE_BYTES + index / GROUP * DIRECTORY_ENTRY_BYTES;
+        let start = (self.place_of_group(index) >> 16) as usize;
+        let end = self.locate(index + 1).map_or(usize::MAX, |value| value.symbols + value.symbol_count + 1);
+        [0..TABLE_BYTES, entry..entry + DIRECTORY_ENTRY_BYTES, start..end].into_iter().for_each(note);
     }
 
     #[inline(always)]
@@ -158,9 +169,8 @@ impl Symbols {
 /// The `fsst` crate's decoder trusts its input, and branches on the length of each value. This one takes eight symbols
 /// at a time, padded with empty ones, so most values take one turn of the loop.
 #[inline(always)]
-fn decode(table: &[u8; TABLE_BYTES], symbols: &[u8], count: usize, to: &mut Vec<u8>) {
+fn decode(texts: &[u8; 256 * SYMBOL_BYTES], lengths: &[u8; 256], symbols: &[u8], count: usize, to: &mut Vec<u8>) {
     const ONES: u64 = u64::from_le_bytes([1; 8]);
-    let (texts, lengths) = table.split_at(256 * SYMBOL_BYTES);
     let mut read = 0;
     loop {
         let next = word(symbols, read);

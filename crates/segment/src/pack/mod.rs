@@ -16,6 +16,7 @@ use crate::{
 };
 use simd::on;
 pub use simd::{Simd, prefetch, vectorized};
+use std::ops::Range;
 
 /// Kernels may load this many bytes beyond the last value. Files are padded so that they can.
 pub const SLACK: usize = 64;
@@ -97,6 +98,13 @@ impl<'a> Packed<'a> {
     pub fn get(self, i: usize) -> u64 {
         let bit = i * usize::from(self.width);
         word(self.bytes, bit / 8) >> (bit % 8) & self.ones()
+    }
+
+    /// The bytes that hold some of the values, counted from the start of `whole`, of which its own bytes must be a part.
+    #[inline]
+    pub fn place_in(self, whole: &[u8], values: Range<usize>) -> Range<usize> {
+        let (start, width) = (self.bytes.as_ptr().addr() - whole.as_ptr().addr(), usize::from(self.width));
+        start + values.start * width / 8..start + (values.end * width).div_ceil(8)
     }
 
     /// Writes `base` plus each value, and may overwrite the rest of `to`. The values must fit in a `T`.

@@ -7,12 +7,13 @@ use crate::{
     check, double,
     format::{BLOCK, BlockEntry, Coding, ColumnEntry, Extent, Kind, MASK_BYTES, word},
     prefetch,
+    rot::{Chunks, Lookups},
 };
 use baton_types::Value;
 use bytes::Bytes;
 use std::{
     hint::select_unpredictable,
-    ops::{Bound, RangeInclusive},
+    ops::{Bound, Range, RangeInclusive},
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -32,6 +33,8 @@ pub struct Column {
     rows: usize,
     constant: Option<i64>,
     bytes: Bytes,
+    /// Set if those bytes are mapped.
+    chunks: Option<Chunks>,
     /// The least and greatest key of each [`ZONE`]. A constant column needs none.
     zones: Vec<(i64, i64)>,
     min: i64,
@@ -55,8 +58,12 @@ impl<T> Lazy<T> {
         Self { body: body.clone(), extent, checked: OnceLock::new() }
     }
 
-    fn get(&self, open: impl FnOnce(Bytes) -> Result<T>) -> Result<&T> {
-        self.checked.get_or_init(|| open(self.body.fetch(self.extent)?)).as_ref().map_err(Clone::clone)
+    fn get(&self, open: impl FnOnce(&Body, Extent) -> Result<T>) -> Result<&T> {
+        self.checked.get_or_init(|| open(&self.body, self.extent)).as_ref().map_err(Clone::clone)
+    }
+
+    fn if_open(&self) -> Option<&T> {
+        self.checked.get()?.as_ref().ok()
     }
 }
 
@@ -65,8 +72,12 @@ impl Column {
         let ColumnEntry { kind, decimals, constant, .. } = *entry;
         check!(kind.is_coded() == entry.dictionary.is_some(), "a dictionary is missing or out of place");
         check!(decimals.is_none_or(|it| kind == Kind::Double && it <= double::MAX_DECIMALS), "bad decimals");
-        let dictionary =
-            entry.dictionary.map(|extent| Dictionary::open(body.fetch(extent)?, entry.expanded_bytes)).transpose()?;
+        let open_dictionary = |extent| {
+            let (dictionary, lookups) =
+                body.open_for_lookups(extent, |it| Dictionary::open(it, entry.expanded_bytes))?;
+            Result::<_>::Ok(dictionary.with_lookups(lookups))
+        };
+        let dictionary = entry.dictionary.map(open_dictionary).transpose()?;
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let mut column = Self {
             serial: Arc::new(OPENED.fetch_add(1, Relaxed)),
@@ -75,6 +86,7 @@ impl Column {
             rows,
             constant,
             bytes: body.fetch(entry.blocks)?,
+            chunks: None,
             zones: Vec::new(),
             min: i64::MAX,
             max: i64::MIN,
@@ -86,7 +98,10 @@ impl Column {
         };
         match constant {
             Some(key) => (column.min, column.max, column.has_nulls) = (key, key, kind.is_coded() && key == 0),
-            None => column.check_blocks()?,
+            None => {
+                column.read_directory()?;
+                column.chunks = body.chunks(&column.bytes, entry.blocks)?;
+            }
         }
         let (least, most) = column.possible_keys().into_inner();
         let least = if kind.is_coded() { 0 } else { least };
@@ -94,7 +109,7 @@ impl Column {
         Ok(column)
     }
 
-    fn check_blocks(&mut self) -> Result<()> {
+    fn read_directory(&mut self) -> Result<()> {
         check!(self.blocks() * BlockEntry::BYTES <= self.bytes.len(), "its directory is cut off");
         self.zones = vec![(i64::MAX, i64::MIN); self.blocks().div_ceil(ZONE)];
         for i in 0..self.blocks() {
@@ -108,6 +123,28 @@ impl Column {
             self.has_nulls |= has_nulls;
         }
         Ok(())
+    }
+
+    /// Fails if the keys of these blocks have changed in a mapped file. Their entries need a check of their own.
+    pub fn check_blocks(&self, blocks: &[usize]) -> Result<()> {
+        let Some(chunks) = &self.chunks else { return Ok(()) };
+        let start = |block| if block < self.blocks() { self.entry(block).at as usize } else { chunks.len() };
+        chunks.check(blocks.iter().map(|&block| start(block)..start(block + 1)))
+    }
+
+    /// Fails if the directory's entries for these blocks have changed in a mapped file.
+    pub fn check_entries(&self, blocks: Range<usize>) -> Result<()> {
+        // The next entry says where the last block ends.
+        let place =
+            (!blocks.is_empty()).then(|| blocks.start * BlockEntry::BYTES..(blocks.end + 1) * BlockEntry::BYTES);
+        self.chunks.as_ref().map_or(Ok(()), |chunks| chunks.check(place.into_iter()))
+    }
+
+    /// Fails if anything that has been looked up in its dictionary, index or Bloom filter has changed in a mapped file.
+    pub fn check_lookups(&self) -> Result<()> {
+        let index = self.index.as_ref().and_then(|index| index.if_open()?.lookups.as_ref());
+        let bloom_filter = self.bloom_filter.as_ref().and_then(|filter| filter.if_open()?.lookups.as_ref());
+        [self.dictionary.lookups(), index, bloom_filter].into_iter().flatten().try_for_each(Lookups::check)
     }
 
     /// The bytes of its directory and blocks, and a few more.
@@ -171,11 +208,21 @@ impl Column {
 
     /// The column's inverted index, if it has one. The index is checked when it is first asked for.
     pub fn index(&self) -> Result<Option<&Index>> {
-        self.index.as_ref().map(|index| index.get(|bytes| Index::open(bytes, self.rows))).transpose()
+        let open = |body: &Body, extent| {
+            let (mut index, lookups) = body.open_for_lookups(extent, |bytes| Index::open(bytes, self.rows))?;
+            index.lookups = lookups;
+            Ok(index)
+        };
+        self.index.as_ref().map(|index| index.get(open)).transpose()
     }
 
     pub(super) fn bloom_filter(&self) -> Result<Option<&BloomFilter>> {
-        self.bloom_filter.as_ref().map(|filter| filter.get(BloomFilter::open)).transpose()
+        let open = |body: &Body, extent| {
+            let (mut filter, lookups) = body.open_for_lookups(extent, BloomFilter::open)?;
+            filter.lookups = lookups;
+            Ok(filter)
+        };
+        self.bloom_filter.as_ref().map(|filter| filter.get(open)).transpose()
     }
 
     /// False only if no row has the key. A column of numeric ids can usually tell, without reading a block.
@@ -321,6 +368,10 @@ impl Column {
     #[inline]
     pub fn double(&self, key: i64) -> f64 {
         double::value(key, self.decimals)
+    }
+
+    pub(super) fn has_unscaled_doubles(&self) -> bool {
+        self.kind == Kind::Double && self.decimals.is_none()
     }
 
     /// Turns keys of a column of doubles into the unscaled keys of their values, which are the same in every file.

@@ -1,7 +1,7 @@
-//! Checks that an uploaded file holds what its table's dates, times, arrays and JSON columns promise.
+//! Checks that an uploaded file holds what its bounds, and its table's types, promise.
 
 use super::{Column, Segment};
-use crate::{BLOCK, Kind, Result, check, write::paths};
+use crate::{BLOCK, Kind, Result, check, double, write::paths};
 use baton_types::{
     ColumnType, Interval, TableSpec,
     json::{self, path_column},
@@ -17,6 +17,11 @@ impl Segment {
     /// neither may be taken on trust.
     pub fn verify_declared_types(&self, spec: &TableSpec) -> Result<()> {
         let Some(section) = self.sections().first() else { return Ok(()) };
+        for name in section.entry.columns.iter().map(|entry| &entry.name) {
+            let column = section.column(name)?.expect("it is listed");
+            check!(has_true_bounds(column), "a block of {name} has bounds that none of its rows reaches");
+            check!(column.has_only_canonical_doubles(), "{name} has a negative zero, or another NaN than Baton's");
+        }
         for baton_types::Column { name, kind } in spec.columns.iter() {
             if let Some(column) = section.column(name)?.filter(|column| column.kind() == Kind::from(*kind)) {
                 check!(holds_only(column, *kind), "{name} has a value that is not a {kind} as Baton stores it");
@@ -33,6 +38,22 @@ impl Segment {
         let count: usize = by_json_column.values().map(Vec::len).sum();
         check!(count <= paths::max_columns(section.rows()), "it has too many path columns");
         by_json_column.into_iter().try_for_each(|(json_column, names)| paths::verify(self, json_column, &names))
+    }
+}
+
+/// Whether each block has its least and its greatest key in some row. Scans answer `MIN` and `MAX` from those alone.
+fn has_true_bounds(column: &Column) -> bool {
+    (0..column.blocks())
+        .map(|i| column.block(i))
+        .filter(|block| block.min() <= block.max())
+        .all(|block| [block.min(), block.max()].into_iter().all(|key| !block.between(&(key..=key)).is_empty()))
+}
+
+impl Column {
+    /// Whether no two of its keys stand for doubles that are equal in SQL. Scaled keys never do.
+    fn has_only_canonical_doubles(&self) -> bool {
+        let is_canonical = |key| double::key(double::value(key, None)) == key;
+        !self.has_unscaled_doubles() || keys(self).flatten().all(is_canonical)
     }
 }
 

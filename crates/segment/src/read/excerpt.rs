@@ -8,7 +8,7 @@
 //!
 //! The result is an ordinary, smaller [`Segment`], so no reader ever meets a hole.
 
-use super::{Body, Column, Segment, read_footer};
+use super::{Access, Body, Column, Segment, read_footer};
 use crate::{
     Error, Result, check,
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent, Footer, PAGE_BLOCKS, SectionEntry},
@@ -123,7 +123,8 @@ impl Excerpt {
     pub fn outline<'a>(&'a self, name: &str, fetched: &'a Fetched) -> Result<Option<Outline<'a>>> {
         let Some(entry) = self.columns().find(|column| column.name == name) else { return Ok(None) };
         let dictionary = entry.dictionary.map(|extent| bytes_of(extent, fetched)).transpose()?;
-        let body = Body { bytes: [dictionary.unwrap_or_default(), &[0; SLACK]].concat().into(), copies: false };
+        let body =
+            Body { bytes: [dictionary.unwrap_or_default(), &[0; SLACK]].concat().into(), access: Access::InPlace };
         let without_rows = ColumnEntry {
             constant: Some(0),
             dictionary: entry.dictionary.map(|extent| Extent { at: 0, ..extent }),

@@ -5,6 +5,7 @@ use crate::{
     BLOCK, Error, Result, check,
     format::{RowList, word},
     pack::{Packed, SLACK, bytes_for, vectorized},
+    rot::Lookups,
 };
 use bytes::Bytes;
 use std::{hash::BuildHasher, ops::Range};
@@ -19,6 +20,8 @@ const WINDOW: usize = 56;
 pub struct Index {
     bytes: Bytes,
     section_rows: usize,
+    /// Set if the bytes are mapped.
+    pub(super) lookups: Option<Lookups>,
 }
 
 struct Tables<'a> {
@@ -33,7 +36,7 @@ struct Tables<'a> {
 
 impl Index {
     pub(super) fn open(bytes: Bytes, section_rows: usize) -> Result<Self> {
-        let index = Self { bytes, section_rows };
+        let index = Self { bytes, section_rows, lookups: None };
         let tables = index.tables().filter(|tables| tables.keys.len() <= section_rows);
         let Tables { counts, starts, lists, .. } =
             tables.ok_or_else(|| Error::Corrupt("an index is cut off".into()))?;
@@ -91,13 +94,16 @@ impl Index {
     /// How many rows have `key`, the bit at which their list starts, and all the lists.
     fn find(&self, key: i64) -> Option<(usize, usize, &[u8])> {
         let Tables { least, keys, counts, starts, lists } = self.tables().expect("checked when opened");
+        let note = |place| self.lookups.iter().for_each(|lookups| lookups.note(Range::clone(&place)));
+        let get = |table: Packed, i: usize| (table.get(i), note(table.place_in(&self.bytes, i..i + 1))).0;
+        note(0..HEADER_BYTES);
         let wanted = Some(key.abs_diff(least)).filter(|_| key >= least && keys.len() > 0)?;
         let (mut i, mut span) = (0, keys.len());
         while span > 1 {
-            i += if keys.get(i + span / 2) <= wanted { span / 2 } else { 0 };
+            i += if get(keys, i + span / 2) <= wanted { span / 2 } else { 0 };
             span -= span / 2;
         }
-        (keys.get(i) == wanted).then(|| (counts.get(i) as usize, starts.get(i) as usize, lists))
+        (get(keys, i) == wanted).then(|| (get(counts, i) as usize, get(starts, i) as usize, lists))
     }
 
     /// The rows that have `key`. `None` if it is so common that it has no list: comparing blocks is faster then.
@@ -106,18 +112,18 @@ impl Index {
             Some((count, start, lists)) => (RowList::of(count, self.section_rows)?, start, lists),
             None => (RowList { count: 0, low_bits: 0, bits: 0 }, 0, &[][..]),
         };
-        Some(Listing { lists, start, list, section_rows: self.section_rows, resume: Place::default() })
+        Some(Listing { index: self, lists, start, list, resume: Place::default() })
     }
 }
 
 /// A cursor over the rows that have one key. It remembers how far it has read, so that reading on does not decode the
 /// earlier rows again.
 pub struct Listing<'a> {
+    index: &'a Index,
     lists: &'a [u8],
     /// The bit at which its list starts.
     start: usize,
     list: RowList,
-    section_rows: usize,
     resume: Place,
 }
 
@@ -143,7 +149,7 @@ impl Listing<'_> {
 
     /// Appends to `to`, in order, the listed rows that are within `rows`.
     pub fn rows(&mut self, rows: Range<usize>, to: &mut Vec<u32>) {
-        let (wanted, before) = (rows.start..rows.end.min(self.section_rows), to.len());
+        let (wanted, before) = (rows.start..rows.end.min(self.index.section_rows), to.len());
         let ascends = vectorized(
             #[inline(always)]
             || {
@@ -151,6 +157,11 @@ impl Listing<'_> {
                 to[before..].windows(2).fold(true, |ascends, pair| ascends & (pair[0] < pair[1]))
             },
         );
+        if let Some(lookups) = &self.index.lookups {
+            // The lists end the index's bytes, and the last bits of one are read as a whole word.
+            let first = self.index.bytes.len() - self.lists.len() + self.start / 8;
+            lookups.note(first..first + self.list.bits / 8 + 2 * size_of::<u64>());
+        }
         // Rows fail to ascend only in a hostile file, and even then they must not be returned out of order.
         let found = if ascends { &to[before..] } else { &[] };
         let [from, end] = [wanted.start, wanted.end].map(|edge| found.partition_point(|&row| (row as usize) < edge));

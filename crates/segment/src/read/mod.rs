@@ -1,7 +1,8 @@
 //! Reads a segment in place. Opening checks the footer, and each column is checked in full when it is first asked for.
 //!
 //! The bytes of a memory-mapped file can still be damaged on disk after that check. So code that writes new segments
-//! reads a [`Segment::private_view`], and code that answers queries calls [`Segment::recheck`] soon afterwards.
+//! reads a [`Segment::private_view`], and code that answers queries checks what it has read: see
+//! [`Segment::open_mapped`].
 
 mod block;
 mod column;
@@ -22,15 +23,13 @@ use crate::{
     Error, Result, check,
     format::{self, BLOCK, ColumnEntry, Extent, Footer, Holds, Kind, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
+    rot::{Chunks, Lookups},
 };
 use baton_types::{FileId, FileRef, Format, Level, Summary, SummaryId, json::path_column};
 use bytes::Bytes;
 use std::{
     fmt,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, OnceLock},
 };
 
 /// An open segment. Clones are cheap, and share the columns that have been checked.
@@ -47,18 +46,33 @@ struct Opened {
 impl Segment {
     /// Opens `bytes` if they are the file that `file` names.
     pub fn open(bytes: Bytes, file: &FileRef) -> Result<Self> {
+        Self::open_as(bytes, file, Access::InPlace)
+    }
+
+    /// As [`Self::open`], for the mapping of a file on a disk, whose bytes can rot at any time. What is read from one of its
+    /// columns counts only if [`Column::check_blocks`], [`Column::check_entries`] and [`Column::check_lookups`] pass
+    /// afterwards.
+    pub fn open_mapped(bytes: Bytes, file: &FileRef) -> Result<Self> {
+        Self::open_as(bytes, file, Access::Mapped)
+    }
+
+    fn open_as(bytes: Bytes, file: &FileRef, access: Access) -> Result<Self> {
         check!(bytes.len() as u64 == file.bytes, "{} has {} bytes, not {}", file.id, bytes.len(), file.bytes);
-        let segment = Self::from_bytes(bytes)?;
+        let segment = Self::read(bytes, access)?;
         check!(segment.0.checksum == file.checksum, "{} holds another file", file.id);
         Ok(segment)
     }
 
     /// Opens a file that the catalog does not know yet.
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
+        Self::read(bytes, Access::InPlace)
+    }
+
+    fn read(bytes: Bytes, access: Access) -> Result<Self> {
         let (Footer { holds, sections }, checksum) = read_footer(&bytes, bytes.len() as u64)?;
         let footer_start = bytes.len().saturating_sub(format::TRAILER_BYTES + footer_bytes(&bytes)?);
         check!(footer_start >= SLACK, "the footer is too long");
-        let body = Body { bytes: bytes.slice(..footer_start), copies: false };
+        let body = Body { bytes: bytes.slice(..footer_start), access };
         let sections = sections.into_iter().map(|entry| Section::unchecked(Arc::new(entry), body.clone())).collect();
         Ok(Self(Arc::new(Opened { bytes, checksum, holds, sections })))
     }
@@ -76,6 +90,10 @@ impl Segment {
         &self.0.sections
     }
 
+    pub(crate) fn holds(&self) -> &Holds {
+        &self.0.holds
+    }
+
     /// Its footer, and the bytes that the footer's extents count from.
     pub(crate) fn footer_and_body(&self) -> (Footer, &[u8]) {
         let sections = self.sections().iter().map(|section| (*section.entry).clone()).collect();
@@ -90,39 +108,6 @@ impl Segment {
         let view = |section: &Section| Section::unchecked(section.entry.clone(), section.body.copying());
         let sections = sections.iter().map(view).collect();
         Self(Arc::new(Opened { bytes: bytes.clone(), checksum: *checksum, holds: holds.clone(), sections }))
-    }
-
-    /// Verifies again the checksums of the columns that have been used since the last call. Returns how many bytes it
-    /// read.
-    ///
-    /// While `is_being_read` returns true, a reader may still hold a column, so the next call verifies that column
-    /// again.
-    pub fn recheck(&self, is_being_read: impl Fn() -> bool) -> Result<u64> {
-        let mut bytes = 0;
-        for section in self.sections() {
-            for (entry, state) in section.entry.columns.iter().zip(&section.states) {
-                if state.used.swap(false, SeqCst) {
-                    state.used.fetch_or(is_being_read(), SeqCst);
-                    for extent in entry.extents() {
-                        bytes += section.body.fetch(extent)?.len() as u64;
-                    }
-                }
-            }
-        }
-        Ok(bytes)
-    }
-
-    /// Compares the columns of these names, and their path columns, with their checksums, trusting no earlier check.
-    pub fn verify_columns_afresh(&self, names: &[String]) -> Result<()> {
-        let is_named = |name: &str| names.iter().any(|it| it == path_column::parse(name).map_or(name, |(of, _)| of));
-        for section in self.sections() {
-            for entry in section.entry.columns.iter().filter(|entry| is_named(&entry.name)) {
-                for extent in entry.extents() {
-                    section.body.fetch(extent)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Checks the whole file, trusting no earlier check.
@@ -202,20 +187,18 @@ pub struct Section {
     entry: Arc<SectionEntry>,
     /// The [`name_prefix`] of each column's name.
     name_prefixes: Box<[u128]>,
-    states: Box<[ColumnState]>,
-}
-
-#[derive(Default)]
-struct ColumnState {
-    checked: OnceLock<Result<Box<Column>>>,
-    /// The column has been asked for since the last [`Segment::recheck`].
-    used: AtomicBool,
+    /// Each column, once it has been asked for.
+    opened: Box<[OnceLock<Result<Box<Column>>>]>,
 }
 
 impl Section {
     fn unchecked(entry: Arc<SectionEntry>, body: Body) -> Self {
         let name_prefixes = entry.columns.iter().map(|it| name_prefix(&it.name)).collect();
-        Self { body, name_prefixes, states: entry.columns.iter().map(|_| ColumnState::default()).collect(), entry }
+        Self { body, name_prefixes, opened: entry.columns.iter().map(|_| OnceLock::new()).collect(), entry }
+    }
+
+    pub(crate) fn entry(&self) -> &SectionEntry {
+        &self.entry
     }
 
     #[inline]
@@ -273,12 +256,7 @@ impl Section {
     /// caller must check that its kind is the one expected.
     pub fn column(&self, name: &str) -> Result<Option<&Column>> {
         let Some(i) = self.position(name) else { return Ok(None) };
-        let ColumnState { checked, used } = &self.states[i];
-        // Loading first keeps the cache line shared among the threads of a scan.
-        if !used.load(SeqCst) {
-            used.store(true, SeqCst);
-        }
-        let checked = checked.get_or_init(|| self.check(&self.body, i).map(Box::new));
+        let checked = self.opened[i].get_or_init(|| self.check(&self.body, i).map(Box::new));
         checked.as_deref().map(Some).map_err(Clone::clone)
     }
 
@@ -289,7 +267,17 @@ impl Section {
 
     /// Whether [`Self::column`] has nothing left to check, and so returns at once.
     pub fn is_open(&self, name: &str) -> bool {
-        self.position(name).is_none_or(|i| self.states[i].checked.get().is_some())
+        self.position(name).is_none_or(|i| self.opened[i].get().is_some())
+    }
+
+    /// The column, if it has been opened already.
+    pub fn open_column(&self, name: &str) -> Option<&Column> {
+        self.opened[self.position(name)?].get()?.as_deref().ok()
+    }
+
+    /// See [`Segment::open_mapped`].
+    pub fn is_mapped(&self) -> bool {
+        self.body.access == Access::Mapped
     }
 
     /// Finds a column by name. A scan of a tail asks hundreds of sections that are not in the CPU's cache, so short
@@ -323,13 +311,38 @@ fn name_prefix(name: &str) -> u128 {
 #[derive(Clone)]
 struct Body {
     bytes: Bytes,
-    /// Whether extents are copied before they are checked.
-    copies: bool,
+    access: Access,
+}
+
+/// How the extents of a segment are read.
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    /// They are checked once, and then trusted.
+    InPlace,
+    /// They are read in place, and can be checked again a chunk at a time.
+    Mapped,
+    /// They are copied, and the copies are checked.
+    Copied,
 }
 
 impl Body {
     fn copying(&self) -> Self {
-        Self { bytes: self.bytes.clone(), copies: true }
+        Self { bytes: self.bytes.clone(), access: Access::Copied }
+    }
+
+    /// What checks a mapped extent again. Call this once all that is kept in memory has been taken from its `bytes`.
+    fn chunks(&self, bytes: &Bytes, extent: Extent) -> Result<Option<Chunks>> {
+        (self.access == Access::Mapped).then(|| Chunks::new(bytes, extent)).transpose()
+    }
+
+    /// Fetches and opens an extent in which values are looked up.
+    fn open_for_lookups<T>(
+        &self,
+        extent: Extent,
+        open: impl FnOnce(Bytes) -> Result<T>,
+    ) -> Result<(T, Option<Lookups>)> {
+        let bytes = self.fetch(extent)?;
+        Ok((open(bytes.clone())?, self.chunks(&bytes, extent)?.map(Lookups::new)))
     }
 
     /// Verifies an extent's checksum, and returns its bytes followed by [`SLACK`] more.
@@ -337,7 +350,11 @@ impl Body {
         let end = extent.at.saturating_add(extent.bytes);
         check!(end <= (self.bytes.len() - SLACK) as u64, "it lies outside the file");
         let range = extent.at as usize..end as usize + SLACK;
-        let bytes = if self.copies { Bytes::copy_from_slice(&self.bytes[range]) } else { self.bytes.slice(range) };
+        let bytes = if self.access == Access::Copied {
+            Bytes::copy_from_slice(&self.bytes[range])
+        } else {
+            self.bytes.slice(range)
+        };
         extent.verify(&bytes[..extent.bytes as usize])?;
         Ok(bytes)
     }

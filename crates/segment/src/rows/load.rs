@@ -35,26 +35,6 @@ impl<'a> Loaded<'a> {
         Self { keys: Keys::Numbers { keys, valid: Some(valid) }, words: Cow::default(), sorted: Vec::new() }
     }
 
-    pub fn has_same_values(&self, other: &Loaded) -> bool {
-        match (&self.keys, &other.keys) {
-            (Keys::Numbers { keys, valid }, Keys::Numbers { keys: others, valid: others_valid }) => {
-                let at = |keys: &[i64], valid: &Option<Vec<bool>>, row: usize| {
-                    valid.as_ref().is_none_or(|valid| valid[row]).then_some(keys[row])
-                };
-                keys.len() == others.len()
-                    && (0..keys.len()).all(|row| at(keys, valid, row) == at(others, others_valid, row))
-            }
-            // This assumes that neither dictionary has a word that no row uses.
-            (Keys::Codes(codes), Keys::Codes(others)) => {
-                let has_same_word = |code| self.word(code) == other.word(code);
-                codes == others
-                    && self.distinct() == other.distinct()
-                    && (1..=self.distinct() as u32).all(has_same_word)
-            }
-            _ => false,
-        }
-    }
-
     pub fn distinct(&self) -> usize {
         self.sorted.len()
     }

@@ -45,6 +45,20 @@ pub fn column(
             (keys, None)
         }
     };
+    let entry = self::keys(field, keys, valid, decimals, indexed, compression, file);
+    Some(ColumnEntry { dictionary, expanded_bytes, ..entry })
+}
+
+/// Appends all of a column but its dictionary. `valid` is `None` if no row is null, or if the column is coded.
+pub fn keys(
+    field: &Field,
+    keys: Vec<i64>,
+    valid: Option<Vec<bool>>,
+    decimals: Option<u8>,
+    indexed: bool,
+    compression: Compression,
+    file: &mut SegmentBuilder,
+) -> ColumnEntry {
     let constant = Some(keys[0]).filter(|first| valid.is_none() && keys.iter().all(|key| key == first));
     let mut head_checksum = None;
     let blocks = file.extent(|to| {
@@ -58,18 +72,18 @@ pub fn column(
     let may_be_ids = field.kind == Kind::Long && compression == Compression::Full;
     let bloom_filter = may_be_ids.then(|| write_bloom_filter(keys, valid.as_deref(), file)).flatten();
     let Field { name, kind } = field.clone();
-    Some(ColumnEntry {
+    ColumnEntry {
         name,
         kind,
         decimals,
         constant,
         blocks,
         head_checksum,
-        dictionary,
+        dictionary: None,
         index,
         bloom_filter,
-        expanded_bytes,
-    })
+        expanded_bytes: 0,
+    }
 }
 
 /// Appends a column of draws for `rows` rows to the file. It holds only one block of them at a time, since a tiny
@@ -104,7 +118,7 @@ fn pick<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
 }
 
 /// Closes the gaps between the codes that occur, and lists their old numbers.
-fn renumber(codes: &mut [i64], distinct: usize) -> Vec<u32> {
+pub fn renumber(codes: &mut [i64], distinct: usize) -> Vec<u32> {
     let mut numbers = vec![0; distinct + 1];
     codes.iter().for_each(|&code| numbers[code as usize] = 1);
     let used: Vec<_> = (1..=distinct as u32).filter(|&code| numbers[code as usize] != 0).collect();

@@ -2,6 +2,7 @@
 //! bytes.
 
 mod block;
+mod copy;
 mod encode;
 mod index;
 pub(crate) mod paths;

@@ -4,7 +4,7 @@
 
 use super::{SegmentBuilder, encode};
 use crate::{
-    Error, Field, Kind, Result, Rows, Segment, check, double,
+    BLOCK, Column, Error, Field, Kind, Result, Rows, Segment, check, double,
     format::{ColumnEntry, SectionEntry},
     rows::{Keys, Loaded, Words},
 };
@@ -199,10 +199,7 @@ impl Rows {
 
 /// Checks that these path columns and markers of a file's first section say just what its JSON values do.
 pub fn verify(segment: &Segment, json_column: &str, names: &[&str]) -> Result<()> {
-    let load = |name: &str, kind: ColumnType| {
-        let mut rows = Rows::with_fields(vec![Field { name: name.into(), kind: kind.into() }]);
-        rows.push_section(segment, 0, None).map(|()| rows)
-    };
+    let section = &segment.sections()[0];
     let (complete, mut columns) = (path_column::complete_marker(json_column), Vec::new());
     for &name in names.iter().filter(|name| **name != complete) {
         let path = path_column::parse(name).and_then(|(_, path)| path.parse::<Path>().ok()).unwrap_or_default();
@@ -210,8 +207,9 @@ pub fn verify(segment: &Segment, json_column: &str, names: &[&str]) -> Result<()
         let kind = [ColumnType::String, ColumnType::Long, ColumnType::Double].into_iter().find(is_its_name);
         columns.push((name, path, kind.ok_or_else(|| Error::Corrupt(format!("{name:?} is no path column")))?));
     }
-    let rows = load(json_column, ColumnType::Json)?;
-    let values = rows.load(0)?;
+    let json = section.column(json_column)?;
+    check!(json.is_none_or(|it| it.kind() == Kind::String), "{json_column} is no column of JSON");
+    let values = used_values(json);
     let mut census = Census::new();
     let Keys::Codes(codes) = &values.keys else { unreachable!("JSON is stored as strings") };
     // Their paths come first, so that they are counted however many others there are.
@@ -226,8 +224,9 @@ pub fn verify(segment: &Segment, json_column: &str, names: &[&str]) -> Result<()
     let mut has_column = vec![false; census.found.len()];
     for (&(name, _, kind), place) in columns.iter().zip(places) {
         let place = place.ok_or_else(|| Error::Corrupt(format!("{name:?} is no path column")))?;
-        let (found, stored) = (&census.found[place], load(name, kind)?);
-        let is_right = found.load(kind, codes, values.distinct()).has_same_values(&stored.load(0)?);
+        let (found, stored) = (&census.found[place], section.column(name)?.expect("it is listed"));
+        let is_right =
+            stored.kind() == kind.into() && agrees(stored, json, &found.load(kind, codes, values.distinct()));
         check!(is_right && found.kinds().contains(&kind), "{name:?} differs from its JSON");
         has_column[place] |= kind == ColumnType::String;
     }
@@ -235,6 +234,47 @@ pub fn verify(segment: &Segment, json_column: &str, names: &[&str]) -> Result<()
         !census.has_missed_some && census.found.iter().zip(has_column).all(|(it, has)| has || it.rows == 0);
     check!(is_complete || !names.contains(&complete.as_str()), "{json_column} has paths without columns");
     Ok(())
+}
+
+/// The values of a column of JSON that some row has, as if there were one row for each of its codes. So the memory
+/// does not grow with the rows, of which a tiny file can have millions.
+fn used_values(json: Option<&Column>) -> Loaded<'static> {
+    let (mut words, mut numbers) = (Words::default(), vec![0; json.map_or(0, |it| it.dictionary().len()) + 1]);
+    if let Some(json) = json {
+        let mut codes = [0; BLOCK];
+        for block in (0..json.blocks()).map(|i| json.block(i)) {
+            block.unpack(&mut codes);
+            codes[..block.rows()].iter().for_each(|&code| numbers[code as usize] = u32::from(code != 0));
+        }
+        json.dictionary().for_each(json.dictionary().codes(), |code, text| {
+            if numbers[code as usize] != 0 {
+                numbers[code as usize] = words.intern(text, 0..text.len());
+            }
+        });
+    }
+    Loaded::of_words(Cow::Owned(words), numbers)
+}
+
+/// Whether each row of a path column has the value that is `expected` for the row's code in the column of JSON.
+fn agrees(stored: &Column, json: Option<&Column>, expected: &Loaded) -> bool {
+    let (dictionary, mut has_same_words) = (stored.dictionary(), true);
+    if dictionary.len() != expected.distinct() {
+        return false;
+    }
+    dictionary.for_each(dictionary.codes(), |code, word| has_same_words &= word == expected.word(code));
+    let expected = |code: usize| match &expected.keys {
+        Keys::Numbers { keys, valid } => valid.as_ref().is_none_or(|valid| valid[code]).then_some(keys[code]),
+        Keys::Codes(codes) => Some(i64::from(codes[code])).filter(|&code| code != 0),
+    };
+    let (mut codes, mut keys) = ([0; BLOCK], [0; BLOCK]);
+    let block_agrees = |i: usize| {
+        let (block, valid) = (stored.block(i), stored.block(i).valid());
+        json.inspect(|json| json.block(i).unpack(&mut codes));
+        block.unpack(&mut keys);
+        stored.unscale(&mut keys);
+        (0..block.rows()).all(|row| valid.contains(row).then_some(keys[row]) == expected(codes[row] as usize))
+    };
+    has_same_words && (0..stored.blocks()).all(block_agrees)
 }
 
 /// A constant column that carries no data. Its name alone tells readers something about the path columns.

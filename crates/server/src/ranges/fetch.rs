@@ -86,6 +86,11 @@ impl Fetcher {
         }
     }
 
+    /// Empties the cache in memory.
+    pub fn forget(&self) {
+        self.extents.clear();
+    }
+
     /// The file's table of contents, from its footer.
     pub async fn contents(&self, file: FileRef) -> Result<Arc<Contents>, FetchError> {
         let last = |bytes: u64| self.request(file, file.bytes.saturating_sub(bytes)..file.bytes);

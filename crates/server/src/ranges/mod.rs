@@ -54,6 +54,11 @@ impl RangeReader {
         Self { fetcher: Fetcher::new(env.clone(), deep, disk, cache), env, memory }
     }
 
+    /// Empties the cache of extents in memory. The one on disk drops them by their age.
+    pub fn forget(&self) {
+        self.fetcher.forget();
+    }
+
     /// Finds the extents that a scan of the piece needs. `None` if no row of the piece can pass the scan's filter.
     pub async fn plan(&self, scan: &Arc<Scan>, piece: &SegmentPiece) -> Result<Option<ReadPlan>, FetchError> {
         let file = piece.file;
@@ -69,7 +74,8 @@ impl RangeReader {
         if is_pruned {
             let needed = needed_columns(scan, piece);
             excerpt.retain_columns(|name| needed.contains(name));
-            outlines.extend(prune::columns(&scan.filter).into_iter().filter_map(|name| excerpt.dictionary(name)));
+            outlines
+                .extend(prune::columns(scan.filter.prunable()).into_iter().filter_map(|name| excerpt.dictionary(name)));
         }
         outlines.extend(excerpt.heads());
         let memory = self.memory.reserve(memory_for(&outlines)).await;
@@ -78,7 +84,7 @@ impl RangeReader {
         let planned = self.env.compute(move || {
             let _until_done = memory;
             if is_pruned {
-                let candidates = prune::candidate_blocks(&excerpt, &fetched, &intervals, &scan.filter)?;
+                let candidates = prune::candidate_blocks(&excerpt, &fetched, &intervals, scan.filter.prunable())?;
                 excerpt.retain_blocks(|block| candidates[block]);
             }
             let extents = excerpt.extents(&fetched)?;

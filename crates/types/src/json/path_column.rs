@@ -45,6 +45,11 @@ pub fn may_serve(scan: &Scan) -> bool {
 /// The scan for rows that have the columns of which `has` is true.
 pub fn rewrite(scan: &Scan, has: &dyn Fn(&str) -> bool) -> Scan {
     let rewriter = Rewriter(has);
+    // Which paths have columns depends on all rows, so what a user with a row filter wrote reads the JSON values.
+    if let Some((row_filter, conditions)) = scan.filter.as_restricted() {
+        let row_filter = rewriter.filter(row_filter).expect("nothing is refused");
+        return Scan { filter: Filter::restricted(row_filter, conditions.clone()), ..scan.clone() };
+    }
     scan.map_children(&mut |it| rewriter.expr(it), &mut |it| rewriter.filter(it)).expect("nothing is refused")
 }
 

@@ -11,6 +11,7 @@ impl Filter {
         match (self, other) {
             _ if self == other => true,
             (_, Self::All(parts)) => parts.iter().all(|part| self.implies(part)),
+            (Self::Restricted { .. }, _) => Self::All(self.conjuncts().into_iter().cloned().collect()).implies(other),
             (Self::Any(parts), _) => parts.iter().all(|part| part.implies(other)),
             (Self::All(_), Self::Any(options)) if options.contains(self) => true,
             (Self::All(parts), _) => parts.iter().any(|part| part.implies(other)),

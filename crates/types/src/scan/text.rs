@@ -169,6 +169,7 @@ impl Style {
             }
             Filter::Equal(left, right) => format!("{} = {}", expr(left), expr(right)),
             Filter::Less(left, right) => format!("{} < {}", expr(left), expr(right)),
+            Filter::Restricted { .. } => filter(&Filter::All(condition.conjuncts().into_iter().cloned().collect())),
         }
     }
 }

@@ -7,7 +7,7 @@ pub use declared::DeclaredSummary;
 use crate::{
     Column, ColumnType, Layout, SpecError, SummaryId, TIME, TableSpec, format,
     sample::Sampling,
-    scan::{Aggregate, Expr, Filter, Function},
+    scan::{Aggregate, Expr, Filter, Function, Scan},
     table::require,
 };
 use serde::{Deserialize, Serialize};
@@ -127,6 +127,28 @@ impl Summary {
             SummaryShape::Copy { .. } | SummaryShape::Sample { .. } => filter.values_of(self.sort_column()?),
         };
         values.map(<[_]>::len)
+    }
+
+    /// Whether its keys and aggregates hold a constant or a condition, which came from some query if tuning chose it.
+    pub fn has_constants(&self) -> bool {
+        let mut found = self.aggregates().iter().any(|it| !it.filter.is_true());
+        let values = self.keys().iter().chain(self.aggregates().iter().filter_map(|it| it.function.argument()));
+        values.for_each(|value| value.walk(&mut |part| found |= matches!(part, Expr::Literal(..) | Expr::Case(..))));
+        found
+    }
+
+    /// Whether the user who asks `scan` could learn what hidden rows hold, or what was asked about them, from whether it
+    /// answers. That is so if it covers rows that a row filter hides, and holds any constant but those of that filter. It
+    /// is no matter for a summary that the table file declares, since every reader is shown those.
+    pub fn is_revealing_to(&self, scan: &Scan) -> bool {
+        let Some((row_filter, _)) = scan.filter.as_restricted().filter(|_| !self.is_sample()) else { return false };
+        let mut own = self.filter.conjuncts().into_iter().filter(|condition| !row_filter.implies(condition));
+        if self.filter.implies(row_filter) {
+            // A summary for busy keys lists values that are common among all rows.
+            own.any(|condition| matches!(condition, Filter::In(value, _) if self.keys().first() == Some(value)))
+        } else {
+            self.has_constants() || own.next().is_some()
+        }
     }
 
     /// The name of a key's column in the summary's files. No column of a table has a bracket in its name.

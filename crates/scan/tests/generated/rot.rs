@@ -1,0 +1,95 @@
+//! Whichever bit of a mapped file rots after its check, a scan gives the right rows or says that the file is damaged.
+
+use crate::{
+    draw::{Draw, segment},
+    for_each_seed, lines,
+};
+use baton_scan::{Input, Limits, ScanError, run_here};
+use baton_segment::{Compression, Segment, Split};
+use baton_types::{
+    Column, ColumnType, FileId, TIME, Value,
+    scan::{Expr, Filter, Output, Scan},
+};
+use bytes::Bytes;
+use memmap2::{Mmap, MmapMut};
+use std::io::Write;
+
+/// The same file through a mapping, and another mapping through which it can rot.
+fn mapped(input: &Input) -> (Input, MmapMut) {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(input.segment.bytes()).unwrap();
+    // SAFETY: changing the file under its readers is the point.
+    let (read, write) = unsafe { (Mmap::map(&file).unwrap(), MmapMut::map_mut(&file).unwrap()) };
+    let segment = Segment::open_mapped(Bytes::from_owner(read), &input.segment.file_ref(FileId::default())).unwrap();
+    (Input { segment, ..input.clone() }, write)
+}
+
+/// `None` if the scan found damage or panicked, either of which makes a server check the file and decline it.
+fn outcome(scan: &Scan, input: &Input) -> Option<Result<Vec<Vec<Value>>, String>> {
+    let run = || run_here(scan, std::slice::from_ref(input), Limits::default());
+    match baton_types::panics::contain(run).ok()? {
+        Err(ScanError::Corrupt { .. }) => None,
+        Err(error) => Some(Err(error.to_string())),
+        Ok((partial, _)) => Some(partial.finish(scan).map(|it| lines(&it)).map_err(|error| error.to_string())),
+    }
+}
+
+#[test]
+fn no_scan_is_misled_by_rot() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        // With so many rows there are indexes and Bloom filters, and these names make each kind of dictionary.
+        let (_, mut rows) = draw.file(&spec, if seed % 4 == 0 { 70_000 } else { 5_000 });
+        for (position, row) in rows.iter_mut().enumerate() {
+            let number = (position as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let name = match seed / 4 % 4 {
+                0 => format!("{number:016x}-{:08x}", number >> 7 & 0xffff_ffff),
+                1 => format!("https://example.com/{}/page", number >> 40),
+                2 => format!("{}{}", number % 500, "a long and often repeated phrase. ".repeat(40)),
+                _ => continue,
+            };
+            row.extend([("name", Value::String(name)), ("large", Value::Long(number as i64 >> 2))]);
+        }
+        let sound = segment(
+            &spec,
+            &rows,
+            if seed % 3 == 2 { Compression::Light } else { Compression::Full },
+            &Split::default(),
+        );
+        for round in 0..8 {
+            let scan = if round % 2 == 0 {
+                draw.scan(&[])
+            } else {
+                let (name, kind) = draw.pick(&[("name", ColumnType::String), ("large", ColumnType::Long)]);
+                let column = |name: &str, kind| Expr::Column(Column { name: name.into(), kind });
+                let wanted = Some(draw.pick(&rows)[name].clone()).filter(|it| *it != Value::Null);
+                let values = vec![column("name", ColumnType::String), column(TIME, ColumnType::Timestamp)];
+                Scan {
+                    output: Output::Rows(values),
+                    ..Scan::count(Filter::In(column(name, kind), Vec::from_iter(wanted)))
+                }
+            };
+            let scan = match draw.below(4) {
+                0 => Scan { filter: Filter::restricted(Filter::TRUE, scan.filter), ..scan },
+                _ => scan,
+            };
+            let part = draw.part_of(&sound);
+            let (mut input, mut bytes) = mapped(&part);
+            let right = outcome(&scan, &input).expect("nothing has rotted yet");
+            for _ in 0..12 {
+                // A whole run of bytes rots, so that a check which leaves some out is likely to show.
+                let (start, bit) = (draw.below(bytes.len()), 1 << draw.below(8));
+                let place = start..bytes.len().min(start + draw.pick(&[1, 3_000]));
+                bytes[place.clone()].iter_mut().for_each(|byte| *byte ^= bit);
+                let found = outcome(&scan, &input);
+                bytes[place.clone()].iter_mut().for_each(|byte| *byte ^= bit);
+                assert!(found.as_ref().is_none_or(|it| *it == right), "seed {seed}, bytes {place:?}: {scan:?}");
+                if found.is_none() {
+                    (input, bytes) = mapped(&part);
+                    assert!(outcome(&scan, &input).as_ref() == Some(&right));
+                }
+            }
+        }
+    });
+}

@@ -1,0 +1,148 @@
+//! Under a row filter, a scan gives the right rows, and nothing that it gives depends on a hidden row.
+
+use crate::{
+    check,
+    draw::{Draw, segment},
+    files, for_each_seed, is_visible, lines,
+    reference::{self, Row},
+    run_apart, suits, summarise,
+};
+use baton_scan::{Input, Limits, Pool, run_here, summary};
+use baton_segment::{Compression, Split};
+use baton_types::{
+    Column, ColumnType, Interval, Level, QueryError, Value,
+    scan::{Expr, Filter, Operator, Output, Scan},
+};
+use std::{ops::Bound, sync::Arc};
+
+fn column(name: &str, kind: ColumnType) -> Expr {
+    Expr::Column(Column { name: name.into(), kind })
+}
+
+fn restricted(row_filter: &Filter, scan: Scan) -> Scan {
+    Scan { filter: Filter::restricted(row_filter.clone(), scan.filter), ..scan }
+}
+
+fn row_filter(draw: &mut Draw) -> Filter {
+    let (tenant, name) = (column("tenant", ColumnType::String), Value::String(draw.pick(&["t0", "t1", "t3"]).into()));
+    match draw.below(2) {
+        0 => Filter::In(tenant, vec![name]),
+        _ => Filter::Range(tenant, Bound::Included(name), Bound::Unbounded),
+    }
+}
+
+#[test]
+fn restricted_scans_agree_with_the_reference() {
+    let pool = Pool::new(3, 1 << 30);
+    for_each_seed(|seed| {
+        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+        let spec = draw.table();
+        let files = files(&mut draw, &spec);
+        let all: Vec<_> = files.iter().flat_map(|file| &file.1).collect();
+        for _ in 0..15 {
+            let scan = Arc::new(restricted(&row_filter(&mut draw), draw.scan(&[])));
+            let inputs: Vec<_> = files.iter().map(|(whole, _)| draw.part_of(whole)).collect();
+            let visible = inputs.iter().zip(&files);
+            let rows: Vec<_> =
+                visible.flat_map(|(input, (_, rows))| rows.iter().filter(|row| is_visible(input, row))).collect();
+            check(seed, &scan, &rows, run_apart(&mut draw, &scan, &inputs));
+            let pooled = runtime.block_on(pool.run(scan.clone(), inputs, Limits::default()));
+            check(seed, &scan, &rows, pooled.map(|it| it.0).map_err(Into::into));
+
+            let Some(definition) = draw.summary_for(&scan).filter(|it| it.validate(&spec).is_ok()) else { continue };
+            if summary::answers(&definition, &scan) && suits(&scan, Level::Minute, Interval::ALL) {
+                let summaries = files.iter().map(|file| summarise(&definition, Level::Minute, file.0.clone()));
+                check(seed, &scan, &all, run_apart(&mut draw, &scan, &summaries.collect::<Vec<_>>()));
+            }
+        }
+    });
+}
+
+/// Long values and little memory make each copy, and each step, take only some of the rows.
+#[test]
+fn rows_that_take_many_steps_count_once() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        let (_, mut rows) = draw.file(&spec, 400);
+        for (position, row) in rows.iter_mut().enumerate().step_by(20) {
+            row.insert("name", Value::String(format!("{position}{}", "é".repeat(draw.pick(&[10, 100_000])))));
+        }
+        let input = segment(&spec, &rows, Compression::Light, &Split::default());
+        for _ in 0..3 {
+            let mut scan = draw.scan_of_plain_columns();
+            let name = column("name", ColumnType::String);
+            scan.filter = draw.pick(&[Filter::TRUE, Filter::Less(name, column("word", ColumnType::String))]);
+            let scan = restricted(&row_filter(&mut draw), scan);
+            match run_here(&scan, std::slice::from_ref(&input), Limits::of(8 << 20)).map_err(QueryError::from) {
+                Err(QueryError::TooLarge(_)) => {}
+                outcome => _ = check(seed, &scan, &Vec::from_iter(&rows), outcome.map(|it| it.0)),
+            }
+        }
+    });
+}
+
+/// All that a user learns from a scan: its rows in their order, or its error.
+fn reply(scan: &Scan, input: &Input, memory_bytes: usize) -> Result<Vec<Vec<Value>>, QueryError> {
+    let (partial, _) = run_here(scan, std::slice::from_ref(input), Limits::of(memory_bytes))?;
+    Ok(lines(&partial.finish(scan)?))
+}
+
+/// A condition that fails on any row that has a `small`.
+fn failing() -> Filter {
+    let zero = Box::new(Expr::Literal(Value::Long(0), ColumnType::Long));
+    Filter::IsNull(Expr::Arithmetic(Box::new(column("small", ColumnType::Long)), Operator::Divide, zero))
+}
+
+/// A guess whose effect shows only if it decides whether a condition beside it fails, or is too costly.
+fn probe(draw: &mut Draw, guess: Filter) -> Filter {
+    let name = || column("name", ColumnType::String);
+    match draw.below(3) {
+        0 => Filter::All(vec![guess, Filter::Any(vec![Filter::Less(name(), name()); draw.pick(&[3, 400])])]),
+        1 => Filter::All(vec![failing(), Filter::Any(vec![Filter::All(vec![guess, failing()]); 2])]),
+        _ => guess,
+    }
+}
+
+#[test]
+fn files_that_differ_only_in_hidden_rows_give_the_same_replies() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let (spec, row_filter) = (draw.table(), row_filter(&mut draw));
+        let is_own = |row: &Row| reference::holds(&row_filter, row).unwrap();
+        let most = draw.pick(&[3, 60, 1_500]);
+        let own: Vec<_> = draw.file(&spec, most).1.into_iter().filter(is_own).collect();
+        let mut with_hidden = |most: usize, longest: usize| {
+            let mut hidden = draw.file(&spec, most).1;
+            for row in &mut hidden {
+                row.insert("tenant", Value::String("rival".into()));
+            }
+            hidden[0].insert("name", Value::String("x".repeat(longest)));
+            // The length of time buckets, and with it the order of the rows, would follow from their number.
+            let split = Split { time_buckets: false, ..Split::default() };
+            segment(&spec, &[own.clone(), hidden].concat(), Compression::Full, &split)
+        };
+        let (one, others) = (with_hidden(1, 1), [with_hidden(5_000, 1), with_hidden(50, 2 << 20)]);
+        for _ in 0..20 {
+            let mut scan = draw.scan(&[]);
+            scan.filter = probe(&mut draw, scan.filter);
+            if let (Output::Rows(values), 0) = (&mut scan.output, draw.below(3)) {
+                values.push(column("name", ColumnType::String));
+            }
+            let scan = restricted(&row_filter, scan);
+            // The least memory with which it is not too large is the edge of every limit on memory.
+            let is_too_large = |bytes| matches!(reply(&scan, &one, bytes), Err(QueryError::TooLarge(_)));
+            let (mut short, mut enough) = (0, 1 << 22);
+            while enough - short > 1 {
+                let middle = usize::midpoint(short, enough);
+                (short, enough) = if is_too_large(middle) { (middle, enough) } else { (short, middle) };
+            }
+            for bytes in [short, enough, 1 << 30] {
+                let expected = reply(&scan, &one, bytes);
+                for other in &others {
+                    assert!(reply(&scan, other, bytes) == expected, "seed {seed}, {bytes} bytes: {scan:?}");
+                }
+            }
+        }
+    });
+}

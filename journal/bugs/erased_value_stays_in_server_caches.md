@@ -1,0 +1,12 @@
+# An erased value could stay in a server's memory for good
+
+**How it showed.** By reading: the list of places in the guide to erasure left out a server's caches.
+
+**Cause.** The cache of ranges on disk dropped them after an hour. Those in memory, of ranges, of whole files that were read through and of
+the strings that scans grouped by, dropped entries only for lack of room. No query could read the values there.
+
+**Fix.** A server empties the three each hour, and the guide lists them.
+
+**Test.** None, since nothing outside the process shows them.
+
+**Cost.** These caches start cold once an hour; not measured.
