@@ -66,6 +66,7 @@ pub struct Query<'a> {
     pub estimate_rows: Option<NonZeroU64>,
     /// See [`baton_sql::Options::row_limit`].
     pub row_limit: Option<u32>,
+    pub dialect: baton_sql::Dialect,
     pub options: QueryOptions,
     /// Set for an asynchronous query or an export.
     pub lease: Option<Arc<Lease>>,
@@ -81,6 +82,7 @@ impl<'a> Query<'a> {
             estimate: false,
             estimate_rows: None,
             row_limit: None,
+            dialect: baton_sql::Dialect::BATON,
             lease: None,
             options: QueryOptions::new(QueryId(SystemEnv.random())),
         }
@@ -95,6 +97,7 @@ impl<'a> Query<'a> {
             estimate,
             estimate_rows,
             row_limit,
+            dialect: self.dialect,
         }
     }
 

@@ -466,7 +466,12 @@ impl Broker {
     /// As [`Self::propose_with`], for a caller that will look for `id` in the commits. It must be random.
     pub async fn propose_as(&self, id: u64, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
-        let request = Propose { stamp: self.head().await?.version, id, op, receipt, clock: self.env.now() };
+        let head = self.head().await?;
+        // A leader of an earlier release does not know what is new, so it cannot be the one to refuse it.
+        if !matches!(op, Op::FinishUpgrade(_)) {
+            head.format.check(&op).map_err(|error| baton_catalog::Refusal::Invalid(error.to_string()))?;
+        }
+        let request = Propose { stamp: head.version, id, op, receipt, clock: self.env.now() };
         self.leader.call(request, if loads { LOAD_TIMEOUT } else { ADMIN_TIMEOUT }).await
     }
 

@@ -7,7 +7,7 @@ use crate::{
     nested::{calls, planned_schema},
     template::Template,
 };
-use baton_types::{Snapshot, TableSpec, sample::draw_column};
+use baton_types::{Format, Snapshot, TableSpec, sample::draw_column};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, SchemaRef},
@@ -62,6 +62,8 @@ pub struct NameResolver<'a> {
     pub options: &'a ConfigOptions,
     pub relation_planners: [Arc<dyn RelationPlanner>; 2],
     pub zone: Option<Tz>,
+    /// See [`crate::Dialect::release`].
+    pub release: Format,
     pub snapshot: Option<&'a dyn Snapshot>,
     /// Whether tables have their hidden column of draws, which they do only for a query that names it.
     pub shows_draws: bool,
@@ -103,7 +105,7 @@ impl ContextProvider for NameResolver<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        &self.library.planners
+        &self.library.planners[&self.release]
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {

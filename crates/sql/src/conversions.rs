@@ -3,44 +3,46 @@
 //! Druid's users keep many numbers in string columns, and compare them without a cast. DataFusion would refuse that, or
 //! fail on the first string that is not a number. Here such a string equals no number, and is neither less nor greater.
 //! A string that the query itself spells out is left to DataFusion, which reports it if it is not a number.
+//!
+//! The functions that read a string never change, because stored conditions and summaries call them. Where one of them
+//! gives a stand-in, for a number that no long can hold, this module keeps the stand-in from being taken for a value.
 
 use crate::{
-    functions::{self, conversion::*},
+    comparisons, decimals, durations,
+    error::invalid,
+    functions::{self, conversion::*, time::ROUND_DOWN},
     values,
 };
-use baton_types::ColumnType::{self, Boolean, Double, Long, String as Text};
+use baton_types::{
+    ColumnType::{self, Boolean, Double, Long, String as Text, Timestamp},
+    Format, json,
+};
+use chrono_tz::Tz;
 use datafusion::{
-    common::{
-        DFSchema,
-        tree_node::{Transformed, TransformedResult, TreeNode},
-    },
+    common::{DFSchema, ScalarValue},
     error::Result,
     logical_expr::{
-        Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast,
-        expr_rewriter::NamePreserver,
+        Case, Expr, ExprSchemable, Operator, binary_expr, cast, lit,
         planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr},
         try_cast,
-        utils::merge_schema,
     },
     sql::sqlparser::ast::BinaryOperator,
 };
 use std::mem;
 
 /// The functions that read a string as a double.
-const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degrees exp floor ln log log10 log2 power radians \
-    round signum sin sqrt tan trunc";
+const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degrees exp floor ln log log10 log2 logarithm \
+    power radians round signum sin sqrt tan trunc";
 
-fn read_texts_as_doubles(arguments: &mut [Expr], schema: &DFSchema) {
-    for text in arguments.iter_mut().filter(|it| kind(it, schema) == Some(Text) && !is_spelled_out(it)) {
-        *text = try_cast(mem::take(text), Double.arrow());
-    }
+fn call(name: &str, argument: Expr) -> Expr {
+    functions::call(name, None, vec![argument])
 }
 
-fn kind(expr: &Expr, schema: &DFSchema) -> Option<ColumnType> {
-    values::kind(&expr.get_type(schema).ok()?)
+fn either(condition: Expr, then: Expr, otherwise: Option<Expr>) -> Expr {
+    Expr::Case(Case::new(None, vec![(condition.into(), then.into())], otherwise.map(Box::new)))
 }
 
-fn to_text(expr: &mut Expr) {
+pub fn to_text(expr: &mut Expr) {
     *expr = cast(mem::take(expr), Text.arrow());
 }
 
@@ -48,47 +50,147 @@ fn is_spelled_out(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(..) | Expr::Placeholder(_))
 }
 
-/// Converts the string `text` for use as the left operand of `op`, whose right operand has the type `other`.
-fn read_as(text: Expr, op: Operator, other: ColumnType) -> Expr {
-    use Operator::*;
-    let is_equality = matches!(op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom);
-    let function = match (other, op) {
-        (Boolean, _) => TRY_TEXT_TO_BOOLEAN,
-        (Long, _) if is_equality => TEXT_TO_EQUAL_LONG,
-        (Long, GtEq | Lt) => TEXT_TO_LONG_FLOOR,
-        (Long, LtEq | Gt) => TEXT_TO_LONG_CEIL,
-        (Long, _) => TEXT_TO_LONG,
-        _ if is_equality => TEXT_TO_EQUAL_DOUBLE,
-        _ => return try_cast(text, Double.arrow()),
-    };
-    functions::call(function, None, vec![text])
+/// Whether a long is one of the two that also stand in for what no long can hold.
+pub fn is_stand_in(long: i64) -> bool {
+    long == i64::MIN || long == i64::MAX
 }
 
-/// Converts `value`, if it needs that to be the left operand of `op`. `kinds` are those of the two operands.
-fn convert(value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
-    let is_arithmetic = op.is_numerical_operators();
-    match kinds {
-        [Some(Text), Some(other @ (Long | Double))] if is_arithmetic || !is_spelled_out(&value) => {
-            read_as(value, op, other)
+fn has_stand_in(long: Expr) -> Expr {
+    long.clone().eq(lit(i64::MIN)).or(long.eq(lit(i64::MAX)))
+}
+
+/// Converts the operands of one query.
+#[derive(Clone, Copy)]
+pub struct Converter<'a> {
+    pub schema: &'a DFSchema,
+    /// See [`crate::Dialect::release`].
+    pub release: Format,
+}
+
+impl Converter<'_> {
+    pub fn kind(self, expr: &Expr) -> Option<ColumnType> {
+        values::kind(&expr.get_type(self.schema).ok()?)
+    }
+
+    /// A string as a double, or null if it is not a finite number.
+    fn double(self, text: Expr) -> Expr {
+        let is_json = matches!(&text, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION);
+        if is_json || self.release < Format::V0_3_1 {
+            return try_cast(text, Double.arrow());
         }
-        [Some(Text), Some(Text)] if is_arithmetic => read_as(value, op, Double),
-        [Some(Text), Some(Boolean)] if !is_arithmetic => read_as(value, op, Boolean),
-        [Some(Boolean), Some(Long | Double)] if !is_arithmetic => cast(value, Long.arrow()),
-        _ => value,
+        either(call(TEXT_TO_LONG, text.clone()).is_not_null(), call(TEXT_TO_EQUAL_DOUBLE, text), None)
+    }
+
+    /// A string as a long, without its fraction. A number that is too large is an error.
+    fn long(self, text: Expr) -> Expr {
+        let long = call(TEXT_TO_LONG, text.clone());
+        if self.release < Format::V0_3_1 {
+            return long;
+        }
+        either(has_stand_in(long.clone()), cast(text, Long.arrow()), Some(long))
+    }
+
+    /// Converts the string `text` for use as the left operand of `op`, whose right operand has the type `other`.
+    fn read_as(self, text: Expr, op: Operator, other: ColumnType) -> Expr {
+        use Operator::*;
+        let is_equality = matches!(op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom);
+        match (other, op) {
+            (Boolean, _) => call(TRY_TEXT_TO_BOOLEAN, text),
+            (Long, _) if is_equality => call(TEXT_TO_EQUAL_LONG, text),
+            (Long, GtEq | Lt) => call(TEXT_TO_LONG_FLOOR, text),
+            (Long, LtEq | Gt) => call(TEXT_TO_LONG_CEIL, text),
+            (Long, _) => self.long(text),
+            _ if is_equality => call(TEXT_TO_EQUAL_DOUBLE, text),
+            _ => self.double(text),
+        }
+    }
+
+    /// Converts `value`, if it needs that to be the left operand of `op`. `kinds` are those of the two operands.
+    pub fn convert(self, value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
+        let is_arithmetic = op.is_numerical_operators();
+        match kinds {
+            [Some(Text), Some(other @ (Long | Double))] if is_arithmetic || !is_spelled_out(&value) => {
+                self.read_as(value, op, other)
+            }
+            [Some(Text), Some(Text)] if is_arithmetic => self.read_as(value, op, Double),
+            [Some(Text), Some(Boolean)] if !is_arithmetic => self.read_as(value, op, Boolean),
+            [Some(Boolean), Some(Long | Double)] if !is_arithmetic => cast(value, Long.arrow()),
+            _ => value,
+        }
+    }
+
+    /// The operator on its converted operands.
+    pub fn binary(self, left: Expr, op: Operator, right: Expr) -> Expr {
+        let (swapped, kinds) = (op.swap().unwrap_or(op), [self.kind(&left), self.kind(&right)]);
+        let compares = self.release >= Format::V0_3_1 && !op.is_numerical_operators();
+        match kinds {
+            [Some(Text), Some(Long | Double)] if compares && !is_spelled_out(&left) => self.compare(left, op, right),
+            [Some(Long | Double), Some(Text)] if compares && !is_spelled_out(&right) => {
+                self.compare(right, swapped, left)
+            }
+            _ => binary_expr(self.convert(left, op, kinds), op, self.convert(right, swapped, [kinds[1], kinds[0]])),
+        }
+    }
+
+    /// Compares a string with a number.
+    fn compare(self, text: Expr, op: Operator, number: Expr) -> Expr {
+        let number = decimals::as_long(&number).map_or(number, lit);
+        let kind = self.kind(&number).unwrap_or(Double);
+        let usual = binary_expr(self.read_as(text.clone(), op, kind), op, number.clone());
+        let may_meet_stand_in = match &number {
+            // The plan cache makes no placeholder of a stand-in.
+            Expr::Placeholder(_) => return usual,
+            Expr::Literal(ScalarValue::Int64(Some(long)), _) if is_stand_in(*long) => lit(true),
+            Expr::Literal(ScalarValue::Float64(Some(double)), _) if double.is_nan() => lit(true),
+            Expr::Literal(..) => return usual,
+            _ if kind == Long => has_stand_in(number.clone()).is_true(),
+            _ => number.clone().eq(lit(f64::NAN)).is_true(),
+        };
+        let exact = if kind == Long { try_cast(text.clone(), Long.arrow()) } else { self.double(text.clone()) };
+        let is_mistaken = may_meet_stand_in.and(text.clone().is_not_null()).and(exact.is_null());
+        match op {
+            // An equality stays one, so that a join can use it.
+            Operator::Eq | Operator::IsNotDistinctFrom => usual.and(!is_mistaken),
+            Operator::NotEq | Operator::IsDistinctFrom => usual.or(is_mistaken),
+            _ if kind == Double => usual,
+            _ => {
+                // The string is no long, so it compares with the long as with the next double towards zero.
+                let inside = cast(number, Double.arrow()) * lit(1.0_f64.next_down());
+                let by_doubles = binary_expr(self.double(text), op, inside);
+                is_mistaken.clone().and(by_doubles).or((!is_mistaken).and(usual))
+            }
+        }
+    }
+
+    /// `TO_TIMESTAMP` of seconds since 1970. A string that is not a number is read as a time.
+    fn time_of_seconds(self, seconds: Expr, zone: Option<Tz>) -> Result<Expr> {
+        let time = |millis| call("millis_to_timestamp", cast(millis, Long.arrow()));
+        // The product of 1.005 and 1,000 is a little less than 1,005.
+        let of_double = |seconds: Expr| {
+            let millis = functions::library_call("round", vec![seconds * lit(1e3), lit(3_i64)]);
+            time(functions::library_call("floor", vec![millis]))
+        };
+        Ok(match self.kind(&seconds) {
+            Some(Timestamp) => return Err(invalid("TO_TIMESTAMP takes seconds or a string, not a time")),
+            Some(Double) => of_double(seconds),
+            Some(Text) => {
+                let (number, parsed) =
+                    (self.double(seconds.clone()), functions::call("time_parse", zone, vec![seconds]));
+                either(number.clone().is_not_null(), of_double(number), Some(parsed))
+            }
+            _ => time(seconds * lit(1000_i64)),
+        })
     }
 }
 
-fn convert_both(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> (Expr, Expr) {
-    let (left_kind, right_kind) = (kind(&left, schema), kind(&right, schema));
-    (convert(left, op, [left_kind, right_kind]), convert(right, op.swap().unwrap_or(op), [right_kind, left_kind]))
-}
-
-/// Converts the operands of operators and functions. That must happen as each is planned, since DataFusion asks for its type at once.
+/// Converts the operands of operators and functions, as the SQL of this release does. That must happen as each is
+/// planned, since DataFusion asks for its type at once. [`comparisons`] converts those of the other comparisons.
 #[derive(Debug)]
-pub struct Operands;
+pub struct Operands(pub Format);
 
 impl ExprPlanner for Operands {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let converter = Converter { schema, release: self.0 };
         let op = match raw.op {
             BinaryOperator::Eq => Operator::Eq,
             BinaryOperator::NotEq => Operator::NotEq,
@@ -101,88 +203,67 @@ impl ExprPlanner for Operands {
             BinaryOperator::Multiply => Operator::Multiply,
             BinaryOperator::Divide => Operator::Divide,
             BinaryOperator::Modulo => Operator::Modulo,
+            BinaryOperator::StringConcat
+                if [&raw.left, &raw.right].map(|it| converter.kind(it)).contains(&Some(Boolean)) =>
+            {
+                return Err(invalid("|| joins strings; write OR to join conditions, or CONCAT for a boolean's text"));
+            }
+            BinaryOperator::StringConcat => {
+                return Ok(PlannerResult::Planned(functions::call("concat", None, vec![raw.left, raw.right])));
+            }
             _ => return Ok(PlannerResult::Original(raw)),
         };
-        let (left, right) = convert_both(raw.left, op, raw.right, schema);
-        Ok(PlannerResult::Original(RawBinaryExpr { op: raw.op, left, right }))
+        Ok(PlannerResult::Planned(converter.binary(raw.left, op, raw.right)))
     }
 
     fn plan_scalar(&self, mut raw: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
-        let takes_text = match raw.func.name() {
-            "upper" | "lower" | "btrim" | "ltrim" | "rtrim" => true,
+        let converter = Converter { schema, release: self.0 };
+        let is_text = |expr: &Expr| converter.kind(expr) == Some(Text);
+        let is_spelled = |expr: &Expr, text: &str| spelled(expr).is_some_and(|it| it.eq_ignore_ascii_case(text));
+        let zone = functions::Scalar::of_function(&raw.func).and_then(functions::Scalar::zone);
+        let mut takes_text = false;
+        match (raw.func.name(), &mut raw.args[..]) {
+            ("upper" | "lower" | "btrim" | "ltrim" | "rtrim", _) => takes_text = true,
             // These functions return one of their arguments, so if one argument is a string, all must be strings.
-            "coalesce" | "greatest" | "least" | "nullif" => {
-                raw.args.iter().any(|it| kind(it, schema) == Some(Text) && !spells_number(it))
+            ("coalesce" | "greatest" | "least" | "nullif", arguments) => {
+                takes_text = arguments.iter().any(|it| is_text(it) && !spells_number(it));
             }
-            _ => false,
-        };
-        if NUMERIC_SCALARS.split(' ').any(|name| name == raw.func.name()) {
-            read_texts_as_doubles(&mut raw.args, schema);
+            (ROUND_DOWN, [seconds]) if !(is_text(seconds) && is_spelled_out(seconds)) => {
+                return converter.time_of_seconds(mem::take(seconds), zone).map(PlannerResult::Planned);
+            }
+            ("time_extract", [length, field])
+                if length.get_type(schema).is_ok_and(|it| durations::is_duration(&it)) =>
+            {
+                if !is_spelled(field, "epoch") {
+                    return Err(invalid("only EPOCH can be extracted from an interval; use TIMESTAMPDIFF"));
+                }
+                return Ok(PlannerResult::Planned(cast(mem::take(length), Long.arrow()) / lit(1000_i64)));
+            }
+            // As in Druid, a string that does not hold JSON is a JSON string.
+            (json::VALUE_FUNCTION | "json_query", [text, path])
+                if self.0 >= Format::V0_3_1 && is_text(text) && is_spelled(path, "$") =>
+            {
+                let is_plain = call("try_parse_json", text.clone()).is_null();
+                *text = either(is_plain, call("string_to_json", text.clone()), Some(text.clone()));
+            }
+            (name, arguments) if NUMERIC_SCALARS.split(' ').any(|it| it == name) => {
+                for text in arguments.iter_mut().filter(|it| is_text(it) && !is_spelled_out(it)) {
+                    *text = converter.double(mem::take(text));
+                }
+            }
+            _ => {}
         }
         if takes_text {
-            raw.args.iter_mut().filter(|it| matches!(kind(it, schema), Some(Long | Double))).for_each(to_text);
+            raw.args.iter_mut().filter(|it| comparisons::is_number(converter.kind(it))).for_each(to_text);
         }
         Ok(PlannerResult::Original(raw))
     }
 }
 
-/// Adds the conversions for `LIKE`, `BETWEEN`, `IN` and `IS [NOT] DISTINCT FROM`, which [`Operands`] does not handle.
-/// This must run before the plan's types are resolved.
-pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let node = |plan: LogicalPlan| {
-        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
-        let rewrite = |expr: Expr| {
-            if !expr.exists(|term| Ok(may_convert(term)))? {
-                return Ok(Transformed::no(expr));
-            }
-            let name = names.save(&expr);
-            Ok(expr.transform_up(|term| Ok(convert_term(term, &schema)))?.update_data(|expr| name.restore(expr)))
-        };
-        plan.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(rewrite),
-            _ => rewrite(expr),
-        })
-    };
-    plan.transform_up_with_subqueries(node).data()
-}
-
-fn may_convert(term: &Expr) -> bool {
-    match term {
-        Expr::BinaryExpr(it) => matches!(it.op, Operator::IsDistinctFrom | Operator::IsNotDistinctFrom),
-        other => matches!(other, Expr::Like(_) | Expr::Between(_) | Expr::InList(_)),
-    }
-}
-
-fn convert_term(mut term: Expr, schema: &DFSchema) -> Transformed<Expr> {
-    if !may_convert(&term) {
-        return Transformed::no(term);
-    }
-    let is_text = |expr: &Expr| kind(expr, schema) == Some(Text);
-    let is_number = |expr: &Expr| matches!(kind(expr, schema), Some(Long | Double));
-    match &mut term {
-        Expr::Like(like) if kind(&like.expr, schema).is_some_and(|kind| kind != Text) => to_text(&mut like.expr),
-        Expr::BinaryExpr(it) if kind(&it.left, schema) != kind(&it.right, schema) => {
-            (*it.left, *it.right) = convert_both(mem::take(&mut it.left), it.op, mem::take(&mut it.right), schema);
-        }
-        Expr::Between(it) if is_text(&it.expr) && is_number(&it.low) && is_number(&it.high) => {
-            let compare = |op, bound: &Expr| {
-                let (value, bound) = convert_both(*it.expr.clone(), op, bound.clone(), schema);
-                binary_expr(value, op, bound)
-            };
-            let inside = compare(Operator::GtEq, &it.low).and(compare(Operator::LtEq, &it.high));
-            term = if it.negated { !inside } else { inside };
-        }
-        Expr::InList(it) if is_text(&it.expr) && it.list.iter().all(is_number) => {
-            let has_double = it.list.iter().any(|item| kind(item, schema) == Some(Double));
-            let kinds = [Some(Text), Some(if has_double { Double } else { Long })];
-            *it.expr = convert(mem::take(&mut it.expr), Operator::Eq, kinds);
-        }
-        _ => return Transformed::no(term),
-    }
-    Transformed::yes(term)
+fn spelled(expr: &Expr) -> Option<&str> {
+    expr.as_literal()?.try_as_str()?
 }
 
 fn spells_number(expr: &Expr) -> bool {
-    let text = expr.as_literal().and_then(|literal| literal.try_as_str().flatten());
-    text.is_some_and(|text| text.parse::<f64>().is_ok_and(f64::is_finite))
+    spelled(expr).and_then(number).is_some()
 }

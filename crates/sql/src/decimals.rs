@@ -104,6 +104,16 @@ impl Neighbours {
     }
 }
 
+/// Whether `expr` is a literal that carries its digits.
+pub fn has_digits(expr: &Expr) -> bool {
+    Neighbours::carried_by(expr).is_some()
+}
+
+/// The long that `expr` equals, if it is a literal that carries its digits.
+pub fn as_long(expr: &Expr) -> Option<i64> {
+    Neighbours::carried_by(expr).filter(|it| it.floor == it.ceiling)?.floor.try_into().ok()
+}
+
 /// What a long is compared with.
 enum Bound {
     Long(Expr),

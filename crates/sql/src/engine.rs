@@ -111,7 +111,31 @@ impl Engine {
 
     /// Runs a query on `snapshot`. Dropping the future cancels the query. An error from the snapshot is returned
     /// unchanged.
+    ///
+    /// Days without raw rows may have only summaries that an earlier release compiled. So a query that finds its rows
+    /// gone is tried again as those releases read it: see [`crate::Dialect::release`].
     pub async fn run(
+        &self,
+        sql: &str,
+        parameters: &[Parameter],
+        options: Options,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
+        if let Err(QueryError::RowsGone(_)) = result {
+            for dialect in options.dialect.earlier() {
+                let earlier =
+                    Box::pin(self.run_once(sql, parameters, Options { dialect, ..options }, snapshot.clone()));
+                match earlier.await {
+                    Err(QueryError::RowsGone(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => {}
+                    found => return found,
+                }
+            }
+        }
+        result
+    }
+
+    async fn run_once(
         &self,
         sql: &str,
         parameters: &[Parameter],

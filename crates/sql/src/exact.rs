@@ -2,18 +2,19 @@
 //! integers wrap around, keeps times in nanoseconds and UTC, and tells doubles apart by their bits.
 
 use crate::{
-    decimals,
+    decimals, durations,
+    error::unsupported,
     functions::{
-        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE, canonical,
+        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical,
         conversion::{TEXT_TO_BOOLEAN, TRY_TEXT_TO_BOOLEAN},
-        moving,
+        moving, quantile,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     pitfalls,
     pushdown::project_as,
     values,
 };
-use baton_types::{ColumnType, time::DAY};
+use baton_types::ColumnType;
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef},
@@ -63,6 +64,15 @@ pub fn expressions(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
         })?;
         Ok(Transformed::yes(match plan.data {
             LogicalPlan::Union(union) => LogicalPlan::Union(Union::try_new_with_loose_types(union.inputs)?),
+            LogicalPlan::Values(mut values) => {
+                let field = |field: &FieldRef| match durations::is_duration(field.data_type()) {
+                    true => Arc::new(field.as_ref().clone().with_data_type(durations::DURATION)),
+                    false => field.clone(),
+                };
+                let fields = values.schema.iter().map(|(table, it)| (table.cloned(), field(it))).collect();
+                values.schema = Arc::new(DFSchema::new_with_metadata(fields, values.schema.metadata().clone())?);
+                LogicalPlan::Values(values)
+            }
             other => other.recompute_schema()?,
         }))
     };
@@ -109,6 +119,15 @@ impl Rewriter<'_> {
         {
             **value = cast(std::mem::take(value), DataType::Int64);
         }
+        // DataFusion would read the default itself, in UTC.
+        if let Expr::WindowFunction(window) = &mut expr
+            && let ("lag" | "lead", [value, _, default]) = (window.fun.name(), &mut window.params.args[..])
+            && value.get_type(self.schema)?.is_temporal()
+            && default.get_type(self.schema)?.is_string()
+        {
+            *default = cast(std::mem::take(default), value.get_type(self.schema)?);
+        }
+        let expr = durations::lower(expr, self.schema, self.zone)?;
         Ok(decimals::exact_comparison(&expr, self.schema).unwrap_or(expr))
     }
 
@@ -125,6 +144,12 @@ impl Rewriter<'_> {
             Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), true)?,
             Expr::Negative(value) if self.is_long(&value)? => self.call("subtract", vec![lit(0_i64), *value]),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => self.binary(*left, op, *right)?,
+            Expr::Between(mut between) if between.expr.get_type(self.schema)? == durations::DURATION => {
+                for operand in [&mut between.expr, &mut between.low, &mut between.high] {
+                    **operand = durations::millis(std::mem::take(operand));
+                }
+                Expr::Between(between)
+            }
             Expr::Between(mut between) => {
                 *between.low = self.round(*between.low, ROUND_UP);
                 Expr::Between(between)
@@ -159,6 +184,11 @@ impl Rewriter<'_> {
         let to = if matches!(to, DataType::Timestamp(..)) { ColumnType::Timestamp.arrow() } else { to.clone() };
         Ok(match (values::kind(&from), values::kind(&to)) {
             _ if from == to => value,
+            _ if durations::is_duration(&from) || durations::is_duration(&to) => durations::convert(value, &from, &to)?,
+            (Some(ColumnType::Timestamp), Some(other @ (ColumnType::Double | ColumnType::Boolean)))
+            | (Some(other @ (ColumnType::Double | ColumnType::Boolean)), Some(ColumnType::Timestamp)) => {
+                return Err(unsupported(format!("a time and a {other} do not convert; go by way of BIGINT")));
+            }
             (Some(ColumnType::String), Some(ColumnType::Timestamp)) => {
                 self.call(if lenient { "time_parse" } else { ROUND_DOWN }, vec![value])
             }
@@ -177,39 +207,29 @@ impl Rewriter<'_> {
 
     fn binary(&self, left: Expr, op: Operator, right: Expr) -> Result<Expr> {
         use Operator::*;
-        if let Some((_, name, _)) = CHECKED.iter().find(|(it, ..)| *it == op) {
-            if self.is_long(&left)? && self.is_long(&right)? {
-                return Ok(self.call(name, vec![left, right]));
-            }
-            let shifted = match op {
-                Plus => self.shift(&left, 1, &right).or_else(|| self.shift(&right, 1, &left)),
-                Minus => self.shift(&left, -1, &right),
-                _ => None,
-            };
-            if let Some(shifted) = shifted {
-                return Ok(shifted);
-            }
+        if let Some((_, name, _)) = CHECKED.iter().find(|(it, ..)| *it == op)
+            && self.is_long(&left)?
+            && self.is_long(&right)?
+        {
+            return Ok(self.call(name, vec![left, right]));
+        }
+        if !op.is_logic_operator()
+            && let Some(of_durations) = durations::binary(&left, op, &right, self.schema)?
+        {
+            return Ok(of_durations);
         }
         let (on_left, on_right) = match op {
             GtEq | Lt => (ROUND_DOWN, ROUND_UP),
             LtEq | Gt => (ROUND_UP, ROUND_DOWN),
             _ => (ROUND_NEVER, ROUND_NEVER),
         };
+        let compares = op.supports_propagation() || matches!(op, IsDistinctFrom | IsNotDistinctFrom);
         let (left, right) = match (is_written_time(&left), is_written_time(&right)) {
-            (true, false) if op.supports_propagation() => (self.round(left, on_left), right),
-            (false, true) if op.supports_propagation() => (left, self.round(right, on_right)),
+            (true, false) if compares => (self.round(left, on_left), right),
+            (false, true) if compares => (left, self.round(right, on_right)),
             _ => (left, right),
         };
         Ok(Expr::BinaryExpr(BinaryExpr::new(left.into(), op, right.into())))
-    }
-
-    /// A time plus an interval. As in Druid, a day is 24 hours here.
-    fn shift(&self, time: &Expr, sign: i64, interval: &Expr) -> Option<Expr> {
-        let Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) = interval else { return None };
-        let millis = i64::from(interval.days) * DAY + interval.nanoseconds / 1_000_000;
-        let arguments = vec![time.clone(), lit(sign * i64::from(interval.months)), lit(sign * millis)];
-        (time.get_type(self.schema).ok()? == ColumnType::Timestamp.arrow())
-            .then(|| self.call("add_interval", arguments))
     }
 
     /// Rounds a written time that is finer than a millisecond so that comparing with it stays exact.
@@ -239,8 +259,8 @@ fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
 }
 
 /// Corrects the aggregates and windows that were not pushed down. Longs are summed in 128 bits, distinct values are
-/// counted exactly, `STRING_AGG(DISTINCT ...)` sorts its strings, and windows are fixed by [`fix_window`].
-pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// counted exactly, quantiles are sketched as in a scan, `STRING_AGG(DISTINCT ...)` sorts its strings, and windows are fixed by [`fix_window`].
+pub fn operators(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
             return Ok(Transformed::no(plan));
@@ -251,10 +271,16 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
             let name = names.save(&expr);
             let changed = expr.transform_down(|mut expr| {
                 let changed = match &mut expr {
+                    Expr::AggregateFunction(it) if it.func.name() == quantile::NAME => {
+                        it.func = quantile::sketched(&it.params.args, &std::mem::take(&mut it.params.order_by))?;
+                        true
+                    }
                     Expr::AggregateFunction(it) => {
                         widen(&mut it.func, &mut it.params.args, &mut it.params.distinct, &input)
                     }
-                    Expr::WindowFunction(it) => fix_window(it, &input)?,
+                    Expr::WindowFunction(it) => {
+                        durations::count_months_in(zone, &mut it.params)? | fix_window(it, &input)?
+                    }
                     _ => false,
                 };
                 Ok(Transformed::new_transformed(expr, changed))
@@ -280,7 +306,30 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
         let columns = plan.schema().columns().into_iter().zip(wanted.fields()).map(narrow).collect::<Result<_>>()?;
         project_as(plan, columns, &wanted).map(Transformed::yes)
     };
-    plan.transform_up_with_subqueries(node).data()
+    plan.transform_up_with_subqueries(|plan| fold_cases(plan)?.transform_data(node)).data()
+}
+
+/// Makes `ILIKE` ignore case just as a scan does. Arrow's would take the long s for an `s`.
+fn fold_cases(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let fold = |term| match term {
+        Expr::Like(mut like) if like.case_insensitive => {
+            for text in [&mut like.expr, &mut like.pattern] {
+                **text = functions::call(FOLD_CASE, None, vec![cast(std::mem::take(text), DataType::Utf8)]);
+            }
+            like.case_insensitive = false;
+            Ok(Transformed::yes(Expr::Like(like)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    let names = NamePreserver::new(&plan);
+    let rewrite = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_up(fold)?.update_data(|expr| name.restore(expr)))
+    };
+    plan.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(rewrite),
+        _ => rewrite(expr),
+    })
 }
 
 /// Replaces an aggregate that would overflow, or that cannot run above a scan as it is. Returns whether it changed
@@ -318,6 +367,9 @@ fn fix_window(window: &mut WindowFunction, input: &DFSchema) -> Result<bool> {
         }
     }
     if let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun {
+        if function.name() == quantile::NAME {
+            (*function, changed) = (quantile::sketched(args, &[])?, true);
+        }
         changed |= widen(function, args, distinct, input);
         let of_doubles = !*distinct && args.first().is_some_and(|first| is_double(first, input));
         if let Some(ours) = moving::instead_of(function, of_doubles) {

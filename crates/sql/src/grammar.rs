@@ -11,6 +11,9 @@ use datafusion::sql::sqlparser::{
     tokenizer::Token,
 };
 
+/// The call that `BETWEEN SYMMETRIC` is read as.
+pub const BETWEEN_SYMMETRIC: &str = "between_symmetric";
+
 type Parsed = Result<Expr, ParserError>;
 
 /// The next tokens' keywords. A token that is not a keyword gives [`Keyword::NoKeyword`].
@@ -70,7 +73,7 @@ pub fn infix(parser: &mut Parser, value: &Expr) -> Option<Parsed> {
     use Keyword::{ASYMMETRIC, BETWEEN, NOT, SYMMETRIC};
     if parser.consume_token(&Token::Overlap) {
         let other = parser.parse_subexpr(crate::parse::Baton.prec_value(Precedence::PgOther));
-        return Some(other.map(|other| call("array_overlap", [value.clone(), other])));
+        return Some(other.map(|other| call(crate::nested::calls::OVERLAPS, [value.clone(), other])));
     }
     let (negated, kind) = match keywords(parser) {
         [BETWEEN, kind @ (SYMMETRIC | ASYMMETRIC), _] => (false, kind),
@@ -80,7 +83,7 @@ pub fn infix(parser: &mut Parser, value: &Expr) -> Option<Parsed> {
     skip(parser, 2 + usize::from(negated));
     Some(parser.parse_between(value.clone(), negated).map(|between| match between {
         Expr::Between { expr, low, high, .. } if kind == SYMMETRIC => {
-            let inside = call("between_symmetric", [*expr, *low, *high]);
+            let inside = call(BETWEEN_SYMMETRIC, [*expr, *low, *high]);
             if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(inside) } } else { inside }
         }
         asymmetric => asymmetric,

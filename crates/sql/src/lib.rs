@@ -14,9 +14,11 @@ mod bounds;
 mod buckets;
 mod cache;
 mod catalog;
+mod comparisons;
 mod conversions;
 mod cost;
 mod decimals;
+mod durations;
 mod engine;
 mod error;
 mod estimate;
@@ -45,6 +47,7 @@ mod shares;
 mod stream;
 mod subqueries;
 mod summary;
+mod syntax;
 mod template;
 mod values;
 mod windows;
@@ -58,7 +61,7 @@ pub use functions::{
 };
 pub use nested::lists::with_arrow_types;
 
-use baton_types::{ColumnType, Millis, Value};
+use baton_types::{ColumnType, Format, Millis, Value};
 use chrono_tz::Tz;
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use serde::{Deserialize, Serialize};
@@ -93,11 +96,40 @@ pub struct Options {
     pub estimate_rows: Option<u64>,
     /// The result ends after so many rows, whatever `LIMIT` the query has.
     pub row_limit: Option<usize>,
+    pub dialect: Dialect,
+}
+
+/// What decides the meaning of a query's text, where that is not the same for all queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Dialect {
+    /// Whether a backslash escapes in a `LIKE` without `ESCAPE`. It does in PostgreSQL, and does not in Druid.
+    pub backslash_escapes: bool,
+    /// The format of the release whose expressions the text is compiled to. A summary is found by its expressions, and
+    /// one that outlives its raw rows cannot be built again. So whatever changes the expression of a text must keep the
+    /// old one for earlier releases.
+    pub release: Format,
+}
+
+impl Dialect {
+    pub const BATON: Self = Self { backslash_escapes: true, release: Format::NEWEST };
+    pub const DRUID: Self = Self { backslash_escapes: false, ..Self::BATON };
+
+    /// This dialect in each earlier release, the latest first.
+    fn earlier(self) -> impl Iterator<Item = Self> {
+        (Format::OLDEST.0..self.release.0).rev().map(move |format| Self { release: Format(format), ..self })
+    }
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { time_zone: None, plan_cache: true, estimate: false, estimate_rows: None, row_limit: None }
+        Self {
+            time_zone: None,
+            plan_cache: true,
+            estimate: false,
+            estimate_rows: None,
+            row_limit: None,
+            dialect: Dialect::BATON,
+        }
     }
 }
 

@@ -4,9 +4,9 @@
 use crate::{
     bounds,
     error::{carry, invalid, unsupported},
-    grammar, pitfalls, shape,
+    grammar, pitfalls, shape, syntax,
 };
-use baton_types::{ColumnType, QueryError};
+use baton_types::{ColumnType, DRAW, QueryError};
 use datafusion::{
     error::Result,
     sql::sqlparser::{
@@ -32,6 +32,8 @@ pub struct Parsed {
     pub query: Box<Query>,
     pub parameters: usize,
     pub lifted: Vec<ColumnType>,
+    /// Whether one of its names is that of the hidden column of draws.
+    pub names_draws: bool,
 }
 
 /// Our SQL dialect. It is standard SQL and little more, so that few words are reserved.
@@ -109,6 +111,7 @@ pub fn expression(text: &str) -> Result<Expr> {
     let expression = parser.parse_expr()?;
     parser.expect_token(&Token::EOF)?;
     bounds::check_tree(&expression)?;
+    syntax::check(&expression)?;
     pitfalls::refuse(&expression)?;
     Ok(expression)
 }
@@ -118,6 +121,7 @@ pub fn expression(text: &str) -> Result<Expr> {
 pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     let mut tokens = tokens(text)?;
     let (parameters, lifted) = number_placeholders(&mut tokens, is_shape)?;
+    let names_draws = tokens.iter().any(|it| matches!(&it.token, Token::Word(word) if word.value == DRAW));
     let mut parser = parser(tokens);
     let mode =
         match (parser.parse_keywords(&[Keyword::EXPLAIN, Keyword::ANALYZE]), parser.parse_keyword(Keyword::EXPLAIN)) {
@@ -139,8 +143,9 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
         parser.expected_ref::<()>("the end of the query", parser.peek_token_ref())?;
     }
     bounds::check_tree(&query)?;
+    syntax::check(&query)?;
     pitfalls::refuse(&query)?;
-    Ok(Parsed { mode, query, parameters, lifted })
+    Ok(Parsed { mode, query, parameters, lifted, names_draws })
 }
 
 /// Whether the query is one `SELECT` from one table, without `WITH`, `HAVING` or `DISTINCT`. Everything that such a

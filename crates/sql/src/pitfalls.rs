@@ -18,8 +18,7 @@ use datafusion::{
         expr::{NullTreatment, WindowFunction},
     },
     sql::sqlparser::ast::{
-        self, BinaryOperator, Distinct, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
-        SetQuantifier, TableFactor, TableWithJoins, Visit, Visitor,
+        JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins, Visit, Visitor,
     },
 };
 use std::ops::ControlFlow;
@@ -38,39 +37,12 @@ fn refuse_if(found: bool, message: &str) -> ControlFlow<DataFusionError> {
 impl Visitor for Refuser {
     type Break = DataFusionError;
 
-    /// Refuses `EXCEPT ALL` and `INTERSECT ALL`. DataFusion would keep or drop all copies of a row, where SQL counts
-    /// them.
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
-        let mut open = vec![&*query.body];
-        while let Some(body) = open.pop() {
-            if let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
-                let counts = *op != SetOperator::Union && *set_quantifier == SetQuantifier::All;
-                refuse_if(counts, "EXCEPT ALL and INTERSECT ALL are not supported; leave out ALL, or join counts")?;
-                open.extend([&**left, right]);
-            }
-        }
-        ControlFlow::Continue(())
-    }
-
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
-        let on = matches!(select.distinct, Some(Distinct::On(_)));
-        refuse_if(on, "DISTINCT ON is not supported; use LATEST_BY, or ROW_NUMBER() with QUALIFY")?;
         let star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
         refuse_if(
             select.from.iter().any(|from| merges_columns_wrongly(from, star)),
             "this outer join cannot have USING or NATURAL; write ON, and COALESCE the two sides' columns",
         )
-    }
-
-    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Self::Break> {
-        let sampled =
-            matches!(table, TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. });
-        refuse_if(sampled, "TABLESAMPLE is not supported")
-    }
-
-    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Self::Break> {
-        let caret = matches!(expr, ast::Expr::BinaryOp { op: BinaryOperator::BitwiseXor, .. });
-        refuse_if(caret, "^ means different things in different SQLs; use POWER or BITWISE_XOR")
     }
 }
 

@@ -4,9 +4,9 @@
 //! and pushes as much as it can down into scans (`finish`).
 
 use crate::{
-    Description, bounds,
+    Description, Dialect, bounds,
     catalog::{NameResolver, PlanSource},
-    conversions,
+    comparisons,
     cost::Cost,
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
@@ -27,7 +27,7 @@ use crate::{
 };
 use baton_pg_catalog::Type;
 use baton_types::{
-    ColumnType, DRAW, Millis, Snapshot, TableSpec,
+    ColumnType, Format, Millis, Snapshot, TableSpec,
     scan::{self, Filter},
 };
 use chrono_tz::Tz;
@@ -139,7 +139,7 @@ impl Planner {
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
-        let mut query = Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None };
+        let mut query = Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None, dialect: Dialect::BATON };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
         let (inferred, finer) = (logical.get_parameter_types()?, inference::finer_types(&logical)?);
         let infer = |id: String| {
@@ -155,7 +155,7 @@ impl Planner {
         query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(own_type))).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
-            Mode::Run => self.analyze(resolved.logical, None)?.1,
+            Mode::Run => self.analyze(resolved.logical, None, Format::NEWEST)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
         Ok(Description { schema, parameters })
@@ -165,7 +165,7 @@ impl Planner {
     /// columns. An expression that depends on the current time is refused.
     fn over_rows(&self, text: &str, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
         let mut expression = parse::expression(text)?;
-        rewrite::apply(&mut expression, &[], Now::Refused)?;
+        rewrite::apply(&mut expression, &[], Now::Refused, Dialect::BATON)?;
         let schema = Arc::new(DFSchema::try_from(nested::planned_schema(&table.arrow_schema()))?);
         let expression =
             SqlToRel::new(&self.names(None, None)).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
@@ -176,7 +176,7 @@ impl Planner {
     /// Translates the text of an expression over one row of `table` into an expression that a scan can compute.
     pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
         let (value, rows) = self.over_rows(text, table)?;
-        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None)?;
+        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Format::NEWEST)?;
         let is_condition = *schema.field(0).data_type() == DataType::Boolean;
         let pushed = match self.simplify(with_types(plan, &schema)?)? {
             LogicalPlan::Projection(top) => match &*top.input {
@@ -198,7 +198,7 @@ impl Planner {
     /// Translates the text of a condition on one row of `table` into a filter that a scan can evaluate.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
         let (condition, rows) = self.over_rows(text, table)?;
-        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None)?;
+        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Format::NEWEST)?;
         let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,
@@ -219,6 +219,7 @@ impl Planner {
             relation_planners,
             zone,
             snapshot,
+            release: Format::NEWEST,
             shows_draws: false,
             used: Default::default(),
         }
@@ -257,10 +258,19 @@ impl Planner {
         });
         let kinds = given.chain(parsed.lifted.into_iter().chain([ColumnType::Timestamp]).map(Some));
         let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
-        rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known))?;
+        rewrite::apply(
+            &mut parsed.query,
+            &query.parameters,
+            now.map_or(Now::Slot(slots.len()), Now::Known),
+            query.dialect,
+        )?;
         let is_plain = parse::is_plain(&parsed.query);
         from_clause::bracket_merging_joins(&mut parsed.query)?;
-        let names = NameResolver { shows_draws: query.text.contains(DRAW), ..self.names(query.zone, Some(snapshot)) };
+        let names = NameResolver {
+            release: query.dialect.release,
+            shows_draws: parsed.names_draws,
+            ..self.names(query.zone, Some(snapshot))
+        };
         let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
         let logical =
             SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(parsed.query), &mut context)?;
@@ -272,10 +282,10 @@ impl Planner {
     }
 
     /// Resolves the types, and also gives the columns of the result as a client is shown them.
-    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<(LogicalPlan, SchemaRef)> {
+    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
-        let plan = subqueries::move_below_aggregates(conversions::apply(nested::unnest::plan(plan)?)?)?;
+        let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, release)?)?;
         let plan = self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?;
         let (plan, kinds) = nested::lower::lower(plan, zone)?;
         let schema = result_schema(plan.schema(), kinds);
@@ -307,7 +317,7 @@ impl Planner {
         query: &Shape,
         may_regroup: bool,
     ) -> Result<QueryPlan> {
-        let (logical, schema) = self.analyze(logical, query.zone)?;
+        let (logical, schema) = self.analyze(logical, query.zone, query.dialect.release)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
             let marked = self.optimizer.optimize(logical.clone(), &self.context())?;
@@ -320,7 +330,7 @@ impl Planner {
             None => {
                 let logical = self.optimizer.optimize(logical, &self.context())?;
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_regroup)?;
-                let logical = exact::operators(logical)?;
+                let logical = exact::operators(logical, query.zone)?;
                 let direct = DirectProjection::of(&logical);
                 (logical, direct, regroups)
             }

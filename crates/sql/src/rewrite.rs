@@ -7,14 +7,14 @@ mod templates;
 mod tuples;
 
 use crate::{
-    Parameter, bounds,
+    Dialect, Parameter, bounds,
     decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
-    functions::EMPTY_TO_NULL,
+    functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP},
     grammar, nested, parse,
     shape::Argument,
 };
-use baton_types::{Millis, Value};
+use baton_types::{Format, Millis, Value};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
@@ -25,20 +25,32 @@ use datafusion::{
 };
 use std::{collections::HashSet, mem, ops::ControlFlow};
 
-/// Functions that are written in terms of others: the names, the numbers of arguments, and the meaning.
-const MACROS: &[(&[&str], &[usize], &str)] = &[
+/// A function that is written in terms of others: its names, its numbers of arguments, and its meaning.
+type Macro = (&'static [&'static str], &'static [usize], &'static str);
+
+/// The macros that have come since 0.2, each with its release. They take precedence, and see [`Dialect::release`].
+const LATER_MACROS: &[(Format, Macro)] = &[
+    (Format::V0_3, (&["regexp_like"], &[2], "regexp_like($1, java_pattern($2))")),
+    (Format::V0_3, (&["regexp_extract"], &[2], "regexp_extract($1, java_pattern($2))")),
+    (Format::V0_3, (&["regexp_extract"], &[3], "regexp_extract($1, java_pattern($2), $3)")),
+    (Format::V0_3, (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)")),
+    (Format::V0_3_1, (&["log"], &[1], "log10($1)")),
+    (Format::V0_3_1, (&["log"], &[2], "logarithm($1, $2)")),
+    (Format::V0_3_1, (&["string_as_long"], &[1], "$1 + 0")),
+    (Format::V0_3_1, (&["string_as_double"], &[1], "$1 * 1.0")),
+];
+
+const MACROS: &[Macro] = &[
+    // Native queries read a string as a number with these two.
+    (&["string_as_long"], &[1], "TRY_CAST($1 AS BIGINT)"),
+    (&["string_as_double"], &[1], "TRY_CAST($1 AS DOUBLE)"),
     (&["time_in_interval"], &[2], "$1 >= interval_start($2) AND $1 < interval_end($2)"),
     (&["date_part"], &[2], "time_extract($2, $1)"),
     (&["nvl", "ifnull"], &[2], "coalesce($1, $2)"),
     (&["safe_divide"], &[2], "CASE WHEN $2 <> 0 THEN $1 / $2 END"),
     (&["mod"], &[2], "$1 % $2"),
     (&["div"], &[2], "CAST($1 / $2 AS BIGINT)"),
-    (&["between_symmetric"], &[3], "$1 BETWEEN $2 AND $3 OR $1 BETWEEN $3 AND $2"),
     (&["greatest", "least"], &[0], "NULL"),
-    (&["regexp_like"], &[2], "regexp_like($1, java_pattern($2))"),
-    (&["regexp_extract"], &[2], "regexp_extract($1, java_pattern($2))"),
-    (&["regexp_extract"], &[3], "regexp_extract($1, java_pattern($2), $3)"),
-    (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)"),
     (&["string_to_array", "string_to_mv"], &[2], "string_to_array($1, java_pattern($2))"),
     (&["truncate"], &[1], "trunc($1)"),
     (&["truncate"], &[2], "trunc($1, $2)"),
@@ -71,6 +83,8 @@ const MACROS: &[(&[&str], &[usize], &str)] = &[
     ),
 ];
 
+const READ_TIME: &str = "CAST($1 AS TIMESTAMP)";
+
 /// DataFusion gives these unsigned or narrow integers, on which arithmetic behaves differently.
 const OTHER_INTEGERS: [&str; 6] = ["row_number", "rank", "dense_rank", "ntile", "grouping", "regr_count"];
 
@@ -90,9 +104,25 @@ pub enum Now {
 }
 
 /// Rewrites `tree` in place. Known parameters become literals, and the current time becomes what `now` says.
-pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now) -> Result<()> {
+pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, dialect: Dialect) -> Result<()> {
+    let mut rewriter = Rewriter { parameters, now, dialect, depth: 0, copied: 0 };
+    // Parameters come first, so that all later steps treat them as the literals of the same values.
+    visit_expressions_mut(tree, |expr| flow(rewriter.fill_parameter(expr))).break_value().map_or(Ok(()), Err)?;
     nested::syntax::apply(tree)?;
-    tree.visit(&mut Rewriter { parameters, now, depth: 0, copied: 0 }).break_value().map_or(Ok(()), Err)
+    tree.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
+}
+
+/// The function to which the clauses of a call of `name` go, such as its `FILTER`.
+pub fn function_behind(name: &str) -> &str {
+    match name {
+        "array_concat_agg" => "array_agg",
+        "ds_hll" | "ds_theta" => "approx_count_distinct",
+        "ds_quantiles_sketch" | "tdigest_generate_sketch" => "approx_percentile_cont",
+        _ => {
+            let form = MACROS.iter().find(|(names, ..)| names.contains(&name)).map(|(.., form)| form);
+            form.and_then(|form| form.split('(').next()).unwrap_or(name)
+        }
+    }
 }
 
 /// Makes a call of each `PI` that has neither brackets nor quotes.
@@ -109,6 +139,7 @@ pub fn call_pi(tree: &mut impl VisitMut) {
 struct Rewriter<'a> {
     parameters: &'a [Argument],
     now: Now,
+    dialect: Dialect,
     depth: usize,
     /// The terms that macros have repeated.
     copied: usize,
@@ -118,13 +149,7 @@ impl VisitorMut for Rewriter<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
-        flow(match (&*query.body, &query.with) {
-            (SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_), _) => {
-                Err(parse::only_queries())
-            }
-            (_, Some(with)) if with.recursive => Err(unsupported("WITH RECURSIVE is not supported")),
-            _ => fetch_as_limit(query).map(|()| order_by_places(query)),
-        })
+        flow(fetch_as_limit(query).map(|()| order_by_places(query)))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
@@ -136,7 +161,7 @@ impl VisitorMut for Rewriter<'_> {
         }
         flow(clauses::flatten_groups(select))?;
         flow(self.spell_out_grouping_sets(select))?;
-        flow(if select.into.is_some() { Err(parse::only_queries()) } else { self.resolve_ordinals(select) })
+        flow(self.resolve_ordinals(select))
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
@@ -145,15 +170,16 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.depth += 1;
+        flow(self.rewrite_symmetric(expr))?;
         flow(self.rewrite_tuples(expr))?;
         balance(expr);
         flow(self.rewrite_intervals(expr))?;
         flow(self.rewrite_sketches(expr))?;
         // The sign is part of the literal, or the smallest long could not be written.
         if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = expr
-            && let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = &**inner
+            && let Some(digits) = digits(inner)
         {
-            *expr = number(format!("-{digits}"));
+            *expr = number(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned));
         }
         flow(bounds::check(self.depth <= bounds::MAX_DEPTH, "is nested too deeply"))
     }
@@ -165,17 +191,43 @@ impl VisitorMut for Rewriter<'_> {
 }
 
 impl Rewriter<'_> {
+    fn fill_parameter(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr
+            && let Some(index) = name.get(1..).and_then(|digits| digits.parse::<usize>().ok()?.checked_sub(1))
+        {
+            match self.parameters.get(index) {
+                Some(Argument::Known(parameter)) => *expr = self.literal(parameter)?,
+                Some(Argument::TimeText) => *expr = self.expand(READ_TIME, [take(expr)])?,
+                Some(Argument::Slot(_)) | None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Must run before the operands are rewritten, so that they are compared as in any `BETWEEN`.
+    fn rewrite_symmetric(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Expr::Function(call) = expr
+            && call.name.to_string() == grammar::BETWEEN_SYMMETRIC
+            && let operands @ [_, _, _] = &mut arguments(call)[..]
+        {
+            let operands = operands.iter_mut().map(|it| take(it));
+            *expr = self.expand("$1 BETWEEN $2 AND $3 OR $1 BETWEEN $3 AND $2", operands)?;
+        }
+        Ok(())
+    }
+
+    /// The pattern of a `LIKE` with a backslash for its escape, which is the only one that DataFusion knows.
+    fn like_pattern(&mut self, pattern: Expr, escape: Option<Box<Expr>>) -> Result<Box<Expr>> {
+        Ok(Box::new(match escape {
+            Some(escape) => self.expand("like_escape($1, $2)", [pattern, *escape])?,
+            None if self.dialect.backslash_escapes || text(&pattern).is_some_and(|it| !it.contains('\\')) => pattern,
+            None => self.expand(r"replace($1, '\', '\\')", [pattern])?,
+        }))
+    }
+
     fn rewrite(&mut self, expr: Expr) -> Result<Expr> {
         match expr {
             Expr::Value(ref literal) => match &literal.value {
-                ast::Value::Placeholder(name) => {
-                    let index = name.get(1..).and_then(|digits| digits.parse::<usize>().ok()?.checked_sub(1));
-                    match index.and_then(|index| self.parameters.get(index)) {
-                        Some(Argument::Known(parameter)) => self.literal(parameter),
-                        Some(Argument::TimeText) => self.cast(CastKind::Cast, expr, TIMESTAMP),
-                        _ => Ok(expr),
-                    }
-                }
                 ast::Value::UnicodeStringLiteral(text) => Ok(string(text.clone())),
                 ast::Value::Number(digits, _)
                     if !digits.contains(['.', 'e', 'E']) && digits.parse::<i64>().is_err() =>
@@ -196,26 +248,30 @@ impl Rewriter<'_> {
             // As calls, so that their argument is converted like any other function's.
             Expr::Floor { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("floor", [*expr])),
             Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("ceil", [*expr])),
-            Expr::Substring { .. } => Ok(grammar::call(EMPTY_TO_NULL, [expr])),
+            Expr::Substring { .. } if self.dialect.release >= Format::V0_3 => Ok(grammar::call(EMPTY_TO_NULL, [expr])),
             Expr::Trim { expr: text, trim_where, trim_what, trim_characters } => {
                 let expr = Box::new(self.cast(CastKind::Cast, *text, DataType::Text)?);
                 Ok(Expr::Trim { expr, trim_where, trim_what, trim_characters })
             }
-            Expr::AtTimeZone { .. } => Err(unsupported(
-                "AT TIME ZONE is not supported; give the zone to DATE_TRUNC, TIME_FLOOR or TIME_FORMAT",
-            )),
-            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-                self.expand("concat($1, $2)", [*left, *right])
+            // `conversions` makes a call of it, once the operands' types are known.
+            Expr::BinaryOp { op: BinaryOperator::StringConcat, .. } => Ok(expr),
+            Expr::BinaryOp { left, op, right } if let Some(form) = regexp_operator(&op) => {
+                self.expand(form, [*left, *right])
             }
             Expr::BinaryOp { ref left, ref op, ref right }
-                if let Some(digits) = digits(left).zip(digits(right)).and_then(|(a, b)| decimals::fold(a, op, b)) =>
+                if self.dialect.release >= Format::V0_3
+                    && let Some(digits) =
+                        digits(left).zip(digits(right)).and_then(|(a, b)| decimals::fold(a, op, b)) =>
             {
                 Ok(number(digits))
             }
-            // Backslash is the only escape that DataFusion knows.
-            Expr::Like { negated, any, expr, pattern, escape_char: Some(escape) } => {
-                let pattern = Box::new(self.expand("like_escape($1, $2)", [*pattern, *escape])?);
+            Expr::Like { negated, any, expr, pattern, escape_char } => {
+                let pattern = self.like_pattern(*pattern, escape_char)?;
                 Ok(Expr::Like { negated, any, expr, pattern, escape_char: None })
+            }
+            Expr::ILike { negated, any, expr, pattern, escape_char } => {
+                let pattern = self.like_pattern(*pattern, escape_char)?;
+                Ok(Expr::ILike { negated, any, expr, pattern, escape_char: None })
             }
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
@@ -276,10 +332,10 @@ impl Rewriter<'_> {
                 let array = nested::syntax::array(values.iter().map(element).collect::<Result<_>>()?);
                 return self.copy(&array);
             }
-            Parameter::FineTime(text) => return self.cast(CastKind::Cast, string(text.clone()), TIMESTAMP),
+            Parameter::FineTime(text) => return self.expand(READ_TIME, [string(text.clone())]),
             Parameter::Null(kind) => {
                 let name = if *kind == baton_types::ColumnType::Timestamp { "TIMESTAMP(3)" } else { kind.sql_name() };
-                return self.expand(&format!("named(CAST(NULL AS {name}), 'CAST {name}')"), []);
+                return self.expand(&format!("CAST(NULL AS {name})"), []);
             }
             Parameter::Decimal(digits) => number(digits.clone()),
             Parameter::Value(Value::Null) => Expr::value(ast::Value::Null),
@@ -305,7 +361,9 @@ impl Rewriter<'_> {
                 return self.literal(&Parameter::Timestamp(0));
             }
             "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" => "TIMESTAMP(3)",
-            "INTERVAL" if is_string(&value) => return self.expand("INTERVAL $1", [value]),
+            "INTERVAL" if is_string(&value) && to == (DataType::Interval { fields: None, precision: None }) => {
+                return self.expand("INTERVAL $1", [value]);
+            }
             _ => {
                 return Err(unsupported(format!(
                     "there is no type {to}; use BIGINT, DOUBLE, VARCHAR, BOOLEAN or TIMESTAMP"
@@ -333,7 +391,8 @@ impl Rewriter<'_> {
         if let Some(ast::WindowType::WindowSpec(window)) = &mut function.over {
             clauses::fix_frame(window);
         }
-        let mut arguments = arguments(&mut function);
+        let (release, mut arguments) = (self.dialect.release, arguments(&mut function));
+        let is_current = release >= Format::V0_3_1;
         match (name.as_str(), &mut arguments[..]) {
             ("now", []) | ("current_timestamp" | "localtimestamp", [] | [Expr::Value(_)]) => return self.now(),
             (name, _) if sketches::OPAQUE.split(' ').any(|opaque| opaque == name) => return Err(sketches::refusal()),
@@ -354,13 +413,26 @@ impl Rewriter<'_> {
                 let now = self.now()?;
                 return self.expand("date_trunc('day', CAST($1 AS TIMESTAMP(3)))", [now]);
             }
-            ("to_timestamp", [seconds]) if !is_string(seconds) => {
+            ("to_timestamp", [seconds]) if !is_current && !is_string(seconds) => {
                 return self.expand("millis_to_timestamp(CAST($1 * 1000 AS BIGINT))", [take(seconds)]);
             }
             ("to_timestamp", [text, template]) => return self.read_by_template(take(text), template),
             ("to_date", [text, template]) => {
                 let time = self.read_by_template(take(text), template)?;
                 return self.cast(CastKind::Cast, time, DataType::Date);
+            }
+            // The released functions stay wherever they give the same result, since summaries are found by them.
+            ("regexp_replace", [value, pattern, replacement])
+                if is_current && text(replacement).is_none_or(names_late_group) =>
+            {
+                let pattern = self.expand("java_pattern($1)", [take(pattern)])?;
+                return Ok(grammar::call(REPLACE_ANY_GROUP, [take(value), pattern, take(replacement)]));
+            }
+            // In a whole string, a sigma's lower case depends on whether it ends a word.
+            ("icontains_string", [value, part])
+                if is_current && text(part).is_none_or(|it| it.contains(['Σ', 'σ', 'ς'])) =>
+            {
+                return self.expand("contains_string(fold_case($1), fold_case($2))", [take(value), take(part)]);
             }
             ("date", [time]) => return self.cast(CastKind::Cast, take(time), DataType::Date),
             ("timestampadd" | "timestampdiff", [first, ..]) => {
@@ -378,24 +450,33 @@ impl Rewriter<'_> {
         if OTHER_INTEGERS.contains(&name.as_str()) {
             return self.expand("CAST($1 AS BIGINT)", [Expr::Function(function)]);
         }
-        let fits = |(names, counts, _): &&(&[&str], &[usize], &str)| {
-            names.contains(&name.as_str()) && counts.contains(&arguments.len())
-        };
-        let Some((_, _, form)) = MACROS.iter().find(fits) else { return Ok(Expr::Function(function)) };
+        let later = LATER_MACROS.iter().filter(|(since, _)| *since <= release).map(|(_, it)| it);
+        let fits = |(names, counts, _): &&Macro| names.contains(&name.as_str()) && counts.contains(&arguments.len());
+        let Some((_, _, form)) = later.chain(MACROS).find(fits) else { return Ok(Expr::Function(function)) };
+        // The arguments that a macro leaves out only size a sketch or a buffer.
+        for (argument, number) in arguments.iter().zip(1..) {
+            if !form.contains(&format!("${number}")) && !matches!(argument, Expr::Value(_)) {
+                return Err(invalid(format!("argument {number} of {} must be a constant", name.to_uppercase())));
+            }
+        }
         let mut expanded = self.expand(form, arguments.into_iter().map(take))?;
-        let FunctionArguments::List(list) = function.args else { return Ok(expanded) };
-        match &mut expanded {
-            Expr::Function(ast::Function {
-                args: FunctionArguments::List(inner), filter, over, within_group, ..
-            }) => {
-                inner.duplicate_treatment = list.duplicate_treatment;
-                inner.clauses.extend(list.clauses);
-                (*filter, *over, *within_group) = (function.filter, function.over, function.within_group);
-            }
-            _ if function.filter.is_some() || function.over.is_some() => {
-                return Err(invalid(format!("{} is not an aggregate", function.name)));
-            }
-            _ => {}
+        // `crate::syntax` has refused the clauses of a macro that does not stand for an aggregate.
+        let ast::Function {
+            name: _,
+            uses_odbc_syntax: _,
+            parameters: _,
+            args,
+            within_group: _,
+            filter,
+            null_treatment,
+            over,
+        } = function;
+        if let (Expr::Function(inner), FunctionArguments::List(own)) = (&mut expanded, args)
+            && let FunctionArguments::List(list) = &mut inner.args
+        {
+            list.duplicate_treatment = own.duplicate_treatment;
+            list.clauses.extend(own.clauses);
+            (inner.filter, inner.null_treatment, inner.over) = (filter, null_treatment, over);
         }
         Ok(expanded)
     }
@@ -469,19 +550,46 @@ fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
 
 /// The operands of a comparison. See [`decimals`].
 fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
     match expr {
-        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship, right }
         | Expr::IsDistinctFrom(left, right)
-        | Expr::IsNotDistinctFrom(left, right)
-        | Expr::Between { low: left, high: right, .. } => vec![left, right],
-        Expr::InList { list, .. } => list.iter_mut().collect(),
+        | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
+        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+        Expr::InList { expr, list, .. } => list.iter_mut().chain([&mut **expr]).collect(),
+        Expr::Case { operand: Some(operand), conditions, .. } => {
+            conditions.iter_mut().map(|branch| &mut branch.condition).chain([&mut **operand]).collect()
+        }
         _ => Vec::new(),
     }
 }
 
+fn text(expr: &Expr) -> Option<&str> {
+    if let Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) = expr {
+        Some(text)
+    } else {
+        None
+    }
+}
+
 fn is_string(expr: &Expr) -> bool {
-    matches!(expr, Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(_), .. }))
+    text(expr).is_some()
+}
+
+/// Whether a replacement has two digits after a `$`.
+fn names_late_group(replacement: &str) -> bool {
+    replacement.as_bytes().windows(3).any(|it| it[0] == b'$' && it[1..].iter().all(u8::is_ascii_digit))
+}
+
+/// The meaning of PostgreSQL's operators of regular expressions.
+fn regexp_operator(operator: &BinaryOperator) -> Option<&'static str> {
+    Some(match operator {
+        BinaryOperator::PGRegexMatch => "regexp_like($1, $2)",
+        BinaryOperator::PGRegexNotMatch => "NOT regexp_like($1, $2)",
+        BinaryOperator::PGRegexIMatch => "regexp_like($1, concat('(?i)', $2))",
+        BinaryOperator::PGRegexNotIMatch => "NOT regexp_like($1, concat('(?i)', $2))",
+        _ => return None,
+    })
 }
 
 fn is_operation(expr: &Expr) -> bool {

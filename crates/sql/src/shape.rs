@@ -6,7 +6,7 @@
 //! it gives up on any text where they might not.
 
 use crate::{
-    Options, Parameter,
+    Dialect, Options, Parameter, conversions,
     decimals::{self, Neighbours},
     functions::calendar,
     nested::literals::may_be_array,
@@ -14,6 +14,7 @@ use crate::{
 use baton_types::{ColumnType, TIME, Value};
 use chrono_tz::Tz;
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 
 /// A statement longer than this, counting its string parameters, gets no shape and so is never cached.
 const MAX_TEXT_BYTES: usize = 64 << 10;
@@ -38,6 +39,7 @@ pub struct Shape {
     pub allows_estimate: bool,
     /// See [`crate::Options::row_limit`].
     pub row_limit: Option<usize>,
+    pub dialect: Dialect,
 }
 
 /// What planning is told about a parameter.
@@ -67,28 +69,36 @@ pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
 /// The shape of a statement, or `None` if the text is too long or the lexer gives up on it. The lifted literals are
 /// appended to `slots`.
 pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
-    let Options { time_zone: zone, estimate: allows_estimate, row_limit, .. } = options;
+    let Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, .. } = options;
     if text_bytes(sql, parameters) > MAX_TEXT_BYTES {
         return None;
     }
-    let argument = |parameter: &Parameter| match parameter.kind() {
-        _ if matches!(parameter, Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it)) => {
+    let mut lexer =
+        Lexer { sql, zone, lift, slots, text: String::with_capacity(sql.len()), copied: 0, inspected: BTreeSet::new() };
+    lexer.run()?;
+    let argument = |(place, parameter): (usize, &Parameter)| match parameter.kind() {
+        Some(ColumnType::Timestamp) => Argument::Slot(Some(ColumnType::Timestamp)),
+        _ if matches!(parameter, Parameter::FineTime(_)) => Argument::TimeText,
+        _ if lexer.inspected.contains(&place) => Argument::Known(parameter.clone()),
+        _ if matches!(parameter, Parameter::Value(Value::Long(it)) if conversions::is_stand_in(*it)) => {
+            Argument::Known(parameter.clone())
+        }
+        _ if matches!(parameter, Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it) || it.is_nan()) => {
             Argument::Known(parameter.clone())
         }
         _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it)) => {
             Argument::Known(parameter.clone())
         }
-        _ if matches!(parameter, Parameter::FineTime(_)) => Argument::TimeText,
-        Some(kind) if lift == Lift::Values || kind == ColumnType::Timestamp => Argument::Slot(Some(kind)),
+        Some(kind) if lift == Lift::Values => Argument::Slot(Some(kind)),
         _ => Argument::Known(parameter.clone()),
     };
-    let lexer = Lexer { sql, zone, lift, slots, text: String::with_capacity(sql.len()), copied: 0 };
     Some(Shape {
-        text: lexer.run()?,
-        parameters: parameters.iter().map(argument).collect(),
+        parameters: parameters.iter().enumerate().map(argument).collect(),
+        text: lexer.text,
         zone,
         allows_estimate,
         row_limit,
+        dialect,
     })
 }
 
@@ -103,6 +113,8 @@ enum PreviousToken {
     /// A function whose first argument is a time to be read if it is a string and a template follows.
     TemplateTimeParser,
     InInterval,
+    /// A function that returns one of its arguments, whose type depends on whether a string spells a number.
+    Picker,
     /// The word `TIMESTAMP` or `DATE`, which started here.
     Timestamp(usize),
     Date(usize),
@@ -127,6 +139,8 @@ struct Lexer<'a> {
     text: String,
     /// `text` is the shape of `sql[..copied]`.
     copied: usize,
+    /// The places of the parameters that stand where planning may look at a literal's value. They must be known to it.
+    inspected: BTreeSet<usize>,
 }
 
 fn is_word(byte: u8) -> bool {
@@ -134,11 +148,12 @@ fn is_word(byte: u8) -> bool {
 }
 
 impl Lexer<'_> {
-    fn run(mut self) -> Option<String> {
+    fn run(&mut self) -> Option<()> {
         let (sql, bytes) = (self.sql, self.sql.as_bytes());
         let mut outer = SmallVec::<[Brackets; 8]>::new();
         let mut here = Brackets { in_where: false, opened_after: PreviousToken::Other };
         let (mut at, mut after, mut about_time) = (0, PreviousToken::Other, false);
+        let mut marks = 0..;
         while let Some(&byte) = bytes.get(at) {
             let start = at;
             at += 1;
@@ -179,20 +194,29 @@ impl Lexer<'_> {
                     at = self.comment(start)?;
                     continue;
                 }
-                b'$' if bytes.get(at).is_some_and(u8::is_ascii_digit) => {
-                    at = self.number_end(at)?;
+                b'$' | b'?' => {
+                    let place = if byte == b'?' {
+                        marks.next()?
+                    } else {
+                        at = self.number_end(at)?;
+                        sql[start + 1..at].parse::<usize>().ok()?.checked_sub(1)?
+                    };
+                    if !here.in_where || outer.iter().chain([&here]).any(|it| it.opened_after == PreviousToken::Picker)
+                    {
+                        self.inspected.insert(place);
+                    }
                     PreviousToken::Other
                 }
                 b'=' | b'<' | b'>' => PreviousToken::Comparison,
                 b',' => PreviousToken::Comma,
-                b'*' | b'.' | b'+' | b'-' | b'/' | b'%' | b'!' | b'|' | b':' | b';' | b'?' | b'~' | b'[' | b']' => {
+                b'*' | b'.' | b'+' | b'-' | b'/' | b'%' | b'!' | b'|' | b':' | b';' | b'~' | b'[' | b']' => {
                     PreviousToken::Other
                 }
                 _ => return None,
             };
         }
         self.text.push_str(&sql[self.copied..]);
-        Some(self.text)
+        Some(())
     }
 
     /// The end of the quoted text that opens at `start`.
@@ -259,7 +283,9 @@ impl Lexer<'_> {
         if let Some(text) = quoted {
             self.lift(start, end, Value::String(text.replace("''", "'")), ColumnType::String);
         } else if let Ok(long) = text.parse() {
-            self.lift(start, end, Value::Long(long), ColumnType::Long);
+            if !conversions::is_stand_in(long) {
+                self.lift(start, end, Value::Long(long), ColumnType::Long);
+            }
         } else if let (true, Ok(double)) = (text.contains('.'), text.parse())
             // The double must say all that a comparison needs of the literal.
             && Neighbours::of(text).is_none()
@@ -292,6 +318,7 @@ fn keyword(word: &str, start: usize, after: PreviousToken, in_where: &mut bool) 
         b"TIME_PARSE" | b"MILLIS_TO_TIMESTAMP" | b"CAST" => return PreviousToken::TimeParser,
         b"TO_TIMESTAMP" | b"TO_DATE" => return PreviousToken::TemplateTimeParser,
         b"TIME_IN_INTERVAL" => return PreviousToken::InInterval,
+        b"COALESCE" | b"NVL" | b"IFNULL" | b"NULLIF" | b"GREATEST" | b"LEAST" => return PreviousToken::Picker,
         b"TIMESTAMP" => return PreviousToken::Timestamp(start),
         b"DATE" => return PreviousToken::Date(start),
         b"WHERE" => *in_where = after != PreviousToken::Open, // not an aggregate's FILTER (WHERE ...)

@@ -94,6 +94,10 @@ impl Engine {
                         return shares.send(rows).await.map(|()| drop(shares)).map_err(|_| QueryError::Cancelled);
                     }
                     Err(QueryError::TooLarge(_)) => {}
+                    // No row has been sent yet, and a summary of an earlier release may still have the answer.
+                    Err(QueryError::RowsGone(_)) => {
+                        return send(self.run(sql, parameters, options, snapshot.clone()).await?, to).await;
+                    }
                     Err(error) => return Err(error),
                 }
             }

@@ -3,10 +3,10 @@
 //! Scans match summaries by the structure of their expressions. So a summary is compiled by planning the query that it
 //! stands for, which gives its expressions the very form that they have in a client's query.
 
-use crate::{Engine, Options};
+use crate::{Dialect, Engine, Options};
 use async_trait::async_trait;
 use baton_types::{
-    DeclaredSummary, Intervals, Millis, QueryError, Snapshot, SpecError, Summary, TableScan, TableSpec,
+    DeclaredSummary, Format, Intervals, Millis, QueryError, Snapshot, SpecError, Summary, TableScan, TableSpec,
     scan::{Output, Sql},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -62,12 +62,13 @@ impl Engine {
         let table = Arc::new(spec.clone());
         for (i, declared) in spec.summaries.iter_mut().enumerate() {
             if declared.definition(&table).map_err(invalid)?.is_none() {
-                let compiled = self.compile_summary(declared, &table).await.map_err(|error| match error {
-                    QueryError::Invalid(why) | QueryError::Unsupported(why) => {
-                        QueryError::Invalid(format!("summaries[{i}]: {why}"))
-                    }
-                    other => other,
-                })?;
+                let compiled =
+                    self.compile_summary(declared, &table, Dialect::BATON).await.map_err(|error| match error {
+                        QueryError::Invalid(why) | QueryError::Unsupported(why) => {
+                            QueryError::Invalid(format!("summaries[{i}]: {why}"))
+                        }
+                        other => other,
+                    })?;
                 declared.compiled = Some(Arc::new(compiled));
             }
         }
@@ -75,10 +76,35 @@ impl Engine {
         Ok(spec)
     }
 
-    async fn compile_summary(&self, declared: &DeclaredSummary, table: &Arc<TableSpec>) -> Result<Summary, QueryError> {
+    /// Gives each compiled summary of `spec` the definition that `current` has for the same text, if an earlier release
+    /// compiled that one and it cannot be given up: days without raw rows keep it, and a query across them and later days
+    /// needs one definition. Nor can it while the cluster's `format` cannot express the new one.
+    pub async fn keep_earlier_definitions(&self, spec: &mut TableSpec, current: &TableSpec, format: Format) {
+        let (table, had_leaves) = (Arc::new(spec.clone()), current.keep.raw.is_some() || spec.keep.raw.is_some());
+        let is_stored = |it: &Summary| current.summaries.iter().any(|stored| stored.compiled.as_deref() == Some(it));
+        for declared in &mut spec.summaries {
+            let Some(new) = declared.compiled.as_deref() else { continue };
+            if is_stored(new) || (!had_leaves && format.check(new).is_ok()) {
+                continue;
+            }
+            for dialect in Dialect::BATON.earlier() {
+                if let Some(earlier) = self.compile_summary(declared, &table, dialect).await.ok().filter(is_stored) {
+                    declared.compiled = Some(Arc::new(earlier));
+                    break;
+                }
+            }
+        }
+    }
+
+    async fn compile_summary(
+        &self,
+        declared: &DeclaredSummary,
+        table: &Arc<TableSpec>,
+        dialect: Dialect,
+    ) -> Result<Summary, QueryError> {
         let recorder = Arc::new(Recorder { table: table.clone(), scans: Mutex::default() });
         let sql = format!("EXPLAIN {}", query(declared, &table.as_file()).map_err(invalid)?);
-        self.run(&sql, &[], Options { plan_cache: false, ..Options::default() }, recorder.clone()).await?;
+        self.run(&sql, &[], Options { plan_cache: false, dialect, ..Options::default() }, recorder.clone()).await?;
         let scans = recorder.scans.lock();
         let cannot_be_kept = || QueryError::Invalid("some of it cannot run where the data is; see EXPLAIN".into());
         let [TableScan { intervals, scan, .. }] = &scans[..] else { return Err(cannot_be_kept()) };

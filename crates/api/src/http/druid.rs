@@ -116,6 +116,11 @@ fn parameter(i: usize, typed: &Option<Typed>, zone: Option<Tz>) -> Result<Parame
         "FLOAT" | "REAL" | "DOUBLE" => (ColumnType::Double, plain(lenient(value).map(Value::Double))),
         "DECIMAL" => (ColumnType::Double, Parameter::decimal(text().trim())),
         "BOOLEAN" => (ColumnType::Boolean, plain(lenient(value).map(Value::Boolean))),
+        // A date that is a number counts days since 1970.
+        "DATE" if let Some(days) = value.as_i64() => {
+            let day = days.checked_mul(baton_types::time::DAY).and_then(chrono::DateTime::from_timestamp_millis);
+            (ColumnType::Timestamp, day.and_then(|day| Parameter::time(&day.date_naive().to_string(), zone)))
+        }
         "TIMESTAMP" | "DATE" => {
             let written = || Parameter::time(value.as_str()?, zone);
             (ColumnType::Timestamp, value.as_i64().map(Parameter::Timestamp).or_else(written))
@@ -236,6 +241,7 @@ async fn answer(asker: Result<QueryCaller, ApiError>, body: Body) -> Result<Resp
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (request, _held) = message::parse::<Request>(&body, sql::QUERY_COPIES)?;
     let (format, mut query) = (Format::of(&request)?, Query::new(&credential, &request.query));
+    query.dialect = baton_sql::Dialect::DRUID;
     if let Some(context) = &request.context {
         context.apply(&mut query)?;
         query.row_limit = setting("sqlOuterLimit", &context.sql_outer_limit)?;

@@ -17,7 +17,11 @@ pub async fn compile(
     let source = spec.source.clone();
     SystemEnv.compute(move || baton_decode::validate_schema(&source)).await?;
     let spec = service.engine.compile_formulas(spec).await?;
-    Ok(service.engine.compile_summaries(spec).await?)
+    let mut spec = service.engine.compile_summaries(spec).await?;
+    if let Some(current) = current {
+        service.engine.keep_earlier_definitions(&mut spec, current, service.broker.head().await?.format).await;
+    }
+    Ok(spec)
 }
 
 /// Whether nodes would connect to another address, with other credentials, or to a further topic. Only an admin may have

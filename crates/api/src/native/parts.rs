@@ -216,6 +216,7 @@ impl Term {
                 format!("TIME_FORMAT({column}, {})", text(pattern))
             }
             ColumnType::String => format!("CAST({} AS VARCHAR)", self.sql),
+            ColumnType::Double if self.kind == ColumnType::String => format!("STRING_AS_DOUBLE({})", self.sql),
             ColumnType::Double => format!("{cast}({} AS DOUBLE)", self.sql),
             _ => format!("{cast}({} AS BIGINT)", self.sql),
         };
@@ -299,7 +300,11 @@ impl Columns<'_> {
             (_, Some(("Any", to))) => ("ANY_VALUE", to),
             _ => return Err(unsupported(format!("the aggregator {kind}"))),
         };
-        Ok((name, Term::new(format!("{function}({})", input()?.scalar()?.to(to).sql), to)))
+        let value = match (input()?.scalar()?, to) {
+            (text, Long) if text.kind == String => format!("STRING_AS_LONG({})", text.sql),
+            (other, _) => other.to(to).sql,
+        };
+        Ok((name, Term::new(format!("{function}({value})"), to)))
     }
 }
 

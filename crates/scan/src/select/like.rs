@@ -27,7 +27,7 @@ enum Part {
 }
 
 /// Maps all cases of a character to one. Mappings to several characters are left out.
-fn fold(c: char) -> char {
+pub fn fold(c: char) -> char {
     fn single(mut mapped: impl ExactSizeIterator<Item = char>) -> Option<char> {
         (mapped.len() == 1).then(|| mapped.next()).flatten()
     }

@@ -18,6 +18,8 @@ mod rot;
 mod sample;
 pub(crate) mod slots;
 
+pub use like::fold as fold_case;
+
 use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};
 use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};

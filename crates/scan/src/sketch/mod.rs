@@ -9,7 +9,8 @@ mod quantiles;
 
 pub(crate) use distinct::{Distinct, hash_of_entry, hash_text, hash_word, sparse_entry};
 pub(crate) use extreme::ExtremeText;
-pub(crate) use quantiles::{Quantiles, bucket};
+pub use quantiles::Quantiles;
+pub(crate) use quantiles::bucket;
 
 use crate::codec::{Malformed, Reader, Writer};
 

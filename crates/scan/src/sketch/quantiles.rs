@@ -22,7 +22,7 @@ const COUNTERS_PER_BUCKET: usize = 6;
 /// Most values lie within a few powers of two. Their buckets are counted in an array, the *window*, and only the
 /// others are looked up in a list. Where the window lies shows in neither the bytes nor the estimates.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Quantiles {
+pub struct Quantiles {
     /// Sorted. Invariant: no count is 0, and no bucket is within the window.
     listed: Vec<(i32, u64)>,
     window: Option<Box<Window>>,
@@ -49,16 +49,35 @@ fn value(bucket: i32) -> f64 {
 }
 
 impl Quantiles {
+    pub fn add(&mut self, value: f64) {
+        self.count(bucket(value), 1);
+    }
+
+    pub fn bytes_held(&self) -> usize {
+        self.heap_bytes()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut to = Writer::default();
+        self.write(&mut to);
+        to.0
+    }
+
+    /// Adds the values of a sketch that [`Self::encode`] wrote.
+    pub fn merge_encoded(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
+        Self::read(&mut Reader(bytes)).map(|other| self.merge(&other))
+    }
+
     /// Counts a bucket if it is within the window, which allocates nothing. Returns whether it was.
     #[inline(always)]
-    pub fn count_in_window(&mut self, bucket: i32, times: u64) -> bool {
+    pub(crate) fn count_in_window(&mut self, bucket: i32, times: u64) -> bool {
         let Some(window) = &mut self.window else { return false };
         let Some(count) = window.counts.get_mut((bucket - window.first) as usize) else { return false };
         *count = count.saturating_add(times);
         true
     }
 
-    pub fn count(&mut self, bucket: i32, times: u64) {
+    pub(crate) fn count(&mut self, bucket: i32, times: u64) {
         if times == 0 || self.count_in_window(bucket, times) {
             return;
         }
@@ -165,12 +184,6 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::SmallRng};
     use std::collections::BTreeMap;
 
-    fn bytes(sketch: &Quantiles) -> Vec<u8> {
-        let mut to = Writer::default();
-        sketch.write(&mut to);
-        to.0
-    }
-
     #[test]
     fn the_window_shows_in_neither_bytes_nor_merges() {
         let random = &mut SmallRng::seed_from_u64(1);
@@ -182,11 +195,11 @@ mod tests {
                 parts[random.random_range(0..3)].count(bucket, 2);
                 *counts.entry(bucket).or_default() += 2;
             }
-            let expected = bytes(&Quantiles { listed: counts.into_iter().collect(), window: None });
+            let expected = Quantiles { listed: counts.into_iter().collect(), window: None }.encode();
             for _ in 0..parts.len() {
-                let mut merged = Quantiles::read(&mut Reader(&bytes(&parts[0]))).unwrap();
+                let mut merged = Quantiles::read(&mut Reader(&parts[0].encode())).unwrap();
                 parts[1..].iter().for_each(|part| merged.merge(part));
-                assert_eq!(bytes(&merged), expected);
+                assert_eq!(merged.encode(), expected);
                 assert!(merged.heap_bytes() <= 1_000 + 80 * merged.buckets().count());
                 parts.rotate_left(1);
             }

@@ -36,7 +36,8 @@ pub const FUNCTIONS: &[Definition] =
         }),
     ];
 
-fn number(text: &str) -> Option<f64> {
+/// The number that a string spells. `nan` and `inf` spell none.
+pub fn number(text: &str) -> Option<f64> {
     text.trim().parse().ok().filter(|number: &f64| number.is_finite())
 }
 

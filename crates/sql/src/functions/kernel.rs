@@ -32,7 +32,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     bitwise_shift_right bitwise_xor cbrt ceil contains_string cos degrees ends_with exp floor greatest icontains_string \
     initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
-    text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null";
+    text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null fold_case logarithm";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;
@@ -227,7 +227,7 @@ impl BoundCall {
             "lpad" | "rpad" => count.min(MAX_STRING_BYTES) * CHARACTER_BYTES,
             "replace" => capped(text.saturating_mul(bytes_of(2).max(1))),
             // Each of the matches, which may be empty, gets a replacement that may repeat the match.
-            "regexp_replace" => capped((2 * text + 1).saturating_mul(bytes_of(2) + 1)),
+            "regexp_replace" | super::REPLACE_ANY_GROUP => capped((2 * text + 1).saturating_mul(bytes_of(2) + 1)),
             "java_pattern" => capped(text.saturating_mul(PATTERN_GROWTH)),
             "like_escape" => capped(2 * text),
             "string_format" => {
@@ -237,7 +237,7 @@ impl BoundCall {
             // Each byte may become a replacement character.
             "decode_base64_utf8" => CHARACTER_BYTES * text,
             "ipv4_stringify" => "255.255.255.255".len(),
-            "lower" | "upper" | "initcap" => CASE_GROWTH * text,
+            "lower" | "upper" | "initcap" | super::FOLD_CASE => CASE_GROWTH * text,
             "array_element" | json::BOOLEAN_DIGIT_FUNCTION | json::VALUE_FUNCTION | "json_query" => text,
             "array_slice" => match self.literal(2) {
                 Some(Value::Long(end)) => {

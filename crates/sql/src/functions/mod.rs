@@ -11,6 +11,7 @@ pub mod kernel;
 pub mod moving;
 mod numeric;
 mod printf;
+pub mod quantile;
 mod regexp;
 mod rounding;
 mod scalar;
@@ -19,10 +20,12 @@ pub mod time;
 
 pub use array::array as array_text;
 pub use numeric::CHECKED;
+pub use regexp::REPLACE_ANY_GROUP;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
-pub use text::{EMPTY_TO_NULL, GROWING};
+pub use text::{EMPTY_TO_NULL, FOLD_CASE, GROWING};
 
 use crate::{conversions, error::unsupported, estimate::marks::MARKS};
+use baton_types::Format;
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::DataType,
@@ -64,7 +67,8 @@ pub struct Library {
     pub scalars: BTreeMap<String, Arc<ScalarUDF>>,
     pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
     pub windows: BTreeMap<String, Arc<WindowUDF>>,
-    pub planners: Vec<Arc<dyn ExprPlanner>>,
+    /// For the SQL of each release.
+    pub planners: BTreeMap<Format, Vec<Arc<dyn ExprPlanner>>>,
 }
 
 macro_rules! by_name {
@@ -89,14 +93,15 @@ impl Library {
         let labels = MARKS.iter().map(|(name, _)| (*name, 1)).chain([(NAMED, 2)]).map(first);
         let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
+        let planners = |release| {
+            let ours: Arc<dyn ExprPlanner> = Arc::new(conversions::Operands(release));
+            [ours].into_iter().chain(SessionStateDefaults::default_expr_planners()).collect()
+        };
         Self {
             scalars: by_name!(scalars.chain(rounding::functions()).chain(labels)),
             aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
-            planners: [Arc::new(conversions::Operands) as _]
-                .into_iter()
-                .chain(SessionStateDefaults::default_expr_planners())
-                .collect(),
+            planners: (Format::OLDEST.0..=Format::NEWEST.0).map(Format).map(|it| (it, planners(it))).collect(),
         }
     }
 }
@@ -120,6 +125,20 @@ fn definitions() -> impl Iterator<Item = &'static Definition> {
 
 pub fn is_aggregate(name: &str) -> bool {
     kernel::LIBRARY.aggregates.contains_key(name)
+}
+
+/// The own name of the aggregate that has this name or alias.
+pub fn aggregate_name(name: &str) -> Option<&'static str> {
+    kernel::LIBRARY.aggregates.get(name).map(|it| it.name())
+}
+
+pub fn is_window(name: &str) -> bool {
+    kernel::LIBRARY.windows.contains_key(name)
+}
+
+/// Builds a call to one of the scalar functions of the [`Library`].
+pub fn library_call(name: &str, arguments: Vec<Expr>) -> Expr {
+    kernel::LIBRARY.scalars[name].call(arguments)
 }
 
 pub fn scalar_names() -> impl Iterator<Item = &'static str> {

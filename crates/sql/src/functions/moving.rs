@@ -56,7 +56,7 @@ impl Moments {
 }
 
 /// The aggregates whose DataFusion accumulators cannot remove a row that leaves the frame.
-const GROWING: [&str; 6] = ["string_agg", "bit_and", "bit_or", "bool_and", "bool_or", "approx_percentile_cont"];
+const GROWING: [&str; 5] = ["string_agg", "bit_and", "bit_or", "bool_and", "bool_or"];
 
 /// Computes an aggregate's result from the moments of at least one row.
 type Finish = fn(Moments) -> Option<f64>;

@@ -53,10 +53,18 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
     define("sqrt", &[Double], 1..=1, Double, |c| Ok(Value::Double(c.double(0).sqrt())))
         .with_array_form(|doubles| Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::sqrt))),
+    define("logarithm", &[Double, Double], 2..=2, Double, |c| Ok(Value::Double(logarithm(c.double(0), c.double(1))))),
     readable("human_readable_binary_byte_format", |c| scaled(c, 1024.0, "iB", " B")),
     readable("human_readable_decimal_byte_format", |c| scaled(c, 1000.0, "B", " B")),
     readable("human_readable_decimal_format", |c| scaled(c, 1000.0, "", "")),
 ];
+
+/// The quotient of two logarithms can miss a whole number by a little, so a power of the base is recognised.
+fn logarithm(base: f64, number: f64) -> f64 {
+    let quotient = number.ln() / base.ln();
+    let whole = quotient.round();
+    if (quotient - whole).abs() < 1e-9 && base.powf(whole) == number { whole } else { quotient }
+}
 
 fn checked(call: &Call, sign: &str, operation: fn(i64, i64) -> Option<i64>) -> Result<Value> {
     let (left, right) = (call.long(0), call.long(1));

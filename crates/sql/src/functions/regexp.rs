@@ -37,10 +37,15 @@ const MAX_COUNTED_BYTES: usize = 16 << 10;
 const KEPT_BYTES: usize = 2 << 20;
 const KEPT_PATTERNS: usize = 64;
 
+/// `regexp_replace` reads one digit after a `$`, and stored expressions rely on that. This function reads as many as
+/// name a group, as Java does.
+pub const REPLACE_ANY_GROUP: &str = "regexp_replace_any_group";
+
 pub const FUNCTIONS: &[Definition] = &[
     define("regexp_like", &[Text, Text], 2..=2, Boolean, like),
     define("regexp_extract", &[Text, Text, Long], 2..=3, Text, extract),
-    define("regexp_replace", &[Text, Text, Text], 3..=3, Text, replace),
+    define("regexp_replace", &[Text, Text, Text], 3..=3, Text, |c| replace(c, false)),
+    define(REPLACE_ANY_GROUP, &[Text, Text, Text], 3..=3, Text, |c| replace(c, true)),
     define("regexp_split", &[Text, Text], 2..=2, Text, split),
 ];
 
@@ -178,8 +183,8 @@ fn extract(call: &Call) -> Result<Value> {
     })
 }
 
-/// Replaces every match.
-fn replace(call: &Call) -> Result<Value> {
+/// Replaces every match. With `reads_on`, a group's number may have several digits.
+fn replace(call: &Call, reads_on: bool) -> Result<Value> {
     with_pattern(call, |compiled| {
         let (text, replacement) = (call.text(0), call.text(2));
         let (mut result, mut copied, mut from) = (String::new(), 0, 0);
@@ -195,7 +200,7 @@ fn replace(call: &Call) -> Result<Value> {
             spend(replacement.len())?;
             result += &text[copied..found.start()];
             copied = found.end();
-            write_replacement(replacement, text, &compiled.groups, &mut result)?;
+            write_replacement(replacement, text, &compiled.groups, reads_on, &mut result)?;
         }
         result += &text[copied..];
         if result.len() > text.len() {
@@ -225,13 +230,28 @@ fn split(call: &Call) -> Result<Value> {
 }
 
 /// `$1` is the first group, `${name}` the one with that name, and a backslash takes the next character as it is.
-fn write_replacement(replacement: &str, text: &str, groups: &Captures, result: &mut String) -> Result<()> {
+fn write_replacement(
+    replacement: &str,
+    text: &str,
+    groups: &Captures,
+    reads_on: bool,
+    result: &mut String,
+) -> Result<()> {
     let mut replacement = replacement.chars().peekable();
     while let Some(c) = replacement.next() {
         match (c, replacement.peek().and_then(|next| next.to_digit(10))) {
-            ('$', Some(group)) => {
+            ('$', Some(digit)) => {
                 replacement.next();
-                *result += groups.get_group(group as usize).map_or("", |span| &text[span.range()]);
+                let mut group = digit as usize;
+                while let Some(longer) =
+                    replacement.peek().and_then(|next| Some(10 * group + next.to_digit(10)? as usize))
+                    && longer < groups.group_len()
+                    && reads_on
+                {
+                    group = longer;
+                    replacement.next();
+                }
+                *result += groups.get_group(group).map_or("", |span| &text[span.range()]);
             }
             ('$', None) if replacement.next_if_eq(&'{').is_some() => {
                 let name: String = replacement.by_ref().take_while(|c| *c != '}').collect();

@@ -14,7 +14,9 @@ use datafusion::{
         datatypes::{DataType, Float64Type, Int64Type, TimestampMillisecondType},
     },
     error::{DataFusionError, Result},
-    logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility, expr::ScalarFunction},
+    logical_expr::{
+        ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, expr::ScalarFunction,
+    },
 };
 use std::{
     any::Any,
@@ -220,7 +222,11 @@ impl Scalar {
     }
 
     pub fn of(call: &ScalarFunction) -> Option<&Self> {
-        (call.func.inner().as_ref() as &dyn Any).downcast_ref()
+        Self::of_function(&call.func)
+    }
+
+    pub fn of_function(function: &ScalarUDF) -> Option<&Self> {
+        (function.inner().as_ref() as &dyn Any).downcast_ref()
     }
 
     pub fn zone(&self) -> Option<Tz> {

@@ -6,6 +6,7 @@ use base64::{
     Engine, alphabet,
     engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
 };
+use baton_scan::fold_case;
 use baton_types::{
     ColumnType::{Boolean, Long, String as Text},
     Value,
@@ -20,7 +21,7 @@ use datafusion::{
 use std::sync::Arc;
 
 /// The functions whose result can be much longer than any argument.
-pub const GROWING: [&str; 12] = [
+pub const GROWING: [&str; 13] = [
     "concat",
     "string_format",
     "lpad",
@@ -28,6 +29,7 @@ pub const GROWING: [&str; 12] = [
     "repeat",
     "replace",
     "regexp_replace",
+    super::REPLACE_ANY_GROUP,
     "like_escape",
     "java_pattern",
     "array_slice",
@@ -38,6 +40,8 @@ pub const GROWING: [&str; 12] = [
 /// Druid's `SUBSTRING` gives null where DataFusion's gives the empty string. Stored summaries and deletions rely on the
 /// latter, so the difference is made by a function of its own.
 pub const EMPTY_TO_NULL: &str = "empty_to_null";
+/// Maps all cases of each character to one, as a scan's `ILIKE` does.
+pub const FOLD_CASE: &str = "fold_case";
 
 pub const FUNCTIONS: &[Definition] = &[
     define("concat textcat", &[Text], 1..=1000, Text, concat),
@@ -56,6 +60,7 @@ pub const FUNCTIONS: &[Definition] = &[
     define("icontains_string", &[Text, Text], 2..=2, Boolean, |c| {
         Ok(Value::Boolean(c.text(0).to_lowercase().contains(&c.text(1).to_lowercase())))
     }),
+    define(FOLD_CASE, &[Text], 1..=1, Text, |c| Ok(Value::String(c.text(0).chars().map(fold_case).collect()))),
     define("lpad", &[Text, Long, Text], 2..=3, Text, |c| pad(c, |text, padding| padding + text)),
     define("rpad", &[Text, Long, Text], 2..=3, Text, |c| pad(c, |text, padding| text.to_owned() + &padding)),
     define("repeat", &[Text, Long], 2..=2, Text, |c| {

@@ -4,14 +4,14 @@ use super::{
     calendar::{self, Buckets, Length},
     scalar::{Call, Definition, check_length, define},
 };
-use crate::error::{carry, invalid};
+use crate::error::{carry, invalid, unsupported};
 use baton_types::{
     ColumnType::{Long, String as Text, Timestamp},
     Grain, Interval, Millis, Value,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
     time_text::Pattern,
 };
-use chrono::{Datelike, SecondsFormat, Timelike};
+use chrono::{Datelike, NaiveTime, SecondsFormat, Timelike};
 use datafusion::{
     arrow::{
         array::AsArray,
@@ -26,6 +26,8 @@ pub const ROUND_DOWN: &str = "to_timestamp";
 pub const ROUND_UP: &str = "to_timestamp_up";
 /// For a time with a fraction of a millisecond, this function returns a time that equals no other.
 pub const ROUND_NEVER: &str = "to_timestamp_exact";
+/// Gives the start of a day in the query's zone as the start of the same day in UTC, and refuses any other time.
+pub const CALENDAR_DAY: &str = "calendar_day";
 
 /// Monday, 3 January 2000, from which TimescaleDB counts its buckets.
 const TIME_BUCKET_ORIGIN: Millis = 10_959 * DAY;
@@ -61,6 +63,7 @@ pub const FUNCTIONS: &[Definition] = &[
         let length = Length { months: c.long(1), millis: c.long(2), ..Length::default() };
         length.add_to(c.time(0)?, 1, c.query_zone()).map(Value::Long)
     }),
+    define(CALENDAR_DAY, &[Timestamp], 1..=1, Timestamp, calendar_day),
     define("timestampdiff", &[Text, Timestamp, Timestamp], 3..=3, Long, difference),
     define("time_extract", &[Timestamp, Text, Text], 2..=3, Long, |c| {
         let time = calendar::local(c.time(0)?, c.zone(2)?)?;
@@ -103,6 +106,15 @@ pub const FUNCTIONS: &[Definition] = &[
         calendar::round_time(c.text(0), c.query_zone(), |_| Millis::MIN).map(Value::Long)
     }),
 ];
+
+fn calendar_day(call: &Call) -> Result<Value> {
+    let (time, zone) = (call.time(0)?, call.query_zone());
+    let date = calendar::local(time, zone)?.date_naive();
+    if calendar::local(time - 1, zone)?.date_naive() == date {
+        return Err(unsupported("in a time zone, a RANGE of months needs whole days; order by DATE_TRUNC('day', t)"));
+    }
+    Ok(Value::Long(date.and_time(NaiveTime::MIN).and_utc().timestamp_millis()))
+}
 
 fn pattern(text: &str) -> Result<Pattern> {
     Pattern::parse(text).map_err(carry)

@@ -22,6 +22,7 @@ pub const MAKE_ARRAY: &str = "make_array";
 pub const CAST_TO_ARRAY: &str = "cast_to_array";
 pub const CAST_TO_JSON: &str = "cast_to_json";
 pub const HAS_ALL: &str = "array_has_all";
+pub const OVERLAPS: &str = "arrays_overlap";
 pub const OF_LIST: &str = "array_of_list";
 pub const TO_LIST: &str = "array_to_list";
 pub const FLATTEN: &str = "flatten_arrays";
@@ -29,6 +30,18 @@ pub const SORTED_SET: &str = "sorted_set";
 pub const SORT_KEY: &str = "sort_key_of";
 pub const UNNESTED: &str = "unnested";
 pub const TO_ARRAY: &str = "mv_to_array";
+
+/// The functions that compare the elements of their arguments.
+const COMPARING: [&str; 8] = [
+    "any_equals",
+    "array_contains",
+    "array_offset_of",
+    "array_ordinal_of",
+    "array_overlap",
+    "scalar_in_array",
+    HAS_ALL,
+    OVERLAPS,
+];
 
 /// The definition of one function: its names, its arguments and how it is lowered.
 #[derive(Debug)]
@@ -60,6 +73,13 @@ const FORMS: &[Form] = &[
     }),
     form("array_overlap mv_overlap", "(array, array)", |arguments| {
         Some(Typed::new(of_two("array_overlap", with_array_literals(arguments)?)?.expr, Boolean))
+    }),
+    form(OVERLAPS, "(array, array); write AND, not &&, to join conditions", |arguments| {
+        let arrays =
+            with_array_literals(arguments).filter(|all| all.iter().any(|it| element_of(&it.kind).is_some()))?;
+        let fits = |it: &Typed| element_of(&it.kind).is_some() || it.kind.is_null() || it.kind == Utf8;
+        arrays.iter().all(fits).then_some(())?;
+        Some(Typed::new(of_two("array_overlap", arrays)?.expr, Boolean))
     }),
     form(HAS_ALL, "(array, array)", |arguments| {
         let has_array = arguments.iter().any(|it| element_of(&it.kind).is_some());
@@ -257,8 +277,31 @@ impl TypedFunction {
         (call.func.inner().as_ref() as &dyn Any).downcast_ref()
     }
 
+    /// Refuses to look for a time or a double among strings, or the reverse, which would compare their texts.
+    pub fn check_types(&self, arguments: &[Typed]) -> Result<()> {
+        let has = |test: fn(&DataType) -> bool| {
+            // While a statement is described, an array parameter has the type of a string.
+            let mut known = arguments.iter().filter(|it| !matches!(it.expr, Expr::Placeholder(_)));
+            known.any(|it| test(element_of(&it.kind).unwrap_or(&it.kind)) && !it.is_array_literal())
+        };
+        let compares = COMPARING.iter().any(|name| self.form.names.split(' ').any(|own| own == *name));
+        let has_time = has(DataType::is_temporal);
+        if has(DataType::is_string)
+            && (compares && (has_time || has(DataType::is_floating)) || self.name == CAST_TO_ARRAY && has_time)
+        {
+            return Err(invalid(
+                "an array's strings are not read as times or doubles here; use IN, or = ANY of a list",
+            ));
+        }
+        Ok(())
+    }
+
     pub fn lower(&self, arguments: Vec<Typed>) -> Result<Typed> {
-        let name = if self.name == MAKE_ARRAY { "ARRAY".into() } else { self.name.to_uppercase() };
+        let name = match self.name {
+            MAKE_ARRAY => "ARRAY".into(),
+            OVERLAPS => "&&".into(),
+            other => other.to_uppercase(),
+        };
         (self.form.lower)(arguments).ok_or_else(|| invalid(format!("{name} takes {}", self.form.takes)))
     }
 }

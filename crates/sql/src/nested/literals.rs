@@ -11,7 +11,16 @@ pub fn may_be_array(text: &str) -> bool {
     text.trim_start().starts_with('{')
 }
 
+/// The elements of a string in braces, or `None` if it is no such string.
+pub fn elements(text: &str) -> Option<Vec<Option<String>>> {
+    may_be_array(text).then(|| arrays::parse(text, usize::MAX))?
+}
+
 impl Typed {
+    pub fn is_array_literal(&self) -> bool {
+        self.expr.as_literal().and_then(|it| it.try_as_str()?).is_some_and(may_be_array)
+    }
+
     /// For a place that needs an array of `element`. A string literal in braces becomes one, and any other value stays as it is.
     /// `None` if the literal is malformed.
     pub fn read_array_literal(self, element: &DataType) -> Option<Self> {
@@ -21,7 +30,7 @@ impl Typed {
         let canonical = |text: Option<String>| {
             Some(json::of_scalar(&text.map_or(Some(Value::Null), |text| read_element(text, element))?))
         };
-        let elements: Vec<_> = arrays::parse(text, usize::MAX)?.into_iter().map(canonical).collect::<Option<_>>()?;
+        let elements: Vec<_> = elements(text)?.into_iter().map(canonical).collect::<Option<_>>()?;
         Some(Self::new(lit(json::array(elements)), list_of(element.clone())))
     }
 

@@ -187,7 +187,9 @@ impl Lowering<'_> {
         match &mut expr {
             Expr::ScalarFunction(call) if let Some(function) = TypedFunction::of(call) => {
                 let arguments = call.args.iter().map(|argument| self.typed(argument.clone()));
-                return Ok(function.lower(arguments.collect::<Result<_>>()?)?.expr);
+                let arguments = arguments.collect::<Result<Vec<_>>>()?;
+                function.check_types(&arguments)?;
+                return Ok(function.lower(arguments)?.expr);
             }
             // A cast that the query wrote is wrapped in `named`. Only such a cast is handled here, because a cast that
             // DataFusion added must not drop a fraction.

@@ -3,6 +3,7 @@
 use super::calls::{
     CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED,
 };
+use super::literals;
 use crate::{
     error::{flow, invalid, unsupported},
     parse,
@@ -14,7 +15,8 @@ use datafusion::{
         ast::{
             AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, DuplicateTreatment, Expr, Function,
             FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident,
-            ObjectName, SelectItem, SetExpr, Subscript, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+            ObjectName, SelectItem, SetExpr, Subscript, TableFactor, UnaryOperator, Value, ValueWithSpan, VisitMut,
+            VisitorMut,
         },
         keywords::Keyword,
         tokenizer::{Token, TokenWithSpan},
@@ -111,9 +113,7 @@ fn first_argument(arguments: &mut [FunctionArg]) -> Option<&mut Expr> {
 }
 
 fn rewrite(expr: &mut Expr) -> Result<()> {
-    use BinaryOperator::{
-        Arrow, ArrowAt, AtArrow, Divide, Eq, HashArrow, HashLongArrow, LongArrow, Minus, Modulo, Multiply, NotEq, Plus,
-    };
+    use BinaryOperator::{ArrowAt, AtArrow, Divide, Eq, Minus, Modulo, Multiply, NotEq, Plus};
     match expr {
         Expr::Array(written) => *expr = array(mem::take(&mut written.elem)),
         Expr::Cast { expr: value, data_type, .. } if is_nested(data_type) => {
@@ -134,11 +134,6 @@ fn rewrite(expr: &mut Expr) -> Result<()> {
             read_as_number(left);
             read_as_number(right);
         }
-        Expr::BinaryOp { op: op @ (Arrow | LongArrow | HashArrow | HashLongArrow), .. } => {
-            return Err(unsupported(format!(
-                "there is no operator {op}; write JSON_VALUE(ext, '$.name'), or JSON_QUERY"
-            )));
-        }
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
         Expr::Function(_) => rewrite_call(expr),
         _ => {}
@@ -149,18 +144,28 @@ fn rewrite(expr: &mut Expr) -> Result<()> {
 /// Rewrites `x = ANY(array)`. A non-empty array that is written out becomes an `IN` list, which scans and indexes
 /// handle best.
 fn is_among(value: Expr, array: Expr) -> Expr {
-    if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = &array
-        && is_named(name, MAKE_ARRAY)
-        && !list.args.is_empty()
-    {
-        let element = |it: &FunctionArg| first_argument(&mut [it.clone()]).map(take);
-        return Expr::InList {
-            expr: value.into(),
-            list: list.args.iter().filter_map(element).collect(),
-            negated: false,
-        };
+    match written_elements(&array) {
+        Some(list) if !list.is_empty() => Expr::InList { expr: value.into(), list, negated: false },
+        _ => call("any_equals", [value, array]),
     }
-    call("any_equals", [value, array])
+}
+
+/// The elements of an array that is written out.
+fn written_elements(array: &Expr) -> Option<Vec<Expr>> {
+    match array {
+        Expr::Nested(inner) => written_elements(inner),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) if is_named(name, MAKE_ARRAY) => {
+            list.args.iter().map(|it| first_argument(&mut [it.clone()]).map(take)).collect()
+        }
+        _ => None,
+    }
+}
+
+/// The elements of a string in braces, as strings and nulls.
+fn spelled_elements(array: &Expr) -> Option<Vec<Expr>> {
+    let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) = array else { return None };
+    let element = |text: Option<String>| Expr::value(text.map_or(Value::Null, Value::SingleQuotedString));
+    Some(literals::elements(text)?.into_iter().map(element).collect())
 }
 
 /// Rewrites subscripts as calls of `array_ordinal`. They count from 1, so `t.tags[1]` is the first element.
@@ -188,6 +193,12 @@ fn is_nested(kind: &DataType) -> bool {
 
 fn cast(value: Expr, to: DataType) -> Expr {
     match element_type(&to) {
+        // Each string is read by itself, since inside an array a time is only its milliseconds.
+        Some(time @ (DataType::Date | DataType::Timestamp(..)))
+            if let Some(elements) = written_elements(&value).or_else(|| spelled_elements(&value)) =>
+        {
+            array(elements.into_iter().map(|element| cast(element, time.clone())).collect())
+        }
         // The second argument is a null that serves only to carry the elements' type.
         Some(element) => call(CAST_TO_ARRAY, [value, cast(Expr::value(Value::Null), element.clone())]),
         None if is_nested(&to) => call(CAST_TO_JSON, [value]),

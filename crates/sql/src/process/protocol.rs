@@ -14,6 +14,7 @@ use baton_types::{
 use datafusion::arrow::{
     array::RecordBatch,
     buffer::Buffer,
+    datatypes::{Field, Schema},
     error::ArrowError,
     ipc::{reader::StreamDecoder, writer::StreamEncoder},
 };
@@ -148,10 +149,11 @@ pub fn decode_rows(bytes: Vec<u8>) -> Result<Option<Rows>, QueryError> {
 pub fn pack(mut rows: Rows) -> Result<(Outcome, Option<Rows>), QueryError> {
     let accuracy = std::mem::take(&mut rows.accuracy);
     if let (Some(estimate), [batch]) = (accuracy.estimate(), &rows.batches[..]) {
-        let columns = batch.columns().iter().chain(&estimate.ends);
-        let names = rows.schema.fields().iter().map(|field| field.name().as_str()).chain(std::iter::repeat(""));
-        let columns = names.zip(columns).map(|(name, column)| (name, column.clone(), true));
-        let batch = RecordBatch::try_from_iter_with_nullable(columns).map_err(broken)?;
+        // The result's own fields say which of its columns are dates, arrays or JSON.
+        let ends = estimate.ends.iter().map(|end| Arc::new(Field::new("", end.data_type().clone(), true)));
+        let schema = Schema::new(rows.schema.fields().iter().cloned().chain(ends).collect::<Vec<_>>());
+        let columns = batch.columns().iter().chain(&estimate.ends).cloned().collect();
+        let batch = RecordBatch::try_new(Arc::new(schema), columns).map_err(broken)?;
         rows = Rows::exact(batch.schema(), vec![batch]);
     }
     Ok((Outcome::Ran(accuracy), Some(rows)))

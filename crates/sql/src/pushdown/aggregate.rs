@@ -1,7 +1,10 @@
 //! Pushes a whole `GROUP BY` into the scan.
 
-use super::{OperatorChain, Outputs, Translator, translate::literal};
-use crate::{functions::APPROX_DISTINCT, template};
+use super::{OperatorChain, Outputs, Translator};
+use crate::{
+    functions::{APPROX_DISTINCT, quantile},
+    template,
+};
 use baton_types::{
     ColumnType, TIME, Value,
     scan::{self, Filter, Function},
@@ -75,11 +78,8 @@ pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Functio
         ("min" | "bool_and", [value], _) => Function::Min(table.value(value)?),
         ("max" | "bool_or", [value], _) => Function::Max(table.value(value)?),
         (APPROX_DISTINCT, [value], _) => Function::ApproxDistinct(table.value(value)?),
-        ("approx_percentile_cont", [value, fraction, ..], false) => {
-            let Value::Double(fraction @ 0.0..=1.0) = literal(fraction)? else { return None };
-            let descending = call.order_by.first().is_some_and(|order| !order.asc);
-            let fraction = if descending { 1.0 - fraction } else { fraction };
-            Function::ApproxQuantile(uncast(value)?, (fraction * 1e6).round() as u32)
+        (quantile::NAME, [value, fraction, ..], false) => {
+            Function::ApproxQuantile(uncast(value)?, quantile::millionths(fraction, &call.order_by)?)
         }
         _ => return None,
     };

@@ -4,14 +4,14 @@
 use crate::{
     buckets,
     functions::{
-        CHECKED, Scalar, canonical, kernel,
+        CHECKED, EMPTY_TO_NULL, Scalar, canonical, kernel,
         time::{self, Effect},
     },
     template::{self, Comparison, Condition, Hole},
     values,
 };
 use baton_types::{
-    ColumnType, Grain, TIME, TableSpec, Value,
+    ColumnType, Format, Grain, TIME, TableSpec, Value,
     scan::{self, Filter},
     time::Period,
 };
@@ -191,12 +191,10 @@ impl Translator<'_> {
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..], effect(call)) {
                 (canonical::NAME, [double], _) => self.plain(double),
                 (_, _, Some((time, Effect::Floor(grain)))) if is_time(time) => Some(scan::Expr::TimeFloor(grain)),
-                ("nullif", [value, unless], _) => {
-                    let (equal, value) = (self.filter(&value.clone().eq(unless.clone()))?, self.plain(value)?);
-                    Some(scan::Expr::Case(
-                        vec![(equal, scan::Expr::Literal(Value::Null, value.kind()))],
-                        Box::new(value),
-                    ))
+                ("nullif", [value, unless], _) => self.null_if(value, unless),
+                // Nodes of 0.2 lack this function.
+                (EMPTY_TO_NULL, [text], _) if !super::upgrade::is_at_least(Format::V0_3) => {
+                    self.null_if(text, &lit(""))
                 }
                 (name, [left, right], _) if let Some(op) = CHECKED.iter().find(|op| op.1 == name) => {
                     arithmetic(left, op.2, right)
@@ -205,6 +203,11 @@ impl Translator<'_> {
             },
             _ => None,
         }
+    }
+
+    fn null_if(self, value: &Expr, unless: &Expr) -> Option<scan::Expr> {
+        let (equal, value) = (self.filter(&value.clone().eq(unless.clone()))?, self.plain(value)?);
+        Some(scan::Expr::Case(vec![(equal, scan::Expr::Literal(Value::Null, value.kind()))], Box::new(value)))
     }
 
     fn cast(self, name: &str, value: &Expr, to: &DataType) -> Option<scan::Expr> {

@@ -26,6 +26,10 @@ impl Drop for FormatGuard {
     }
 }
 
+pub(super) fn is_at_least(format: Format) -> bool {
+    FORMAT.get() >= format
+}
+
 /// Whether the format that this thread is planning for can express `part_of_scan`.
 pub(super) fn is_known_to_all_nodes(part_of_scan: &impl Serialize) -> bool {
     FORMAT.get().check(part_of_scan).is_ok()

@@ -23,9 +23,33 @@ fn join(conditions: impl IntoIterator<Item = Expr>, op: BinaryOperator) -> Resul
     Ok(joined)
 }
 
+fn is_tuple(expr: &Expr) -> bool {
+    if let Expr::Nested(inner) = expr { is_tuple(inner) } else { matches!(expr, Expr::Tuple(_)) }
+}
+
+fn members(tuple: Expr) -> Option<Vec<Expr>> {
+    match tuple {
+        Expr::Nested(inner) => members(*inner),
+        Expr::Tuple(members) => Some(members),
+        _ => None,
+    }
+}
+
+/// Whether every member of a tuple passes `test`.
+fn all(tuple: Expr, test: fn(Box<Expr>) -> Expr) -> Result<Expr> {
+    join(members(tuple).into_iter().flatten().map(|member| test(member.into())), BinaryOperator::And)
+}
+
+fn same(left: Expr, right: Expr) -> Result<Expr> {
+    join(
+        pairs(left, right)?.map(|(left, right)| Expr::IsNotDistinctFrom(left.into(), right.into())),
+        BinaryOperator::And,
+    )
+}
+
 fn pairs(left: Expr, right: Expr) -> Result<impl Iterator<Item = (Expr, Expr)>> {
-    match (left, right) {
-        (Expr::Tuple(left), Expr::Tuple(right)) if left.len() == right.len() => Ok(left.into_iter().zip(right)),
+    match (members(left), members(right)) {
+        (Some(left), Some(right)) if left.len() == right.len() => Ok(left.into_iter().zip(right)),
         _ => Err(invalid("a tuple can only be compared with a tuple of the same length")),
     }
 }
@@ -41,8 +65,11 @@ fn not(condition: Expr) -> Expr {
 impl Rewriter<'_> {
     pub(super) fn rewrite_tuples(&mut self, expr: &mut Expr) -> Result<()> {
         use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-        let is_tuple = |expr: &Expr| matches!(expr, Expr::Tuple(_));
         *expr = match expr {
+            Expr::IsNull(tuple) if is_tuple(tuple) => all(take(tuple), Expr::IsNull)?,
+            Expr::IsNotNull(tuple) if is_tuple(tuple) => all(take(tuple), Expr::IsNotNull)?,
+            Expr::IsNotDistinctFrom(left, right) if is_tuple(left) => same(take(left), take(right))?,
+            Expr::IsDistinctFrom(left, right) if is_tuple(left) => not(same(take(left), take(right))?),
             Expr::BinaryOp { left, op, right } if is_tuple(left) && is_tuple(right) => match op {
                 Eq => equal(take(left), take(right))?,
                 NotEq => not(equal(take(left), take(right))?),

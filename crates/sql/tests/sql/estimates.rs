@@ -18,8 +18,14 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-const ALLOWED: Options =
-    Options { time_zone: None, plan_cache: true, estimate: true, estimate_rows: None, row_limit: None };
+const ALLOWED: Options = Options {
+    time_zone: None,
+    plan_cache: true,
+    estimate: true,
+    estimate_rows: None,
+    row_limit: None,
+    dialect: baton_sql::Dialect::BATON,
+};
 const PLAIN: Sampling = Sampling { method: Method::UNWEIGHTED, level: 6 };
 
 /// Domains are of all sizes and countries of one. Costs have a heavy tail, and prices both signs. Both may be null.

@@ -14,7 +14,7 @@ use std::{cell::Cell, fmt};
 
 /// The version of all that is stored or sent. Each release that changes any of it has the next number. The default, 0,
 /// stands for data that has no number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Format(pub u8);
 
 impl Format {

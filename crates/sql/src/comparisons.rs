@@ -1,0 +1,181 @@
+//! Makes `IN`, `BETWEEN`, a simple `CASE`, `ANY` and `ALL` compare two values just as `=` and `<` do.
+//!
+//! DataFusion gives all operands of such a form one type, and knows nothing of our [conversions](crate::conversions), of
+//! a literal's digits, or of times finer than a millisecond. So wherever that could matter, the form is written out.
+
+use crate::{
+    conversions::{Converter, to_text},
+    decimals,
+    error::unsupported,
+};
+use baton_types::{
+    ColumnType::{self, Boolean, Double, Long, String as Text, Timestamp},
+    Format,
+};
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    error::Result,
+    logical_expr::{
+        Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, expr::InList,
+        expr_rewriter::NamePreserver, utils::merge_schema,
+    },
+};
+use std::{mem, sync::Arc};
+
+pub fn is_number(kind: Option<ColumnType>) -> bool {
+    matches!(kind, Some(Long | Double))
+}
+
+/// Rewrites the comparisons of a plan whose types are not resolved yet.
+pub fn apply(plan: LogicalPlan, release: Format) -> Result<LogicalPlan> {
+    let node = |plan: LogicalPlan| {
+        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        let converter = Converter { schema: &schema, release };
+        let rewrite = |expr: Expr| {
+            expr.apply(|term| refuse_tuples(term, converter))?;
+            if !expr.exists(|term| Ok(may_change(term)))? {
+                return Ok(Transformed::no(expr));
+            }
+            let name = names.save(&expr);
+            Ok(expr.transform_up(|term| rewrite_term(term, converter))?.update_data(|expr| name.restore(expr)))
+        };
+        plan.map_expressions(|expr| match expr {
+            Expr::GroupingSet(_) => expr.map_children(rewrite),
+            _ => rewrite(expr),
+        })
+    };
+    plan.transform_up_with_subqueries(node).data()
+}
+
+/// Refuses to use a tuple as a value, except to count it. DataFusion would compare it as a struct, in which a null
+/// equals a null. The comparisons of tuples that are supported have been written out by now.
+fn refuse_tuples(term: &Expr, converter: Converter) -> Result<TreeNodeRecursion> {
+    if matches!(term, Expr::Alias(_)) || matches!(term, Expr::AggregateFunction(call) if call.func.name() == "count") {
+        return Ok(TreeNodeRecursion::Continue);
+    }
+    term.apply_children(|operand| {
+        let is_tuple = match operand {
+            Expr::ScalarFunction(call) => call.name() == "struct",
+            Expr::Column(_) => matches!(operand.get_type(converter.schema), Ok(DataType::Struct(_))),
+            _ => false,
+        };
+        if is_tuple {
+            return Err(unsupported("a tuple can only be compared with tuples that are written out"));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })
+}
+
+fn may_change(term: &Expr) -> bool {
+    match term {
+        Expr::BinaryExpr(it) => matches!(it.op, Operator::IsDistinctFrom | Operator::IsNotDistinctFrom),
+        Expr::Case(it) => it.expr.is_some(),
+        Expr::InSubquery(_) | Expr::SetComparison(_) => true,
+        other => matches!(other, Expr::Like(_) | Expr::Between(_) | Expr::InList(_)),
+    }
+}
+
+fn is_constant(expr: &Expr) -> bool {
+    let varies = |term: &Expr| {
+        Ok(matches!(term, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_) | Expr::Exists(_)))
+    };
+    !expr.exists(varies).unwrap_or(true)
+}
+
+/// Whether values of these types are compared only after a conversion.
+fn need_conversion(kinds: [Option<ColumnType>; 2]) -> bool {
+    matches!(kinds, [Some(left @ (Text | Boolean | Long | Double)), Some(right @ (Text | Boolean | Long | Double))]
+        if left != right && !(left.is_number() && right.is_number()))
+}
+
+fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr>> {
+    if !may_change(&term) {
+        return Ok(Transformed::no(term));
+    }
+    let kind = |expr: &Expr| converter.kind(expr);
+    // A string that is spelled out is read as the other side's type in any form.
+    let converts = |value: &Expr, other: &Expr| {
+        let kinds = [kind(value), kind(other)];
+        need_conversion(kinds)
+            && !(is_number(kinds[0])
+                && matches!(other, Expr::Literal(..) | Expr::Placeholder(_))
+                && kinds[1] == Some(Text))
+    };
+    match &mut term {
+        Expr::Like(like) if kind(&like.expr).is_some_and(|kind| kind != Text) => to_text(&mut like.expr),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if converts(left, right) => {
+            term = converter.binary(mem::take(left), *op, mem::take(right));
+        }
+        Expr::Between(Between { expr, negated, low, high })
+            if is_constant(expr) || converts(expr, low) || converts(expr, high) =>
+        {
+            let from_low = converter.binary(*expr.clone(), Operator::GtEq, mem::take(low));
+            let inside = from_low.and(converter.binary(mem::take(expr), Operator::LtEq, mem::take(high)));
+            term = if *negated { !inside } else { inside };
+        }
+        // DataFusion takes a `CASE` in a list for a constant if it gives one value for no rows.
+        Expr::InList(InList { expr, list, negated })
+            if list.iter().any(|item| !is_constant(item) || converts(expr, item) || decimals::has_digits(expr)) =>
+        {
+            let is_listed = one_of(expr, mem::take(list), converter);
+            term = if *negated { !is_listed } else { is_listed };
+        }
+        Expr::Case(Case { expr: operand, when_then_expr: branches, .. })
+            if let Some(value) = operand.as_deref()
+                && branches.iter().any(|(when, _)| kind(when) != kind(value) || kind(value) == Some(Timestamp)) =>
+        {
+            for (when, _) in branches {
+                **when = converter.binary(value.clone(), Operator::Eq, mem::take(when));
+            }
+            *operand = None;
+        }
+        Expr::InSubquery(it) => convert_for_subquery(&mut it.expr, Operator::Eq, &mut it.subquery, converter)?,
+        Expr::SetComparison(it) => convert_for_subquery(&mut it.expr, it.op, &mut it.subquery, converter)?,
+        _ => return Ok(Transformed::no(term)),
+    }
+    Ok(Transformed::yes(term))
+}
+
+/// Whether `value` equals one of `items`. Constants of one type, for which it is converted alike, stay in one list.
+fn one_of(value: &Expr, items: Vec<Expr>, converter: Converter) -> Expr {
+    let (mut lists, mut tests) = (Vec::<(Expr, Vec<Expr>)>::new(), Vec::new());
+    let is_varying = !is_constant(value);
+    for item in items {
+        match converter.binary(value.clone(), Operator::Eq, item) {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) if is_varying && is_constant(&right) => {
+                match lists.iter_mut().find(|(converted, _)| *converted == *left) {
+                    Some((_, list)) => list.push(*right),
+                    None => lists.push((*left, vec![*right])),
+                }
+            }
+            test => tests.push(test),
+        }
+    }
+    let lists = lists.into_iter().map(|(converted, list)| converted.in_list(list, false));
+    any(lists.chain(tests).collect())
+}
+
+/// Joins at least one condition by `OR`, as a shallow tree.
+fn any(mut conditions: Vec<Expr>) -> Expr {
+    if conditions.len() == 1 {
+        return conditions.remove(0);
+    }
+    let later = conditions.split_off(conditions.len() / 2);
+    any(conditions).or(any(later))
+}
+
+/// Converts `value` and the column of `subquery`, with whose values it is compared by `op`.
+fn convert_for_subquery(value: &mut Expr, op: Operator, subquery: &mut Subquery, converter: Converter) -> Result<()> {
+    let rows = subquery.subquery.clone();
+    let [column] = &rows.schema().columns()[..] else { return Ok(()) };
+    let (column, inner) = (Expr::Column(column.clone()), Converter { schema: rows.schema(), ..converter });
+    let (own, other) = (converter.kind(value), inner.kind(&column));
+    *value = converter.convert(mem::take(value), op, [own, other]);
+    let converted = inner.convert(column.clone(), op.swap().unwrap_or(op), [other, own]);
+    if converted != column {
+        let projection = Projection::try_new(vec![converted.alias("(converted)")], rows.clone())?;
+        subquery.subquery = Arc::new(LogicalPlan::Projection(projection));
+    }
+    Ok(())
+}
