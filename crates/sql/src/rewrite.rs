@@ -230,7 +230,9 @@ impl Rewriter<'_> {
             Expr::Value(ref literal) => match &literal.value {
                 ast::Value::UnicodeStringLiteral(text) => Ok(string(text.clone())),
                 ast::Value::Number(digits, _)
-                    if !digits.contains(['.', 'e', 'E']) && digits.parse::<i64>().is_err() =>
+                    if digits.ends_with(|it: char| it.is_ascii_digit())
+                        && !digits.contains(['.', 'e', 'E'])
+                        && digits.parse::<i64>().is_err() =>
                 {
                     Err(invalid(format!("{digits} overflows a 64-bit integer; write {digits}.0 for a double")))
                 }

@@ -1,7 +1,7 @@
 //! Parameters, descriptions, filters, and errors from below.
 
 use crate::fixture::{ENGINE, Fixture, SPEC, lines};
-use baton_sql::{Options, Parameter};
+use baton_sql::{Dialect, Options, Parameter};
 use baton_types::{
     ColumnType, Interval, Missing, QueryError, TableSpec, Value,
     scan::{Expr, Filter},
@@ -118,4 +118,67 @@ async fn a_scans_error_comes_back_unchanged() {
     ] {
         assert_eq!(fixture.run(sql, &[], Options::default()).await.err(), *fixture.failure.lock(), "{sql}");
     }
+}
+
+/// Checks that a query gives these rows, or a refusal for `None`, with the plan cache and without it.
+async fn assert_both_ways(sql: &str, parameters: &[Parameter], dialect: Dialect, expected: Option<&str>) {
+    for plan_cache in [true, true, false] {
+        let rows = Fixture::sample().run(sql, parameters, Options { plan_cache, dialect, ..Options::default() }).await;
+        assert_eq!(rows.map(|rows| lines(&rows).join(", ")).ok().as_deref(), expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_parameter_means_what_its_literal_means() {
+    let text = |text: &str| Value::String(text.into());
+    let times = Parameter::Array(vec![text("2026-03-08T07:00:00Z"), text("2026-11-01 05:30")]);
+    let count = |condition| format!("SELECT COUNT(*) FROM events WHERE {condition}");
+    let cases = [
+        (count("__time >= TO_TIMESTAMP(?)"), Parameter::Value(text("2026-11-01 06:00:00")), Some("2")),
+        (count("__time = ANY(?)"), times.clone(), Some("2")),
+        (count("__time <> ALL(?)"), times.clone(), Some("4")),
+        (count("DATE(__time) = ANY(CAST(? AS DATE ARRAY))"), times.clone(), Some("5")),
+        (count("ARRAY_CONTAINS(?, __time)"), times, None),
+        (count("price = ANY(?)"), Parameter::Array(vec![text("-4")]), Some("1")),
+        (count("cost = ANY(?)"), Parameter::Array(Vec::new()), Some("0")),
+        (count("domain = ?"), Parameter::Value(Value::Long(i64::MIN)), Some("0")),
+        (count("domain = ?"), Parameter::Value(Value::Double(f64::NAN)), Some("0")),
+        (count("cost > -?"), Parameter::Value(Value::Long(-15)), Some("2")),
+        ("SELECT COALESCE(COUNT(*), ?) > 10 FROM events".into(), Parameter::Value(text("0")), Some("false")),
+    ];
+    for (sql, parameter, expected) in cases {
+        assert_both_ways(&sql, &[parameter], Dialect::BATON, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backslash_in_like_escapes_unless_the_dialect_is_druids() {
+    let sql = r"SELECT s LIKE 'C:\%', s ILIKE ?, s LIKE 'C:\%' ESCAPE '\' FROM (VALUES ('C:\a'), ('C:%')) t(s)";
+    let pattern = [Parameter::Value(Value::String(r"c:\%".into()))];
+    assert_both_ways(sql, &pattern, Dialect::DRUID, Some("true | true | false, false | false | true")).await;
+    assert_both_ways(sql, &pattern, Dialect::BATON, Some("false | false | false, true | true | true")).await;
+}
+
+#[tokio::test]
+async fn only_its_name_shows_the_column_of_draws() {
+    for rest in ["WHERE domain <> 'with__drawn'", "WHERE domain <> '__draw' /* __draw */", "AS cad__drawings"] {
+        for plan_cache in [true, false] {
+            let (sql, options) = (format!("SELECT * FROM events {rest}"), Options { plan_cache, ..Options::default() });
+            assert_eq!(Fixture::sample().run(&sql, &[], options).await.unwrap().schema.fields().len(), 7, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_query_whose_rows_are_gone_is_tried_as_earlier_releases_compiled_it() {
+    let fixture = Fixture::sample();
+    *fixture.failure.lock() = Some(QueryError::RowsGone(Vec::new()));
+    let sql = r"SELECT LOWER(SUBSTRING(domain, 2)), REGEXP_REPLACE(domain, '\d', 'N'), SUM(LOG(price)) FROM events GROUP BY 1, 2";
+    assert!(matches!(fixture.run(sql, &[], Options::default()).await, Err(QueryError::RowsGone(_))));
+    let uses = |scan: &baton_types::TableScan| {
+        let text = format!("{:?}", scan.scan);
+        ["log10", "empty_to_null", "[0-9]"].map(|part| text.contains(part))
+    };
+    let tried: Vec<_> = fixture.scans.lock().iter().map(uses).collect();
+    assert_eq!(tried, [[true, true, true], [false, true, true], [false, false, false]]);
 }

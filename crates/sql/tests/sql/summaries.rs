@@ -21,6 +21,8 @@ async fn a_definition_survives_being_written_as_sql() {
         json!({"by": ["CASE WHEN cost < 10 THEN 'low' ELSE domain END"], "aggregates": ["APPROX_QUANTILE(cost + 1, 0.9)"]}),
         json!({"by": ["TIME_FLOOR(__time, 'P1D', NULL, 'Asia/Kolkata')"], "aggregates": ["MAX(__time)"]}),
         json!({"by": ["SUBSTRING(domain, 2, 3)", "REGEXP_EXTRACT(domain, '[\\w-]+')"], "aggregates": ["COUNT(*)"]}),
+        json!({"by": ["domain > 5.5", "domain = big", "LOG(2, price)"], "aggregates": ["SUM(domain + 1)", "SUM(domain * 1.0)"]}),
+        json!({"by": ["__time - TIMESTAMP '2026-01-01' > INTERVAL '1' DAY"], "aggregates": ["COUNT(*)"]}),
         json!({"by": ["DATE_TRUNC('week', __time)"], "aggregates": ["COUNT(*)"]}),
         json!({"aggregates": ["COUNT(*)"], "where": "domain <> 'x' AND \"Country\" IN ('DE', 'FR')"}),
         json!({"sort_by": ["cost"], "columns": ["price"], "where": "won AND big IS NOT NULL"}),
