@@ -48,10 +48,12 @@ pub fn apply(plan: LogicalPlan, release: Format) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(node).data()
 }
 
-/// Refuses to use a tuple as a value, except to count it. DataFusion would compare it as a struct, in which a null
+/// Refuses to use a tuple as a value, except to count it or to look for it in a subquery. DataFusion would compare it as a struct, in which a null
 /// equals a null. The comparisons of tuples that are supported have been written out by now.
 fn refuse_tuples(term: &Expr, converter: Converter) -> Result<TreeNodeRecursion> {
-    if matches!(term, Expr::Alias(_)) || matches!(term, Expr::AggregateFunction(call) if call.func.name() == "count") {
+    if matches!(term, Expr::Alias(_) | Expr::InSubquery(_))
+        || matches!(term, Expr::AggregateFunction(call) if call.func.name() == "count")
+    {
         return Ok(TreeNodeRecursion::Continue);
     }
     term.apply_children(|operand| {
@@ -171,8 +173,11 @@ fn convert_for_subquery(value: &mut Expr, op: Operator, subquery: &mut Subquery,
     let [column] = &rows.schema().columns()[..] else { return Ok(()) };
     let (column, inner) = (Expr::Column(column.clone()), Converter { schema: rows.schema(), ..converter });
     let (own, other) = (converter.kind(value), inner.kind(&column));
-    *value = converter.convert(mem::take(value), op, [own, other]);
-    let converted = inner.convert(column.clone(), op.swap().unwrap_or(op), [other, own]);
+    if own == Some(Text) && is_number(other) && matches!(value, Expr::Literal(..) | Expr::Placeholder(_)) {
+        return Ok(());
+    }
+    *value = converter.convert_alone(mem::take(value), op, [own, other]);
+    let converted = inner.convert_alone(column.clone(), op.swap().unwrap_or(op), [other, own]);
     if converted != column {
         let projection = Projection::try_new(vec![converted.alias("(converted)")], rows.clone())?;
         subquery.subquery = Arc::new(LogicalPlan::Projection(projection));

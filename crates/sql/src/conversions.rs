@@ -19,6 +19,7 @@ use baton_types::{
 };
 use chrono_tz::Tz;
 use datafusion::{
+    arrow::datatypes::{DataType, IntervalUnit},
     common::{DFSchema, ScalarValue},
     error::Result,
     logical_expr::{
@@ -106,7 +107,7 @@ impl Converter<'_> {
     }
 
     /// Converts `value`, if it needs that to be the left operand of `op`. `kinds` are those of the two operands.
-    pub fn convert(self, value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
+    fn convert(self, value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
         let is_arithmetic = op.is_numerical_operators();
         match kinds {
             [Some(Text), Some(other @ (Long | Double))] if is_arithmetic || !is_spelled_out(&value) => {
@@ -120,7 +121,10 @@ impl Converter<'_> {
     }
 
     /// The operator on its converted operands.
-    pub fn binary(self, left: Expr, op: Operator, right: Expr) -> Expr {
+    pub fn binary(self, left: Expr, op: Operator, mut right: Expr) -> Expr {
+        if spelled(&right).is_some() && left.get_type(self.schema).is_ok_and(|it| durations::is_duration(&it)) {
+            right = cast(right, DataType::Interval(IntervalUnit::MonthDayNano));
+        }
         let (swapped, kinds) = (op.swap().unwrap_or(op), [self.kind(&left), self.kind(&right)]);
         let compares = self.release >= Format::V0_3_1 && !op.is_numerical_operators();
         match kinds {
@@ -132,22 +136,44 @@ impl Converter<'_> {
         }
     }
 
+    /// Like [`Self::convert`], for an operand that is compared with values of which nothing is known but their type. For
+    /// an equality, a string and a number both become the number's text, since no text need stand in for another.
+    pub fn convert_alone(self, value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
+        match (kinds, op) {
+            ([Some(Text), Some(kind @ (Long | Double))], Operator::Eq | Operator::NotEq) => {
+                let number = self.read_as(value.clone(), op, kind);
+                let is_mistaken = self.is_mistaken(value, &number, kind);
+                either(is_mistaken, lit("none"), Some(cast(number, Text.arrow())))
+            }
+            ([Some(Long | Double), Some(Text)], Operator::Eq | Operator::NotEq) => cast(value, Text.arrow()),
+            _ => self.convert(value, op, kinds),
+        }
+    }
+
+    /// Whether `number` is a stand-in, and is not what the string `text` spells. It is never null.
+    fn is_mistaken(self, text: Expr, number: &Expr, kind: ColumnType) -> Expr {
+        let (is_stand_in, exact) = match kind {
+            Long => (has_stand_in(number.clone()), try_cast(text.clone(), Long.arrow())),
+            _ => (number.clone().eq(lit(f64::NAN)), self.double(text.clone())),
+        };
+        is_stand_in.is_true().and(text.is_not_null()).and(exact.is_null())
+    }
+
     /// Compares a string with a number.
     fn compare(self, text: Expr, op: Operator, number: Expr) -> Expr {
         let number = decimals::as_long(&number).map_or(number, lit);
         let kind = self.kind(&number).unwrap_or(Double);
         let usual = binary_expr(self.read_as(text.clone(), op, kind), op, number.clone());
-        let may_meet_stand_in = match &number {
+        let may_be_stand_in = match &number {
+            Expr::Literal(ScalarValue::Int64(Some(long)), _) => is_stand_in(*long),
+            Expr::Literal(ScalarValue::Float64(Some(double)), _) => double.is_nan(),
             // The plan cache makes no placeholder of a stand-in.
-            Expr::Placeholder(_) => return usual,
-            Expr::Literal(ScalarValue::Int64(Some(long)), _) if is_stand_in(*long) => lit(true),
-            Expr::Literal(ScalarValue::Float64(Some(double)), _) if double.is_nan() => lit(true),
-            Expr::Literal(..) => return usual,
-            _ if kind == Long => has_stand_in(number.clone()).is_true(),
-            _ => number.clone().eq(lit(f64::NAN)).is_true(),
+            other => !is_spelled_out(other),
         };
-        let exact = if kind == Long { try_cast(text.clone(), Long.arrow()) } else { self.double(text.clone()) };
-        let is_mistaken = may_meet_stand_in.and(text.clone().is_not_null()).and(exact.is_null());
+        if !may_be_stand_in {
+            return usual;
+        }
+        let is_mistaken = self.is_mistaken(text.clone(), &number, kind);
         match op {
             // An equality stays one, so that a join can use it.
             Operator::Eq | Operator::IsNotDistinctFrom => usual.and(!is_mistaken),

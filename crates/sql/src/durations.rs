@@ -62,9 +62,7 @@ fn fixed_millis(interval: IntervalMonthDayNano, sign: i64) -> i64 {
 pub fn lower(expr: Expr, schema: &DFSchema, zone: Option<Tz>) -> Result<Expr> {
     if let Some(interval) = spelled(&expr)? {
         return match interval {
-            _ if interval.months != 0 => Err(unsupported(
-                "months and years have no fixed length, so they can only be added to a time; or use TIMESTAMPDIFF",
-            )),
+            _ if interval.months != 0 => Err(no_fixed_length()),
             _ if interval.nanoseconds % NANOS_PER_MILLI != 0 => {
                 Err(unsupported("an interval that is compared or computed with must be whole milliseconds"))
             }
@@ -146,6 +144,10 @@ pub fn millis(duration: Expr) -> Expr {
 
 fn of_millis(millis: Expr) -> Expr {
     cast(millis, DURATION)
+}
+
+pub fn no_fixed_length() -> DataFusionError {
+    unsupported("months and years have no fixed length, so they can only be added to a time; or use TIMESTAMPDIFF")
 }
 
 fn only_sums() -> DataFusionError {

@@ -92,8 +92,6 @@ const OTHER_INTEGERS: [&str; 6] = ["row_number", "rank", "dense_rank", "ntile", 
 /// position appended, and the planner removes both from the result's schema.
 pub const REPEATED: char = '\0';
 
-const TIMESTAMP: DataType = DataType::Timestamp(None, ast::TimezoneInfo::None);
-
 /// What `NOW()` becomes.
 #[derive(Clone, Copy)]
 pub enum Now {
@@ -179,7 +177,7 @@ impl VisitorMut for Rewriter<'_> {
         if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = expr
             && let Some(digits) = digits(inner)
         {
-            *expr = number(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned));
+            *expr = negated(digits);
         }
         flow(bounds::check(self.depth <= bounds::MAX_DEPTH, "is nested too deeply"))
     }
@@ -277,6 +275,9 @@ impl Rewriter<'_> {
             }
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
+            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Some(digits) = digits(expr) => {
+                self.rewrite(negated(digits))
+            }
             mut other => {
                 if let Expr::Case { operand: Some(operand), conditions, .. } = &mut other
                     && !matches!(**operand, Expr::Tuple(_))
@@ -363,6 +364,10 @@ impl Rewriter<'_> {
                 return self.literal(&Parameter::Timestamp(0));
             }
             "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" => "TIMESTAMP(3)",
+            // In `'1'::INTERVAL DAY` the parser takes the unit for an alias.
+            "INTERVAL" if text(&value).is_some_and(|it| it.trim().parse::<f64>().is_ok()) => {
+                return Err(invalid("an interval needs a unit; write it like INTERVAL '2' HOUR"));
+            }
             "INTERVAL" if is_string(&value) && to == (DataType::Interval { fields: None, precision: None }) => {
                 return self.expand("INTERVAL $1", [value]);
             }
@@ -508,6 +513,10 @@ fn take(expr: &mut Expr) -> Expr {
 
 fn number(digits: String) -> Expr {
     Expr::value(ast::Value::Number(digits, false))
+}
+
+fn negated(digits: &str) -> Expr {
+    number(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned))
 }
 
 fn digits(expr: &Expr) -> Option<&str> {

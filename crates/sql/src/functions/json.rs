@@ -12,7 +12,6 @@ use baton_types::{
     json::{self, Path, Step},
 };
 use datafusion::error::Result;
-use serde_json::Value as Tree;
 use std::collections::BTreeMap;
 
 /// No stored or parsed value is nested so deeply. It bounds the stack and the time that it takes to list paths.
@@ -131,20 +130,38 @@ fn object(call: &Call) -> Result<Value> {
 
 /// Merges the JSON arguments from left to right, so later values win. Arguments that are SQL nulls are skipped.
 fn merge_all(call: &Call) -> Result<Value> {
-    let mut merged = Tree::Null;
+    let mut merged = json::NULL.to_owned();
     for text in (0..call.count()).filter_map(|place| call.optional_text(place)) {
-        merge(&mut merged, serde_json::from_str(text).map_err(|error| invalid(format!("malformed JSON: {error}")))?);
+        let earlier = std::mem::take(&mut merged);
+        merge(&earlier, text, &mut merged)?;
+        check_length(merged.len())?;
     }
-    stored(json::canonical_of(&merged, ColumnType::Json).map_err(|it| invalid(it.to_string()))?)
+    Ok(unless_null(Some(&merged)))
 }
 
-/// Objects are merged member by member, and arrays are put end to end.
-fn merge(into: &mut Tree, from: Tree) {
-    match (into, from) {
-        (Tree::Object(into), Tree::Object(from)) => {
-            from.into_iter().for_each(|(name, value)| merge(into.entry(name).or_insert(Tree::Null), value));
+/// Appends the merger of two values. Objects are merged member by member, and arrays are put end to end. It works on
+/// their texts, since a tree of small objects takes 80 times their size.
+fn merge(earlier: &str, later: &str, merged: &mut String) -> Result<()> {
+    spend(earlier.len() + later.len())?;
+    if let (Some(earlier), Some(later)) = (json::members(earlier), json::members(later)) {
+        // Canonical text has its members in the order of their names, without the quotes.
+        let (mut earlier, mut later) = (earlier.peekable(), later.peekable());
+        let mut separator = "";
+        merged.push('{');
+        while let Some(name) =
+            [earlier.peek(), later.peek()].into_iter().flatten().map(|it| it.0).min_by_key(|it| &it[..it.len() - 1])
+        {
+            merged.extend([std::mem::replace(&mut separator, ","), name, ":"]);
+            match (earlier.next_if(|it| it.0 == name), later.next_if(|it| it.0 == name)) {
+                (Some((_, earlier)), Some((_, later))) => merge(earlier, later, merged)?,
+                (earlier, later) => merged.extend(earlier.or(later).map(|(_, value)| value)),
+            }
         }
-        (Tree::Array(into), Tree::Array(from)) => into.extend(from),
-        (into, from) => *into = from,
+        merged.push('}');
+    } else if let (Some(earlier), Some(later)) = (json::elements(earlier), json::elements(later)) {
+        *merged += &json::array(earlier.chain(later));
+    } else {
+        *merged += later;
     }
+    Ok(())
 }

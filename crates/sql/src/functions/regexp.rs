@@ -15,7 +15,9 @@ use regex_automata::{
     meta::{Cache, Regex},
     util::captures::Captures,
 };
-use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
+use regex_syntax::ast::{
+    self, Ast, ClassBracketed, ClassSet, ClassSetItem, Flag, Flags, RepetitionKind, RepetitionRange,
+};
 use std::{cell::RefCell, collections::VecDeque};
 
 const MAX_PROGRAM_BYTES: usize = 1 << 20;
@@ -33,6 +35,9 @@ const MAX_GROUP_STATES: usize = 1 << 20;
 const STATES_PER_NANO: usize = 8;
 /// A longer pattern is taken to have the most states, so that no time is spent on counting them.
 const MAX_COUNTED_BYTES: usize = 16 << 10;
+/// The compiler folds the case of a class one character at a time, and cannot be stopped. All of Unicode takes it 9 ms.
+const MAX_FOLDED_CHARACTERS: usize = 24 * ALL_CHARACTERS;
+const ALL_CHARACTERS: usize = char::MAX as usize + 1;
 /// The memory limit of each thread's cache of compiled patterns, not counting the pattern in use.
 const KEPT_BYTES: usize = 2 << 20;
 const KEPT_PATTERNS: usize = 64;
@@ -105,6 +110,63 @@ fn count_states(pattern: &str) -> usize {
     ast::parse::Parser::new().parse(&without_quotes(pattern)).map_or(1, |ast| count(&ast))
 }
 
+/// The most characters whose case the compiler folds for the classes of a pattern.
+fn folded_characters(pattern: &str) -> usize {
+    /// The most characters of a class, or of a part of one. Adds those that are folded to `folded`.
+    fn size(class: &ClassSet, folded: &mut usize) -> usize {
+        match class {
+            ClassSet::Item(item) => item_size(item, folded),
+            ClassSet::BinaryOp(it) => {
+                let both = size(&it.lhs, folded) + size(&it.rhs, folded);
+                *folded += both;
+                both.min(ALL_CHARACTERS)
+            }
+        }
+    }
+    fn item_size(item: &ClassSetItem, folded: &mut usize) -> usize {
+        match item {
+            ClassSetItem::Empty(_) | ClassSetItem::Literal(_) => 1,
+            ClassSetItem::Range(range) => (range.end.c as usize).abs_diff(range.start.c as usize) + 1,
+            ClassSetItem::Ascii(class) if !class.negated => 128,
+            ClassSetItem::Ascii(_) | ClassSetItem::Perl(_) => ALL_CHARACTERS,
+            ClassSetItem::Unicode(_) => {
+                *folded += ALL_CHARACTERS;
+                ALL_CHARACTERS
+            }
+            ClassSetItem::Bracketed(class) => bracketed_size(class, folded),
+            ClassSetItem::Union(it) => {
+                it.items.iter().map(|it| item_size(it, folded)).sum::<usize>().min(ALL_CHARACTERS)
+            }
+        }
+    }
+    fn bracketed_size(class: &ClassBracketed, folded: &mut usize) -> usize {
+        let inside = size(&class.kind, folded);
+        *folded += inside;
+        if class.negated { ALL_CHARACTERS } else { inside }
+    }
+    fn visit(ast: &Ast, ignores_case: &mut bool, folded: &mut usize) {
+        let turns_on = |flags: &Flags| flags.flag_state(Flag::CaseInsensitive) == Some(true);
+        match ast {
+            Ast::Flags(it) => *ignores_case |= turns_on(&it.flags),
+            Ast::Group(group) => {
+                *ignores_case |= group.flags().is_some_and(turns_on);
+                visit(&group.ast, ignores_case, folded);
+            }
+            Ast::Repetition(it) => visit(&it.ast, ignores_case, folded),
+            Ast::Alternation(it) => it.asts.iter().for_each(|it| visit(it, ignores_case, folded)),
+            Ast::Concat(it) => it.asts.iter().for_each(|it| visit(it, ignores_case, folded)),
+            Ast::ClassUnicode(_) if *ignores_case => *folded += ALL_CHARACTERS,
+            Ast::ClassBracketed(class) if *ignores_case => _ = bracketed_size(class, folded),
+            _ => {}
+        }
+    }
+    let mut folded = 0;
+    if let Ok(ast) = ast::parse::Parser::new().parse(pattern) {
+        visit(&ast, &mut false, &mut folded);
+    }
+    folded
+}
+
 /// What an ordinary search of so many bytes takes at most. A pattern that is not known may have to be compiled for each row.
 pub fn usual_nanos(text_bytes: usize, pattern: Option<&str>) -> usize {
     match pattern {
@@ -121,6 +183,9 @@ impl Compiled {
         }
         let config = Regex::config().nfa_size_limit(Some(MAX_PROGRAM_BYTES));
         let unquoted = without_quotes(pattern);
+        if folded_characters(&unquoted) > MAX_FOLDED_CHARACTERS {
+            return Err(invalid("the regular expression has too many large classes to ignore their case"));
+        }
         let regex = Regex::builder().configure(config).build(&unquoted);
         let regex = regex.map_err(|error| error.syntax_error().map_or_else(too_big, |it| invalid(it.to_string())))?;
         let states = count_states(pattern);

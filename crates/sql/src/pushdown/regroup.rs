@@ -5,6 +5,7 @@
 //! asks for. In the second step DataFusion groups the finer groups again.
 
 use super::{OperatorChain, Translator, aggregate, column, place_in, project_as, translate};
+use crate::durations;
 use crate::functions::{self, APPROX_DISTINCT};
 use baton_types::{
     ColumnType,
@@ -42,6 +43,14 @@ pub fn in_two_steps(aggregate: &Aggregate, scan_number: usize) -> Result<Option<
         [Expr::GroupingSet(sets)] => sets.distinct_expr().into_iter().cloned().collect(),
         plain => plain.to_vec(),
     };
+    // A duration cannot be weighted by a count of rows.
+    let adds_durations = |call: &Expr| {
+        matches!(call.clone().unalias(), Expr::AggregateFunction(it) if ["sum", "avg"].contains(&it.func.name()))
+            && call.get_type(aggregate.input.schema()).is_ok_and(|kind| durations::is_duration(&kind))
+    };
+    if aggregate.aggr_expr.iter().any(adds_durations) {
+        return Ok(None);
+    }
     let (Some(keys), Some(calls)) = (inline(&originals), inline(&aggregate.aggr_expr)) else { return Ok(None) };
     let Some(steps) = calls.into_iter().map(|call| step(call, &chain)).collect::<Option<Vec<_>>>() else {
         return Ok(None);

@@ -1,7 +1,7 @@
 //! The standard's ways to write an interval, such as `INTERVAL '1 2:30' DAY TO MINUTE` and `n * INTERVAL '1' DAY`.
 
 use super::{Rewriter, string, take};
-use crate::{error::invalid, functions::calendar::Length};
+use crate::{durations, error::invalid, functions::calendar::Length};
 use baton_types::time::DAY;
 use datafusion::{
     error::Result,
@@ -18,6 +18,14 @@ const MAX_FIELD_MILLIS: f64 = 1e15;
 impl Rewriter<'_> {
     /// Must run before the operands of `expr` are rewritten, while an interval is still as the query wrote it.
     pub(super) fn rewrite_intervals(&mut self, expr: &mut Expr) -> Result<()> {
+        // A multiple that is added to a time has been taken apart with its sum. Any other becomes a difference of times.
+        if let Some((count, length)) = take_multiple(expr)? {
+            if length.months != 0 {
+                return Err(durations::no_fixed_length());
+            }
+            let form = "time_shift(millis_to_timestamp(0), $1, $2) - millis_to_timestamp(0)";
+            *expr = Expr::Nested(self.expand(form, [string(period(length, 1)), count])?.into());
+        }
         match expr {
             // In `FLOOR(t + INTERVAL '1' DAY TO DAY)` the parser has given `TO DAY` to the interval.
             Expr::Floor { expr, field } | Expr::Ceil { expr, field }
