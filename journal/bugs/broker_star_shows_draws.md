@@ -1,0 +1,11 @@
+# `*` showed the hidden draws
+
+**How it showed.** A table called `cad__drawings` had the column `__draw` under `*`.
+
+**Cause.** The query's text was searched for the name.
+
+**Fix.** Its names are searched, and only for exactly that one.
+
+**Test.** `testing/bugs/repro/broker_star_shows_draws.py` and `crates/sql/tests/sql/engine.rs`.
+
+**Cost.** None.

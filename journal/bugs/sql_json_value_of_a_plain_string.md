@@ -1,0 +1,11 @@
+# `JSON_VALUE` of a plain string was null
+
+**How it showed.** `JSON_VALUE(s, '$')` and `JSON_QUERY(s, '$')` were null where Druid gives the string.
+
+**Cause.** A string that does not hold JSON was taken for null.
+
+**Fix.** At the path `$` it is a JSON string.
+
+**Test.** `crates/sql/tests/sql/cases/comparisons.txt`.
+
+**Cost.** None.

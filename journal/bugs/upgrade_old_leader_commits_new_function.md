@@ -1,0 +1,11 @@
+# An old leader committed a new function
+
+**How it showed.** A deletion with `SUBSTRING` through a new broker made its table unreadable for 0.2.
+
+**Cause.** Only the leader checked an operation against the cluster's format, and a leader of 0.2 knows of nothing newer.
+
+**Fix.** The broker checks each operation before it proposes it.
+
+**Test.** `testing/bugs/repro/upgrade_old_leader_commits_new_function.py`.
+
+**Cost.** None.
