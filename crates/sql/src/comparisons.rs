@@ -104,18 +104,26 @@ fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr
                 && matches!(other, Expr::Literal(..) | Expr::Placeholder(_))
                 && kinds[1] == Some(Text))
     };
+    let is_current = converter.release >= Format::V0_3_1;
     match &mut term {
         Expr::Like(like) if kind(&like.expr).is_some_and(|kind| kind != Text) => to_text(&mut like.expr),
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if converts(left, right) => {
             term = converter.binary(mem::take(left), *op, mem::take(right));
         }
         Expr::Between(Between { expr, negated, low, high })
-            if is_constant(expr) || converts(expr, low) || converts(expr, high) =>
+            if (is_current && (is_constant(expr) || converts(expr, low) || converts(expr, high)))
+                || (kind(expr) == Some(Text) && is_number(kind(low)) && is_number(kind(high))) =>
         {
             let from_low = converter.binary(*expr.clone(), Operator::GtEq, mem::take(low));
             let inside = from_low.and(converter.binary(mem::take(expr), Operator::LtEq, mem::take(high)));
             term = if *negated { !inside } else { inside };
         }
+        // Earlier releases read the string once for the whole list, and left the other forms to DataFusion.
+        Expr::InList(it) if !is_current && kind(&it.expr) == Some(Text) && it.list.iter().map(kind).all(is_number) => {
+            let widest = if it.list.iter().any(|item| kind(item) == Some(Double)) { Double } else { Long };
+            *it.expr = converter.convert(mem::take(&mut it.expr), Operator::Eq, [Some(Text), Some(widest)]);
+        }
+        Expr::InList(_) | Expr::Case(_) if !is_current => return Ok(Transformed::no(term)),
         // DataFusion takes a `CASE` in a list for a constant if it gives one value for no rows.
         Expr::InList(InList { expr, list, negated })
             if list.iter().any(|item| !is_constant(item) || converts(expr, item) || decimals::has_digits(expr)) =>

@@ -107,7 +107,7 @@ impl Converter<'_> {
     }
 
     /// Converts `value`, if it needs that to be the left operand of `op`. `kinds` are those of the two operands.
-    fn convert(self, value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
+    pub fn convert(self, value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
         let is_arithmetic = op.is_numerical_operators();
         match kinds {
             [Some(Text), Some(other @ (Long | Double))] if is_arithmetic || !is_spelled_out(&value) => {

@@ -3,7 +3,6 @@
 
 use crate::{
     decimals, durations,
-    error::unsupported,
     functions::{
         self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical,
         conversion::{TEXT_TO_BOOLEAN, TRY_TEXT_TO_BOOLEAN},
@@ -185,9 +184,8 @@ impl Rewriter<'_> {
         Ok(match (values::kind(&from), values::kind(&to)) {
             _ if from == to => value,
             _ if durations::is_duration(&from) || durations::is_duration(&to) => durations::convert(value, &from, &to)?,
-            (Some(ColumnType::Timestamp), Some(other @ (ColumnType::Double | ColumnType::Boolean)))
-            | (Some(other @ (ColumnType::Double | ColumnType::Boolean)), Some(ColumnType::Timestamp)) => {
-                return Err(unsupported(format!("a time and a {other} do not convert; go by way of BIGINT")));
+            (Some(ColumnType::Double), Some(ColumnType::Timestamp)) => {
+                self.call("millis_to_timestamp", vec![self.cast(value, &DataType::Int64, lenient)?])
             }
             (Some(ColumnType::String), Some(ColumnType::Timestamp)) => {
                 self.call(if lenient { "time_parse" } else { ROUND_DOWN }, vec![value])

@@ -255,7 +255,10 @@ impl Rewriter<'_> {
             }
             // `conversions` makes a call of it, once the operands' types are known.
             Expr::BinaryOp { op: BinaryOperator::StringConcat, .. } => Ok(expr),
-            Expr::BinaryOp { left, op, right } if let Some(form) = regexp_operator(&op) => {
+            Expr::BinaryOp { left, op, right }
+                if self.dialect.release >= Format::V0_3_1
+                    && let Some(form) = regexp_operator(&op) =>
+            {
                 self.expand(form, [*left, *right])
             }
             Expr::BinaryOp { ref left, ref op, ref right }

@@ -84,3 +84,15 @@ async fn what_would_not_give_the_same_rows_again_is_refused() {
     }
     assert!(table(&[], Some("__time > NOW()")).await.unwrap_err().starts_with("source.where: "));
 }
+
+#[tokio::test]
+async fn an_update_keeps_what_an_earlier_release_compiled_of_an_unchanged_text() {
+    let of = async |sql| table(&[("part", "string", sql)], None).await.unwrap();
+    let earlier = of(r#""substr"(s, 2)"#).await.formulas;
+    let current = TableSpec { formulas: earlier.clone(), ..of("SUBSTR(s, 2)").await };
+    for (sql, is_kept) in [("SUBSTR(s, 2)", true), ("SUBSTRING(s, 2)", false)] {
+        let mut next = of(sql).await;
+        ENGINE.keep_earlier_formulas(&mut next, &current).await;
+        assert_eq!(next.formulas == earlier, is_kept, "{sql}");
+    }
+}
