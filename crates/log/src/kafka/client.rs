@@ -29,7 +29,7 @@ pub type Client = rdkafka::client::Client<Connections>;
 #[derive(Default)]
 pub struct Connections {
     established: AtomicU64,
-    batches_received: AtomicU64,
+    fetched_bytes: AtomicU64,
     /// Why the last attempt failed, unless one has succeeded since.
     failure: Mutex<Option<ConnectFailure>>,
 }
@@ -49,9 +49,10 @@ impl Connections {
         self.established.load(SeqCst)
     }
 
-    /// How many replies with batches the client has had. It also counts aborted batches, which give no item.
-    pub fn batches_received(&self) -> u64 {
-        self.batches_received.load(SeqCst)
+    /// The bytes of the batches that the client has received, as Kafka sent them.
+    /// It also counts aborted batches, which give no item.
+    pub fn fetched_bytes(&self) -> u64 {
+        self.fetched_bytes.load(SeqCst)
     }
 }
 
@@ -147,7 +148,7 @@ unsafe extern "C" fn on_reply(
 ) -> RDKafkaRespErr {
     if api == FETCH_API && bytes > EMPTY_FETCH_BYTES {
         // SAFETY: the client is one of ours.
-        unsafe { connections(client) }.batches_received.fetch_add(1, SeqCst);
+        unsafe { connections(client) }.fetched_bytes.fetch_add(bytes as u64, SeqCst);
     }
     NO_ERROR
 }

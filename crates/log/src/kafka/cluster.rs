@@ -6,6 +6,7 @@
 use super::{
     client::{self, Client, Connector},
     describer::Describer,
+    expansion::SMALLEST_REPLY_BYTES,
     native::PartitionConsumer,
 };
 use baton_types::{Offset, Offsets, Partition, Start};
@@ -31,6 +32,9 @@ const WAITING_THREADS: usize = 32;
 /// A broker's share of those threads is at least this, however many brokers there are.
 const MIN_THREADS_PER_BROKER: usize = 2;
 
+/// Kafka holds a fetch back until it has this many bytes for it, or as many as it may send, or `fetch.wait.max.ms` is over.
+const WORTHWHILE_REPLY_BYTES: u64 = 256 << 10;
+
 /// The properties of every client that fetches records. The operator cannot override them.
 const CONSUMER_SETTINGS: &[(&str, &str)] = &[
     ("isolation.level", "read_committed"),
@@ -40,17 +44,14 @@ const CONSUMER_SETTINGS: &[(&str, &str)] = &[
     // This is the only way to learn of the transaction markers and aborted records at a partition's end.
     ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
-    ("fetch.min.bytes", "262144"),
     ("fetch.wait.max.ms", "100"),
     ("fetch.queue.backoff.ms", "5"),
     ("fetch.error.backoff.ms", "100"),
-    ("max.partition.fetch.bytes", "1048576"),
     ("queued.max.messages.kbytes", "4096"),
     ("queued.min.messages", "40000"),
 ];
 /// The smaller buffers of a shared client, whose partitions reserve no memory for fetching ahead (see `prefetch.rs`).
-const SHARED_SETTINGS: &[(&str, &str)] =
-    &[("fetch.max.bytes", "4194304"), ("max.partition.fetch.bytes", "262144"), ("queued.max.messages.kbytes", "512")];
+const SHARED_SETTINGS: &[(&str, &str)] = &[("fetch.max.bytes", "4194304"), ("queued.max.messages.kbytes", "512")];
 
 /// This process's clients of one Kafka cluster.
 pub struct Cluster {
@@ -86,11 +87,18 @@ pub struct Consumer {
     /// This field is dropped first, since the consumer must have stopped before another reader can take its place.
     native: PartitionConsumer,
     shared_use: Option<SharedUse>,
+    /// How many bytes of the partition it asks for at once.
+    pub reply_bytes: u64,
 }
 
 impl Consumer {
     pub fn is_shared(&self) -> bool {
         self.shared_use.is_some()
+    }
+
+    /// See [`client::Connections::fetched_bytes`].
+    pub fn fetched_bytes(&self) -> u64 {
+        self.client.context().fetched_bytes()
     }
 }
 
@@ -127,9 +135,16 @@ impl Cluster {
         run_blocking(work).await
     }
 
-    pub fn own_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
-        let client = Arc::new(self.connector.connect(CONSUMER_SETTINGS)?);
-        Ok(Consumer { native: PartitionConsumer::new(client, topic, partition)?, shared_use: None })
+    /// Makes a client that fetches records, up to `reply_bytes` of a partition at once.
+    fn fetching_client(&self, settings: &[(&str, &str)], reply_bytes: u64) -> Result<Arc<Client>, String> {
+        let (most, least) = (reply_bytes.to_string(), reply_bytes.min(WORTHWHILE_REPLY_BYTES).to_string());
+        let sizes = [("max.partition.fetch.bytes", &*most), ("fetch.min.bytes", &*least)];
+        self.connector.connect(&[CONSUMER_SETTINGS, settings, &sizes].concat()).map(Arc::new)
+    }
+
+    pub fn own_consumer(&self, topic: &str, partition: Partition, reply_bytes: u64) -> Result<Consumer, String> {
+        let client = self.fetching_client(&[], reply_bytes)?;
+        Ok(Consumer { native: PartitionConsumer::new(client, topic, partition)?, shared_use: None, reply_bytes })
     }
 
     pub fn shared_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
@@ -137,6 +152,7 @@ impl Cluster {
         Ok(Consumer {
             native: PartitionConsumer::new(shared_use.shared.client.clone(), topic, partition)?,
             shared_use: Some(shared_use),
+            reply_bytes: SMALLEST_REPLY_BYTES,
         })
     }
 
@@ -148,7 +164,7 @@ impl Cluster {
         if let Some(shared) = free {
             return Ok(SharedUse { shared, partition });
         }
-        let client = Arc::new(self.connector.connect(&[CONSUMER_SETTINGS, SHARED_SETTINGS].concat())?);
+        let client = self.fetching_client(SHARED_SETTINGS, SMALLEST_REPLY_BYTES)?;
         let shared = Arc::new(SharedClient { client, partitions: Mutex::new([partition.clone()].into()) });
         all.push(Arc::downgrade(&shared));
         Ok(SharedUse { shared, partition })

@@ -2,12 +2,13 @@
 //!
 //! `reader` decides which records can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
 //! `recheck` compares what lies too far back for them.
-//! `cluster` and `describer` have what readers share, and `prefetch` bounds their memory. `client` and `native` hold the
-//! unsafe calls.
+//! `cluster` and `describer` have what readers share, and `prefetch` and `expansion` bound their memory. `client` and
+//! `native` hold the unsafe calls.
 
 mod client;
 mod cluster;
 mod describer;
+mod expansion;
 mod native;
 mod prefetch;
 mod probe;

@@ -131,16 +131,22 @@ impl PartitionConsumer {
     /// Calls `each` with some of what has arrived, without waiting, for as long as it asks for more. Returns whether there may
     /// be more.
     pub fn take(&mut self, mut each: impl FnMut(Item) -> bool) -> bool {
-        let mut messages = [ptr::null_mut(); RECORDS_PER_CALL];
-        let room = RECORDS_PER_CALL - self.taken.len();
-        // SAFETY: the topic is alive, and `messages` has the room that we state.
-        let count = unsafe { rd_kafka_consume_batch(self.topic, self.partition, 0, messages.as_mut_ptr(), room) };
-        let Ok(count) = usize::try_from(count) else {
-            let code = RDKafkaRespErr::RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION;
-            each(Item::Failure(Failure { code, offset: -1, reason: "no such partition".into() }));
-            return false;
-        };
-        self.taken.extend(&messages[..count]);
+        // Nothing is taken while some is left, since librdkafka bounds only its own queue.
+        let mut may_have_more = true;
+        if self.taken.is_empty() {
+            let mut messages = [ptr::null_mut(); RECORDS_PER_CALL];
+            // SAFETY: the topic is alive, and `messages` has the room that we state.
+            let count = unsafe {
+                rd_kafka_consume_batch(self.topic, self.partition, 0, messages.as_mut_ptr(), RECORDS_PER_CALL)
+            };
+            let Ok(count) = usize::try_from(count) else {
+                let code = RDKafkaRespErr::RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION;
+                each(Item::Failure(Failure { code, offset: -1, reason: "no such partition".into() }));
+                return false;
+            };
+            self.taken.extend(&messages[..count]);
+            may_have_more = count == RECORDS_PER_CALL;
+        }
         let mut wants_more = true;
         while wants_more && let Some(message) = self.taken.pop_front() {
             // SAFETY: the message and its payload are ours until we destroy it, and `each` cannot keep the slice.
@@ -162,10 +168,10 @@ impl PartitionConsumer {
                 rd_kafka_message_destroy(message);
             }
         }
-        if count < room {
+        if !may_have_more {
             client::poll(&self.client);
         }
-        count == room || !self.taken.is_empty()
+        may_have_more || !self.taken.is_empty()
     }
 
     /// Where the partition ended at the last fetch.

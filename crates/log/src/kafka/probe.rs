@@ -36,11 +36,11 @@ impl Probe<'_> {
         self.consumer.seek(from).map_err(|why| self.topic.unavailable(why))?;
         let mut outcome = None;
         let mut last_arrival = Instant::now();
-        let mut replies = self.consumer.client.context().batches_received();
+        let mut fetched = self.consumer.fetched_bytes();
         while last_arrival.elapsed() < TIMEOUT {
             // An aborted transaction can take long to pass, and gives no items. A shared client's replies may be for others.
-            let earlier = std::mem::replace(&mut replies, self.consumer.client.context().batches_received());
-            if replies > earlier && !self.consumer.is_shared() {
+            let earlier = std::mem::replace(&mut fetched, self.consumer.fetched_bytes());
+            if fetched > earlier && !self.consumer.is_shared() {
                 last_arrival = Instant::now();
             }
             let more = self.consumer.take(|item| {

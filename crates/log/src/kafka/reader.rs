@@ -58,6 +58,9 @@ const QUIET_FETCH_BYTES: usize = 16 << 10;
 /// It is long enough that a short lull does not cost a new client.
 const OWN_CLIENT_LINGER: Duration = Duration::from_secs(5);
 
+/// What a record counts for beside its payload when the expansion is measured, so that empty records count too.
+const BYTES_PER_RECORD: usize = 32;
+
 /// The handle of a reader's task. Cancelling a fetch loses nothing, since its result waits here for the next call.
 pub struct KafkaReader {
     topic: Arc<Topic>,
@@ -239,13 +242,21 @@ impl ReaderTask {
         }
         let has_caught_up = self.at.next >= end;
         let is_misplaced = if is_shared { self.wants_own_client() } else { has_caught_up && !self.wants_own_client() };
-        if is_misplaced {
+        if self.needs_other_replies(fetched, bytes) || is_misplaced {
             self.close().await;
         } else if is_busy {
             self.close_unless_its_turn().await;
         } else if has_caught_up || self.prefetch.is_turn_over() {
             self.prefetch.end_turn();
         }
+    }
+
+    /// Notes how far the topic's records expand. Returns whether the consumer's replies are of the wrong size for that.
+    fn needs_other_replies(&mut self, fetched: &Fetched, payload_bytes: usize) -> bool {
+        let Some(session) = self.session.as_mut().filter(|it| !it.consumer.is_shared()) else { return false };
+        let inflated = payload_bytes + fetched.records.len() * BYTES_PER_RECORD;
+        let fitting = session.expansion.add(inflated as u64, session.consumer.fetched_bytes());
+        fitting.inspect(|fitting| *self.at.topic.reply_bytes.lock() = *fitting).is_some()
     }
 
     fn want_own_client(&mut self) {

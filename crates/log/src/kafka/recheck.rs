@@ -36,7 +36,9 @@ pub async fn run(
             // The retention has taken some of the records, so the others cannot be compared.
             return Ok(None);
         }
-        let mut consumer = topic.cluster.own_consumer(&topic.name, partition).map_err(|why| topic.unavailable(why))?;
+        let reply_bytes = *topic.reply_bytes.lock();
+        let consumer = topic.cluster.own_consumer(&topic.name, partition, reply_bytes);
+        let mut consumer = consumer.map_err(|why| topic.unavailable(why))?;
         let (began, mut found) = (Instant::now(), None);
         Probe { topic: &topic, consumer: &mut consumer }.replay(offsets.clone(), &mut |record| {
             let Digest { records, bytes, .. } = found.insert(record.bookmark_after(found)).digest;

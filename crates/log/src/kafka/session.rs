@@ -2,6 +2,7 @@
 
 use super::{
     cluster::{self, Consumer},
+    expansion::Expansion,
     native::Failure,
     probe::Probe,
     topic::Topic,
@@ -24,6 +25,7 @@ pub struct Session {
     /// When the partition's leader last gave records or answered.
     pub last_heard: Instant,
     pub evidence: Evidence,
+    pub expansion: Expansion,
 }
 
 impl Session {
@@ -52,7 +54,8 @@ impl Position {
         let consumer = if is_shared {
             cluster.shared_consumer(name, self.partition)
         } else {
-            cluster.own_consumer(name, self.partition)
+            let reply_bytes = *self.topic.reply_bytes.lock();
+            cluster.own_consumer(name, self.partition, reply_bytes)
         };
         self.verify(consumer.map_err(|why| self.topic.unavailable(why))?, log)
     }
@@ -68,8 +71,9 @@ impl Position {
         let position = ReadPosition { log, next: self.next, start: self.start, bookmarks: &self.bookmarks };
         let evidence =
             divergence::verify(&position, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
+        let expansion = Expansion::new(consumer.reply_bytes, consumer.fetched_bytes());
         consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
-        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence })
+        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence, expansion })
     }
 
     /// The partition's offsets, up to its first open transaction.
