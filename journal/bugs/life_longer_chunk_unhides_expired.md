@@ -4,8 +4,9 @@
 
 **Cause.** The borders are rounded down to the present chunk.
 
-**Fix.** A change of the chunk records the borders, and none is rounded down past them. A first `keep.raw` still moves the border back to
-midnight, for less than a day: a leaf cannot answer for a part of an hour, so holding the border would fail queries, or hold up the roll-up.
+**Fix.** A change of the chunk records the borders, and none is rounded down past them. A first `keep.raw` had the same fault, and gets the
+same fix. A leaf cannot lose a part of a day, so the border does go back to midnight if its day becomes due for a roll-up first. That takes
+an undo period of less than a day.
 
 **Test.** `testing/bugs/repro/life_longer_chunk_unhides_expired.py`, and
 `a_longer_chunk_leaves_the_border_of_expiry_where_it_is_until_it_has_caught_up`.

@@ -45,7 +45,8 @@ pub struct Expiry {
     accepted_when_declared: Millis,
     /// Oldest first. Invariant: each `before` is above `kept_from`, and at most `accepted_from`.
     hidden: Vec<HiddenSince>,
-    /// `accepted_from` and `visible_from` as of the last change of the chunk. No horizon is rounded down past them.
+    /// `accepted_from` and `visible_from` as of the last change of how they are rounded. No horizon is rounded down past
+    /// them, until their day is due to be rolled up.
     #[serde(with = "Since0_3_1")]
     reached: Option<[Millis; 2]>,
 }
@@ -99,7 +100,7 @@ impl Rules<'_> {
     fn retained_from(self, now: Millis) -> Millis {
         let has_expired = |border: &Millis| self.spec.retention.is_some_and(|age| *border <= now.saturating_sub(age.0));
         let reached = self.reached.into_iter().flatten().filter(has_expired);
-        self.sparing_closed_days(reached.fold(self.horizon_of(self.spec.retention, now), Millis::max))
+        reached.fold(self.sparing_closed_days(self.horizon_of(self.spec.retention, now)), Millis::max)
     }
 
     /// The start of the chunk that has the time `age` before `now`.
@@ -144,6 +145,7 @@ impl Expiry {
         self.revision = self.revision.wrapping_add(1);
         self.stopped_clock = self.clock.or(self.stopped_clock).filter(|_| clock.is_none());
         self.clock = clock;
+        self.reached = rules.reached;
         let local_from = |clock: PacedClock| rules.horizon_of(rules.spec.keep.local, clock.reversible_now());
         self.local_from = self.clock.map_or(Interval::ALL.from, local_from);
         let horizon = |now: Option<Millis>| now.map_or(Interval::ALL.from, |now| rules.retained_from(now));
@@ -179,7 +181,14 @@ impl Table {
     }
 
     fn expiry_rules(&self) -> Rules<'_> {
-        Rules { spec: &self.spec, closed_end: self.closing.end(), reached: self.expiry.reached }
+        // A leaf cannot lose a part of a day.
+        let for_leaves =
+            |border| if midnight_before(border) < self.closing.due_before { midnight_before(border) } else { border };
+        Rules {
+            spec: &self.spec,
+            closed_end: self.closing.end(),
+            reached: self.expiry.reached.map(|it| it.map(for_leaves)),
+        }
     }
 
     /// Where the retained time would start at the time `now`, if the table were declared as `spec`.
@@ -238,7 +247,8 @@ impl Table {
             begins_to_age || before.retention.is_some() != self.spec.retention.is_some() && !was_closing;
         let clock = self.expiry.clock.filter(|_| !restarts_clock);
         self.closing = Arc::new(self.closing_at(clock, has_new_list, step.version));
-        if before.chunk != self.spec.chunk && step.format >= Format::V0_3_1 {
+        let rounding = |spec: &TableSpec| (spec.chunk, spec.keep.raw.is_some());
+        if rounding(before) != rounding(&self.spec) && step.format >= Format::V0_3_1 {
             self.expiry.reached = Some([self.expiry.accepted_from, self.expiry.visible_from]);
         }
         if (before.retention, before.chunk) != (self.spec.retention, self.spec.chunk) {

@@ -3,7 +3,8 @@
 
 use crate::{SegmentEntry, Table, Tail, choose::Chooser, erasure::join_lists, table::Change, tombstone::Tombstone};
 use baton_types::{
-    FileRef, HiddenRows, Intervals, Offsets, Partition, Summary, SummarySection, TableId, Version, scan::Scan,
+    FileRef, HiddenRows, Intervals, Offsets, Partition, SegmentMeta, Summary, SummarySection, TableId, Version,
+    scan::Scan,
 };
 use serde::{Deserialize, Serialize};
 use std::{cell::LazyCell, sync::Arc};
@@ -223,8 +224,11 @@ impl Table {
 
     fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {
         let spans = LazyCell::new(|| self.tails[partition.0 as usize].spans_in(&offsets));
-        let (intervals, hidden) =
-            self.apply_tombstones(wanted, |tombstone| tombstone.over_stream(partition, &offsets, &spans));
+        // Pieces with equal intervals are read together, so only a long list of times is cut down to the partition's own.
+        let own = (wanted.as_slice().len() > SegmentMeta::MAX_SPANS).then(|| wanted.touching(&spans));
+        let (intervals, hidden) = self.apply_tombstones(own.as_ref().unwrap_or(wanted), |tombstone| {
+            tombstone.over_stream(partition, &offsets, &spans)
+        });
         TailPiece { table: self.id, partition, offsets, intervals, hidden }
     }
 

@@ -385,3 +385,16 @@ fn a_longer_chunk_leaves_the_border_of_expiry_where_it_is_until_it_has_caught_up
     world.pass(12 * HOUR, 0).unwrap();
     assert_eq!(world.table().expiry.visible_from, NOW - 2 * DAY);
 }
+
+#[test]
+fn a_first_keep_raw_leaves_the_border_of_expiry_where_it_is_until_its_day_is_due() {
+    let mut world = World::new();
+    world.update(|spec| (spec.keep.raw, spec.retention) = (None, Some(Span(2 * DAY + 12 * HOUR)))).unwrap();
+    world.update(|spec| spec.keep.raw = Some(Span(DAY))).unwrap();
+    world.pass(MINUTE / 2, 0).unwrap();
+    assert_eq!(world.table().expiry.visible_from, NOW - 2 * DAY - 12 * HOUR);
+    world.pass_undo_period().unwrap();
+    assert_eq!(world.table().expiry.visible_from, NOW - 3 * DAY);
+    world.update(|spec| spec.keep.raw = Some(Span(2 * DAY + HOUR))).unwrap();
+    assert_eq!(world.table().expiry.visible_from, NOW - 3 * DAY);
+}
