@@ -5,6 +5,7 @@ A load stores every row of its file with the values that were written, or nothin
 
 import collections
 import csv
+import functools
 import gzip
 import io
 import itertools
@@ -109,15 +110,17 @@ class Loader:
         self.load(rng, rng.choice(SOUND + FLAWED))
 
     def load_back(self, ending):
-        """The replacement may be refused, but must not change a row."""
+        """The load may be refused until it is told that the file holds rows. It must not change a row."""
         table, before = self.table, self.stored()
         file = table.cluster.dir / f"{table.name}-export.{ending}"
         wait("the table is exported", lambda: table.run("export", f"SELECT * FROM {table.name}", file).returncode == 0)
-        ran = table.load_file(ending, file.read_bytes(), "--replace", interval([self.day, self.day + DAY]))
+        replace = functools.partial(table.load_file, ending, file.read_bytes(), "--replace", interval([self.day, self.day + DAY]))
+        if replace().returncode != 0:
+            wait("an export is loaded back", lambda: replace("--holds", "rows").returncode == 0)
         file.unlink()
         wrong = [pair for pair in itertools.zip_longest(self.stored(), before) if pair[0] != pair[1]]
         require(not wrong, "whole-load", f"its export as {ending} was loaded back, which changed {len(wrong)} rows: {wrong[:1]}")
-        self.counts["exports that were loaded back"] += ran.returncode == 0
+        self.counts["exports that were loaded back"] += 1
 
 
 def awkward_files(nemesis):
