@@ -19,6 +19,7 @@ EVIDENCE = ["faults: upgrade", "faults: rollback", "answers while upgrading", "r
 NEW_FUNCTIONS = """SELECT COUNT(*) FILTER (WHERE ARRAY_CONTAINS(STRING_TO_ARRAY(CAST(w AS VARCHAR), ','), '1')), COUNT(*) FILTER (WHERE w = 1)
     FROM {} WHERE __time >= NOW() - INTERVAL '1' MINUTE"""
 PROBE_SECONDS = .2
+SHAPING_FORMAT = 7  # The first that has `explode`, `where` and computed columns.
 
 
 class Upgrader(Nemesis):
@@ -34,7 +35,7 @@ class Upgrader(Nemesis):
             self.roll("upgrade", options.baton, before_the_last=self.require_unfinished)
             if self.current()["format"] != first_format:
                 self.record.broken("upgrade", "the cluster's format has changed before the upgrade was finished")
-            self.require_new_options_refused()
+            self.require_only_known_options(first_format)
             self.require(self.finish(), 0, "finished")
             self.cluster.is_upgrading = False
             if self.current()["format"] != first_format:
@@ -107,12 +108,12 @@ class Upgrader(Nemesis):
                 elif status != 429:
                     self.record.broken("upgrade", f"a query with new functions got {status} {reply} from {broker.name}")
 
-    def require_new_options_refused(self):
-        """Every node runs the new binary, but could still go back."""
-        if self.current()["upgrading"]:
-            status, reply = definite(self.cluster, "/v1/tables", dict(name="too_early", **shaping_model.Definition().table_file()))
-            if status != 400 or "baton upgrade finish" not in reply["message"]:
-                self.record.broken("upgrade", f"a table with new options got {status} {reply} before the upgrade was finished")
+    def require_only_known_options(self, first_format):
+        """Every node runs the new binary, but could still go back. A table may have just those options that the old one knows."""
+        status, reply = definite(self.cluster, "/v1/tables", dict(name="early", **shaping_model.Definition().table_file()))
+        is_refused = status == 400 and "baton upgrade finish" in reply["message"]
+        if not (is_refused if first_format < SHAPING_FORMAT else status in (200, 201)):
+            self.record.broken("upgrade", f"a table that shapes its records got {status} {reply} in format {first_format}")
 
     def require_old_binary_refused(self):
         for role in "server", "ingester", "coordinator":
