@@ -63,6 +63,9 @@ pub(crate) fn query_log(catalog: &Catalog, log: &[LoggedScan], to_admin: bool) -
         .done()
 }
 
+/// What stands for a definition that may show what other users asked.
+const HIDDEN: &str = "(hidden)";
+
 /// A row of `sys.tuning`.
 #[derive(Default)]
 struct Row {
@@ -197,7 +200,7 @@ fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
         let definition = if to_admin || !table.is_confidential(&kept.definition) {
             serde_json::to_string(&DeclaredSummary::of(&kept.definition)).expect("plain data")
         } else {
-            "(hidden)".into()
+            HIDDEN.into()
         };
         let kind = if kept.definition.is_copy() { "copy" } else { "summary" };
         let row = Row::new(table, &ChoiceId::Summary(kept.id), kind, definition, kept.is_declared);
@@ -210,7 +213,8 @@ fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
     rows.extend(sample::levels().filter_map(|level| level_row(table, level, &coverage, entries())));
     for rejection in &physical.choices.notes.rejected {
         let kind = if matches!(rejection.id, ChoiceId::Index(_)) { "index" } else { "summary" };
-        let (definition, reason) = (rejection.definition.clone(), Some(rejection.reason.clone()));
+        let definition = if to_admin || kind == "index" { rejection.definition.clone() } else { HIDDEN.into() };
+        let reason = Some(rejection.reason.clone());
         rows.push(Row { kind, definition, origin: "dropped", reason, since: Some(rejection.at), ..Row::default() });
     }
     rows
