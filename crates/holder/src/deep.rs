@@ -20,7 +20,7 @@ const PACK_CHECKS_AT_ONCE: usize = 4;
 /// Why a file could not be fetched.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum FetchError {
-    /// The file is missing or fails its checksums. Asking again will not help until somebody restores it.
+    /// The file is missing, unreadable or fails its checksums. Asking again will not help until somebody restores it.
     #[error("{0}")]
     Damaged(String),
     /// The store failed or did not answer, which says nothing about the file.
@@ -31,7 +31,7 @@ pub enum FetchError {
 impl From<StoreError> for FetchError {
     fn from(error: StoreError) -> Self {
         match error {
-            StoreError::NotFound(_) => Self::Damaged(error.to_string()),
+            StoreError::NotFound(_) | StoreError::Unreadable(_) => Self::Damaged(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
     }

@@ -72,7 +72,7 @@ impl Disk {
         let mut damaged = None;
         let newest_snapshot = paths.iter().rfind(|path| snapshot_number(path).is_some());
         if let Some(path) = newest_snapshot {
-            match format::decode(&disk.store.get(path).await?)? {
+            match format::decode(&disk.store.get_or_damaged(path).await?)? {
                 Some((index, _)) => *disk.index.lock() = index,
                 None => damaged = snapshot_number(path),
             }
@@ -105,7 +105,7 @@ impl Disk {
 
     /// Syncs a file that exists, by creating it again.
     async fn make_durable(&self, path: &str) -> Result<(), StoreError> {
-        self.create_or_keep(path, self.store.get(path).await?).await
+        self.create_or_keep(path, self.store.get_or_damaged(path).await?).await
     }
 
     /// Creates a file unless it exists. Its name must determine what it holds, so that one from an earlier attempt is as good.
@@ -118,7 +118,7 @@ impl Disk {
 
     /// Adds a group that is already on the disk to the index.
     async fn adopt(&self, file: u64) -> Result<(), StoreError> {
-        let decoded = format::decode(&self.store.get(&group_path(file)).await?)?;
+        let decoded = format::decode(&self.store.get_or_damaged(&group_path(file)).await?)?;
         let mut index = self.index.lock();
         let whole_from = if decoded.is_some() { file } else { file + 1 };
         if index.next_file < whole_from {
@@ -180,7 +180,7 @@ impl Disk {
     pub async fn batches_in(&self, file: u64) -> Result<Option<usize>, StoreError> {
         let path = group_path(file);
         let start = match self.store.get_range(&path, 0..format::HEAD_LENGTH_BYTES).await {
-            Err(StoreError::NotFound(_)) => return Ok(None),
+            Err(StoreError::NotFound(_) | StoreError::Unreadable(_)) => return Ok(None),
             start => start?,
         };
         let Some(end) = format::head_end(&start) else { return Ok(None) };
@@ -210,7 +210,7 @@ impl Disk {
         // Only the batch is read, not its file. Readers that have fallen behind drift apart, and each would otherwise read
         // every partition's events.
         match self.store.get_range(&group_path(file), range).await {
-            Err(StoreError::NotFound(_)) => Ok(None),
+            Err(StoreError::NotFound(_) | StoreError::Unreadable(_)) => Ok(None),
             bytes => Ok(Some(bytes?).filter(is_intact)),
         }
     }

@@ -207,7 +207,7 @@ impl Owner {
         let paths = deep.list(OWNERS).await?;
         let numbered = paths.iter().filter_map(|path| Some((path.rsplit('/').next()?.parse::<u64>().ok()?, path)));
         let Some((generation, path)) = numbered.max() else { return Ok(Self::default()) };
-        Ok(Self { generation, identity: read_checked_line(&deep.get(path).await?) })
+        Ok(Self { generation, identity: read_checked_line(&deep.get_or_damaged(path).await?) })
     }
 }
 

@@ -31,7 +31,9 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
+use tokio::time::Instant;
 
 const COMMITS: &str = "sequence/commits";
 const FLOOR: &str = "sequence/floor";
@@ -40,6 +42,8 @@ const FLOOR: &str = "sequence/floor";
 const FLOORS_KEPT: usize = 8;
 /// One read of an object store fetches at most this many commits, all at once. So it takes a few round trips at most.
 const FETCHES_AT_ONCE: usize = 64;
+/// One read of a directory returns what it has after this long. The caller's deadline would throw all of it away.
+const READ_TIME: Duration = Duration::from_millis(250);
 
 /// A [`Sequence`] in files of a directory or of an object store.
 pub struct FileSequence {
@@ -79,7 +83,10 @@ impl FileSequence {
     }
 
     async fn file(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
-        self.store.get_if_exists(path).await
+        match self.store.get_or_damaged(path).await {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            bytes => bytes.map(Some),
+        }
     }
 
     /// Shows a durable claim to readers. A directory need not sync this: every process that starts after a loss of
@@ -176,8 +183,11 @@ impl FileSequence {
 
     /// Reads a directory without regard to the floor.
     async fn commits(&self, from: Version) -> Result<Read, StoreError> {
-        let mut commits = Vec::new();
+        let (mut commits, started) = (Vec::new(), Instant::now());
         for position in (from.0..).map(Version).take(READ_COMMITS) {
+            if !commits.is_empty() && started.elapsed() > READ_TIME {
+                break;
+            }
             let Some(commit) = self.commit(position).await? else {
                 if commits.is_empty() && from.0 > 1 && !self.holds(Version(from.0 - 1)).await? {
                     return Err(super::ends_before(from));

@@ -145,12 +145,12 @@ impl Store for DirStore {
 
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
         let path = inside(path)?;
-        self.reading(move |dir| dir.get(&path).map_err(|error| dir.error("read", &path, error))).await
+        self.reading(move |dir| dir.read(&path, || dir.get(&path))).await
     }
 
     async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
         let path = inside(path)?;
-        self.reading(move |dir| dir.get_range(&path, range).map_err(|error| dir.error("read", &path, error))).await
+        self.reading(move |dir| dir.read(&path, || dir.get_range(&path, range.clone()))).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
@@ -275,6 +275,27 @@ impl Dir {
 
     pub(crate) fn full_path(&self, path: &str) -> PathBuf {
         self.root.join(path)
+    }
+
+    /// Runs a read of one file, and tells a fault of that file from one of the whole disk.
+    fn read(&self, path: &str, read: impl Fn() -> io::Result<Bytes>) -> Result<Bytes, StoreError> {
+        // File systems with checksums report a mismatch in one of these ways.
+        let is_damage = |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG));
+        // The second read comes between two proofs that the disk works, so a brief outage is not taken for damage.
+        match read() {
+            Err(error) if is_damage(&error) && self.works() => match read() {
+                Err(error) if is_damage(&error) && self.works() => {
+                    Err(StoreError::Unreadable(self.error("read", path, error).to_string()))
+                }
+                again => again.map_err(|error| self.error("read", path, error)),
+            },
+            first => first.map_err(|error| self.error("read", path, error)),
+        }
+    }
+
+    /// Whether a new file can be written, synced and read.
+    fn works(&self) -> bool {
+        self.temp_with(b"probe").is_ok_and(|temp| temp.as_file().sync_all().is_ok() && fs::read(temp.path()).is_ok())
     }
 
     fn get(&self, path: &str) -> io::Result<Bytes> {

@@ -24,6 +24,9 @@ pub enum StoreError {
     NotFound(String),
     #[error("{0} already exists")]
     Exists(String),
+    /// Reading this file fails again and again, while the store works for others. That is how a bad sector shows.
+    #[error("{0}")]
+    Unreadable(String),
     /// For a write the outcome is unknown: it may have happened, or may yet happen.
     #[error("{0}")]
     Failed(String),
@@ -54,6 +57,14 @@ pub trait Store: Send + Sync + 'static {
         match self.get(path).await {
             Err(StoreError::NotFound(_)) => Ok(None),
             bytes => bytes.map(Some),
+        }
+    }
+
+    /// Like `get`, for a caller that verifies the bytes. An unreadable file gives none, and so counts as damaged.
+    async fn get_or_damaged(&self, path: &str) -> Result<Bytes, StoreError> {
+        match self.get(path).await {
+            Err(StoreError::Unreadable(_)) => Ok(Bytes::new()),
+            bytes => bytes,
         }
     }
 
