@@ -15,6 +15,10 @@ use tokio::time::{Instant, timeout_at};
 const SPARE_TRIES: usize = 3;
 /// Once one server has the file, the others get this long, and as long again as the first took. Repair does the rest.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+/// While no server has the file, one more is asked after this long, and after twice as long again, and so on. A server
+/// whose disk hangs says nothing. The time for reading the file at [`USUAL_BYTES_PER_SECOND`] is added.
+const HEDGE_AFTER: Duration = Duration::from_secs(3);
+const USUAL_BYTES_PER_SECOND: u64 = 16 << 20;
 
 /// The copies of a new file. Until this is dropped, their servers are not told to release them.
 pub(crate) struct Copies {
@@ -45,8 +49,10 @@ impl Copies {
         let mut candidates = Holders::new();
         let mut deadline = started + time_limit(file.file.bytes);
         let mut failure = CallError::Failed("no server is up, or all are full".into());
-        loop {
-            while candidates.len() < wanted
+        let (mut hedges, mut patience) =
+            (0, HEDGE_AFTER + Duration::from_secs(file.file.bytes / USUAL_BYTES_PER_SECOND));
+        while copies.holders.len() < wanted {
+            while candidates.len() < wanted + hedges
                 && copies.asked.len() < wanted + SPARE_TRIES
                 && let Some(server) =
                     placer.placement().reserve(table, file, &candidates, &copies.asked, Instant::now())
@@ -55,7 +61,8 @@ impl Copies {
                 candidates.push(server);
                 loading.push(async move { (server, hold(placer, server, file.file).await) });
             }
-            match timeout_at(deadline, loading.next()).await {
+            let hedge_at = Some(started + patience).filter(|at| copies.holders.is_empty() && *at < deadline);
+            match timeout_at(hedge_at.unwrap_or(deadline), loading.next()).await {
                 Ok(Some((server, Ok(())))) => {
                     copies.holders.push(server);
                     deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT + started.elapsed());
@@ -65,14 +72,15 @@ impl Copies {
                     failure = error;
                 }
                 Ok(None) => break,
+                Err(_) if hedge_at.is_some() => (hedges, patience) = (hedges + 1, patience * 3),
                 Err(_) => {
-                    let mut placement = placer.placement();
-                    candidates.retain(|it| !copies.holders.contains(it));
-                    candidates.iter().for_each(|late| placement.avoid(*late, Instant::now()));
                     failure = CallError::Failed(format!("no server loaded {} in time", file.file.id));
                     break;
                 }
             }
+        }
+        for late in candidates.iter().filter(|it| !copies.holders.contains(it)) {
+            placer.placement().avoid(*late, Instant::now());
         }
         // The holders are listed in the order in which they were chosen, not that in which they finished.
         copies.holders = copies.asked.iter().copied().filter(|it| copies.holders.contains(it)).collect();

@@ -21,6 +21,9 @@ const STAGGER: Duration = Duration::from_millis(500);
 const NEW_LEADER_GRACE: Duration = Duration::from_secs(1);
 /// How long the catalog must stand still before a standby without a majority claims. It doubles with each such claim.
 const STANDSTILL: Duration = Duration::from_millis(1_500);
+/// Nodes that have had another leader for this long are on its side of any partition. Those on the other side notice
+/// within about a second that they have none.
+const SERVED_FOR: Duration = Duration::from_secs(2);
 /// [`STANDSTILL`] doubles at most this often, to about six minutes.
 const MAX_DOUBLINGS: u32 = 8;
 
@@ -40,7 +43,9 @@ struct Candidate {
     version_since: Instant,
     /// Since when most of the nodes that are heard have been without a leader.
     wanted_since: Option<Instant>,
-    /// Claims made without a majority since this coordinator last saw one.
+    /// Since when most of the nodes that are heard have had a leader.
+    led_since: Option<Instant>,
+    /// Claims made without a majority since this coordinator last saw one, or saw its nodes served by another leader.
     doubtful_claims: u32,
 }
 
@@ -52,6 +57,7 @@ impl Candidate {
             version: Version::default(),
             version_since: now,
             wanted_since: None,
+            led_since: None,
             doubtful_claims: 0,
         }
     }
@@ -61,12 +67,14 @@ impl Candidate {
             self.epoch = epoch;
             self.epoch_since = now;
             self.wanted_since = None;
+            self.led_since = None;
         }
         if version != self.version {
             self.version = version;
             self.version_since = now;
         }
-        if 2 * votes.heard > votes.registered {
+        self.led_since = (2 * votes.unled < votes.heard).then(|| self.led_since.unwrap_or(now));
+        if 2 * votes.heard > votes.registered || self.led_since.is_some_and(|since| now - since >= SERVED_FOR) {
             self.doubtful_claims = 0;
         }
         if 2 * votes.unled <= votes.heard || now - self.epoch_since < NEW_LEADER_GRACE {

@@ -79,13 +79,37 @@ struct Backlog {
     waiting: u64,
     /// The segments of the jobs that are running or backing off.
     busy: BTreeSet<FileId>,
-    /// How often each job's backoff has doubled, and the server on which it last failed, by the job's first segment.
-    failures: BTreeMap<FileId, (u32, NodeId)>,
+    /// The failures of each job, by its first segment.
+    failures: BTreeMap<FileId, Failures>,
+    /// What operators are told about each job that has failed and not yet succeeded, by its first segment and its kind.
+    problems: BTreeMap<(FileId, &'static str), String>,
     /// The runs of servers that have died or fallen silent during a job, by segment and kind of job. Kinds are counted
     /// apart, or a few unrelated crashes during a segment's various jobs would add up and set all of them aside.
     deaths: BTreeMap<(FileId, &'static str), BTreeSet<Incarnation>>,
     /// What operators are told about each job that is set aside, by the job's first segment.
     set_aside: BTreeMap<FileId, String>,
+}
+
+/// What is remembered of a job that has failed.
+#[derive(Clone, Default)]
+struct Failures {
+    count: u32,
+    /// The servers on which it has failed, the latest last. It is tried on all servers in turn.
+    servers: Vec<NodeId>,
+    /// How often a server that stayed alive has failed it with less than all its memory. Each time takes back one shrink.
+    starvations: u32,
+}
+
+impl Failures {
+    /// Counts a failure on this server, and returns how long the job's segments are to be left alone.
+    fn note(&mut self, server: NodeId, was_starved: bool) -> Duration {
+        let back_off = BACK_OFF * (1 << self.count.min(MAX_DOUBLINGS));
+        self.count = (self.count + 1).min(MAX_DOUBLINGS + 1);
+        self.servers.retain(|it| *it != server);
+        self.servers.push(server);
+        self.starvations += u32::from(was_starved);
+        back_off
+    }
 }
 
 /// A job that a server is running.
@@ -96,6 +120,8 @@ struct Running {
     /// The files that the job reads.
     reads: BTreeSet<FileId>,
     is_paced: bool,
+    /// Whether it got less memory than usual, because servers have died under it.
+    is_shrunk: bool,
     status: JobStatus,
 }
 
@@ -133,7 +159,19 @@ impl Backlog {
         self.windows = self.windows.union(&changed(&self.seen, table));
         self.seen = table.clone();
         self.failures.retain(|segment, _| table.timeline.get(*segment).is_some());
+        self.problems.retain(|(segment, _), _| table.timeline.get(*segment).is_some());
         self.deaths.retain(|(segment, _), _| table.timeline.get(*segment).is_some());
+    }
+
+    /// Replaces what operators are told about jobs of this kind on these segments. Only a first failure is logged.
+    fn note_outcome(&mut self, task: &UpkeepTask, problem: Option<String>) {
+        let earlier = task.locks.iter().filter_map(|segment| self.problems.remove(&(*segment, task.kind))).count();
+        if let Some(problem) = problem {
+            if earlier == 0 {
+                tracing::warn!(table = %self.seen.id, problem);
+            }
+            self.problems.insert((task.locks[0], task.kind), problem);
+        }
     }
 
     fn deaths(&self, task: &UpkeepTask) -> u32 {
@@ -170,6 +208,7 @@ impl Jobs {
             waiting: 0,
             busy: BTreeSet::new(),
             failures: BTreeMap::new(),
+            problems: BTreeMap::new(),
             deaths: BTreeMap::new(),
             set_aside: BTreeMap::new(),
         });
@@ -190,9 +229,10 @@ impl Jobs {
         running + self.tables.get(&table).map_or(0, |backlog| backlog.waiting)
     }
 
-    /// Why one of the table's jobs is set aside, if any is.
-    pub fn set_aside(&self, table: TableId) -> Option<&str> {
-        self.tables.get(&table)?.set_aside.values().next().map(String::as_str)
+    /// Why one of the table's jobs keeps failing, and why one is set aside, if any is.
+    pub fn problems(&self, table: TableId) -> impl Iterator<Item = &str> {
+        let firsts = self.tables.get(&table).map(|it| [it.problems.values().next(), it.set_aside.values().next()]);
+        firsts.into_iter().flatten().flatten().map(String::as_str)
     }
 
     pub fn statuses(&self) -> Vec<JobStatus> {
@@ -320,7 +360,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let allowed = tasks.partition_point(|task| !task.is_paced) + paced_room;
         let mut waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
         waiting.extend(deferred);
-        let failed = |task: &UpkeepTask| failures.get(&task.locks[0]).map_or(0, |(doublings, _)| doublings + 1);
+        let failed = |task: &UpkeepTask| failures.get(&task.locks[0]).map_or(0, |failures| failures.count);
         let tasks = tasks.into_iter().map(|task| (failed(&task), task));
         let tasks = tasks.map(|(failures, task)| task.after_failures(failures, &planned_from));
         (tasks.map(|task| (task.job(&planned_from), task)).collect::<Vec<_>>(), waiting)
@@ -329,16 +369,18 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
 
     let mut jobs = scheduler.jobs.lock();
     for (mut job, task) in starting {
-        let failed_on = jobs.tables[&id].failures.get(&task.locks[0]).map(|(_, server)| *server);
+        let failures = jobs.tables[&id].failures.get(&task.locks[0]).cloned().unwrap_or_default();
         let reads: BTreeSet<_> = job.iter().flat_map(|it| it.inputs()).map(|piece| piece.file.id).collect();
         let held = bytes_held(&table, &reads);
         let vacancies = jobs.vacancies(&servers, term.config.job_slots).into_values();
+        let last_failure = |server: NodeId| failures.servers.iter().position(|it| *it == server);
         let fitness =
-            |(free, it): &(usize, &Member)| (Some(it.id) != failed_on, held.get(&it.id), *free, Reverse(it.id));
+            |(free, it): &(usize, &Member)| (Reverse(last_failure(it.id)), held.get(&it.id), *free, Reverse(it.id));
         let (_, server) = vacancies.max_by_key(fitness).expect("only this task fills vacancies");
-        let deaths = jobs.tables[&id].deaths(&task);
-        if let Some(job) = job.as_mut().filter(|_| deaths > 0 && server.job_bytes > 0) {
-            job.memory_bytes = server.job_bytes / SHRINK_PER_DEATH.pow(deaths.min(MAX_SHRINKS));
+        let shrinks = jobs.tables[&id].deaths(&task).saturating_sub(failures.starvations).min(MAX_SHRINKS);
+        let is_shrunk = shrinks > 0 && server.job_bytes > 0;
+        if let Some(job) = job.as_mut().filter(|_| is_shrunk) {
+            job.memory_bytes = server.job_bytes / SHRINK_PER_DEATH.pow(shrinks);
         }
         let status = JobStatus {
             table: id,
@@ -353,7 +395,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         };
         jobs.running.insert(
             (id, task.locks[0]),
-            Running { server: server.id, read_at: version, reads, is_paced: task.is_paced, status },
+            Running { server: server.id, read_at: version, reads, is_paced: task.is_paced, is_shrunk, status },
         );
         jobs.tables.get_mut(&id)?.busy.extend(&task.locks);
         term.spawn(perform(scheduler.clone(), id, server.id, task, job));
@@ -362,6 +404,10 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
     backlog.revisit(waiting.iter().map(|task| task.interval));
     backlog.planning = false;
     backlog.waiting = waiting.len() as u64;
+    // A job that has failed may no longer be due, as after a change of the table's definition.
+    if backlog.busy.is_empty() && backlog.windows.is_empty() {
+        backlog.problems.clear();
+    }
     Some(())
 }
 
@@ -419,23 +465,26 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
     metrics::counter!("baton_jobs_total", "kind" => task.kind, "result" => result).increment(1);
     metrics::counter!("baton_job_rows_total", "kind" => task.kind, "result" => result).increment(task.rows);
     metrics::histogram!("baton_job_seconds", "kind" => task.kind).record(started.elapsed());
+    let has_failed_alive = matches!(outcome, Err(CallError::Failed(_) | CallError::Query(_)));
     let error = outcome.err().map(|error| error.to_string());
-    let problem = error.as_ref().filter(|_| !is_overtaken);
-    term.report(table, "jobs", problem.map(|error| format!("a job ({}) failed: {error}", task.kind)));
+    let problem =
+        error.as_ref().filter(|_| !is_overtaken).map(|error| format!("a job ({}) failed: {error}", task.kind));
 
     let back_off = {
         let mut jobs = scheduler.jobs.lock();
-        let status = jobs.running.remove(&(table, first)).expect("it was running").status;
+        let Running { status, is_shrunk, .. } = jobs.running.remove(&(table, first)).expect("it was running");
+        if let Some(backlog) = jobs.tables.get_mut(&table) {
+            backlog.note_outcome(&task, problem);
+        }
         let node = status.node.clone();
         jobs.ended.push_back(JobStatus { ended: Some(term.env.now()), error: error.clone(), ..status });
         if jobs.ended.len() > ENDED_KEPT {
             jobs.ended.pop_front();
         }
         jobs.tables.get_mut(&table).filter(|_| error.is_some()).map(|backlog| {
-            let doublings = backlog.failures.get(&first).map_or(0, |(count, _)| (count + 1).min(MAX_DOUBLINGS));
-            backlog.failures.insert(first, (doublings, server));
+            let back_off = backlog.failures.entry(first).or_default().note(server, is_shrunk && has_failed_alive);
             let set_aside = if server_died { backlog.note_death(&task, incarnation, &node) } else { Duration::ZERO };
-            (BACK_OFF * (1 << doublings), set_aside)
+            (back_off, set_aside)
         })
     };
     if let Some((back_off, set_aside)) = back_off {

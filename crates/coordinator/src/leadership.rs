@@ -98,6 +98,7 @@ impl Leadership {
         let repair =
             Repair { placer: placer.clone(), scheduler: scheduler.clone(), suspects, caught_up: caught_up.clone() };
         term.spawn(repair::run(Arc::new(repair)));
+        term.spawn(repair::ping_servers(term.clone()));
         term.spawn(handoff::run(placer.clone()));
         term.spawn(loads::run(loader.clone()));
         if term.config.job_slots > 0 {

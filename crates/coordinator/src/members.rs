@@ -36,11 +36,11 @@ pub enum HeartbeatError {
 pub enum Liveness {
     /// The node sends heartbeats.
     Up,
-    /// The node has not been heard since this coordinator started, which was only a moment ago.
+    /// The node has not been heard at its registered address, but this coordinator or that node has only just started.
     Awaited,
     /// The node is silent, but within its grace period, so its segments are not copied elsewhere yet.
     Away,
-    /// The node has been silent for longer than its grace period.
+    /// The node has been silent, or a server has not answered the leader, for longer than its grace period.
     Lost,
 }
 
@@ -92,6 +92,8 @@ pub struct Members {
     /// When `clock` was last moved.
     moved: Instant,
     heard: BTreeMap<String, Heard>,
+    /// Since when, on `clock`, each server that is heard has not answered this coordinator.
+    unreached: BTreeMap<String, Duration>,
     pub(crate) sealers: Sealers,
 }
 
@@ -110,12 +112,16 @@ pub struct Votes {
 
 impl Members {
     pub fn new(own_name: String, grace: Duration, now: Instant) -> Self {
-        Self { own_name, grace, clock: Duration::ZERO, moved: now, heard: BTreeMap::new(), sealers: Sealers::default() }
+        let (heard, unreached, sealers) = Default::default();
+        Self { own_name, grace, clock: Duration::ZERO, moved: now, heard, unreached, sealers }
     }
 
     /// Takes note of a heartbeat.
     pub fn hear(&mut self, beat: Heartbeat, now: Instant) -> Result<(), HeartbeatError> {
         let name = beat.node.name.clone();
+        if self.beat(&name).is_none_or(|last| last.incarnation != beat.incarnation) {
+            self.unreached.remove(&name);
+        }
         if name != self.own_name {
             self.clock += (now - self.moved).min(MAX_STEP);
             self.moved = now;
@@ -143,6 +149,24 @@ impl Members {
         Ok(())
     }
 
+    /// Takes note of whether a server has answered a call. Its heartbeats may get out though nothing gets in.
+    pub fn note_call(&mut self, name: &str, was_answered: bool) {
+        if was_answered || self.beat(name).is_none() {
+            self.unreached.remove(name);
+        } else {
+            self.unreached.entry(name.into()).or_insert(self.clock);
+        }
+    }
+
+    /// Forgets the calls that an earlier term has made.
+    pub(crate) fn forget_calls(&mut self) {
+        self.unreached.clear();
+    }
+
+    fn unreached_for(&self, name: &str) -> Duration {
+        self.unreached.get(name).map_or(Duration::ZERO, |since| self.clock - *since)
+    }
+
     pub fn member(&self, catalog: &Catalog, id: NodeId) -> Option<Member> {
         let node = catalog.nodes.get(&id)?.clone();
         let heard = self.heard.get(&node.name);
@@ -151,7 +175,9 @@ impl Members {
         let liveness = match self.clock - at {
             silent if silent >= HEARTBEAT_TIMEOUT + grace => Liveness::Lost,
             silent if silent >= HEARTBEAT_TIMEOUT => Liveness::Away,
-            _ if heard.is_none() => Liveness::Awaited,
+            // The catalog's address may be another cluster's, if this one runs on a copy of that cluster's folders.
+            _ if heard.is_none_or(|it| it.beat.node.address != node.address) => Liveness::Awaited,
+            _ if self.unreached_for(&node.name) >= HEARTBEAT_TIMEOUT + grace => Liveness::Lost,
             _ => Liveness::Up,
         };
         let steady = liveness == Liveness::Up && (flaps == 0 || self.clock - since >= grace / 8);

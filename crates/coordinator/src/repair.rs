@@ -8,11 +8,12 @@ use crate::{
     placement::Move,
     placer::Placer,
     suspects::Suspects,
-    term::TICK,
+    term::{TICK, Term},
 };
 use baton_catalog::{Role, TableOp};
 use baton_types::{FileId, Format, NodeId};
-use baton_wire::{CallError, Inventory, Release};
+use baton_wire::{CallError, Inventory, Ping, Release, TransportExt};
+use futures::future::join_all;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -31,6 +32,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(300);
 const INVENTORY_EVERY: Duration = Duration::from_secs(10);
 /// Each file on the server adds this to that interval, so that the cost stays the same however many it has.
 const INVENTORY_PER_SEGMENT: Duration = Duration::from_millis(20);
+/// The pause between two rounds of pings, and how long a server may take to answer one.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What repair needs of the other duties.
 pub(crate) struct Repair {
@@ -76,6 +80,21 @@ pub(crate) async fn run(repair: Arc<Repair>) {
         }
         drop(last);
         sleep(if behind { BUSY_PAUSE } else { TICK }).await;
+    }
+}
+
+/// Pings the servers that are heard, so that one which nothing can reach comes to count as lost.
+pub(crate) async fn ping_servers(term: Arc<Term>) {
+    term.members.lock().forget_calls();
+    let ping = async |server: Member| {
+        let reply = term.transport.call(&server.node.address, Ping, PING_TIMEOUT).await;
+        term.members.lock().note_call(&server.node.name, reply.is_ok());
+    };
+    loop {
+        sleep(PING_INTERVAL).await;
+        let mut servers = term.members(Role::Server);
+        servers.retain(|server| server.liveness != Liveness::Awaited);
+        join_all(servers.into_iter().map(ping)).await;
     }
 }
 

@@ -14,6 +14,8 @@ use baton_wire::{CallError, Ingestion, NodeState, NodeStatus, PartitionReport, S
 
 const FULL: &str = "it holds all that its --disk-capacity allows, and is given no more files; add servers or disk, or \
                     shorten a table's keep.local";
+const UNREACHABLE: &str =
+    "its heartbeats arrive, but the leading coordinator cannot reach it; check its --advertise and the firewalls";
 
 pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &CaughtUp) -> Result<Status, CallError> {
     let term = &placer.term;
@@ -40,6 +42,8 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
         };
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
         let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));
+        let is_unreachable = member.liveness == Liveness::Lost && members.beat(&member.node.name).is_some();
+        let problem = problem.or_else(|| is_unreachable.then(|| UNREACHABLE.into()));
         let Holding { segments, bytes, .. } = holding;
         let build = members.beat(&member.node.name).map(|beat| beat.build.clone());
         NodeStatus { id: member.id, node: (*member.node).clone(), state, segments, bytes, problem, build }
@@ -70,7 +74,7 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             .iter()
             .filter(|((id, _), _)| *id == table.id)
             .map(|(_, it)| &**it)
-            .chain(jobs.set_aside(table.id))
+            .chain(jobs.problems(table.id))
             .chain(unreadable.as_deref())
             .collect();
         TableStatus {

@@ -22,6 +22,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     future::ready,
     ops::Bound,
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -212,10 +213,21 @@ impl SegmentCache {
     async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
         let result = timeout(DISK_TIMEOUT, call).await;
         let result = result.unwrap_or_else(|_| Err(StoreError::Failed("it does not answer".into())));
-        if let Err(StoreError::Failed(why)) = &result {
+        if let Err(StoreError::Failed(why) | StoreError::Unreadable(why)) = &result {
             self.report_disk_failure(why);
         }
         result
+    }
+
+    /// Waits for a write however long it takes, but reports the disk for as long as the write is overdue.
+    async fn watched<T>(&self, write: impl Future<Output = T>) -> T {
+        let mut write = pin!(write);
+        loop {
+            match timeout(DISK_TIMEOUT, &mut write).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.report_disk_failure("a write does not end"),
+            }
+        }
     }
 
     fn report_disk_failure(&self, why: &str) {
@@ -320,7 +332,7 @@ impl SegmentCache {
             let _memory = self.fetches.reserve(bytes.max(self.fetches.total() / FETCHES_AT_ONCE)).await;
             let segment = self.deep.fetch(wanted).await.map_err(CopyError::Fetch)?;
             // Writing a large file takes as long as it takes: the caller has the deadline.
-            let written = match self.disk.create(&id.path(), segment.bytes().clone()).await {
+            let written = match self.watched(self.disk.create(&id.path(), segment.bytes().clone())).await {
                 Err(StoreError::Exists(_)) => {
                     tracing::warn!(%error, "replacing a damaged copy");
                     counter!("baton_server_damaged_files_total").increment(1);

@@ -77,6 +77,8 @@ struct Server {
     /// The copies that it is to delete, and when. A file that is wanted there again is taken off this list.
     surplus: BTreeMap<FileId, Instant>,
     avoided_until: Instant,
+    /// Whether the last move to it has failed. The copies that it lacks are then made elsewhere, if they can be.
+    has_failed_move: bool,
     budget: CopyBudget,
     /// The last segment that balancing looked at.
     cursor: Option<SegmentKey>,
@@ -147,7 +149,7 @@ pub struct Placement {
     stuck: BTreeSet<SegmentKey>,
     /// The servers that were full when a segment got stuck.
     awaited_for_room: BTreeSet<NodeId>,
-    /// The segments whose moves have failed, each with the time at which to try again.
+    /// The segments whose moves have failed, or wait for a server that is avoided, each with the time at which to try again.
     backing_off: VecDeque<(Instant, SegmentKey)>,
     /// How many reservations and moves each segment has under way.
     reserved: BTreeMap<FileId, u32>,
@@ -235,6 +237,7 @@ impl Placement {
                 audited: false,
                 surplus: BTreeMap::new(),
                 avoided_until: self.now,
+                has_failed_move: false,
                 budget: CopyBudget::new(self.now),
                 cursor: None,
             };

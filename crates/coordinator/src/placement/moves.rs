@@ -60,6 +60,20 @@ enum Need {
     Wait,
 }
 
+/// What repair does about a [`Need`] in one call.
+enum Step {
+    Move {
+        to: Option<NodeId>,
+        from: Option<NodeId>,
+    },
+    /// The servers that could take it are busy with other moves.
+    AwaitBudget,
+    /// The servers that could take it have just failed to load a file.
+    AwaitRecovery,
+    /// No server will do until the membership changes, or one has room.
+    AwaitServers,
+}
+
 impl Placement {
     /// What the segment needs, or `None` if it is where it should be.
     fn need(&self, table: &Table, segment: &SegmentEntry) -> Option<Need> {
@@ -132,8 +146,11 @@ impl Placement {
 
     /// Whether a move to this server may start now.
     pub(super) fn can_take_move(&self, server: &Server) -> bool {
-        server.avoided_until <= self.now
-            && server.budget.is_open(self.pace.node_bytes_per_s, MOVES_PER_SERVER, self.now)
+        !self.is_avoided(server) && server.budget.is_open(self.pace.node_bytes_per_s, MOVES_PER_SERVER, self.now)
+    }
+
+    fn is_avoided(&self, server: &Server) -> bool {
+        server.avoided_until > self.now
     }
 
     /// Whether the cluster's rate limit lets another move start now.
@@ -180,45 +197,82 @@ impl Placement {
                 continue;
             };
             let Some(need) = self.need(table, segment) else { continue };
-            let (to, from) = match need {
-                Need::Drop(server) => (None, Some(server)),
-                Need::Restore(server) if self.server(server).is_some_and(|it| self.can_take_move(it)) => {
-                    (Some(server), None)
-                }
-                Need::Restore(_) => {
-                    passed.push(key);
-                    continue;
-                }
-                Need::Copy { staying, instead_of } => {
-                    let is_new = |it: &Server| !segment.holders.contains(&it.id);
-                    if let Some(to) = self.choose(&segment.file, &staying, |it| is_new(it) && self.can_take_move(it)) {
-                        (Some(to), instead_of)
-                    } else if self.choose(&segment.file, &staying, is_new).is_some() {
-                        passed.push(key);
-                        continue;
-                    } else if self.may_do_without(segment, &staying, instead_of) {
-                        (None, instead_of)
-                    } else {
-                        self.awaited_for_room.extend(self.servers.iter().filter(|it| it.is_full()).map(|it| it.id));
-                        self.stuck.insert(key);
-                        continue;
-                    }
-                }
-                Need::Wait => {
+            match self.next_step(segment, need) {
+                Step::Move { to, from } => moves.push(self.start(key, Cause::Repair, to, from)),
+                Step::AwaitBudget => passed.push(key),
+                // These leave the queue, or a few hundred of them would end every call before it reaches older segments.
+                Step::AwaitRecovery => self.backing_off.push_back((self.now + MOVE_BACKOFF, key)),
+                Step::AwaitServers => {
+                    self.awaited_for_room.extend(self.servers.iter().filter(|it| it.is_full()).map(|it| it.id));
                     self.stuck.insert(key);
-                    continue;
                 }
-            };
-            moves.push(self.start(key, Cause::Repair, to, from));
+            }
         }
         self.needs_move.extend(passed);
     }
 
-    /// A drain ends with fewer copies if there is no server left to take them, but never with none.
-    fn may_do_without(&self, segment: &SegmentEntry, staying: &[NodeId], leaving: Option<NodeId>) -> bool {
-        leaving.and_then(|id| self.server(id)).is_some_and(|it| it.draining)
-            && staying.iter().any(|id| self.server(*id).is_some_and(|it| it.serves(segment.id())))
-            && self.servers.iter().all(|it| !it.counts_as_replica() || staying.contains(&it.id))
+    /// How a segment's need can be met now, or what it must wait for.
+    fn next_step(&self, segment: &SegmentEntry, need: Need) -> Step {
+        match need {
+            Need::Drop(server) => Step::Move { to: None, from: Some(server) },
+            Need::Wait => Step::AwaitServers,
+            Need::Restore(id) => {
+                let server = self.server(id).expect("it counts as a replica");
+                if server.has_failed_move || server.is_full() {
+                    let others: Holders = segment.holders.iter().copied().filter(|it| *it != id).collect();
+                    if let step @ (Step::Move { .. } | Step::AwaitBudget) = self.copy_step(segment, &others, Some(id)) {
+                        return step;
+                    }
+                }
+                match self.can_take_move(server) {
+                    true => Step::Move { to: Some(id), from: None },
+                    false if self.is_avoided(server) => Step::AwaitRecovery,
+                    false => Step::AwaitBudget,
+                }
+            }
+            Need::Copy { staying, instead_of } => match self.copy_step(segment, &staying, instead_of) {
+                Step::AwaitServers => match self.drained_without_copy(segment, &staying) {
+                    Some(draining) => Step::Move { to: None, from: Some(draining) },
+                    // A copy in the same zone is better than none. It is moved once another zone has room.
+                    None if self.lacks_copy_for_full_zones(&staying, instead_of) => {
+                        self.copy_step(segment, &[], instead_of)
+                    }
+                    None => Step::AwaitServers,
+                },
+                step => step,
+            },
+        }
+    }
+
+    /// The step to one more copy, apart from those on `others`.
+    fn copy_step(&self, segment: &SegmentEntry, others: &[NodeId], from: Option<NodeId>) -> Step {
+        let choose = |may: &dyn Fn(&Server) -> bool| {
+            self.choose(&segment.file, others, |it| !segment.holders.contains(&it.id) && may(it))
+        };
+        // A server that fails every load stays the emptiest, and would otherwise be chosen each time.
+        let is_ready = |it: &Server| self.can_take_move(it);
+        match choose(&|it| is_ready(it) && !it.has_failed_move).or_else(|| choose(&is_ready)) {
+            to @ Some(_) => Step::Move { to, from },
+            None if choose(&|it| !self.is_avoided(it)).is_some() => Step::AwaitBudget,
+            None if choose(&|_| true).is_some() => Step::AwaitRecovery,
+            None => Step::AwaitServers,
+        }
+    }
+
+    /// Whether a copy is wanted that adds to those which count, and the servers in the right zones are all full.
+    fn lacks_copy_for_full_zones(&self, staying: &[NodeId], instead_of: Option<NodeId>) -> bool {
+        let apart = self.apart(staying);
+        !instead_of.and_then(|id| self.server(id)).is_some_and(Server::counts_as_replica)
+            && self.servers.iter().filter(|it| it.counts_as_replica() && apart(it)).all(Server::is_full)
+    }
+
+    /// A drain ends with fewer copies if there is no server left to take them, but never with none. Returns the holder
+    /// that may go for that reason.
+    fn drained_without_copy(&self, segment: &SegmentEntry, staying: &[NodeId]) -> Option<NodeId> {
+        let may_do_without = staying.iter().any(|id| self.server(*id).is_some_and(|it| it.serves(segment.id())))
+            && self.servers.iter().all(|it| !it.counts_as_replica() || staying.contains(&it.id));
+        let is_draining = |id: &NodeId| self.server(*id).is_some_and(|it| it.draining);
+        segment.holders.iter().copied().find(is_draining).filter(|_| may_do_without)
     }
 
     /// Begins a move: charges the budgets, and reserves the segment and its new server.
@@ -253,6 +307,7 @@ impl Placement {
         if let Some(to) = to {
             let server = self.server_mut(to);
             server.budget.end(file.bytes);
+            server.has_failed_move = !done;
             if done {
                 server.missing.remove(&key.id);
             }
