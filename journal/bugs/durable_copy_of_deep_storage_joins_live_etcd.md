@@ -15,6 +15,7 @@ look for the mark runs beside a node's start, so it ends a wrong node within a r
 **Test.** `testing/bugs/repro/durable_copy_of_deep_storage_joins_live_etcd.py`, `even_a_fresh_copy_of_deep_storage_...` in
 `crates/storage/tests/identity.rs`, and `a_node_on_a_copy_of_deep_storage_...` in `crates/cli/tests/commands/identity.rs`.
 
-**Cost.** One more read and one more write of etcd for each pulse. A new request in format 8, so the mark is not looked for until
+**Cost.** One more read and one more write of etcd for each pulse. A new request in format 8, so neither the
+mark nor the last pulse is used until
 the upgrade is finished. A coordinator starts 4 s later if the last one had another path to deep storage. If the record of the
 last pulse is deleted while the cluster is down, it takes a takeover to start.

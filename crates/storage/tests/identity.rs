@@ -2,7 +2,7 @@
 
 use baton_storage::*;
 use baton_testkit::{ConditionalPuts, Etcd, S3, S3Fault};
-use baton_types::Version;
+use baton_types::{Format, Version};
 use bytes::Bytes;
 use futures::future::join_all;
 use std::sync::Arc;
@@ -122,7 +122,7 @@ async fn once_an_exact_copy_of_etcd_is_in_use_the_original_deletes_nothing_and_c
     paused.create("segments/1", "x".into()).await.unwrap();
 
     // One etcd plays both parts, so that they have the same id.
-    let copy = tokio::spawn(guard().keep_pulsing("deep".into()));
+    let copy = tokio::spawn(guard().keep_pulsing("deep".into(), || Format::NEWEST));
     while store.list(&folder).await.unwrap().is_empty() {
         tokio::time::sleep(std::time::Duration::from_millis(5)).await;
     }
@@ -269,7 +269,7 @@ async fn even_a_fresh_copy_of_deep_storage_cannot_join_the_etcd_of_a_running_clu
         }
     };
     let original = GuardedStore::with_etcd(store.clone(), identity, Some(sequence.clone()));
-    let pulsing = tokio::spawn(original.clone().keep_pulsing("deep".into()));
+    let pulsing = tokio::spawn(original.clone().keep_pulsing("deep".into(), || Format::NEWEST));
     // The first pulse has been recorded in etcd once the second is in deep storage.
     next_pulse().await;
     next_pulse().await;

@@ -102,7 +102,8 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
                 config.commit_linger = BUCKET_COMMIT_LINGER;
             }
             let (replica, deep) = catalog(&env, args, admitted);
-            env.spawn(admitted.storage().deep.clone().keep_pulsing(args.storage.location()?.to_string()).boxed());
+            let (location, catalog) = (args.storage.location()?.to_string(), replica.clone());
+            env.spawn(admitted.storage().deep.clone().keep_pulsing(location, move || catalog.newest().format).boxed());
             started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)
         }
         Role::Broker => {

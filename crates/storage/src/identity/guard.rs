@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{EtcdSequence, Store, StoreError, store::WRITE_ADVICE};
 use async_trait::async_trait;
-use baton_types::{FileId, Millis};
+use baton_types::{FileId, Format, Millis};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -105,14 +105,15 @@ impl GuardedStore {
         super::read_checked_line(&ours).as_ref() == Some(&self.identity) && self.require_ownership().is_ok()
     }
 
-    /// Leaves pulses for as long as the process lives, if it has an etcd. `location` is its `--deep-storage`.
-    pub async fn keep_pulsing(self: Arc<Self>, location: String) {
+    /// Leaves pulses for as long as the process lives, if it has an etcd. `location` is its `--deep-storage`, and
+    /// `format` gives the cluster's format as far as it is known.
+    pub async fn keep_pulsing(self: Arc<Self>, location: String, format: impl Fn() -> Format) {
         let Some(etcd) = &self.etcd else { return };
         let mut pulse = Pulse::new(location);
         loop {
             let beat = async {
                 let checked = self.require_original(etcd).await?;
-                pulse.beat(&*self.inner, etcd, &self.identity, checked).await
+                pulse.beat(&*self.inner, etcd, &self.identity, checked, format()).await
             };
             if let Ok(Err(error)) = timeout(PULSE_TIMEOUT, beat).await {
                 tracing::debug!(%error, "cannot leave a pulse");

@@ -8,6 +8,7 @@
 
 use super::{Identity, Mismatch, checked_line, read_checked_line};
 use crate::{EtcdSequence, Store, StoreError};
+use baton_types::Format;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -108,13 +109,14 @@ impl Pulse {
     }
 
     /// Leaves one pulse, and removes the records of processes that have stopped. `checked` are pulses that `etcd` has
-    /// been seen to have.
+    /// been seen to have, and `format` is the cluster's.
     pub async fn beat(
         &mut self,
         deep: &dyn Store,
         etcd: &EtcdSequence,
         identity: &Identity,
         checked: Pulses,
+        format: Format,
     ) -> Result<(), StoreError> {
         let is_lacking = checked.lacks_last() && checked.last().is_some_and(|last| last.process != self.name);
         self.times_lacking = if is_lacking { self.times_lacking + 1 } else { 0 };
@@ -126,7 +128,10 @@ impl Pulse {
         deep.restore(&path(&self.name), checked_line(&count)).await?;
         let ours = LastPulse { process: self.name.clone(), count, location: self.location.clone() };
         // Another process's record may be the last pulse, unless ours has just become that.
-        if !etcd.swap_last_pulse(identity.membership.token, checked.last, checked_line(&ours)).await? {
+        // Earlier releases would remove it all the same, so there is none while the cluster may go back to one.
+        if format >= Format::V0_3_1
+            && !etcd.swap_last_pulse(identity.membership.token, checked.last, checked_line(&ours)).await?
+        {
             return Ok(());
         }
         let aged = |(process, count): (String, Option<u64>)| {
