@@ -12,4 +12,6 @@ nothing new is needed during an upgrade.
 
 **Test.** `testing/bugs/repro/sql_strings_read_as_numbers.py` and `crates/sql/tests/sql/cases/comparisons.txt`.
 
-**Cost.** Beside a double and in arithmetic, each distinct string is parsed twice. Not measured.
+**Cost.** A long beyond 2^53 is part of the plan cache's key. It is compared by new functions that keep the digits of a string such as
+`'9007199254740993.0'`, once the upgrade is finished.
+Beside a double and in arithmetic, each distinct string is parsed twice. Not measured.

@@ -51,13 +51,32 @@ fn is_spelled_out(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(..) | Expr::Placeholder(_))
 }
 
-/// Whether a long is one of the two that also stand in for what no long can hold.
-pub fn is_stand_in(long: i64) -> bool {
-    long == i64::MIN || long == i64::MAX
+/// Whether comparing a string with this long needs more than the released functions, which may lose the digits of so large
+/// a number, or give it as a stand-in.
+pub fn is_large(long: i64) -> bool {
+    decimals::is_ambiguous(long as f64)
 }
 
+/// Whether a long is one of the two that also stand in for what no long can hold.
 fn has_stand_in(long: Expr) -> Expr {
     long.clone().eq(lit(i64::MIN)).or(long.eq(lit(i64::MAX)))
+}
+
+fn is_json_value(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
+}
+
+/// Makes a call that reads a string as a long keep all its digits. A number in JSON is a long or a double already.
+fn with_all_digits(read: Expr) -> Expr {
+    match read {
+        Expr::ScalarFunction(mut read)
+            if let Some((_, exact)) = WITH_ALL_DIGITS.iter().find(|it| it.0 == read.name())
+                && !is_json_value(&read.args[0]) =>
+        {
+            call(exact, read.args.remove(0))
+        }
+        other => other,
+    }
 }
 
 /// Converts the operands of one query.
@@ -75,8 +94,7 @@ impl Converter<'_> {
 
     /// A string as a double, or null if it is not a finite number.
     fn double(self, text: Expr) -> Expr {
-        let is_json = matches!(&text, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION);
-        if is_json || self.release < Format::V0_3_1 {
+        if is_json_value(&text) || self.release < Format::V0_3_1 {
             return try_cast(text, Double.arrow());
         }
         either(call(TEXT_TO_LONG, text.clone()).is_not_null(), call(TEXT_TO_EQUAL_DOUBLE, text), None)
@@ -88,6 +106,7 @@ impl Converter<'_> {
         if self.release < Format::V0_3_1 {
             return long;
         }
+        let long = with_all_digits(long);
         either(has_stand_in(long.clone()), cast(text, Long.arrow()), Some(long))
     }
 
@@ -141,11 +160,12 @@ impl Converter<'_> {
     pub fn convert_alone(self, value: Expr, op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
         match (kinds, op) {
             ([Some(Text), Some(kind @ (Long | Double))], Operator::Eq | Operator::NotEq) => {
-                let number = self.read_as(value.clone(), op, kind);
+                let number = with_all_digits(self.read_as(value.clone(), op, kind));
                 let is_mistaken = self.is_mistaken(value, &number, kind);
                 either(is_mistaken, lit("none"), Some(cast(number, Text.arrow())))
             }
             ([Some(Long | Double), Some(Text)], Operator::Eq | Operator::NotEq) => cast(value, Text.arrow()),
+            ([Some(Text), _], _) => with_all_digits(self.convert(value, op, kinds)),
             _ => self.convert(value, op, kinds),
         }
     }
@@ -163,13 +183,14 @@ impl Converter<'_> {
     fn compare(self, text: Expr, op: Operator, number: Expr) -> Expr {
         let number = decimals::as_long(&number).map_or(number, lit);
         let kind = self.kind(&number).unwrap_or(Double);
-        let usual = binary_expr(self.read_as(text.clone(), op, kind), op, number.clone());
-        let may_be_stand_in = match &number {
-            Expr::Literal(ScalarValue::Int64(Some(long)), _) => is_stand_in(*long),
-            Expr::Literal(ScalarValue::Float64(Some(double)), _) => double.is_nan(),
-            // The plan cache makes no placeholder of a stand-in.
-            other => !is_spelled_out(other),
+        let (is_large, may_be_stand_in) = match &number {
+            Expr::Literal(ScalarValue::Int64(Some(long)), _) => (is_large(*long), [i64::MIN, i64::MAX].contains(long)),
+            Expr::Literal(ScalarValue::Float64(Some(double)), _) => (false, double.is_nan()),
+            // The plan cache makes no placeholder of such a number.
+            other => (!is_spelled_out(other), !is_spelled_out(other)),
         };
+        let read = self.read_as(text.clone(), op, kind);
+        let usual = binary_expr(if is_large { with_all_digits(read) } else { read }, op, number.clone());
         if !may_be_stand_in {
             return usual;
         }

@@ -78,6 +78,10 @@ impl Neighbours {
         (floor != ceiling || is_ambiguous(double)).then_some(Self { floor, ceiling })
     }
 
+    pub fn nearest_longs(&self) -> [i64; 2] {
+        [self.floor, self.ceiling].map(|whole| whole.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
+    }
+
     /// Returns the neighbours of a literal that carries its digits, as in `named(9007199254740993.0,
     /// '9007199254740993.0')`.
     fn carried_by(expr: &Expr) -> Option<Self> {

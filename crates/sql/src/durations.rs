@@ -7,7 +7,6 @@
 use crate::{
     error::unsupported,
     functions::{self, CHECKED, NAMED, time::CALENDAR_DAY},
-    values,
 };
 use baton_types::{ColumnType, time::DAY};
 use chrono_tz::Tz;
@@ -170,10 +169,9 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
 pub fn binary(left: &Expr, op: Operator, right: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     use Operator::*;
     let (left_type, right_type) = (left.get_type(schema)?, right.get_type(schema)?);
-    let long = |operand: &Expr, kind: &DataType| match values::kind(kind) {
-        Some(ColumnType::Timestamp) => functions::call("timestamp_to_millis", None, vec![operand.clone()]),
-        Some(_) => operand.clone(),
-        None => millis(operand.clone()),
+    let long = |operand: &Expr, kind: &DataType| match kind {
+        DataType::Timestamp(..) => functions::call("timestamp_to_millis", None, vec![operand.clone()]),
+        _ => millis(operand.clone()),
     };
     match (&left_type, op, &right_type) {
         (DataType::Timestamp(..), Minus, DataType::Timestamp(..))
@@ -181,9 +179,7 @@ pub fn binary(left: &Expr, op: Operator, right: &Expr, schema: &DFSchema) -> Res
             &DURATION,
             Plus | Minus | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
             &DURATION,
-        )
-        | (&DURATION, Multiply | Divide, DataType::Int64)
-        | (DataType::Int64, Multiply, &DURATION) => {}
+        ) => {}
         (left, _, right) if is_duration(left) || is_duration(right) => return Err(only_sums()),
         _ => return Ok(None),
     }

@@ -308,7 +308,7 @@ pub fn operators(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
 }
 
 /// Makes `ILIKE` ignore case just as a scan does. Arrow's would take the long s for an `s`.
-fn fold_cases(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+pub fn fold_cases(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let fold = |term| match term {
         Expr::Like(mut like) if like.case_insensitive => {
             for text in [&mut like.expr, &mut like.pattern] {

@@ -102,8 +102,9 @@ pub struct Options {
 /// What decides the meaning of a query's text, where that is not the same for all queries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dialect {
-    /// Whether a backslash escapes in a `LIKE` without `ESCAPE`. It does in PostgreSQL, and does not in Druid.
-    pub backslash_escapes: bool,
+    /// Whether to follow Druid where its clients and PostgreSQL's expect different things. In Druid a backslash in a `LIKE`
+    /// without `ESCAPE` is itself, and a type's length or scale has no effect.
+    pub is_druids: bool,
     /// The format of the release whose expressions the text is compiled to. A summary is found by its expressions, and
     /// one that outlives its raw rows cannot be built again. So whatever changes the expression of a text must keep the
     /// old one for earlier releases.
@@ -111,8 +112,8 @@ pub struct Dialect {
 }
 
 impl Dialect {
-    pub const BATON: Self = Self { backslash_escapes: true, release: Format::NEWEST };
-    pub const DRUID: Self = Self { backslash_escapes: false, ..Self::BATON };
+    pub const BATON: Self = Self { is_druids: false, release: Format::NEWEST };
+    pub const DRUID: Self = Self { is_druids: true, ..Self::BATON };
 
     /// This dialect in each earlier release, the latest first.
     fn earlier(self) -> impl Iterator<Item = Self> {

@@ -89,11 +89,14 @@ impl Dialect for Baton {
 fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     bounds::check_text(text)?;
     let mut tokens = Tokenizer::new(&Baton, text).tokenize_with_location().map_err(ParserError::from)?;
-    // Digit separators are refused, because the parser would read `x / 1_000` as `x / 1` with the alias `_000`.
+    // The parser would read `x / 1_000` as `x / 1` with the alias `_000`, and `5k` as 5 with the alias `k`.
     for pair in tokens.windows(2) {
-        if matches!((&pair[0].token, &pair[1].token), (Token::Number(..), Token::Word(word)) if word.value.starts_with('_'))
+        if let (Token::Number(..), Token::Word(word)) = (&pair[0].token, &pair[1].token)
+            && word.quote_style.is_none()
+            && word.keyword == Keyword::NoKeyword
         {
-            return Err(carry(QueryError::Syntax(format!("write the number{} without _", pair[0].span.start))));
+            let suffix = if word.value.starts_with('_') { "_" } else { &word.value };
+            return Err(carry(QueryError::Syntax(format!("write the number{} without {suffix}", pair[0].span.start))));
         }
     }
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));

@@ -306,6 +306,7 @@ impl Planner {
     /// rules have nothing to add to such a plan, and running them would take a third of the planning time.
     fn push_whole(&self, plan: LogicalPlan) -> Option<(LogicalPlan, DirectProjection)> {
         let (plan, _) = pushdown::push_down(self.simplify(plan).ok()?, false).ok()?;
+        let plan = plan.transform_up_with_subqueries(exact::fold_cases).ok()?.data;
         let mut has_subquery = false;
         bounds::for_each_term(&plan, |term| has_subquery |= matches!(term, Expr::ScalarSubquery(_))).ok()?;
         DirectProjection::of(&plan).filter(|_| !has_subquery).map(|direct| (plan, direct))

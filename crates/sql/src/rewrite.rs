@@ -218,7 +218,7 @@ impl Rewriter<'_> {
     fn like_pattern(&mut self, pattern: Expr, escape: Option<Box<Expr>>) -> Result<Box<Expr>> {
         Ok(Box::new(match escape {
             Some(escape) => self.expand("like_escape($1, $2)", [pattern, *escape])?,
-            None if self.dialect.backslash_escapes || text(&pattern).is_some_and(|it| !it.contains('\\')) => pattern,
+            None if !self.dialect.is_druids || text(&pattern).is_some_and(|it| !it.contains('\\')) => pattern,
             None => self.expand(r"replace($1, '\', '\\')", [pattern])?,
         }))
     }
@@ -356,8 +356,8 @@ impl Rewriter<'_> {
 
     /// There are five types, and every other is read as the nearest. A date is a time at midnight.
     fn cast(&mut self, kind: CastKind, value: Expr, to: DataType) -> Result<Expr> {
-        let name = to.to_string();
-        let name = name.split(['(', ' ']).next().unwrap_or_default().to_ascii_uppercase();
+        let written = to.to_string();
+        let name = written.split(['(', ' ']).next().unwrap_or_default().to_ascii_uppercase();
         let nearest = match name.as_str() {
             "TINYINT" | "SMALLINT" | "INT" | "INTEGER" | "BIGINT" | "INT2" | "INT4" | "INT8" | "LONG" => "BIGINT",
             "FLOAT" | "FLOAT4" | "FLOAT8" | "REAL" | "DOUBLE" | "DECIMAL" | "NUMERIC" => "DOUBLE",
@@ -384,6 +384,18 @@ impl Rewriter<'_> {
         let form = match name.as_str() {
             "DATE" => format!("date_trunc('day', {cast}($1 AS {nearest}))"),
             _ => format!("named({cast}($1 AS {nearest}), '{cast} {nearest}')"),
+        };
+        let heeds_sizes = !self.dialect.is_druids && self.dialect.release >= Format::V0_3_1;
+        let sizes =
+            written.split(['(', ')']).nth(1).filter(|_| heeds_sizes).map(|it| it.split(',').collect::<Vec<_>>());
+        let form = match (name.as_str(), nearest, sizes.as_deref()) {
+            ("DECIMAL" | "NUMERIC", _, Some([_])) => format!("round({form}, 0)"),
+            ("DECIMAL" | "NUMERIC", _, Some([_, scale])) => format!("round({form}, {scale})"),
+            (_, "VARCHAR", Some([length])) if length.parse::<u32>().is_ok() => format!("left({form}, {length})"),
+            (_, "TIMESTAMP(3)", Some(["0" | "1" | "2"])) => {
+                return Err(unsupported(format!("there is no type {to}; round a time with DATE_TRUNC or TIME_FLOOR")));
+            }
+            _ => form,
         };
         self.expand(&form, [value])
     }

@@ -26,6 +26,8 @@ use std::{fmt::Display, ops::ControlFlow};
 const TAKE_DISTINCT: &str = "approx_count_distinct array_agg avg bit_and bit_or bit_xor bool_and bool_or count max median \
     min percentile_cont stddev stddev_pop string_agg sum var var_pop";
 const TAKE_NULL_TREATMENT: &str = "array_agg first_value lag last_value lead nth_value";
+/// The aggregates whose later arguments are left out, since they only size a sketch or a buffer.
+const TAKE_SIZES: &str = "array_agg array_concat_agg ds_hll ds_quantiles_sketch ds_theta tdigest_generate_sketch";
 const TAKE_WITHIN_GROUP: &str = "approx_percentile_cont percentile_cont quantile_cont";
 
 /// Refuses all syntax in `tree` that is not known to be answered rightly.
@@ -318,12 +320,8 @@ fn expression(expr: &Expr) -> Result<()> {
         | Expr::IsNotFalse(_)
         | Expr::IsTrue(_)
         | Expr::IsNotTrue(_)
-        | Expr::IsNull(_)
-        | Expr::IsNotNull(_)
         | Expr::IsUnknown(_)
         | Expr::IsNotUnknown(_)
-        | Expr::IsDistinctFrom(_, _)
-        | Expr::IsNotDistinctFrom(_, _)
         | Expr::Nested(_)
         | Expr::Extract { field: _, syntax: _, expr: _ }
         | Expr::Ceil { expr: _, field: CeilFloorKind::DateTimeField(_) }
@@ -360,6 +358,8 @@ fn expression(expr: &Expr) -> Result<()> {
             _ => refuse(format!("the literal {}", excerpt(literal))),
         },
         Expr::BinaryOp { left, op, right } if is_comparison(op) => unchained([left, right]),
+        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => unchained([left, right]),
+        Expr::IsNull(operand) | Expr::IsNotNull(operand) => unchained([operand]),
         Expr::BinaryOp { left: _, op, right: _ } => operator(op),
         Expr::AnyOp { left, compare_op, right: _, is_some: _ } | Expr::AllOp { left, compare_op, right: _ }
             if is_comparison(compare_op) =>
@@ -381,8 +381,9 @@ fn expression(expr: &Expr) -> Result<()> {
 }
 
 fn is_comparison(operator: &BinaryOperator) -> bool {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
+    use BinaryOperator::*;
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship)
+        || matches!(operator, PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch)
 }
 
 fn operator(operator: &BinaryOperator) -> Result<()> {
@@ -390,7 +391,6 @@ fn operator(operator: &BinaryOperator) -> Result<()> {
     let advice = match operator {
         Plus | Minus | Multiply | Divide | Modulo | StringConcat | And | Or | AtArrow | ArrowAt => return Ok(()),
         BitwiseAnd | BitwiseOr => return Ok(()),
-        PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch => return Ok(()),
         BitwiseXor => return Err(unsupported("^ means different things in different SQLs; use POWER or BITWISE_XOR")),
         Arrow | LongArrow | HashArrow | HashLongArrow => "; write JSON_VALUE(ext, '$.name'), or JSON_QUERY",
         PGBitwiseShiftLeft | PGBitwiseShiftRight | PGBitwiseXor => "; use the BITWISE_ functions",
@@ -406,6 +406,7 @@ fn unchained<const COUNT: usize>(operands: [&Expr; COUNT]) -> Result<()> {
     let compares = |operand: &&Expr| match operand {
         Expr::BinaryOp { op, .. } => is_comparison(op),
         Expr::InList { .. } | Expr::InSubquery { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } => true,
+        Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => true,
         other => matches!(other, Expr::Between { .. } | Expr::Like { .. } | Expr::ILike { .. }),
     };
     let is_truth = |operand: &&Expr| matches!(operand, Expr::Value(it) if matches!(it.value, Value::Boolean(_)));
@@ -456,8 +457,14 @@ fn call(function: &Function) -> Result<()> {
     };
     let is_distinct = *duplicate_treatment == Some(DuplicateTreatment::Distinct);
     needs(is_distinct, is_listed(TAKE_DISTINCT, meant), "DISTINCT")?;
-    for argument in args {
+    let is_sized = is_listed(TAKE_SIZES, &written);
+    for (place, argument) in args.iter().enumerate() {
         match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(size))
+                if is_sized && place > 0 && !matches!(size, Expr::Value(_)) =>
+            {
+                return Err(invalid(format!("argument {} of {name} must be a constant", place + 1)));
+            }
             FunctionArg::Unnamed(FunctionArgExpr::Expr(_)) => {}
             FunctionArg::Unnamed(FunctionArgExpr::Wildcard)
                 if written == "count" && !is_distinct && args.len() == 1 => {}

@@ -1,7 +1,7 @@
 //! Strings read as numbers and booleans, for [`crate::conversions`] and for `CAST`.
 
 use super::scalar::{Call, Definition, define};
-use crate::error::invalid;
+use crate::{decimals::Neighbours, error::invalid};
 use baton_types::{
     ColumnType::{Boolean, Double, Long, String as Text},
     Value,
@@ -15,26 +15,43 @@ pub use baton_types::functions::{
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
 
-pub const FUNCTIONS: &[Definition] =
-    &[
-        define(TEXT_TO_LONG, &[Text], 1..=1, Long, |c| to_long(c, f64::trunc)),
-        define(TEXT_TO_LONG_FLOOR, &[Text], 1..=1, Long, |c| to_long(c, f64::floor)),
-        define(TEXT_TO_LONG_CEIL, &[Text], 1..=1, Long, |c| to_long(c, f64::ceil)),
-        define(TEXT_TO_EQUAL_LONG, &[Text], 1..=1, Long, |c| {
-            let (floor, ceil) = (to_long(c, f64::floor)?, to_long(c, f64::ceil)?);
-            Ok(if floor == ceil && floor != Value::Null { floor } else { Value::Long(i64::MIN) })
-        }),
-        define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| {
-            Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))
-        }),
-        define(TRY_TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
-            Ok(boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
-        }),
-        define(TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
-            let refusal = || invalid(format!("{:?} is not a boolean; TRY_CAST gives null instead", c.text(0)));
-            boolean(c.text(0)).map(Value::Boolean).ok_or_else(refusal)
-        }),
-    ];
+/// The released functions read a string that has a point or an exponent as a double, which loses digits beyond 2^53. Each
+/// is paired here with one that keeps them.
+pub const WITH_ALL_DIGITS: [(&str, &str); 4] = [
+    (TEXT_TO_LONG, "digits_to_long"),
+    (TEXT_TO_LONG_FLOOR, "digits_to_long_floor"),
+    (TEXT_TO_LONG_CEIL, "digits_to_long_ceil"),
+    (TEXT_TO_EQUAL_LONG, "digits_to_equal_long"),
+];
+
+pub const FUNCTIONS: &[Definition] = &[
+    define(TEXT_TO_LONG, &[Text], 1..=1, Long, |c| to_long(c, f64::trunc)),
+    define(TEXT_TO_LONG_FLOOR, &[Text], 1..=1, Long, |c| to_long(c, f64::floor)),
+    define(TEXT_TO_LONG_CEIL, &[Text], 1..=1, Long, |c| to_long(c, f64::ceil)),
+    define(TEXT_TO_EQUAL_LONG, &[Text], 1..=1, Long, |c| {
+        let (floor, ceil) = (to_long(c, f64::floor)?, to_long(c, f64::ceil)?);
+        Ok(if floor == ceil && floor != Value::Null { floor } else { Value::Long(i64::MIN) })
+    }),
+    define(WITH_ALL_DIGITS[0].1, &[Text], 1..=1, Long, |c| by_digits(c, |down, up| if down < 0 { up } else { down })),
+    define(WITH_ALL_DIGITS[1].1, &[Text], 1..=1, Long, |c| by_digits(c, |down, _| down)),
+    define(WITH_ALL_DIGITS[2].1, &[Text], 1..=1, Long, |c| by_digits(c, |_, up| up)),
+    define(WITH_ALL_DIGITS[3].1, &[Text], 1..=1, Long, |c| {
+        let equal = by_digits(c, |down, up| if down == up { down } else { i64::MIN })?;
+        Ok(if equal == Value::Null { Value::Long(i64::MIN) } else { equal })
+    }),
+    define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))),
+    define(
+        TRY_TEXT_TO_BOOLEAN,
+        &[Text],
+        1..=1,
+        Boolean,
+        |c| Ok(boolean(c.text(0)).map_or(Value::Null, Value::Boolean)),
+    ),
+    define(TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
+        let refusal = || invalid(format!("{:?} is not a boolean; TRY_CAST gives null instead", c.text(0)));
+        boolean(c.text(0)).map(Value::Boolean).ok_or_else(refusal)
+    }),
+];
 
 /// The number that a string spells. `nan` and `inf` spell none.
 pub fn number(text: &str) -> Option<f64> {
@@ -46,6 +63,16 @@ pub fn number(text: &str) -> Option<f64> {
 fn to_long(call: &Call, round: fn(f64) -> f64) -> Result<Value> {
     let text = call.text(0).trim();
     Ok(text.parse().ok().or_else(|| Some(round(number(text)?) as i64)).map_or(Value::Null, Value::Long))
+}
+
+/// Like [`to_long`], with all the string's digits. `choose` is given the longs on either side of the number.
+fn by_digits(call: &Call, choose: fn(i64, i64) -> i64) -> Result<Value> {
+    let text = call.text(0).trim();
+    let exact = number(text).and_then(|_| Neighbours::of(text.strip_prefix('+').unwrap_or(text)));
+    Ok(match (exact.map(|it| it.nearest_longs()), to_long(call, f64::floor)?, to_long(call, f64::ceil)?) {
+        (Some([down, up]), ..) | (None, Value::Long(down), Value::Long(up)) => Value::Long(choose(down, up)),
+        _ => Value::Null,
+    })
 }
 
 /// Takes PostgreSQL's words, and Druid's numbers, of which the positive ones are true.

@@ -285,12 +285,14 @@ impl TypedFunction {
             known.any(|it| test(element_of(&it.kind).unwrap_or(&it.kind)) && !it.is_array_literal())
         };
         let compares = COMPARING.iter().any(|name| self.form.names.split(' ').any(|own| own == *name));
+        // Druid's own functions compare a long with a string as text. `ANY` must give what `IN` gives.
+        let is_misread = if self.name == "any_equals" { DataType::is_numeric } else { DataType::is_floating };
         let has_time = has(DataType::is_temporal);
         if has(DataType::is_string)
-            && (compares && (has_time || has(DataType::is_floating)) || self.name == CAST_TO_ARRAY && has_time)
+            && (compares && (has_time || has(is_misread)) || self.name == CAST_TO_ARRAY && has_time)
         {
             return Err(invalid(
-                "an array's strings are not read as times or doubles here; use IN, or = ANY of a list",
+                "an array's strings are not read as times or numbers here; use IN, or = ANY of a list",
             ));
         }
         Ok(())
