@@ -217,6 +217,10 @@ impl Replica {
             return Ok(within.start);
         };
         if oldest_kept > within.start {
+            // The snapshot after it may not be durable yet, or be damaged next. The commits stay until there are two more.
+            if !self.snapshots.is_intact(oldest_kept).await? {
+                return Ok(within.start);
+            }
             self.sequence.trim(oldest_kept).await?;
         }
         for version in older {

@@ -45,6 +45,12 @@ impl Snapshots {
         self.store.delete(&self.path(version)).await
     }
 
+    /// Whether the snapshot matches its checksum. It is not decoded.
+    pub(crate) async fn is_intact(&self, version: Version) -> Result<bool, StoreError> {
+        let bytes = self.store.get(&self.path(version)).await?;
+        Ok(self.env.compute(move || codec::decode::<()>(&bytes).is_ok()).await)
+    }
+
     /// The versions that have a snapshot, oldest first.
     pub(crate) async fn versions(&self) -> Result<Vec<Version>, CatalogError> {
         let paths = with_timeout(self.store.list(&self.folder)).await?;

@@ -63,3 +63,18 @@ async fn a_trim_and_a_new_replica_get_through_all_the_commits_between_two_snapsh
     // Each of the last two commits has two files.
     assert_eq!(store.list("sequence/commits").await.unwrap().len(), 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_commit_is_trimmed_for_the_sake_of_a_damaged_snapshot() {
+    let store = Arc::new(Distant::default());
+    let leader = replica(&store).await;
+    for _ in 0..3 {
+        let catalog = leader.commit(Draft::new(&leader.newest(), 0, 0)).await.unwrap();
+        leader.snapshot(catalog).await.unwrap();
+    }
+    let snapshots = store.list("catalog/snapshots").await.unwrap();
+    store.restore(&snapshots[1], Bytes::from_static(b"damaged")).await.unwrap();
+    leader.trim(Version(0)..leader.newest().version).await.unwrap();
+    store.delete(&snapshots[2]).await.unwrap();
+    assert_eq!(replica(&store).await.head().await.unwrap().version, Version(3));
+}
