@@ -33,10 +33,7 @@ QUERIES_PER_TABLES = 2000
 LONGEST_QUERY = 2500
 SHRUNK_QUERIES = 8
 # The only refusals that are right for these queries. Any other error counts as a failure, so that none hides a broken plan.
-REFUSALS = re.compile(
-    "a correlated subquery cannot have|a subquery cannot read this column|a subquery in the ON of an outer join"
-    "|Correlated scalar subquery (must be aggregated|can only be used in)|Accessing outer reference columns is not allowed"
-)
+REFUSALS = re.compile("a correlated subquery cannot have|a subquery cannot read this column")
 
 
 class Generator:

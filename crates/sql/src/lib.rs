@@ -10,6 +10,7 @@
 //! [`engine`] says which of these steps run in a worker [`process`], where they can be stopped.
 //! A query that allows an [`estimate`] may read samples in place of its scans.
 
+mod aggregate_names;
 mod bounds;
 mod buckets;
 mod cache;

@@ -4,7 +4,7 @@
 //! and pushes as much as it can down into scans (`finish`).
 
 use crate::{
-    Description, Dialect, bounds,
+    Description, Dialect, aggregate_names, bounds,
     catalog::{NameResolver, PlanSource},
     comparisons,
     cost::Cost,
@@ -64,7 +64,7 @@ pub struct QueryPlan {
     pub cost: Cost,
     /// Whether the plan adds up the aggregates of finer groups. One of those may overflow although the total would not.
     pub regroups: bool,
-    /// Set if the query allows an estimate: how to estimate it, or why that is impossible. The other fields always
+    /// Set if the query allows an estimate and reads a table: how to estimate it, or why that is impossible. The other fields always
     /// describe the plan of the exact answer.
     pub estimable: Option<Result<Arc<Estimable>, Obstacle>>,
     /// The table definitions that the plan relies on. A cached plan is valid only while they are unchanged.
@@ -266,6 +266,7 @@ impl Planner {
             query.dialect,
         )?;
         let is_plain = parse::is_plain(&parsed.query);
+        aggregate_names::keep_apart(&mut parsed.query);
         from_clause::bracket_merging_joins(&mut parsed.query)?;
         let names = NameResolver {
             release: query.dialect.release,
@@ -287,7 +288,9 @@ impl Planner {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, release)?)?;
-        let plan = self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?;
+        // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
+        let options = self.state.config_options();
+        let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
         let (plan, kinds) = nested::lower::lower(plan, zone)?;
         let schema = result_schema(plan.schema(), kinds);
         Ok((exact::expressions(plan, zone)?, schema))
@@ -323,7 +326,10 @@ impl Planner {
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
             let marked = self.optimizer.optimize(logical.clone(), &self.context())?;
-            (marks::remove(logical)?, Some(Estimable::of(&marked, query.allows_estimate).map(Arc::new)))
+            // Conditions that exclude each other leave no table to read, and so nothing to estimate.
+            let estimable =
+                (!sources(&marked)?.is_empty()).then(|| Estimable::of(&marked, query.allows_estimate).map(Arc::new));
+            (marks::remove(logical)?, estimable)
         } else {
             (logical, None)
         };
@@ -337,13 +343,7 @@ impl Planner {
                 (logical, direct, regroups)
             }
         };
-        let mut sources = Vec::new();
-        logical.apply_with_subqueries(|node| {
-            if let LogicalPlan::TableScan(scan) = node {
-                sources.extend(PlanSource::of(scan));
-            }
-            Ok(TreeNodeRecursion::Continue)
-        })?;
+        let sources = sources(&logical)?;
         let row_bytes = bounds::row_bytes(&logical)?;
         Ok(QueryPlan {
             mode,
@@ -358,6 +358,18 @@ impl Planner {
             tables,
         })
     }
+}
+
+/// The leaves of `plan`, those of its subqueries included.
+fn sources(plan: &LogicalPlan) -> Result<Vec<Arc<PlanSource>>> {
+    let mut sources = Vec::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            sources.extend(PlanSource::of(scan));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(sources)
 }
 
 /// The result's columns as a client sees them, without the suffix that kept repeated names apart during planning.

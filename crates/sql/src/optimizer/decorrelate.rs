@@ -6,7 +6,7 @@
 
 use super::{
     columns,
-    detach::{Detached, Need, is_correlated, is_lateral, refusal},
+    detach::{Detached, Need, is_correlated, is_lateral},
 };
 use crate::{
     error::unsupported,
@@ -28,14 +28,20 @@ use datafusion::{
         utils::{conjunction, split_conjunction_owned},
         when,
     },
-    optimizer::OptimizerConfig,
+    optimizer::{OptimizerConfig, OptimizerRule, simplify_expressions::SimplifyExpressions},
 };
 use std::{mem, sync::Arc};
 
-pub fn subqueries_as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let plan =
-        plan.transform_up_with_subqueries(|node| rewrite(with_true_correlations(node)?, config.alias_generator()))?;
-    if is_correlated(&plan.data) {
+pub fn subqueries_as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    // Simplifying a subquery can bring out an equality that ties it, as when each side of an `OR` has that.
+    let simplify =
+        |subquery: LogicalPlan| subquery.transform_up(|node| SimplifyExpressions::new().rewrite(node, config));
+    let node = |node: LogicalPlan| {
+        let node = if matches!(node, LogicalPlan::Subquery(_)) { simplify(node)?.data } else { node };
+        rewrite(with_true_correlations(node)?, config.alias_generator()).map(Transformed::yes)
+    };
+    let plan = plan.transform_up_with_subqueries(node)?.data;
+    if is_correlated(&plan) {
         return Err(unsupported("a subquery cannot read this column of an outer query; write it as a join"));
     }
     Ok(plan)
@@ -60,24 +66,20 @@ fn has_subquery(expr: &Expr) -> bool {
     expr.exists(|term| Ok(needs_join(term))).unwrap_or(true)
 }
 
-fn rewrite(node: LogicalPlan, names: &AliasGenerator) -> Result<Transformed<LogicalPlan>> {
+fn rewrite(node: LogicalPlan, names: &AliasGenerator) -> Result<LogicalPlan> {
     let has_any = node.expressions().iter().any(has_subquery);
-    Ok(Transformed::yes(match node {
-        LogicalPlan::Join(join) if has_any => {
-            return without_subqueries_in_condition(join, names).map(Transformed::yes);
-        }
-        LogicalPlan::Join(join) if is_lateral(&join.right) => lateral(join, names)?,
-        _ if !has_any => return Ok(Transformed::no(node)),
-        LogicalPlan::Filter(filter) => filtered(filter.input, filter.predicate, names)?,
+    match node {
+        LogicalPlan::Join(join) if has_any => without_subqueries_in_condition(join, names),
+        LogicalPlan::Join(join) if is_lateral(&join.right) => lateral(join, names),
+        _ if !has_any => Ok(node),
+        LogicalPlan::Filter(filter) => filtered(filter.input, filter.predicate, names),
         LogicalPlan::Projection(Projection { expr, input, schema, .. }) => {
             let mut outer = Outer { rows: input, names };
             let values = expr.into_iter().map(|it| outer.value(it.unalias())).collect::<Result<_>>()?;
-            project_as(Arc::unwrap_or_clone(outer.rows), values, &schema)?
+            project_as(Arc::unwrap_or_clone(outer.rows), values, &schema)
         }
-        _ => {
-            return Err(unsupported("this subquery must be in the SELECT list, WHERE or HAVING; give it a name there"));
-        }
-    }))
+        _ => Err(unsupported("this subquery must be in the SELECT list, WHERE or HAVING; give it a name there")),
+    }
 }
 
 fn filtered(input: Arc<LogicalPlan>, condition: Expr, names: &AliasGenerator) -> Result<LogicalPlan> {
@@ -97,7 +99,7 @@ fn without_subqueries_in_condition(mut join: Join, names: &AliasGenerator) -> Re
     let refused = || unsupported("a subquery in the ON of an outer join may only read the side that can be null");
     let moved = conjunction(moved).ok_or_else(refused)?;
     let (side, other) = match join.join_type {
-        JoinType::Inner => return filtered(Arc::new(rewrite(LogicalPlan::Join(join), names)?.data), moved, names),
+        JoinType::Inner => return filtered(Arc::new(rewrite(LogicalPlan::Join(join), names)?), moved, names),
         JoinType::Left if !is_lateral(&join.right) => (&mut join.right, &join.left),
         JoinType::Right => (&mut join.left, &join.right),
         _ => return Err(refused()),
@@ -238,7 +240,9 @@ impl Outer<'_> {
     fn scalar(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
         let subquery = Detached::of(subquery, Need::All, self.names)?;
         if subquery.total.is_none() && !is_unique_by(&subquery.rows, &subquery.keys()) {
-            return Err(refusal("several rows for one outer row, if it is used as a value"));
+            return Err(unsupported(
+                "a correlated subquery that is a value must have one row; select an aggregate, such as ANY_VALUE",
+            ));
         }
         Ok(self.columns_or_nulls(subquery)?.swap_remove(0))
     }
@@ -273,11 +277,13 @@ impl Outer<'_> {
 
     /// Joins the subquery, and returns its columns, which are null for an outer row for which it has no row.
     fn columns_or_nulls(&mut self, subquery: Detached) -> Result<Vec<Expr>> {
-        let Detached { columns, total, .. } = self.join(subquery, JoinType::Left)?;
-        let is_total = total.is_some();
-        let has_row = total.map_or(Some(self.last_column().is_not_null()), conjunction);
+        let Detached { rows, columns, total, .. } = self.join(subquery, JoinType::Left)?;
+        // The join has made these null already.
+        let is_null =
+            |column: &Expr| total.is_none() && column.try_as_col().is_some_and(|it| rows.schema().has_column(it));
+        let has_row = total.clone().map_or(Some(self.last_column().is_not_null()), conjunction);
         let guard = |column: Expr| match &has_row {
-            Some(has_row) if is_total || column.try_as_col().is_none() => when(has_row.clone(), column).end(),
+            Some(has_row) if !is_null(&column) => when(has_row.clone(), column).end(),
             _ => Ok(column),
         };
         columns.into_iter().map(guard).collect()

@@ -48,7 +48,7 @@ pub struct Detached {
 }
 
 /// The error for a correlated subquery that has `what`.
-pub fn refusal(what: &str) -> DataFusionError {
+fn refusal(what: &str) -> DataFusionError {
     unsupported(format!("a correlated subquery cannot have {what}; write it as a join"))
 }
 

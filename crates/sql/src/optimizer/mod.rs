@@ -41,9 +41,7 @@ impl LogicalOptimizer {
         Self(Optimizer::with_rules(vec![
             Arc::new(OptimizeUnions::new()),
             Arc::new(SimplifyExpressions::new()),
-            rule("distinct_as_groups", Some(ApplyOrder::BottomUp), distinct_as_groups as Rewrite),
-            rule("decorrelate", None, decorrelate::subqueries_as_joins),
-            rule("extract_join_keys", Some(ApplyOrder::BottomUp), extract_join_keys),
+            rule("extract_join_keys", Some(ApplyOrder::BottomUp), extract_join_keys as Rewrite),
             rule("drop_repeated_keys", None, drop_repeated_keys),
             Arc::new(EliminateFilter::new()),
             Arc::new(EliminateCrossJoin::new()),
@@ -56,7 +54,9 @@ impl LogicalOptimizer {
     }
 
     pub fn optimize(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
-        let plan = self.0.optimize(drop_unseen_sorts(plan, true)?.data, config, |_, _| {})?;
+        // DataFusion's optimizer begins by refusing the subqueries that its own rules could not turn into joins.
+        let plan = drop_unseen_sorts(plan, true)?.data.transform_up_with_subqueries(distinct_as_groups)?.data;
+        let plan = self.0.optimize(decorrelate::subqueries_as_joins(plan, config)?, config, |_, _| {})?;
         // No condition moves any more, so `IS NOT DISTINCT FROM` can become the key of a join that has no other.
         let null_safe_keys = |node| match &node {
             LogicalPlan::Join(join) if join.on.is_empty() => ExtractEquijoinPredicate::new().rewrite(node, config),
@@ -124,7 +124,7 @@ fn drop_unused_columns(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Resul
     OptimizeProjections::new().rewrite(forget_dependencies(plan)?, config)
 }
 
-fn distinct_as_groups(plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+fn distinct_as_groups(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Distinct(Distinct::All(input)) = plan else { return Ok(Transformed::no(plan)) };
     let keys = columns(&input);
     Ok(Transformed::yes(LogicalPlan::Aggregate(Aggregate::try_new(input, keys, Vec::new())?)))
