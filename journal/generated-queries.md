@@ -4,12 +4,13 @@
 cluster does with a scan. Each comparison with DuckDB had found wrong answers, but each was written for the occasion, and most were thrown away.
 
 **What there is.** `scripts/check-queries target/release/baton --queries N --seed S` starts a cluster, gives it and DuckDB the same rows, and asks both.
-It has three families of queries, which share the cluster's driver and the comparison. `scripts/test` asks 1,000 of each.
+It has four families of queries, which share the cluster's driver and the comparison. `scripts/test` asks 1,000 of each.
 
 | Family | Rows | Queries |
 |---|---|---|
 | `aggregates` | About 85,000 over 40 days, with nulls, bursts and changes of the clocks. They are loaded, summarised, added to late, erased, replaced and made cold | Windows, filters, buckets in four zones, top-N, grouping sets, joins, window functions and estimates |
 | `nested` | 11,300 with arrays and JSON | Their functions, and `UNNEST` |
+| `relational` | Five tables of up to 8, with the same columns, made anew every 2,000 queries | Joins of every kind, subqueries in every place, `WITH`, set operations, windows, grouping sets and date arithmetic |
 | `subqueries` | Four tables of up to 40 | `IN`, `EXISTS`, `ANY`, `ALL`, `INTERSECT` and `EXCEPT` |
 
 ## Choices

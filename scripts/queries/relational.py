@@ -139,8 +139,11 @@ class Generator:
             "timestamp": [],
         }[kind]
         call = self.pick("MAX({})", "MIN({})", *calls).format(value)
-        call += self.maybe(lambda: f" FILTER (WHERE {self.condition(scope, 0)})", 7)
+        call += self.maybe(lambda: f" FILTER (WHERE {self.pick(*[lambda: self.condition(scope, 0)] * 4, lambda: self.is_listed(scope))})", 7)
         return self.pick(*[call] * 6, lambda: f"COALESCE({call}, {self.literal(kind)})")
+
+    def is_listed(self, scope):
+        return f"{self.column(scope, 'long')} {self.maybe('NOT ')}IN (SELECT n FROM {self.pick(*self.tables)})"
 
     def condition(self, scope, depth, nesting=0):
         kind, negation, operator = self.pick(*KINDS), self.maybe("NOT "), self.pick(*OPERATORS)
@@ -164,7 +167,7 @@ class Generator:
             lambda: f"{value()} IS {negation}NULL",
             lambda: f"{value()} {negation}IN ({self.literal(kind)}, {self.literal(kind)})",
             lambda: f"{value()} IS {negation}DISTINCT FROM {value()}",
-
+            duration,
         ]
         options += [
             lambda: f"{part()} {self.pick('AND', 'OR')} {part()}",
@@ -270,8 +273,12 @@ class Generator:
         def renamed():
             return f"(SELECT * FROM {constants()} c ({', '.join(ALL)}))"
 
+        def values():
+            rows = ", ".join(f"({', '.join(map(self.literal, COLUMNS.values()))})" for _ in range(self.pick(1, 3)))
+            return f"(SELECT * FROM (VALUES {rows}) v ({', '.join(ALL)}))"
+
         ctes = [f"w{place}" for place in range(len(self.ctes))]
-        others = [self.grouped_table, self.grouped_table, renamed, lambda: f"({labels()}{self.maybe(lambda: ' UNION ALL ' + labels())})"]
+        others = [self.grouped_table, self.grouped_table, renamed, values, lambda: f"({labels()}{self.maybe(lambda: ' UNION ALL ' + labels())})"]
         return f"{self.pick(*[table] * 8, *others, *ctes, *[nested] * (8 * depth))} {alias}"
 
     def source(self, depth, joins, alias=None):
@@ -289,9 +296,17 @@ class Generator:
                 operator = self.pick(*["="] * 8, *["IS NOT DISTINCT FROM"] * 3, *OPERATORS)
                 text += f" ON ({self.value(scope, kind, self.pick(0, 0, 1))} {operator} {self.column([alias], kind)})"
                 nested = [lambda: self.condition([*scope, alias], 0, 1)] * (join == "JOIN")
-                text += self.maybe(lambda: f" {self.pick('AND', 'AND', 'OR')} {self.pick(*[lambda: self.condition([*scope, alias], 0)] * 2, *nested)}", 3)
+                nested += [lambda: self.condition([alias], 0, 1)] * (join == "LEFT JOIN")
+                text += self.maybe(lambda: self.pick(*[" AND "] * 2, " OR ") + self.condition([*scope, alias], 0), 3)
+                text += self.maybe(lambda: " AND " + self.pick(*nested), 8) if nested and " OR " not in text else ""
             scope = [*scope, alias]
         return text, scope
+
+    def two_sources(self, depth):
+        """Joined by a comma, or with a join in brackets on the right."""
+        (left, outer), (right, inner) = self.source(depth, self.pick(0, 1)), self.source(0, 1)
+        on = f"ON {self.column(outer, 'long')} = {self.column(inner, 'long')}"
+        return self.pick(f"{left}, {right}", *(f"{left} {side} JOIN ({right}) {on}" for side in ("INNER", "LEFT", "FULL"))), outer + inner
 
     def items(self, item, prefix=None):
         return ", ".join(f"{item(kind)} AS {f'{prefix}{place}' if prefix else ALL[place]}" for place, kind in enumerate(COLUMNS.values()))
@@ -314,7 +329,7 @@ class Generator:
         calls = ["MAX({})", "MIN({})"] + ["SUM({})", "COUNT({})", "COUNT(*)"] * (kind == "long")
         options = [lambda: f"{self.pick(*calls).format(value)} OVER ({partition}{self.pick(*frames)})"] * 3
         options += [lambda: f"{self.pick('RANK', 'DENSE_RANK')}() OVER ({partition}{key(self.pick(*KINDS))})"] * (kind == "long")
-        positional = ["LAG({})", "LEAD({})", "FIRST_VALUE({})"] + ["ROW_NUMBER()"] * (kind == "long")
+        positional = ["LAG({})", "LEAD({})", "FIRST_VALUE({})", "LAST_VALUE({})", "NTH_VALUE({}, 2)"] + ["ROW_NUMBER()"] * (kind == "long")
         options += [lambda: f"{self.pick(*positional).format(value)} OVER ({partition}{rows()})"] * may_count_rows
         return self.pick(*options)
 
@@ -323,7 +338,7 @@ class Generator:
         if form == "sets":
             operation = self.pick("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "EXCEPT")
             return f"({self.select(depth - 1)}) {operation} ({self.select(depth - 1)})"
-        source, scope = self.source(depth, self.pick(0, 0, 1, 1, 1, 2))
+        source, scope = self.pick(*[lambda: self.source(depth, self.pick(0, 0, 1, 1, 1, 2))] * 7, lambda: self.two_sources(depth))
         conditions = [lambda: self.condition(scope, 1), lambda: self.condition(scope, self.pick(0, 1), self.pick(1, 1, 2))]
         conditions += [lambda: f"{self.column(scope, 'long')} IS NULL", lambda: f"{self.column(scope[:1], 'long')} = {self.column(scope[-1:], 'long')}"]
         source += self.maybe(lambda: f" WHERE {self.pick(*conditions, conditions[1])}")
@@ -332,8 +347,9 @@ class Generator:
         if form == "groups":
             return self.groups(source, scope)
         if form == "windows":
+            qualify = self.maybe(lambda: f" QUALIFY {self.window(scope, 'long', False)} {self.pick(*OPERATORS)} 1", 4)
             first = f"{self.window(scope, 'long', True)} AS id, {self.pick(lambda: self.column(scope, 'long'), lambda: self.window(scope, 'long', False))} AS n"
-            return f"SELECT {first}, {', '.join(f'{self.pick(*scope)}.{name} AS {name}' for name in ALL[2:])} FROM {source}"
+            return f"SELECT {first}, {', '.join(f'{self.pick(*scope)}.{name} AS {name}' for name in ALL[2:])} FROM {source}{qualify}"
         nesting = self.pick(0, 1)
         return f"SELECT {'DISTINCT ' * (form == 'distinct')}{self.items(lambda kind: self.value(scope, kind, 1, nesting))} FROM {source}"
 
@@ -341,14 +357,16 @@ class Generator:
         keys = []
 
         def key(kind):
-            keys.append(self.column(scope, kind))
+            column = self.column(scope, kind)
+            keys.append(self.pick(column, column, column, lambda: f"COALESCE({column}, {self.value(scope, kind, 1)})"))
             return keys[-1]
 
         # The columns are named outside, since an alias hides a key of the same name.
         items = self.items(lambda kind: self.pick(lambda: self.aggregate(scope, kind), lambda: key(kind)) if keys else key(kind), "c")
         listed = ", ".join(dict.fromkeys(keys))
         by = self.pick(*[listed] * 5, f"ROLLUP ({listed})", f"CUBE ({listed})", f"GROUPING SETS (({listed}), ({keys[0]}), ())")
-        return f"SELECT * FROM (SELECT {items} FROM {source} GROUP BY {by}{self.having(scope, 1)}) g ({', '.join(ALL)})"
+        having = self.pick(*[lambda: self.having(scope, 1)] * 5, lambda: f" HAVING {keys[0]} IS {self.maybe('NOT ')}NULL")
+        return f"SELECT * FROM (SELECT {items} FROM {source} GROUP BY {by}{having}) g ({', '.join(ALL)})"
 
 
 def make_tables(checker, draw):
