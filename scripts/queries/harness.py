@@ -183,6 +183,10 @@ class Checker:
     def __init__(self, cluster):
         self.cluster, self.outcomes, self.used = cluster, collections.Counter(), collections.Counter()
         self.cold_reads_before = cluster.server_metric("baton_deep_range_requests_total")
+        self.reset_oracle()
+
+    def reset_oracle(self):
+        """Starts DuckDB without any tables."""
         self.oracle = duckdb.connect(config={"threads": 1, "default_null_order": "nulls_first_on_asc_last_on_desc"})
         self.oracle.execute("SET integer_division = true")
 

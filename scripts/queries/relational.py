@@ -32,6 +32,8 @@ TIMES = [f"2024-{it}:00:00" for it in ("01-29T00", "01-29T12", "01-31T12", "02-0
 QUERIES_PER_TABLES = 2000
 LONGEST_QUERY = 2500
 SHRUNK_QUERIES = 8
+# After an internal error, DuckDB answers nothing more until it is started again.
+ORACLE_BROKEN = "DuckDB broke down"
 # The only refusals that are right for these queries. Any other error counts as a failure, so that none hides a broken plan.
 REFUSALS = re.compile("a correlated subquery cannot have|a subquery cannot read this column")
 
@@ -380,6 +382,7 @@ def make_tables(checker, draw):
             made.load([dict(__time=1_700_000_000_000 + row * 30_000_000, id=row, **it) for row, it in enumerate(values)])
         return made.name
 
+    checker.reset_oracle()
     return [table(*shape) for shape in SHAPES]
 
 
@@ -394,6 +397,8 @@ def judge(checker, generator, cache):
         if outcome == "wrong":
             checker.oracle.execute("PRAGMA enable_optimizer")
             outcome = "wrong" if checker.judge(query)[0] == "wrong" else "DuckDB differs from itself"
+    except (duckdb.FatalException, duckdb.InternalException):
+        return ORACLE_BROKEN, None
     except duckdb.Error:
         return "DuckDB cannot answer", None
     return "refused" if outcome == "failed" and REFUSALS.search(detail) else outcome, detail
@@ -412,8 +417,9 @@ def shrink(generator, still_fails):
 
 
 def check(checker, draw, count):
+    outcome = None
     for number in range(count):
-        if number % QUERIES_PER_TABLES == 0:
+        if number % QUERIES_PER_TABLES == 0 or outcome in (ORACLE_BROKEN, "wrong", "failed"):
             tables = make_tables(checker, draw)
         generator, cache = Generator(tables, draw.choices(range(5040), k=1500)), number % 2 == 0
         outcome, _ = judge(checker, generator, cache)

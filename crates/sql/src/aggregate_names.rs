@@ -17,6 +17,8 @@ pub fn keep_apart(tree: &mut impl VisitMut) {
 struct Labeller {
     /// How many aggregates and window functions enclose the place that is being visited.
     calls: usize,
+    /// For each enclosing expression, whether it is an `ANY` or an `ALL`, whose subquery is not a value of its own.
+    quantifiers: Vec<bool>,
     /// Equal subqueries get equal labels, so that a call which the query repeats is still computed once.
     labels: HashMap<String, usize>,
 }
@@ -35,13 +37,16 @@ impl VisitorMut for Labeller {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         self.calls += usize::from(is_call(expr));
+        self.quantifiers.push(matches!(expr, Expr::AnyOp { .. } | Expr::AllOp { .. }));
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         self.calls -= usize::from(is_call(expr));
+        self.quantifiers.pop();
         match expr {
             _ if self.calls == 0 => {}
+            Expr::Subquery(_) if self.quantifiers.last() == Some(&true) => {}
             Expr::Subquery(_)
             | Expr::InSubquery { .. }
             | Expr::Exists { .. }
