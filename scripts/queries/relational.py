@@ -419,7 +419,7 @@ def shrink(generator, still_fails):
 def check(checker, draw, count):
     outcome = None
     for number in range(count):
-        if number % QUERIES_PER_TABLES == 0 or outcome in (ORACLE_BROKEN, "wrong", "failed"):
+        if number % QUERIES_PER_TABLES == 0 or outcome == ORACLE_BROKEN:
             tables = make_tables(checker, draw)
         generator, cache = Generator(tables, draw.choices(range(5040), k=1500)), number % 2 == 0
         outcome, _ = judge(checker, generator, cache)
