@@ -40,3 +40,11 @@ Of the 16,000 `aggregates` that were explained, 29% read a summary, 13% a second
 Three of the eight phases have cold rows. On a build from before the fix of tuples ([bugs.md](bugs.md)), a run of 400 queries reported wrong answers for them, so the comparison does bite.
 
 It missed one bug that was in some of those builds: a regular expression in `HAVING` gave an internal error. A written test found that. The grammar has no such `HAVING`.
+
+## Relational queries
+
+`relational` accepts only the documented refusals of correlated subqueries. Any other error counts as a failure, so that none hides a broken plan. A query that
+differs is shrunk before it is shown. DuckDB is asked with its optimizer off, and an answer is wrong only if it also differs with that on.
+
+Of the 3,000 queries of seed 1, 665e1bf answers 52 wrongly and fails or refuses 764 in other ways. With [the planner's own rules](bugs/sql_correlated_aggregates.md) none is wrong, and 3 are refused.
+The family also found three mistakes in those rules while they were written. 20,000 queries were run on a build whose operators pass on two rows at a time, to reach the borders of batches.
