@@ -1,3 +1,50 @@
 # Checks of the promises
 
-[The list](../testing/bugs/PROMISES.md) is checked on running nodes, from the documents and without sight of the implementation.
+[The list](../testing/bugs/PROMISES.md) is checked on running nodes, from the documents and without sight of the implementation. Every
+node is a process of its own. The machine was very busy throughout, with a load of 20 to 340 on 32 cores, so **no run here asserts timings.**
+
+To repeat the check, run `scripts/check-promises SEED` with a new seed, and `testing/bugs/run`. A promise holds if the runs that its line
+names pass and every script that it names is right.
+
+In the tables, *audit* is `testing/audit/run`, and *short* stands for `--short --seconds 1 --rate 100`. *Answers* are those that the audit's
+main model found right, without those of the episodes' own tables.
+
+## 665e1bf: the audit's extensions find the known bugs
+
+The audit had passed with 157 bugs in place. Each extension was run against them, to see it fail.
+
+| Run | Seed | Faults | Answers | Outcome |
+|---|--:|--:|--:|---|
+| audit with etcd, S3, Kafka and the earlier features but outages, blackouts, intruders and cold rows | 88101 | 125 | 11,704 | Passed, as before |
+| audit short `--relational 1 --prepared 1 --files 1 --replays 2 --users 1` | 88102 | 33 | 1,897 | **Failed** as it should. `relational` 59 times, by the bugs of scalar and correlated subqueries, grouped CTEs, constant columns and unions' labels. `prepared`: values under other names. `whole-load`: two open quotes, and JSON in Parquet. `replay-once`: both kinds. The users' episode was itself wrong, in asking for a row filter with the right to write, and was mended |
+| audit short `--disk-faults 7`, without the lost mount | 88103 | 21 | 5,248 | **Failed** as it should. `stays-up`: all ten nodes abort without room for log lines. `recovers` and `restored`: EIO. `lost-log`: a batch counts twice when the disk is back |
+| audit short `--users 1 --s3 --retention 4 --without leap,ledger` | 88104 | 30 | 1,716 | **Failed** as it should. `append-once`: one writer suppresses another. `rights`: a cursor outlives them. The first retention with all clocks ahead, which had hung, now passes |
+| audit short `--disk-faults 7`, with the lost mount as its only episode | 88105 | 14 | 935 | **Failed** as it should. `durable`: a confirmed deletion is undone. Versions go backwards |
+| audit, storms of single nodes' lost mounts | 88106 | 13 | 1,230 | **Failed** as it should, once both coordinators had lost theirs. A broker alone without its mount was then tried directly, and rightly gives no answer |
+| audit `--short --seconds 240 --etcd --disk-faults 7` | 88110 | 50 | | **Stuck,** and stopped by hand. Committed files lay in the mount point, which is `durable_lost_mount_takes_files` |
+| audit `--drills --short`, with the restored checks | 88107 | 11 | 2,418 | Passed |
+| audit `--hostile --short`, without the margin on memory | 1 | | 348 | Passed, with at most 434 MiB on a node. `--plants` passed too |
+| `promise_under_faults.py --seconds 100 --tls` | 88120 | 52 | 2,136 | Passed |
+| `life_sequences.py`, 60 s each | 88131, 88132 | | | Passed |
+| `promise_second_reading.py`, and eight scenarios of `promise_direct.py` | | | | Passed |
+
+## With the first fixes
+
+This build was 124e3c9 with the fixes of the API. It lacked those of expressions, of replays and of rot.
+
+| Run | Seed | Faults | Answers | Outcome |
+|---|--:|--:|--:|---|
+| audit short `--relational 1 --prepared 1 --files 1 --replays 2 --users 1` | 88301 | 49 | 2,973 | **Failed,** only by `sql_time_difference_against_days` and `known_replay_brings_erased_back`, whose fixes it lacked |
+| audit short `--disk-faults 7` | 88302 | 26 | 2,483 | Passed |
+| audit `--short --seconds 240 --disk-faults 2 --gap 0.7 --long-queries --erasure-gap 6` | 88303 | 204 | 6,261 | Passed |
+| audit `--short --seconds 150 --etcd --disk-faults 7 --files 1 --prepared 1` | 88304 | 98 | 6,925 | Passed |
+| audit `--short --seconds 60 --upgrade-from` 665e1bf `--users 1 --files 1` | 88305 | 76 | 6,345 | Passed |
+| audit `--short --seconds 60 --upgrade-from` 0.2 `--etcd --kafka` | 88306 | 20 | | **Failed,** and stopped by hand. After the rollback no new broker starts. A new bug that came with a fix: `upgrade_again_after_rollback_with_etcd` |
+| `promise_direct.py`, all 18 scenarios, and `promise_second_reading.py` | | | | **Failed** G6 in `full_disks`: a commit was written while the owner record was gone. A bug that 665e1bf has too: `durable_commits_without_owner_record`. The rest passed |
+
+## Checks that changed with the system
+
+- `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be
+  refused (0a3798f). That was read again, and is as strict: the saved events, the stop and the reading after the skip are checked as before.
+- The upgrade's audit required shaping to be refused until the finish, which is true only of an upgrade from format 6. From format 7 it must be accepted.
+- `promise_second_reading.py` tries C20 with `\N`. Other markers are no longer taken for null in a string column, since that lost Namibia's `NA`.
