@@ -168,13 +168,15 @@ impl Search {
 /// numbers as strings.
 fn literal(value: &Json, kind: ColumnType) -> Result<Option<String>> {
     let written = value.as_str().map_or_else(|| value.to_string(), Into::into);
-    Ok(match (kind, written.as_str()) {
+    Ok(match kind {
         _ if value.is_array() || value.is_object() => return Err(invalid(format!("{value} is not a single value"))),
         _ if value.is_null() => None,
-        (ColumnType::String, _) => Some(text(&written)),
-        (ColumnType::Boolean, "true" | "1") => Some("true".into()),
-        (ColumnType::Boolean, "false" | "0") => Some("false".into()),
-        (ColumnType::Boolean, _) => None,
+        ColumnType::String => Some(text(&written)),
+        ColumnType::Boolean => match written.to_lowercase().as_str() {
+            "true" | "1" => Some("true".into()),
+            "false" | "0" => Some("false".into()),
+            _ => None,
+        },
         _ if let Ok(long) = written.parse::<i64>() => Some(long.to_string()),
         _ => match Parameter::decimal(&written) {
             Some(Parameter::Decimal(digits)) => Some(digits),
@@ -360,7 +362,14 @@ impl Filter {
                 )
             }
             Self::ColumnComparison { dimensions: [left, right] } => {
-                format!("({} IS NOT DISTINCT FROM {})", string(left, &None)?, string(right, &None)?)
+                let (left, right) = (names(left)?.scalar()?, names(right)?.scalar()?);
+                // Times of different columns are written in different ways, so they are compared as milliseconds.
+                let kind = if [left.kind, right.kind] == [ColumnType::Long; 2] {
+                    ColumnType::Long
+                } else {
+                    ColumnType::String
+                };
+                format!("({} IS NOT DISTINCT FROM {})", left.to(kind).sql, right.to(kind).sql)
             }
             Self::EqualTo { aggregation, value } => compare(&names(aggregation)?, "=", value)?,
             Self::GreaterThan { aggregation, value } => compare(&names(aggregation)?, ">", value)?,

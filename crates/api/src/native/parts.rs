@@ -58,6 +58,8 @@ enum DataSource {
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", deny_unknown_fields)]
 enum IntervalList {
+    /// Druid's request logs have the second name for intervals that were given as a plain list.
+    #[serde(alias = "LegacySegmentSpec")]
     Intervals { intervals: Json },
 }
 

@@ -6,13 +6,14 @@ const ID: i64 = 9_007_199_254_740_993;
 
 fn loaded() -> Cluster {
     let cluster = Cluster::start(BATON, &[]);
-    let columns = "__time:timestamp due:date paid:timestamp s:string n:long tags:string[]".split(' ');
+    let columns = "__time:timestamp due:date paid:timestamp s:string n:long tags:string[] odd:boolean".split(' ');
     let columns = columns.filter_map(|it| it.split_once(':')).map(|(name, kind)| json!({"name": name, "type": kind}));
     let spec = json!({"name": "t", "columns": columns.collect::<Value>()});
     run(cluster.command(), &["table", "create", "-"], &spec.to_string()).unwrap();
     let event = |day: u32, s: Value, n: Value, tags: Value| {
         let time = format!("2024-03-0{day}T12:00:00Z");
-        json!({"__time": time, "due": time[..10], "paid": time, "s": s, "n": n, "tags": tags}).to_string()
+        json!({"__time": time, "due": time[..10], "paid": time, "s": s, "n": n, "tags": tags, "odd": day % 2 == 1})
+            .to_string()
     };
     let events = [
         event(1, json!(ID.to_string()), json!(47), json!(["a47", "b"])),
@@ -51,6 +52,9 @@ fn filters_select_the_rows_that_their_values_name() {
         (json!({"type": "bound", "dimension": "__time", "upper": "2024-03-02"}), &[1]),
         (json!({"type": "range", "column": "paid", "matchValueType": "STRING", "lower": "2024-03-04"}), &[4]),
         (json!({"type": "like", "dimension": "paid", "pattern": "2024-03-03T12%"}), &[3]),
+        (json!({"type": "columnComparison", "dimensions": ["__time", "paid"]}), &[1, 2, 3, 4]),
+        (json!({"type": "columnComparison", "dimensions": ["due", "paid"]}), &[]),
+        (json!({"type": "selector", "dimension": "odd", "value": "True"}), &[1, 3]),
         (json!({"type": "regex", "dimension": "due", "pattern": "-0[12]$"}), &[1, 2]),
         (json!({"type": "equals", "column": "s", "matchValueType": "LONG", "matchValue": ID}), &[1]),
         (json!({"type": "bound", "dimension": "s", "ordering": "numeric", "lower": ID.to_string()}), &[1]),
@@ -60,6 +64,12 @@ fn filters_select_the_rows_that_their_values_name() {
         let wanted: Value = days.iter().map(|day| format!("2024-03-0{day}")).collect();
         assert_eq!(column(&cluster, "due", json!({"dimensions": ["due"], "filter": filter})), wanted, "{filter}");
     }
+}
+
+#[test]
+fn intervals_may_be_written_as_in_druids_request_log() {
+    let intervals = json!({"type": "LegacySegmentSpec", "intervals": ["2024-03-02/2024-03-04"]});
+    assert_eq!(column(&loaded(), "rows", json!({"intervals": intervals})), json!([2]));
 }
 
 #[test]
