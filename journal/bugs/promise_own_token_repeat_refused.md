@@ -10,4 +10,4 @@ request.
 
 **Test.** The script.
 
-**Cost.** Whoever has both the old token and the key can learn the new token while the receipt is kept.
+**Cost.** Whoever has both the old token and the key can learn the new token for a while; see `ended_token_reveals_the_new_one`.

@@ -5,7 +5,7 @@
 **Cause.** Each reserved memory for the largest body before any of it had come, and others queued behind it.
 
 **Fix.** Nothing is reserved before a body's first 4 KiB. One user's unfinished bodies may hold or wait for three quarters of the
-memory, so sending one byte does not help either. Two users together can still fill it, and a body that needs over a quarter still
+memory, so sending one byte does not help either. See `stalled_appends_of_several_users` for more users. A body that needs over a quarter still
 waits behind one.
 
 **Test.** The script, and `one_users_stalled_appends_do_not_hold_up_anothers`.

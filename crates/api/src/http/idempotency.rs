@@ -21,11 +21,18 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use baton_catalog::{Catalog, Receipt, RequestKey};
+use baton_types::{Env, Millis, SystemEnv, time::MINUTE};
 use serde_json::Value;
 use std::sync::Arc;
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const MAX_KEY_BYTES: usize = 255;
+/// A token may be replaced because it has leaked. Then only the key keeps its holder from the new one, so the key must be
+/// too long to guess, and it opens the reply only for a while, in case it leaks too.
+const MIN_SECRET_KEY_BYTES: usize = 16;
+const ENDED_TOKEN_GRACE: Millis = 10 * MINUTE;
+/// The field of a stored reply that says until when it is given. The client does not see it.
+const GIVEN_UNTIL: &str = "given_until";
 
 /// A request that came with a key. [`replay`] leaves it in the request's extensions, for [`Known::commit`].
 #[derive(Clone)]
@@ -33,6 +40,8 @@ pub struct KeyedRequest {
     key: RequestKey,
     /// Encrypts the reply. It depends on the whole request, so another request with the same key cannot read that.
     secret: [u8; 32],
+    /// Whether the request asks for a new token in place of its own.
+    replaces_own_token: bool,
 }
 
 /// Hashes a list of byte strings. Each is preceded by its length, so that no two lists give the same input.
@@ -71,7 +80,14 @@ impl KeyedRequest {
             parts.uri.path_and_query().map_or("", |target| target.as_str()).as_bytes(),
             body,
         ]);
-        Ok(Self { key: key_of(&parts.headers, sender)?.expect("the header is there"), secret })
+        let replaces_own_token = own_user_route(parts, sender).is_some_and(|rest| rest == "/token");
+        if replaces_own_token && parts.headers[IDEMPOTENCY_KEY].len() < MIN_SECRET_KEY_BYTES {
+            return Err(Code::BadRequest.because(format!(
+                "Idempotency-Key: give at least {MIN_SECRET_KEY_BYTES} random bytes, like a UUID, since this key and the \
+                 old token can fetch the new one"
+            )));
+        }
+        Ok(Self { key: key_of(&parts.headers, sender)?.expect("the header is there"), secret, replaces_own_token })
     }
 
     fn cipher(&self) -> RandomizedNonceKey {
@@ -80,6 +96,10 @@ impl KeyedRequest {
 
     /// Encrypts `reply`, which is what the client is told beside the version, into the receipt that the commit records.
     pub fn receipt(&self, reply: &Value) -> Receipt {
+        let mut reply = reply.clone();
+        if self.replaces_own_token {
+            reply[GIVEN_UNTIL] = (SystemEnv.now() + ENDED_TOKEN_GRACE).into();
+        }
         let mut reply = reply.to_string().into_bytes();
         let nonce = self.cipher().seal_in_place_append_tag(Aad::empty(), &mut reply).expect("a reply is short");
         reply.extend(nonce.as_ref());
@@ -103,17 +123,32 @@ impl KeyedRequest {
             );
             return Some(Code::Conflict.because(why).into_response());
         };
+        if self.replaces_own_token && !take_grace(&mut reply, SystemEnv.now()) {
+            return None;
+        }
         reply["version"] = version.0.into();
         Some(axum::Json(reply).into_response())
     }
+}
+
+/// Takes the time limit out of a stored reply, and returns whether it has one that has not passed.
+fn take_grace(reply: &mut Value, now: Millis) -> bool {
+    let until = reply.as_object_mut().and_then(|fields| fields.remove(GIVEN_UNTIL)?.as_i64());
+    until.is_some_and(|until| now <= until)
+}
+
+/// What follows `/v1/users/NAME` in the request's path, if that name is the sender's.
+fn own_user_route(parts: &Parts, sender: &Credential) -> Option<String> {
+    let path = parts.uri.path().strip_prefix("/v1/users/")?.replace("%40", "@");
+    let rest = path.strip_prefix(&**sender.name()?)?;
+    (rest.is_empty() || rest.starts_with('/')).then(|| rest.into())
 }
 
 /// The first reply to a request that has ended its sender's own token, by replacing it or by dropping its user. Only the
 /// same token, key and request open the receipt. A token that has ended gets no other reply again.
 async fn reply_to_ended_token(service: &Service, parts: &Parts, body: Body) -> Option<Response> {
     let sender = guard::credential(&parts.headers)?;
-    let user = parts.uri.path().strip_prefix("/v1/users/")?.replace("%40", "@");
-    sender.name().filter(|name| ***name == *user.strip_suffix("/token").unwrap_or(&user))?;
+    own_user_route(parts, &sender).filter(|rest| rest.is_empty() || rest == "/token")?;
     let keyed = KeyedRequest::new(parts, &message::read(body, UNCOUNTED_BYTES).await.ok()?, &sender).ok()?;
     keyed.earlier_reply(&*service.broker.head().await.ok()?).filter(|reply| reply.status().is_success())
 }
@@ -145,4 +180,21 @@ pub async fn replay(State(service): State<Arc<Service>>, request: Request, next:
     // Another copy of the request may have been committed since we looked, and be the reason for this refusal.
     let head = service.broker.head().await?;
     Ok(keyed.earlier_reply(&head).unwrap_or(response))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn a_replaced_token_opens_its_reply_only_for_a_while() {
+        let keyed = KeyedRequest { key: RequestKey([0; 16]), secret: [1; 32], replaces_own_token: true };
+        let mut stored = keyed.decrypt(&keyed.receipt(&json!({"token": "new"})).reply).unwrap();
+        assert!(!take_grace(&mut stored.clone(), SystemEnv.now() + ENDED_TOKEN_GRACE + 1));
+        assert!(take_grace(&mut stored, SystemEnv.now()));
+        assert_eq!(stored, json!({"token": "new"}));
+        // Earlier versions stored no limit.
+        assert!(!take_grace(&mut stored, 0));
+    }
 }

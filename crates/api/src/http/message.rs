@@ -18,7 +18,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -27,6 +27,8 @@ pub const MAX_JSON_BYTES: usize = 2 << 20;
 const REQUEST_BYTES: u64 = 256 << 10;
 /// The part of the memory for uploads that one user's unfinished bodies may take. The rest lets others' appends through.
 const USER_UPLOAD_PERCENT: u64 = 75;
+/// The same for all users together. The rest lets through the appends that have arrived whole.
+const ARRIVING_UPLOAD_PERCENT: u64 = 90;
 /// What a parsed JSON tree takes for each item, and more for each list or object, with their spare capacity.
 const JSON_ITEM_BYTES: usize = 160;
 const JSON_CONTAINER_BYTES: usize = 480;
@@ -92,11 +94,14 @@ async fn receive(
 /// Each user's share of the memory for uploads, which its bodies take while they are arriving. It keeps a user who sends
 /// slowly from holding, or waiting for, all of that memory.
 #[derive(Default)]
-pub struct UploadShares(Mutex<BTreeMap<Option<Arc<str>>, Weak<Budget>>>);
+pub struct UploadShares {
+    each: Mutex<BTreeMap<Option<Arc<str>>, Weak<Budget>>>,
+    together: OnceLock<Budget>,
+}
 
 impl UploadShares {
     fn of(&self, user: Option<&Arc<str>>, whole: &Budget) -> Arc<Budget> {
-        let mut shares = self.0.lock();
+        let mut shares = self.each.lock();
         shares.get(&user.cloned()).and_then(Weak::upgrade).unwrap_or_else(|| {
             let share = Arc::new(Budget::new(whole.total() / 100 * USER_UPLOAD_PERCENT));
             shares.retain(|_, other| other.strong_count() > 0);
@@ -122,12 +127,18 @@ pub async fn read_upload(
         let chunk = chunk.unwrap_or_default();
         start = if start.is_empty() { chunk } else { [start, chunk].concat().into() };
     }
-    let expected = if has_ended { start.len() } else { announced.unwrap_or(limit) };
     let (budget, needed) = (&by.service.broker.uploads, |bytes: usize| copies * bytes as u64 + REQUEST_BYTES);
-    let share = by.service.upload_shares.of(by.credential.name(), budget);
-    let arriving = share.reserve(needed(expected)).await;
-    let mut memory = budget.reserve(needed(expected).min(share.total())).await;
-    let body = if has_ended { start } else { receive(Some(start), body, limit, |_| Ok(())).await? };
+    if has_ended {
+        let memory = budget.reserve(needed(start.len())).await;
+        return Ok((start, memory));
+    }
+    let shares = &by.service.upload_shares;
+    let together = shares.together.get_or_init(|| Budget::new(budget.total() / 100 * ARRIVING_UPLOAD_PERCENT));
+    let share = shares.of(by.credential.name(), budget);
+    let expected = needed(announced.unwrap_or(limit)).min(share.total());
+    let arriving = (share.reserve(expected).await, together.reserve(expected).await);
+    let mut memory = budget.reserve(expected).await;
+    let body = receive(Some(start), body, limit, |_| Ok(())).await?;
     if needed(body.len()) > share.total() {
         // Its copies need more than a share. Whoever waits may hold nothing, so the share alone covers it meanwhile.
         drop(memory);

@@ -325,6 +325,20 @@ fn a_cursor_ends_when_its_users_rights_change() {
 }
 
 #[test]
+fn a_replaced_token_fetches_the_new_one_only_with_a_key_that_cannot_be_guessed() {
+    let it = Guarded::start(certs(), &[]);
+    let old = format!("Bearer {}", it.user("boss@home", &["*", "admin"]));
+    let replace = |key| {
+        let headers = [("Authorization", old.as_str()), ("Idempotency-Key", key)];
+        it.cluster.request("POST", "/v1/users/boss%40home/token", &headers, b"")
+    };
+    assert_eq!(replace("rotate-1").0, 400);
+    let first = replace("6f1c0a52-93be-4d07");
+    assert_eq!((first.0, &first), (200, &replace("6f1c0a52-93be-4d07")));
+    assert_eq!(replace("6f1c0a52-93be-4d08").0, 401);
+}
+
+#[test]
 fn one_users_stalled_appends_do_not_hold_up_anothers() {
     let it = Guarded::start(certs(), &["--upload-memory", "64MiB"]);
     let writer = it.user("writer", &["u", "write"]);
@@ -338,6 +352,23 @@ fn one_users_stalled_appends_do_not_hold_up_anothers() {
     let _stalled: Vec<_> = (0..30).map(stall).collect();
     for _ in 0..5 {
         run(it.by(&it.admin), &["produce", "t"], &events(0..1)).unwrap();
+    }
+}
+
+#[test]
+fn a_short_append_waits_for_no_stalled_ones_of_any_users() {
+    let it = Guarded::start(certs(), &["--upload-memory", "64MiB"]);
+    let writers = ["ann", "bob", "cy"].map(|name| it.user(name, &["u", "write"]));
+    // Each has sent enough to be given memory, and holds that for 20 s.
+    let stall = |writer: &String| {
+        let mut link = std::net::TcpStream::connect(&it.cluster.url()["http://".len()..]).unwrap();
+        let headers = format!("Authorization: Bearer {writer}\r\nContent-Length: 30000000");
+        write!(link, "POST /v1/tables/u/events HTTP/1.1\r\n{headers}\r\n\r\n{}", " ".repeat(5_000)).unwrap();
+        link
+    };
+    let _stalled: Vec<_> = writers.iter().cycle().take(30).map(stall).collect();
+    for writer in writers.iter().cycle().take(6) {
+        run(it.by(writer), &["produce", "u"], &events(0..1)).unwrap();
     }
 }
 
