@@ -82,6 +82,11 @@ impl Neighbours {
         [self.floor, self.ceiling].map(|whole| whole.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
     }
 
+    /// The long that the literal equals, if there is one.
+    pub fn long(&self) -> Option<i64> {
+        self.floor.try_into().ok().filter(|_| self.floor == self.ceiling)
+    }
+
     /// Returns the neighbours of a literal that carries its digits, as in `named(9007199254740993.0,
     /// '9007199254740993.0')`.
     fn carried_by(expr: &Expr) -> Option<Self> {

@@ -14,7 +14,7 @@ use datafusion::{
     error::Result,
     logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The functions and aggregates that return one of their arguments, or one value of their first.
 const PICKING: &str = "coalesce nullif greatest least min max first_value last_value nth_value lag lead";
@@ -22,11 +22,31 @@ const PICKING: &str = "coalesce nullif greatest least min max first_value last_v
 const MOVING: &str = "date_trunc date_ceil time_floor time_ceil time_shift timestampadd";
 
 /// For each placeholder that meets another value, by its id: `DATE`, `TIMESTAMP` or `NUMERIC` if that is PostgreSQL's type
-/// for the first such value, and otherwise `None`.
+/// for the first such value, the type of a sum that it is added to or stands in for, and otherwise `None`.
 pub fn finer_types(plan: &LogicalPlan) -> Result<BTreeMap<String, Option<Type>>> {
     let mut walk = Walk::default();
     walk.columns(plan)?;
     Ok(walk.placeholders)
+}
+
+/// The ids of the placeholders that are computed with or ordered by, and so may sensibly have a fraction even beside a
+/// long. The others are only tested for equality, or are a `LIMIT` or an `OFFSET`.
+pub fn quantities(plan: &LogicalPlan) -> Result<BTreeSet<String>> {
+    use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
+    let mut ids = BTreeSet::new();
+    let mut note_operands = |expr: &Expr| match expr {
+        Expr::BinaryExpr(BinaryExpr { op: Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom, .. })
+        | Expr::InList(_)
+        | Expr::InSubquery(_) => Ok(TreeNodeRecursion::Continue),
+        _ => expr.apply_children(|operand| {
+            if let Expr::Placeholder(placeholder) = operand {
+                ids.insert(placeholder.id.clone());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        }),
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note_operands)))?;
+    Ok(ids)
 }
 
 #[derive(Default)]
@@ -97,12 +117,16 @@ impl<'a> Walk<'a> {
             Expr::ScalarSubquery(_) => selected,
             Expr::Alias(_) | Expr::Negative(_) => first,
             Expr::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators() => {
-                let is_shift = matches!(op, Operator::Plus | Operator::Minus) && self.is_time(expr);
+                let is_shift = matches!(op, Operator::Plus | Operator::Minus)
+                    && matches!(self.type_of(expr), Some(DataType::Timestamp(..)));
                 match () {
                     () if is_shift => {
                         operands.iter().any(|(_, kind)| is_on_wall_clock(*kind)).then_some(Type::TIMESTAMP)
                     }
-                    () => self.unify(&operands).filter(|kind| *kind == Type::NUMERIC),
+                    () if matches!(op, Operator::Multiply | Operator::Divide) => {
+                        self.unify(&operands).filter(|kind| *kind == Type::NUMERIC)
+                    }
+                    () => self.unify_keeping_digits(&operands).filter(|kind| *kind == Type::NUMERIC),
                 }
             }
             Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
@@ -121,7 +145,7 @@ impl<'a> Walk<'a> {
                 if case.expr.is_some() {
                     self.unify(&tests);
                 }
-                self.unify(&results)
+                self.unify_keeping_digits(&results)
             }
             _ if name == "sum" => Some(Type::NUMERIC),
             // This is how `CAST(x AS DATE)` is rewritten. A cast that the query itself spells out is wrapped in a call.
@@ -133,16 +157,29 @@ impl<'a> Walk<'a> {
                 operands.iter().any(|(_, kind)| is_on_wall_clock(*kind)).then_some(Type::TIMESTAMP)
             }
             _ if name == crate::functions::NAMED => first,
-            Expr::ScalarFunction(_) if PICKING.split(' ').any(|it| it == name) => self.unify(&operands),
+            Expr::ScalarFunction(_) if PICKING.split(' ').any(|it| it == name) => self.unify_keeping_digits(&operands),
             _ if PICKING.split(' ').any(|it| it == name) => first,
-            Expr::ScalarFunction(_) => first.filter(|kind| *kind == Type::NUMERIC),
+            Expr::ScalarFunction(_) => {
+                first.filter(|kind| *kind == Type::NUMERIC && self.type_of(expr).is_some_and(|own| own.is_numeric()))
+            }
             _ => None,
         })
     }
 
-    fn is_time(&self, expr: &Expr) -> bool {
-        let inputs: Vec<_> = self.scopes.iter().rev().map(|(plan, _)| plan.schema()).collect();
-        matches!(inputs.iter().find_map(|schema| expr.get_type(schema).ok()), Some(DataType::Timestamp(..)))
+    fn type_of(&self, expr: &Expr) -> Option<DataType> {
+        self.scopes.iter().rev().find_map(|(plan, _)| expr.get_type(plan.schema()).ok())
+    }
+
+    /// As [`Self::unify`], where a sum comes out with all its digits. A `numeric` would turn it into a double, so the
+    /// placeholders beside it get its own type.
+    fn unify_keeping_digits(&mut self, values: &[(&Expr, Option<Type>)]) -> Option<Type> {
+        if !values.iter().any(|(_, kind)| *kind == Some(Type::NUMERIC)) {
+            return self.unify(values);
+        }
+        let has_double = values.iter().any(|(value, _)| self.type_of(value).is_some_and(|kind| kind.is_floating()));
+        let own = Some(if has_double { Type::FLOAT8 } else { Type::INT8 });
+        self.unify(&values.iter().map(|(value, _)| (*value, own)).collect::<Vec<_>>());
+        Some(Type::NUMERIC)
     }
 
     /// Gives the placeholders among values of one type the finer type of the others, and returns that.

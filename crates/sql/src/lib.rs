@@ -207,4 +207,6 @@ pub struct Description {
     pub schema: SchemaRef,
     /// The type of each parameter as PostgreSQL's clients are told it, or `None` where it cannot be inferred.
     pub parameters: Vec<Option<baton_pg_catalog::Type>>,
+    /// The places of the parameters that were inferred to be longs, but where a fraction makes sense too, as in `n * $1`.
+    pub long_quantities: std::collections::BTreeSet<usize>,
 }

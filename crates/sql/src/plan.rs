@@ -148,18 +148,23 @@ impl Planner {
             match (kind, finer.get(&id).copied().flatten()) {
                 (None | Some(ColumnType::Long), Some(Type::NUMERIC)) => Some(Type::NUMERIC),
                 (None | Some(ColumnType::Timestamp), Some(day @ (Type::DATE | Type::TIMESTAMP))) => Some(day),
+                (None, of_sum) => of_sum,
                 _ => kind.map(postgres_type),
             }
         };
         let kind = |place| known(place).map(postgres_type).or_else(|| infer(format!("${}", place + 1)));
         let parameters: Vec<_> = (0..count).map(kind).collect();
+        let quantities = inference::quantities(&logical)?;
+        let is_quantity = |place: &usize| known(*place).is_none() && quantities.contains(&format!("${}", place + 1));
+        let long_quantities =
+            (0..count).filter(|place| parameters[*place] == Some(Type::INT8)).filter(is_quantity).collect();
         query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(own_type))).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
             Mode::Run => self.analyze(resolved.logical, None, Format::NEWEST)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
-        Ok(Description { schema, parameters })
+        Ok(Description { schema, parameters, long_quantities })
     }
 
     /// Parses an expression over one row of `table`, and returns it with an empty relation that has the table's

@@ -82,6 +82,15 @@ impl Parameter {
         })
     }
 
+    /// The long that a [`Self::decimal`] equals, if there is one.
+    pub fn whole_number(&self) -> Option<i64> {
+        match self {
+            Self::Decimal(digits) => Neighbours::of(digits)?.long(),
+            Self::Value(Value::Double(double)) if double.fract() == 0.0 => (*double as i128).try_into().ok(),
+            _ => None,
+        }
+    }
+
     /// Reads a time, which is compared by all its digits, as a literal is. `zone` must be that of the query.
     pub fn time(text: &str, zone: Option<Tz>) -> Option<Self> {
         let (time, is_finer) = read_time(text, zone)?;

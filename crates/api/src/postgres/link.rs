@@ -196,24 +196,36 @@ impl Link {
             Code::MissingData | Code::Unavailable => "58000",
             _ => "XX000",
         };
-        self.send_error(severity, state, &error.message, None)
+        self.send_error(severity, state, &error.message, [])
     }
 
     pub fn fail_for_lack_of_portal(&mut self, name: &str) -> io::Result<()> {
-        self.send_error("ERROR", "34000", &format!("there is no cursor or portal {name:?}"), None)
+        self.send_error("ERROR", "34000", &format!("there is no cursor or portal {name:?}"), [])
     }
 
     /// Drivers recognise this error by the name of PostgreSQL's routine, and then prepare the statement again.
-    pub fn fail_for_changed_columns(&mut self) -> io::Result<()> {
+    pub fn fail_for_changed_columns(&mut self, hint: Option<&str>) -> io::Result<()> {
         let message = "cached plan must not change result type; prepare the statement again";
-        self.send_error("ERROR", "0A000", message, Some("RevalidateCachedQuery"))
+        self.send_error(
+            "ERROR",
+            "0A000",
+            message,
+            hint.map(|hint| (b'H', hint)).into_iter().chain([(b'R', "RevalidateCachedQuery")]),
+        )
     }
 
-    fn send_error(&mut self, severity: &str, state: &str, message: &str, routine: Option<&str>) -> io::Result<()> {
+    fn send_error<'a>(
+        &mut self,
+        severity: &str,
+        state: &str,
+        message: &str,
+        more_fields: impl IntoIterator<Item = (u8, &'a str)>,
+    ) -> io::Result<()> {
         let message: String = message.chars().filter(|c| *c != '\0').take(4_000).collect();
         let fields = [(b'S', severity), (b'V', severity), (b'C', state), (b'M', &message)];
-        let fields = fields.into_iter().chain(routine.map(|name| (b'R', name)));
-        self.send(ErrorResponse::new(fields.map(|(tag, text)| (tag, text.to_owned())).collect()))
+        let owned = |(tag, text): (u8, &str)| (tag, text.to_owned());
+        let fields = fields.into_iter().map(owned).chain(more_fields.into_iter().map(owned));
+        self.send(ErrorResponse::new(fields.collect()))
     }
 
     pub async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -7,6 +7,7 @@
 mod arguments;
 mod commands;
 mod copy;
+mod fractions;
 mod link;
 mod portal;
 mod runner;
@@ -125,7 +126,8 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
         Err(refusal) => return Ok(Err(refusal)),
     };
     let user = startup.parameters.get("user").cloned().unwrap_or_default();
-    let client = Client { credential, user, process_id: process, label: label(process, secret) };
+    let cuts_fractions = fractions::are_cut_by(&startup.parameters);
+    let client = Client { credential, user, process_id: process, label: label(process, secret), cuts_fractions };
     let mut session = Session::new(Runner { service, client, settings });
     link.mark_authenticated();
     link.send(Authentication::Ok)?;

@@ -9,7 +9,7 @@ use baton_pg_catalog::Type;
 use baton_sql::{Rows, pg_catalog::type_of};
 use baton_types::in_flight::Reservation;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// What a prepared statement, or a column of its result, takes beside its text.
 const ENTRY_BYTES: usize = 256;
@@ -22,6 +22,8 @@ pub struct Statement {
     pub command: Command,
     /// The parameters' types. Until the statement is described, some may be unknown and some missing.
     pub types: Vec<Option<Type>>,
+    /// The places of the longs that the client was told to send as `numeric`. See [`super::fractions`].
+    pub quantities: BTreeSet<usize>,
     /// The result's columns as the statement was described to the client. Every later result must match them.
     pub promised: Option<SchemaRef>,
     /// The columns as one of its portals was last described. Drivers read the later portals by those too, so a result
@@ -36,7 +38,15 @@ impl Statement {
     pub fn new(text: &str, types: Vec<Option<Type>>, bytes: usize) -> Result<Self, ApiError> {
         let held = Arc::new(Reservation::new(bytes + ENTRY_BYTES)?);
         let command = off_network_thread(text.len(), || Command::read(text))?;
-        Ok(Self { command, types, promised: None, last_described: Arc::default(), bytes, _held: held })
+        Ok(Self {
+            command,
+            types,
+            quantities: BTreeSet::new(),
+            promised: None,
+            last_described: Arc::default(),
+            bytes,
+            _held: held,
+        })
     }
 
     /// A copy of a `DECLARE` for its cursor, which is not bound by what was said of an earlier cursor.

@@ -6,11 +6,10 @@ use super::{
     settings::Settings,
 };
 use crate::{ApiError, Caller, Code, Credential, Query, Service, buffer::off_network_thread};
-use arrow_schema::SchemaRef;
 use baton_broker::Answer;
 use baton_pg_catalog::Type;
 use baton_sql::{
-    Parameter, Rows,
+    Description, Parameter, Rows,
     pg_catalog::{Findings, Question, own_type},
 };
 use baton_types::in_flight::Reservation;
@@ -23,6 +22,8 @@ pub struct Client {
     pub process_id: i32,
     /// The label of the session's queries, by which they are cancelled.
     pub label: String,
+    /// See [`super::fractions`].
+    pub cuts_fractions: bool,
 }
 
 /// The [`Caller::rights_tag`] that a result was read with. Its rows are sent only while the client still has those rights.
@@ -60,43 +61,52 @@ impl Runner {
         query
     }
 
-    /// Returns the result's columns, and the types of all parameters. The client has `declared` some of those types.
-    pub async fn describe(&self, sql: &Sql, declared: &[Option<Type>]) -> Result<(SchemaRef, Vec<Type>), ApiError> {
+    /// Describes a query, with a type for every parameter. The client has `declared` some of those types.
+    pub async fn describe(&self, sql: &Sql, declared: &[Option<Type>]) -> Result<Description, ApiError> {
         let casts = off_network_thread(sql.text.len(), || arguments::casts(&sql.text));
         let mut known = declared.to_vec();
         known.resize(declared.len().max(casts.last_key_value().map_or(0, |(place, _)| place + 1)), None);
         for (place, cast) in casts.iter().filter(|(_, cast)| cast.is_final) {
             known[*place].get_or_insert(cast.kind);
         }
-        let (mut schema, mut types) = self.infer(sql, &known).await?;
-        let left_open: Vec<_> = casts.into_iter().filter(|(place, _)| types[*place].is_none()).collect();
+        let mut description = self.infer(sql, &known).await?;
+        let left_open: Vec<_> =
+            casts.into_iter().filter(|(place, _)| description.parameters[*place].is_none()).collect();
         if !left_open.is_empty() {
             left_open.into_iter().for_each(|(place, cast)| known[place] = Some(cast.kind));
-            (schema, types) = self.infer(sql, &known).await?;
+            description = self.infer(sql, &known).await?;
         }
-        Ok((schema, types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT)).collect()))
+        description.parameters.iter_mut().for_each(|kind| _ = kind.get_or_insert(Type::TEXT));
+        description.long_quantities.retain(|_| self.client.cuts_fractions);
+        Ok(description)
     }
 
-    /// Returns the result's columns, and the parameters' types as far as they are `known` or can be inferred.
-    async fn infer(&self, sql: &Sql, known: &[Option<Type>]) -> Result<(SchemaRef, Vec<Option<Type>>), ApiError> {
+    /// Describes a query, with the parameters' types as far as they are `known` or can be inferred.
+    async fn infer(&self, sql: &Sql, known: &[Option<Type>]) -> Result<Description, ApiError> {
         let examples: Vec<_> = known.iter().copied().map(Argument::example).collect();
         let (Expanded { sql: text, arrays, .. }, _held) = expand(sql, &examples)?;
-        let (schema, inferred) = match self.ask_catalog(sql, &text, None).await?.map(|answer| answer.value) {
-            Some((findings, rows)) => (rows.schema, findings.parameters),
+        let mut description = match self.ask_catalog(sql, &text, None).await?.map(|answer| answer.value) {
+            Some((findings, rows)) => Description {
+                schema: rows.schema,
+                parameters: findings.parameters,
+                long_quantities: Default::default(),
+            },
             None => {
                 let kinds: Vec<_> = known.iter().map(|kind| kind.map(|it| own_type(it.element()))).collect();
                 let describe = |snapshot| self.service.engine.describe(&text, &kinds, snapshot);
-                let description = self.service.run(&self.query(&text), describe).await?.value;
-                (description.schema, description.parameters)
+                self.service.run(&self.query(&text), describe).await?.value
             }
         };
+        let inferred = description.parameters;
         let kind = |place| {
             let inferred = inferred.get(place).copied().flatten();
             let inferred =
                 if arrays.contains(&place) { Some(inferred.unwrap_or(Type::TEXT).array()) } else { inferred };
             known.get(place).copied().flatten().or(inferred)
         };
-        Ok((schema, (0..known.len().max(inferred.len())).map(kind).collect()))
+        description.parameters = (0..known.len().max(inferred.len())).map(kind).collect();
+        description.long_quantities.retain(|place| !arrays.contains(place));
+        Ok(description)
     }
 
     /// Returns a query's rows, and the rights that they were read with.

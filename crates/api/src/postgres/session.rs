@@ -4,6 +4,7 @@ use super::{
     arguments::{self, Argument},
     commands::{Command, Sql},
     copy,
+    fractions::{self, LastFractions},
     link::{Failure, Link},
     portal::{Portal, Statement},
     runner::Runner,
@@ -12,7 +13,7 @@ use super::{
 };
 use crate::{ApiError, Code, buffer::off_network_thread};
 use baton_pg_catalog::Type;
-use baton_sql::Rows;
+use baton_sql::{Description, Rows};
 use baton_types::Value;
 use pgwire::messages::{
     PgWireFrontendMessage as Front,
@@ -38,6 +39,7 @@ pub struct Session {
     statements: BTreeMap<Name, Statement>,
     portals: BTreeMap<Name, Portal>,
     in_transaction: bool,
+    last_fractions: LastFractions,
     /// The portal that has run for its description, with nothing flushed or executed since. To execute it is part of the
     /// same request, so its rights need no second look at the catalog's head.
     just_run: Option<Name>,
@@ -56,6 +58,7 @@ impl Session {
             statements: BTreeMap::new(),
             portals: BTreeMap::new(),
             in_transaction: false,
+            last_fractions: LastFractions::default(),
             just_run: None,
             reported: None,
         }
@@ -99,7 +102,9 @@ impl Session {
             match &outcome {
                 Err(Failure::Statement(error)) => link.fail(error, "ERROR")?,
                 Err(Failure::NoPortal(name)) => link.fail_for_lack_of_portal(name)?,
-                Err(Failure::ChangedColumns) => link.fail_for_changed_columns()?,
+                Err(Failure::ChangedColumns) => {
+                    link.fail_for_changed_columns(self.runner.client.cuts_fractions.then_some(fractions::HINT))?
+                }
                 Err(Failure::Connection(error)) => return Err(error.kind().into()),
                 Ok(()) => {}
             }
@@ -124,7 +129,8 @@ impl Session {
             }
             Front::Describe(it) if it.target_type == b'S' => {
                 let statement = link.unless_disconnected(self.resolve(&it.name)).await??;
-                link.send(ParameterDescription::new(statement.types.iter().flatten().map(|it| it.id()).collect()))?;
+                let told = fractions::with_numerics(&statement.types, &statement.quantities);
+                link.send(ParameterDescription::new(told.iter().flatten().map(|it| it.id()).collect()))?;
                 match &statement.promised {
                     Some(schema) => link.send(values::describe(schema, &[]))?,
                     None => link.send(NoData::new())?,
@@ -229,26 +235,39 @@ impl Session {
     /// Returns the named statement with its parameters' types and its result's columns filled in.
     async fn resolve(&self, name: &Name) -> Result<Statement, Failure> {
         let statement = self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
+        let mut statement = statement.clone();
         let (types, promised) = match (&statement.command, self.query_of(&statement.command)?) {
             (_, Some(sql)) => {
-                self.runner.describe(&sql, &statement.types).await.map(|(schema, types)| (types, Some(schema)))?
+                let Description { mut schema, parameters, long_quantities } =
+                    self.runner.describe(&sql, &statement.types).await?;
+                if let Some(widened) = self.last_fractions.widen(&sql, &parameters)
+                    && let Ok(description) = self.runner.describe(&sql, &widened).await
+                {
+                    schema = description.schema;
+                }
+                statement.quantities.extend(long_quantities);
+                (parameters, Some(schema))
             }
             (Command::Declare { query, .. } | Command::Copy(query, _), _) => {
-                (self.runner.describe(query, &statement.types).await?.1, None)
+                let description = self.runner.describe(query, &statement.types).await?;
+                statement.quantities.extend(description.long_quantities);
+                (description.parameters, None)
             }
             (Command::Fetch { cursor, .. }, _) => (Vec::new(), self.cursor(cursor)?.schema().cloned()),
-            _ => (statement.types.iter().map(|it| it.unwrap_or(Type::TEXT)).collect(), None),
+            _ => (statement.types.iter().map(|it| it.or(Some(Type::TEXT))).collect(), None),
         };
-        Ok(statement.clone().described(types.into_iter().map(Some).collect(), promised)?)
+        Ok(statement.described(types, promised)?)
     }
 
     async fn bind(&mut self, bind: Bind) -> Result<(), Failure> {
         let name = &bind.statement_name;
-        let Statement { types, promised, .. } = self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
+        let Statement { types, promised, quantities, .. } =
+            self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
         if types.len() < bind.parameters.len() || types.contains(&None) {
-            let promised = promised.clone();
+            // The client is not told what is found now, so what it was told before stays.
+            let told = (promised.clone(), quantities.clone());
             let mut resolved = self.resolve(name).await?;
-            resolved.promised = promised;
+            (resolved.promised, resolved.quantities) = told;
             self.statements.insert(name.clone(), resolved);
         }
         let (statement, zone) = (self.statements[name].clone(), self.runner.settings.current.zone);
@@ -261,6 +280,9 @@ impl Session {
         };
         let argument = |(place, bytes): (usize, &Option<bytes::Bytes>)| {
             let is_binary = values::is_binary(&bind.parameter_format_codes, place);
+            if statement.quantities.contains(&place) {
+                return fractions::read_quantity(bytes.as_deref(), is_binary);
+            }
             let kind = match statement.types.get(place).copied().flatten().unwrap_or(Type::TEXT) {
                 Type::TEXT if !is_binary && is_list(bytes) && may_be_lists.contains(&place) => Type::TEXT.array(),
                 kind => kind,
@@ -270,6 +292,9 @@ impl Session {
         let bytes = bind.parameters.iter().flatten().map(|it| it.len()).sum();
         let arguments =
             off_network_thread(bytes, || arguments::within_limit(bind.parameters.iter().enumerate().map(argument)))?;
+        if let Some(sql) = statement.command.sql().filter(|_| !statement.quantities.is_empty()) {
+            self.last_fractions = LastFractions::among(sql, &statement.quantities, &arguments);
+        }
         Ok(self.add_portal(bind.portal_name, Portal::new(statement, arguments, bind.result_column_format_codes)?)?)
     }
 

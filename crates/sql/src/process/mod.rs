@@ -156,8 +156,8 @@ impl Pool {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<(Description, Duration), QueryError> {
         match self.perform(Task::Describe(sql.into(), known.into()), &[], Some(snapshot)).await? {
-            (Outcome::Described(parameters, took), Some(Rows { schema, .. })) => {
-                Ok((Description { schema, parameters }, took))
+            (Outcome::Described(parameters, long_quantities, took), Some(Rows { schema, .. })) => {
+                Ok((Description { schema, parameters, long_quantities }, took))
             }
             _ => Err(unexpected()),
         }

@@ -63,8 +63,8 @@ pub enum Outcome {
     /// The frame has the result. The ends of an estimate's confidence intervals follow as further columns.
     Ran(Accuracy),
     FoundRowWiseScan(Option<TableScan>),
-    /// The frame has the result's schema, and these are the types of the parameters.
-    Described(Vec<Option<baton_pg_catalog::Type>>, Duration),
+    /// The frame has the result's schema, and these are the rest of the [`crate::Description`].
+    Described(Vec<Option<baton_pg_catalog::Type>>, std::collections::BTreeSet<usize>, Duration),
     Filtered(Filter),
     Valued(Expr),
     /// The frame has the result. `None` says that the query is not one of the catalog.

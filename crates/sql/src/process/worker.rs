@@ -92,7 +92,7 @@ async fn perform(
         Task::Describe(sql, known) => {
             let description = engine.describe(&sql, &known, snapshot).await?;
             let schema = Rows::exact(description.schema, Vec::new());
-            (Outcome::Described(description.parameters, took()), Some(schema))
+            (Outcome::Described(description.parameters, description.long_quantities, took()), Some(schema))
         }
         Task::Value(text, table) => (Outcome::Valued(engine.value(&text, &table)?), None),
         Task::AskCatalog(question) => {

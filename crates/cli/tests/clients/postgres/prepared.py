@@ -118,6 +118,8 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
             ("SELECT SUM(n) * $1 FROM t", 0.5, [1.5]),
             ("SELECT $1 * COALESCE(SUM(n), 0) FROM t", 0.5, [1.5]),
             ("SELECT total / $1 FROM (SELECT SUM(n) AS total FROM t) s", 2, [1.5]),
+            ("SELECT COALESCE(HUMAN_READABLE_DECIMAL_FORMAT(SUM(n)), $1) FROM t WHERE n > 5", "none", ["none"]),
+            ("SELECT ABS(SUM(n)) * $1 FROM t", 0.5, [1.5]),
             ("SELECT SUM(n) OVER () * $1 FROM t", 0.5, [1.5, 1.5]),
             ("SELECT n FROM t GROUP BY n HAVING SUM(n) >= $1", 1.5, [2]),
             ("SELECT n FROM t GROUP BY n HAVING SUM(id) = $1", ID, [2]),
@@ -130,6 +132,36 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
         ]:
             with self.subTest(sql):
                 self.assertEqual([row[0] for row in await self.connection.fetch(sql, value)], wanted)
+
+    async def test_a_number_beside_a_long_means_what_its_literal_means(self):
+        for sql in [
+            "SELECT n * ? FROM t ORDER BY n",
+            "SELECT n / ? FROM t ORDER BY n",
+            "SELECT id + ? FROM t ORDER BY n",
+            "SELECT COUNT(*) * ? FROM t",
+            "SELECT SUM(n * ?) FROM t",
+            "SELECT n FROM t WHERE n >= ? ORDER BY n",
+            "SELECT n FROM t WHERE id < ? ORDER BY n",
+            "SELECT n FROM t WHERE n IN (SELECT n FROM t WHERE n BETWEEN ? AND 9) ORDER BY n",
+            "SELECT SUM(id) + ? FROM t WHERE n = 2",
+            "SELECT COALESCE(SUM(id), ?) FROM t WHERE n = 2",
+            "SELECT COALESCE(SUM(n * 0.5), ?) FROM t WHERE n = 3",
+            "SELECT n FROM t GROUP BY n HAVING SUM(n) - ? > 0 ORDER BY n",
+        ]:
+            for value in (2, 0.5, 1.5, ID, -20_000):
+                if value == ID and "*" in sql:
+                    continue
+                with self.subTest(sql=sql, value=value):
+                    wanted = [repr(row[0]) for row in await self.connection.fetch(sql.replace("?", str(value)))]
+                    rows = await self.connection.fetch(sql.replace("?", "$1"), value)
+                    self.assertEqual([repr(row[0]) for row in rows], wanted)
+
+    async def test_a_fraction_is_refused_where_the_driver_cannot_prepare_again(self):
+        statement = await self.connection.prepare("SELECT n * $1 FROM t WHERE id = $2 LIMIT $3")
+        self.assertEqual([kind.name for kind in statement.get_parameters()], ["numeric", "int8", "int8"])
+        self.assertEqual([await statement.fetchval(value, ID, 1) for value in (3, None)], [6, None])
+        with self.assertRaisesRegex(asyncpg.PostgresError, "float8"):
+            await statement.fetchval(0.5, ID, 1)
 
     async def test_a_cached_star_is_prepared_again(self):
         create("moved", {"clicks": "long", "cost": "long"}, [{"__time": NOON, "clicks": 1, "cost": 500}])

@@ -1,0 +1,17 @@
+# asyncpg cut 0.5 to 0 beside a long
+
+**How it showed.** `n * $1` and `COUNT(*) * $1` with 0.5 gave 0, and `n >= $1` with 1.5 kept the row of 1. PostgreSQL does the same
+with this driver.
+
+**Cause.** The parameter was described as `int8`, and asyncpg converts whatever it is given to that without a word.
+
+**Fix.** asyncpg, known by how it writes its encoding at startup, is told `numeric`. A whole value is bound as a long and any other
+as a double, as its literal would be. If that changes the result's types the statement fails, and is described with those fractions
+when the driver prepares it again. Other drivers are still told `int8`, since strictly typed ones send no integer for a `numeric`.
+Tests of equality, lists and `LIMIT` stay `int8` too, because asyncpg takes no NumPy integer for a `numeric` and ids often are such.
+So `n = $1` with 1.5 still matches 1. No type takes both without loss, and the server never sees the fraction.
+
+**Test.** `crates/cli/tests/clients/postgres/prepared.py`.
+
+**Cost.** A NumPy integer needs `$1::bigint` in arithmetic and in `<` or `>`. A fraction that changes a result's type costs a second
+run, and is an error in a transaction or after `prepare`. Not measured.
