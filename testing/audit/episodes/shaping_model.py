@@ -211,7 +211,8 @@ class Contents:
         part, seq, n = (self.columns[name] for name in ("part", "seq", "n"))
         for deletion in reversed(history.deletions):
             self.deleted_at[(part == deletion.partition) & (seq >= deletion.first) & (seq < deletion.end) & (n == deletion.n)] = deletion.version
-        self.deleted = {(row["part"], row["seq"], row["n"]) for row, version in zip(self.rows, self.deleted_at) if version != NEVER}
+        # A deletion also covers the rows that a replay makes later, since it names only records that had been read.
+        self.deleted = {(deletion.partition, seq, deletion.n) for deletion in history.deletions for seq in range(deletion.first, deletion.end)}
 
     def check_answer(self, answer):
         """For an answer from before the replay."""
