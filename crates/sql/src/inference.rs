@@ -116,9 +116,11 @@ impl<'a> Walk<'a> {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.column(column),
             Expr::ScalarSubquery(_) => selected,
             Expr::Alias(_) | Expr::Negative(_) => first,
+            Expr::Cast(_) | Expr::TryCast(_) => {
+                (is_on_wall_clock(first) && self.is_time(expr)).then_some(Type::TIMESTAMP)
+            }
             Expr::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators() => {
-                let is_shift = matches!(op, Operator::Plus | Operator::Minus)
-                    && matches!(self.type_of(expr), Some(DataType::Timestamp(..)));
+                let is_shift = matches!(op, Operator::Plus | Operator::Minus) && self.is_time(expr);
                 match () {
                     () if is_shift => {
                         operands.iter().any(|(_, kind)| is_on_wall_clock(*kind)).then_some(Type::TIMESTAMP)
@@ -164,6 +166,10 @@ impl<'a> Walk<'a> {
             }
             _ => None,
         })
+    }
+
+    fn is_time(&self, expr: &Expr) -> bool {
+        matches!(self.type_of(expr), Some(DataType::Timestamp(..)))
     }
 
     fn type_of(&self, expr: &Expr) -> Option<DataType> {

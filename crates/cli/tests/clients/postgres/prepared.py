@@ -104,6 +104,7 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
             ("SELECT n FROM t WHERE LEAST(due, CURRENT_DATE) = $1", DAY, [2]),
             ("SELECT n FROM t WHERE DATE_TRUNC('month', due) = $1 ORDER BY n", DAY.replace(day=1), [1, 2]),
             ("SELECT n FROM t WHERE TIMESTAMPADD(DAY, 1, due) = $1", DAY, [1]),
+            ("SELECT n FROM t WHERE CAST(due AS TIMESTAMP) = $1", DAY, [2]),
             ("SELECT n FROM t WHERE due = ANY($1)", [DAY], [2]),
             ("SELECT n FROM t WHERE $1 BETWEEN due AND due", DAY, [2]),
             ("SELECT n FROM t WHERE due >= COALESCE($1, due)", DAY, [2]),
