@@ -41,10 +41,43 @@ This build was 124e3c9 with the fixes of the API. It lacked those of expressions
 | audit `--short --seconds 60 --upgrade-from` 665e1bf `--users 1 --files 1` | 88305 | 76 | 6,345 | Passed |
 | audit `--short --seconds 60 --upgrade-from` 0.2 `--etcd --kafka` | 88306 | 20 | | **Failed,** and stopped by hand. After the rollback no new broker starts. A new bug that came with a fix: `upgrade_again_after_rollback_with_etcd` |
 | `promise_direct.py`, all 18 scenarios, and `promise_second_reading.py` | | | | **Failed** G6 in `full_disks`: a commit was written while the owner record was gone. A bug that 665e1bf has too: `durable_commits_without_owner_record`. The rest passed |
+| `audit-services` of `scripts/check-promises` | 88311 | 49 | 10,612 | Passed |
+
+## 088d22e
+
+This was a full release build, with the first fixes of every area. Bare names are runs of `scripts/check-promises 88410`.
+
+| Run | Seed | Faults | Answers | Outcome |
+|---|--:|--:|--:|---|
+| audit short `--relational 1 --prepared 1 --files 1 --replays 2 --users 1` | 88401 | 52 | 4,106 | Passed |
+| audit short `--disk-faults 7 --rot 2` | 88402 | 29 | 3,440 | Passed |
+| `audit-ageing` | 88412 | 130 | 11,554 | Passed, with no wrong answer after rot |
+| `audit-s3` | 88414 | | | Had not ended when this was written |
+| `audit-drills` | 88418 | 12 | 1,842 | **Failed** `no-failed-query`. A split that reset connections put a query in quarantine, which outlasted it. A bug that 665e1bf has too: `cluster_reset_connections_quarantine_query` |
+| `audit-hostile` | 88419 | | 258 | Passed |
+| `faults-tls` | 88416 | 84 | 2,848 | Passed |
+| `life-1`, `life-2`, `direct-2`, `second-reading` | 88420, 88421 | | | Passed |
+| `queries` | 88422 | | | Passed: 2,912 as in DuckDB, 74 refused, 14 skipped |
+| audit `--short --seconds 40 --upgrade-from` 665e1bf `--replays 2` | 88403 | 69 | 4,565 | **Failed** only `replay-once`, where the audit was wrong: its model of shaped records expected a replay to bring deleted rows back |
+| The same from 0.2 with `--etcd --kafka`, and without the replays | 88306 | 58 | 5,536 | **Failed** only in that way. The second upgrade now works, and its script is right |
+| audit `--short --seconds 1 --rate 50 --shaping 1`, with the mended model | 88404, 88405 | 92 | 6,574 | Passed |
+
+### The verdicts then
+
+| Of the 194 promises | |
+|---|--:|
+| Held. None of these has a bug's script, and no run with the fixes broke one | 84 |
+| Held in part, as the list says of each | 10 |
+| Broken: G6 by `durable_commits_without_owner_record`, and F2 by `cluster_reset_connections_quarantine_query` | 2 |
+| Broken at 665e1bf, and not decided here. No run broke them again, but their scripts are left to `testing/bugs/run` | 98 |
+
+Not run with the fixes: any timings, the whole deck of drills, `--no-conditional-writes`, `--bulk`, and `audit-edges`, `audit-disks` and
+`faults-etcd` in the form that `scripts/check-promises` has them.
 
 ## Checks that changed with the system
 
 - `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be
   refused (0a3798f). That was read again, and is as strict: the saved events, the stop and the reading after the skip are checked as before.
+- The model of shaped records let a replay bring back rows that a deletion had covered. It now requires them to stay out.
 - The upgrade's audit required shaping to be refused until the finish, which is true only of an upgrade from format 6. From format 7 it must be accepted.
 - `promise_second_reading.py` tries C20 with `\N`. Other markers are no longer taken for null in a string column, since that lost Namibia's `NA`.
