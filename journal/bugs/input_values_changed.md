@@ -12,5 +12,5 @@ widened column is cast through each type that it has had.
 
 **Test.** The script of this name, and `decode/tests/decode/decodings.rs`, which pins the old decoding too.
 
-**Cost.** Format 8. A `string[]` now keeps `1.50` where it had `1.5`. A summary of a twice widened column from an earlier release
-no longer matches its queries. Speed not measured.
+**Cost.** Format 8. A `string[]` now keeps `1.50` where it had `1.5`. For columns that an earlier release widened, see
+`upgrade_twice_widened_column`. Speed not measured.

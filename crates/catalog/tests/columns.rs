@@ -126,3 +126,21 @@ fn a_table_gets_the_new_decoding_when_the_upgrade_is_finished_and_its_tail_keeps
     assert_eq!((earlier_definitions[0].spec.decoding, earlier_definitions[0].until[0]), (Decoding::V0_3, Offset(5)));
     assert!(tails[0].epoch > epoch, "a checkpoint that was made by the old decoding must not be committed");
 }
+
+#[test]
+fn a_column_that_an_earlier_release_widened_twice_keeps_the_expression_that_its_summaries_have() {
+    let widened = |format| {
+        let mut rig = Rig::new(json!({}));
+        rig.0.format = format;
+        for kind in ["long", "double", "string"] {
+            rig.update(json!([{"name": "cost", "type": kind}]), json!({})).unwrap();
+        }
+        let value = |rig: &Rig| rig.table().spec.columns.find("cost").unwrap().value();
+        let before = value(&rig);
+        rig.commit(Op::FinishUpgrade(Format::V0_3_1)).unwrap();
+        rig.update(json!([{"name": "cost", "type": "string"}]), json!({})).unwrap();
+        assert_eq!(value(&rig), before);
+        format!("{before:?}").contains("ToDouble")
+    };
+    assert_eq!([Format::V0_3, Format::V0_3_1].map(widened), [false, true]);
+}

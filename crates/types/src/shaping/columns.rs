@@ -1,6 +1,6 @@
 //! The `columns` of a table file.
 
-use crate::{Column, ColumnType, SpecError, table::require};
+use crate::{Column, ColumnType, SpecError, format::Since0_3_1, table::require};
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
 
@@ -27,12 +27,16 @@ pub struct DeclaredColumn {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub was: Option<String>,
     /// The stored columns that have its values, newest first. Empty if that is one with its own name and type.
-    /// This and `dropped` are not for the table's owner to set: see [`crate::TableSpec::succeeding`].
+    /// This and the fields after it are not for the table's owner to set: see [`crate::TableSpec::succeeding`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stored_as: Vec<Column>,
     /// Whether the column has been dropped, so that it is only a stored column that older files may have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dropped: bool,
+    /// Whether the oldest values of a column that was widened twice are cast through the type in between. Earlier releases
+    /// cast them straight to the newest, and the summaries and filters that they stored are found by that expression.
+    #[serde(default, with = "Since0_3_1", skip_serializing_if = "std::ops::Not::not")]
+    pub cast_in_steps: bool,
 }
 
 fn yes() -> bool {
@@ -54,6 +58,11 @@ impl DeclaredColumn {
         if self.stored_as.is_empty() { vec![self.column()] } else { self.stored_as.clone() }
     }
 
+    /// The column as its owner would write it.
+    pub(super) fn as_written(&self) -> Self {
+        Self { stored_as: Vec::new(), cast_in_steps: false, ..self.clone() }
+    }
+
     /// The one stored column to sort, index or sample by. A widened column has several, and is refused.
     pub fn only_stored_column(&self) -> Result<Column, SpecError> {
         require!(self.stored_as.len() <= 1, "a widened column cannot be listed here; leave out {:?}", self.name);
@@ -73,6 +82,7 @@ impl From<Column> for DeclaredColumn {
             was: None,
             stored_as: Vec::new(),
             dropped: false,
+            cast_in_steps: false,
         }
     }
 }

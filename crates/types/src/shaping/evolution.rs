@@ -9,7 +9,7 @@
 //!
 //! In the catalog, `sort_by`, `indexes` and `samples` have stored names. SQL text always has declared names.
 
-use super::{Columns, DeclaredColumn};
+use super::{Columns, DeclaredColumn, Decoding};
 use crate::{
     Column, ColumnType, SpecError, Summary, SummaryShape, TIME, TableSpec,
     scan::{Call, Expr, Filter},
@@ -65,13 +65,14 @@ impl ColumnType {
 
 impl DeclaredColumn {
     /// The expression that a query reads for this column: the newest of its stored columns that is not null, converted
-    /// to each of the types that the column has had since.
+    /// to its type.
     pub fn value(&self) -> Expr {
+        let target = |stored: &Column| if self.cast_in_steps { stored.kind } else { self.kind };
         let mut stored = self.stored_columns().into_iter().rev();
         let oldest = stored.next().expect("a column has a stored column");
-        let oldest = converted(Expr::Column(oldest.clone()), oldest.kind);
+        let oldest = converted(Expr::Column(oldest.clone()), target(&oldest));
         stored.fold(oldest, |earlier, later| {
-            let (kind, later) = (later.kind, Expr::Column(later));
+            let (kind, later) = (target(&later), Expr::Column(later));
             Expr::Case(
                 vec![(Filter::IsNull(later.clone()), converted(earlier, kind))],
                 Box::new(converted(later, kind)),
@@ -104,7 +105,7 @@ impl TableSpec {
         let mut continued = BTreeSet::new();
         for (i, column) in self.columns.declared().iter().enumerate() {
             let placed = |error| SpecError(format!("columns[{i}]: {error}"));
-            let mut column = DeclaredColumn { stored_as: Vec::new(), ..column.clone() };
+            let mut column = column.as_written();
             let predecessor = match current {
                 Some(_) => predecessor(&column, before, &self.columns).map_err(placed)?,
                 None => None,
@@ -121,6 +122,9 @@ impl TableSpec {
             if column.stored {
                 let inherited = predecessor.filter(|it| it.stored).map(DeclaredColumn::stored_columns);
                 column.stored_as = storage(&column, inherited.unwrap_or_default(), &mut taken).map_err(placed)?;
+                let is_upgraded = current.is_some_and(|it| it.decoding >= Decoding::V0_3_1);
+                let in_steps = |it: &DeclaredColumn| it.cast_in_steps || (is_upgraded && it.kind != column.kind);
+                column.cast_in_steps = column.stored_as.len() > 2 && predecessor.is_some_and(in_steps);
             }
             columns.push(column);
         }
@@ -140,8 +144,8 @@ impl TableSpec {
 
     /// The table file as its owner would write it: the reverse of [`Self::succeeding`].
     pub fn as_file(&self) -> Self {
-        let plain = |column: &DeclaredColumn| DeclaredColumn { stored_as: Vec::new(), ..column.clone() };
-        let mut file = Self { columns: self.columns.declared().iter().map(plain).collect(), ..self.clone() };
+        let mut file =
+            Self { columns: self.columns.declared().iter().map(DeclaredColumn::as_written).collect(), ..self.clone() };
         // Tuning may have added columns that have been dropped or widened since, which a table file cannot list.
         let owner = |name: &String| self.columns.owner_of(name).filter(|it| it.only_stored_column().is_ok());
         let can_be_listed = |name: &String| owner(name).is_some();
