@@ -7,7 +7,7 @@ checkpoints until it ended.
 
 **Fix.** A table with SQL is parsed in turns of about 250 ms. Between turns its checkpoint queues again for the thread and the
 memory, its rows count as held memory, and it ends if its partition is no longer led. No record's fate depends on the turns, so
-rebuilt checkpoints keep their digests. A turn ends only between steps of up to 128 records, so it can overrun by what those cost.
+rebuilt checkpoints keep their digests. For how a turn ends, see `secure_costly_records_overrun_turn`.
 A rebuild from the log is still one task.
 
 **Test.** The script of this name.

@@ -117,8 +117,15 @@ impl Formulas {
         self.formulas.iter().zip(&self.results).filter_map(move |(it, cells)| Some((it.target?.1?, cells[row])))
     }
 
-    /// Computes the staged rows' columns, filters the rows, and rejects the records for which that fails.
-    pub fn apply<'r>(&mut self, stage: &mut Stage, inputs: &[Input], payload: &impl Fn(usize) -> &'r [u8]) {
+    /// Computes the staged rows' columns, filters the rows, and rejects the records for which that fails. Once
+    /// `is_late`, the rest is left undone, and the staged rows must be discarded.
+    pub fn apply<'r>(
+        &mut self,
+        stage: &mut Stage,
+        inputs: &[Input],
+        payload: &impl Fn(usize) -> &'r [u8],
+        is_late: &dyn Fn() -> bool,
+    ) {
         for (position, formula) in self.formulas.iter().enumerate() {
             let cells_of = |operand: &Operand| -> Vec<_> {
                 (0..stage.rows.len()).map(|row| self.cell(stage, row, operand.value)).collect()
@@ -132,7 +139,8 @@ impl Formulas {
             let rows: Vec<_> = (0..stage.rows.len()).filter(|row| stage.is_alive(*row)).collect();
             let mut results = vec![Cell::Null; stage.rows.len()];
             let target = formula.target.map(|(input, _)| &inputs[input]);
-            Evaluation { formula, target, operands: &operands, payload, stage, results: &mut results }.run(&rows);
+            Evaluation { formula, target, operands: &operands, payload, is_late, stage, results: &mut results }
+                .run(&rows);
             self.results[position] = results;
         }
     }
@@ -176,6 +184,7 @@ struct Evaluation<'a, P> {
     /// The operands' cells, by operand and then by staged row.
     operands: &'a [Vec<Cell>],
     payload: &'a P,
+    is_late: &'a dyn Fn() -> bool,
     stage: &'a mut Stage,
     results: &'a mut [Cell],
 }
@@ -185,6 +194,9 @@ impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
     /// the failing records are found and rejected.
     fn run(&mut self, rows: &[usize]) {
         let (Some(&first), Some(&last)) = (rows.first(), rows.last()) else { return };
+        if (self.is_late)() {
+            return;
+        }
         let operands = self.formula.operands.iter().zip(self.operands);
         let columns: Vec<_> = operands.map(|(it, cells)| (it.kind, self.array(it, cells, rows))).collect();
         let (first_record, last_record) = (self.stage.rows[first].record, self.stage.rows[last].record);

@@ -118,13 +118,25 @@ impl Shaper {
     }
 
     /// As [`Self::push_all`], but the last rows reach `rows` only with [`Self::flush`]. It suits records that come singly.
-    pub fn push_buffered(&mut self, rows: &mut Rows, records: &[Record], mut report: impl FnMut(usize, Outcome)) {
+    pub fn push_buffered(&mut self, rows: &mut Rows, records: &[Record], report: impl FnMut(usize, Outcome)) {
+        self.push_buffered_until(rows, records, &|| false, report);
+    }
+
+    /// As [`Self::push_buffered`], but it gives up once `is_late`, which must then stay true. Returns how many of the
+    /// records it has taken. The others have left no trace.
+    pub fn push_buffered_until(
+        &mut self,
+        rows: &mut Rows,
+        records: &[Record],
+        is_late: &dyn Fn() -> bool,
+        mut report: impl FnMut(usize, Outcome),
+    ) -> usize {
         let Self { decoder, table } = self;
         let mut decode = |_, to: &mut Writer| match to.record.len() {
             0..=MAX_RECORD_BYTES => decoder.decode(0, to),
             bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
         };
-        table.push_all(rows, records, None, &mut decode, &mut report);
+        table.push_all(rows, records, None, is_late, &mut decode, &mut report)
     }
 
     /// Appends to `rows` the rows that [`Self::push_buffered`] has held back.
@@ -142,7 +154,7 @@ impl Shaper {
         let reader = BatchReader::new(batch)?;
         let (records, mut decode) =
             (vec![Record::of(&[]); batch.num_rows()], |row, to: &mut Writer| reader.row(row, to));
-        self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &mut decode, &mut report);
+        self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &|| false, &mut decode, &mut report);
         self.flush(rows);
         Ok(())
     }
@@ -216,9 +228,10 @@ impl Table {
         rows: &mut Rows,
         records: &[Record],
         record_bytes: Option<usize>,
+        is_late: &dyn Fn() -> bool,
         decode: &mut dyn FnMut(usize, &mut Writer) -> Result<()>,
         report: &mut dyn FnMut(usize, Outcome),
-    ) {
+    ) -> usize {
         let mut first = 0;
         while first < records.len() {
             self.stage.clear();
@@ -235,7 +248,10 @@ impl Table {
             }
             let staged = &records[first..first + self.stage.records.len()];
             if !self.formulas.is_empty() {
-                self.formulas.apply(&mut self.stage, &self.inputs, &|position| staged[position].payload);
+                self.formulas.apply(&mut self.stage, &self.inputs, &|position| staged[position].payload, is_late);
+                if is_late() {
+                    break;
+                }
             }
             for (position, record) in staged.iter().enumerate() {
                 report(first + position, self.accept(rows, position, record).unwrap_or_else(Outcome::Rejected));
@@ -245,6 +261,7 @@ impl Table {
                 self.flush(rows);
             }
         }
+        first
     }
 
     fn flush(&mut self, rows: &mut Rows) {

@@ -9,13 +9,15 @@ use baton_log::Fetched;
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
 use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
 use bytes::Bytes;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// Records are parsed in steps of this size, so that little memory need be set aside for the worst that they could grow to.
 const STEP_BYTES: usize = 64 << 10;
 /// In a turn, steps start with one record and double up to this many, so that costly records overrun it by little.
 const MOST_RECORDS_IN_TIMED_STEP: usize = 128;
+/// A step of several records that overruns its turn by this much is given up, and the next turn starts on them singly.
+const MOST_OVERRUN: Duration = Duration::from_millis(250);
 
 /// The records that were read and not stored.
 #[derive(Default)]
@@ -103,8 +105,8 @@ impl Parser {
                 count += 1;
             }
             make_room(rows, baton_decode::most_memory(bytes));
-            self.parse_records(rows, &rest[..count]);
-            rest = &rest[count..];
+            let is_late = || count > 1 && turn_ends.is_some_and(|end| Instant::now() >= end + MOST_OVERRUN);
+            rest = &rest[self.parse_records(rows, &rest[..count], &is_late)..];
             if let Some(end) = turn_ends {
                 if Instant::now() >= end {
                     return rest.first().map(|next| next.offset);
@@ -115,9 +117,10 @@ impl Parser {
         None
     }
 
-    fn parse_records(&mut self, rows: &mut Rows, records: &[Record]) {
+    /// Returns how many of the records it has taken before it was late.
+    fn parse_records(&mut self, rows: &mut Rows, records: &[Record], is_late: &dyn Fn() -> bool) -> usize {
         let Self { shaper, partition, is_from_kafka, unstored, .. } = self;
-        shaper.push_all(rows, records, |position, outcome| match outcome {
+        let taken = shaper.push_buffered_until(rows, records, is_late, |position, outcome| match outcome {
             Outcome::Kept { too_old, .. } => unstored.too_old += u64::from(too_old),
             Outcome::Filtered => unstored.filtered += 1,
             Outcome::Rejected(reason) => {
@@ -137,6 +140,8 @@ impl Parser {
                 }
             }
         });
+        shaper.flush(rows);
+        taken
     }
 }
 
