@@ -23,6 +23,7 @@ const READS_AT_ONCE: usize = 64;
 const RECORD_COPIES: u64 = 4;
 /// Rows are written once they take this much memory, or half of what an upload may have if that is less.
 const FILE_BYTES: u64 = 32 << 20;
+const MAY_BE_A_TOMBSTONE: &str = "it is empty, and the release that kept it did not note whether it was a tombstone";
 
 /// One batch of a replay. Nothing has changed until `replay` is committed.
 pub struct StagedReplay {
@@ -162,7 +163,8 @@ impl ReplayBatch {
             }
         }
         let mut kept_rows = Rows::new(&self.spec);
-        let mut held = BTreeMap::new();
+        let doubted = taken.iter().enumerate().filter(|(_, (_, record))| record.may_be_a_tombstone());
+        let mut held: BTreeMap<_, _> = doubted.map(|(position, _)| (position, MAY_BE_A_TOMBSTONE)).collect();
         let shaped = rows.write(&Split::default())?;
         drop(rows);
         let hidden = |rule: &ReplayRule, filter| {
@@ -177,7 +179,7 @@ impl ReplayBatch {
                     for segment in &shaped {
                         let rows = judge_rows(segment, vec![hidden(rule, Arc::new(Filter::TRUE))])?;
                         held.extend(
-                            rows.into_iter().filter(|(_, is_hidden)| *is_hidden).map(|(record, _)| (record, why)),
+                            rows.into_iter().filter(|(_, is_hidden)| *is_hidden).map(|(record, _)| (record, &**why)),
                         );
                     }
                 }
@@ -240,5 +242,28 @@ impl Tally {
     fn keep(&mut self, record: RejectedRecord, reason: &impl ToString) {
         self.reason.get_or_insert_with(|| reason.to_string());
         self.rejected.push(record);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_empty_record_that_an_earlier_release_kept_gives_no_row() {
+        let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp", "from": "at"}], "source":
+            {"kafka": "k:9092", "format": "protobuf", "schema": "syntax = 'proto3'; message M { int64 at = 1; }"}}"#;
+        let spec = Arc::new(TableSpec::from_json(spec).unwrap());
+        let schemas = Registry::default().schemas(&spec.source, std::iter::empty()).await.unwrap();
+        let empty = |at| RejectedRecord {
+            payload: Bytes::new(),
+            envelope: None,
+            is_from_kafka: true,
+            rejected_at: Version(at),
+        };
+        let (waiting, tally) = ([0, 7].map(empty).into(), Tally::default());
+        let mut batch = ReplayBatch { spec, schemas, accepted_from: Millis::MIN, rules: Vec::new(), waiting, tally };
+        let files = batch.next_files(FILE_BYTES).unwrap();
+        assert_eq!((files.len(), batch.tally.accepted, batch.tally.rejected), (1, 1, vec![empty(0)]));
     }
 }

@@ -36,6 +36,13 @@ pub struct RejectedRecord {
     pub rejected_at: Version,
 }
 
+impl RejectedRecord {
+    /// Before format 8, a record of Kafka without a value was kept as one with an empty value, which Protobuf can decode.
+    pub fn may_be_a_tombstone(&self) -> bool {
+        self.is_from_kafka && self.payload.is_empty() && self.rejected_at == Version::default()
+    }
+}
+
 /// A file that holds a `Vec<RejectedRecord>`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordFile {
