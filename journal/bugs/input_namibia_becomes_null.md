@@ -8,4 +8,4 @@
 
 **Test.** `import/tests/infer.rs`.
 
-**Cost.** Files from R need `--null NA` for the nulls of their string columns.
+**Cost.** Files that do not quote all their text need `--null NA` for the nulls of their string columns.

@@ -111,3 +111,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     eprintln!("appended {} to {}", terminal::count(events, "event"), args.table);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_of_unknown_outcome_is_not_called_failed() {
+        assert!(progress(10, 5, true).starts_with("lines 11 to 15 may or may not have been appended"));
+        assert!(progress(10, 5, false).starts_with("the first 10 lines were appended"));
+    }
+}

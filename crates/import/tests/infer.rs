@@ -75,6 +75,7 @@ fn a_column_gets_the_narrowest_type_that_loses_nothing() {
         ("9999-12-31|2027/1/4", "date"),
         ("0044-03-15 08:00:00+00 BC", "string"),
         ("2310009E13|12E3", "string"),
+        ("2027-01-04T10|2027-01-04T11", "timestamp"),
     ] {
         assert_eq!(type_of(cells), expected, "{cells}");
     }
@@ -321,4 +322,42 @@ fn a_file_is_doubted_only_if_it_may_hold_rows_that_shaping_would_change() {
         };
         assert_eq!([export, events].map(is_doubted), doubts, "{spec}");
     }
+}
+
+#[test]
+fn an_export_is_doubted_after_one_of_its_columns_was_dropped_or_renamed() {
+    let table = |other: &str| {
+        let columns = r#"{"name": "__time", "type": "timestamp"}, {"name": "n", "type": "long", "as": "n * 2"}"#;
+        TableSpec::from_json(&format!(r#"{{"name": "t", "columns": [{columns}{other}]}}"#)).unwrap()
+    };
+    let export = Source::memory("__time,n,a\n1970-01-01T00:00:00.000Z,2,1\n".into());
+    let fields = Input::open("a.csv".into(), export, None).unwrap().fields().unwrap();
+    let exported = table(r#", {"name": "a", "type": "long"}"#);
+    for other in ["", r#", {"name": "b", "type": "long", "was": "a"}"#] {
+        assert!(fields.doubt(&table(other).succeeding(Some(&exported)).unwrap()).is_some(), "{other}");
+    }
+}
+
+#[test]
+fn a_marker_without_quotes_is_null_in_a_file_that_quotes_all_text() {
+    let countries = |text: &str| describe("a.csv", text)[1..4].iter().map(|it| it[20..].to_owned()).collect::<Vec<_>>();
+    let of_r = "\"__time\",\"country\"\n0,\"DE\"\n0,NA\n0,\"NA\"\n";
+    assert_eq!(countries(of_r), ["DE", "∅", "NA"]);
+    assert_eq!(countries(&of_r.replace("\"DE\"", "DE")), ["DE", "NA", "NA"]);
+}
+
+#[test]
+fn a_long_cell_that_the_table_ignores_is_no_obstacle() {
+    let csv = format!("__time,n,page\n0,1,{}\n", "x".repeat(2 << 20));
+    assert_eq!(stored("a.csv", csv.into(), r#"{"name": "n", "type": "long"}"#), "1");
+}
+
+#[test]
+fn parquet_with_two_columns_of_one_name_is_refused() {
+    let column: (_, ArrayRef) = ("n", Arc::new(Int64Array::from(vec![0])));
+    let batch = RecordBatch::try_from_iter([column.clone(), column]).unwrap();
+    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    let input = Input::open("a.parquet".into(), Source::memory(writer.into_inner().unwrap().into()), None).unwrap();
+    assert!(input.fields().is_err_and(|error| error.to_string().contains("two columns")));
 }

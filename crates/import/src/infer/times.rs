@@ -75,7 +75,7 @@ fn may_be_a_code(text: &str, is_plausible: bool) -> bool {
     let starts_with_year = lengths[0] == 4;
     let is_date = matches!(lengths[..], [4, 2, 2]) || (is_plausible && matches!(lengths[..], [4, 1 | 2, 1 | 2]));
     let has_two_dashes_or_slashes = text.matches(['-', '/']).count() == 2;
-    starts_with_year && !text.contains(':') && !(is_date && has_two_dashes_or_slashes)
+    starts_with_year && !text.contains([':', 'T']) && !(is_date && has_two_dashes_or_slashes)
 }
 
 #[derive(Clone, Default)]

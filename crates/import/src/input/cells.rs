@@ -1,10 +1,13 @@
 //! Splits CSV into records and cells, strictly: a quote that is out of place could swallow the records after it.
 
+use super::csv::USUAL_MARKERS;
 use anyhow::{Context, bail, ensure};
 use baton_decode::MAX_RECORD_BYTES;
 use std::io::BufRead;
 
 const WITHOUT_QUOTING: &str = "if quotes are ordinary characters in this file, add --quoting off";
+/// A record may be longer than an event, since the cells that the table ignores are left out of that.
+const MAX_TEXT_BYTES: usize = 16 * MAX_RECORD_BYTES;
 
 /// Whether a cell that starts with a double quote is quoted.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -45,12 +48,52 @@ impl Cells {
             Cell { text, is_quoted }
         })
     }
+
+    /// Whether most of its lines would be records of their own, if the quotes round its line breaks were stray.
+    fn has_records_for_lines(&self, delimiter: char) -> bool {
+        // The cells of each line, with their places in the record unless they are pieces of a cell.
+        let (mut lines, mut line) = (Vec::new(), Vec::new());
+        for (place, Cell { text, .. }) in self.iter().enumerate() {
+            if !text.contains(LINE_BREAKS) {
+                line.push((text, Some(place)));
+                continue;
+            }
+            for (number, piece) in text.split(LINE_BREAKS).enumerate() {
+                if number > 0 {
+                    lines.push(std::mem::take(&mut line));
+                }
+                line.extend(piece.split(delimiter).map(|cell| (cell, None)));
+            }
+        }
+        lines.push(line);
+        lines.retain(|line| line[..] != [("", None)]);
+        let is_time = |cell: &Cell| !cell.text.contains(LINE_BREAKS) && has_digits_of_a_time(cell.text);
+        let times: Vec<_> = self.iter().enumerate().filter(|(_, it)| is_time(it)).map(|(place, _)| place).collect();
+        // Prose may happen to have the right number of commas, but it has words where the record has its time.
+        let is_record = |line: &&Vec<(&str, Option<usize>)>| {
+            let others = || times.iter().filter(|place| line[**place].1 != Some(**place)).map(|place| line[*place].0);
+            line.len() == self.len() && (others().next().is_none() || !others().all(is_words))
+        };
+        let records = lines.iter().filter(is_record).count();
+        records > 1 && 2 * records > lines.len()
+    }
+}
+
+const LINE_BREAKS: [char; 2] = ['\n', '\r'];
+
+/// Whether it has as many digits as `1/2/2027`.
+fn has_digits_of_a_time(cell: &str) -> bool {
+    cell.bytes().filter(u8::is_ascii_digit).count() >= 6
+}
+
+fn is_words(cell: &str) -> bool {
+    cell.contains(char::is_alphabetic) && !has_digits_of_a_time(cell) && !USUAL_MARKERS.contains(&cell.trim())
 }
 
 pub struct Splitter<'a> {
     text: &'a mut dyn BufRead,
     delimiter: u8,
-    /// Without it, cells are quoted, but a record is refused if each of its lines could be a record too.
+    /// Without it, cells are quoted, but a record is refused if most of its lines could be records too.
     quoting: Option<Quoting>,
     lines: u64,
     /// The lines of the present record.
@@ -64,7 +107,8 @@ impl<'a> Splitter<'a> {
 
     /// Reads the first record that is not blank. Quotes count there in any case.
     pub fn header(&mut self) -> anyhow::Result<Cells> {
-        let (quoting, mut header) = (self.quoting.replace(Quoting::On), Cells::default());
+        let (quoting, mut header) = (self.quoting, Cells::default());
+        self.quoting.take_if(|it| *it == Quoting::Off);
         while self.next(&mut header)?.is_some() && header.is_blank() {}
         self.quoting = quoting;
         Ok(header)
@@ -74,19 +118,14 @@ impl<'a> Splitter<'a> {
     pub fn next(&mut self, record: &mut Cells) -> anyhow::Result<Option<u64>> {
         let line = self.lines + 1;
         let has_read = self.split(record).with_context(|| format!("line {line}"))?;
-        if self.quoting.is_none() && self.lines > line && self.has_a_record_a_line(record.len()) {
+        if self.quoting.is_none() && self.lines > line && record.has_records_for_lines(self.delimiter.into()) {
             bail!(
-                "lines {line} to {} are one record by their quotes, but each looks like a record of its own; add \
+                "lines {line} to {} are one record by their quotes, but they look like records of their own; add \
                  --quoting on if they are one, or --quoting off if quotes are ordinary characters in this file",
                 self.lines
             );
         }
         Ok(has_read.then_some(line))
-    }
-
-    fn has_a_record_a_line(&self, cells: usize) -> bool {
-        let mut lines = self.raw.split(|byte| matches!(byte, b'\n' | b'\r')).filter(|line| !line.is_empty());
-        lines.all(|line| line.split(|byte| *byte == self.delimiter).count() == cells)
     }
 
     fn split(&mut self, record: &mut Cells) -> anyhow::Result<bool> {
@@ -117,6 +156,7 @@ impl<'a> Splitter<'a> {
                 at += cell.len();
             }
             record.ends.push((text.len(), is_quoted));
+            ensure!(record.len() <= MAX_RECORD_BYTES, "it is over the limit of {MAX_RECORD_BYTES} cells for a record");
             if self.raw.get(at) != Some(&delimiter) {
                 break;
             }
@@ -158,10 +198,7 @@ impl<'a> Splitter<'a> {
             let length = end.map_or(block.len(), |end| end + 1);
             self.raw.extend_from_slice(&block[..length]);
             self.text.consume(length);
-            ensure!(
-                self.raw.len() <= MAX_RECORD_BYTES,
-                "it is over the limit of {MAX_RECORD_BYTES} bytes for an event"
-            );
+            ensure!(self.raw.len() <= MAX_TEXT_BYTES, "it is over the limit of {MAX_TEXT_BYTES} bytes for a record");
             if end.is_some() || length == 0 {
                 break;
             }
@@ -207,5 +244,34 @@ mod tests {
         assert_eq!(split(closed_by_chance, Some(Quoting::On)), "1|a\n2,b\n3,12");
         assert_eq!(split(closed_by_chance, Some(Quoting::Off)), "1|\"a;2|b;3|12\"");
         assert!(split(b"\xc3,\xa9", None).contains("not UTF-8"));
+    }
+
+    fn is_doubted(text: &str) -> bool {
+        split(text.replace('@', "2027-01-04").as_bytes(), None).contains("are one record")
+    }
+
+    #[test]
+    fn stray_quotes_are_noticed_beside_short_lines_and_quoted_delimiters() {
+        for text in [
+            "@,\"x,1\n@,y\n@,12\",3\n",
+            "@,\"a,b\",\"x\n@,c,12\"\n",
+            "@,\"x\r\n\r\nNA,12\"\r\n",
+            "555-123456,\"x,@\nnone,12\",@\n",
+        ] {
+            assert!(is_doubted(text), "{text}");
+        }
+        assert!(Splitter::new(&mut &b"at,\"a\n1,x\n2,12\"\n"[..], b',', None).header().is_err());
+    }
+
+    #[test]
+    fn prose_of_several_lines_is_one_cell_whatever_its_commas() {
+        for text in [
+            "@,\"12 Main St\nSpringfield, IL\"\n",
+            "@,\"12 Main St, Apt 4\r\n10115 Berlin, DE\",3\n",
+            "\"Dear Ann, hello\nBob\",@\n",
+            "\"@\",\"a\nb, c\nd, e\"\n",
+        ] {
+            assert!(!is_doubted(text), "{text}");
+        }
     }
 }

@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, io::BufRead, ops::ControlFlow};
 /// The delimiters that are detected. The earlier one wins a tie.
 const DELIMITERS: [u8; 4] = *b",\t;|";
 /// How R, spreadsheets, databases and Python write a missing value.
-const USUAL_MARKERS: [&str; 10] = ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "NaN", "nan", "None"];
+pub(super) const USUAL_MARKERS: [&str; 10] = ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "NaN", "nan", "None"];
 /// How many of each file's first records are searched for markers.
 const SEARCHED_RECORDS: usize = 10_000;
 
@@ -31,11 +31,14 @@ pub struct Csv {
     pub names: Vec<String>,
     /// Its first record has its time as `baton export` writes it.
     pub is_like_an_export: bool,
+    /// Its writer puts all text in quotes, as R does, so a marker without them is not text.
+    quotes_all_text: bool,
 }
 
 /// Returns the delimiter that splits the header into the most cells, or `None` if no delimiter splits it.
 pub fn delimiter(start: &[u8]) -> Option<u8> {
-    let cells = |delimiter: &u8| Splitter::new(&mut &*start, *delimiter, None).header().map_or(0, |it| it.len());
+    let cells =
+        |delimiter: &u8| Splitter::new(&mut &*start, *delimiter, Some(Quoting::On)).header().map_or(0, |it| it.len());
     DELIMITERS.into_iter().rev().max_by_key(cells).filter(|delimiter| cells(delimiter) > 1)
 }
 
@@ -71,7 +74,8 @@ impl Csv {
         let delimiter = delimiter(start).unwrap_or(DELIMITERS[0]);
         let mut splitter = Splitter::new(text, delimiter, Some(Quoting::On));
         let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
-        for (number, Cell { text: name, .. }) in (1..).zip(splitter.header()?.iter()) {
+        let header = splitter.header()?;
+        for (number, Cell { text: name, .. }) in (1..).zip(header.iter()) {
             // R and pandas leave the name of their row numbers empty.
             let name = if name.is_empty() { format!("column_{number}") } else { name.to_owned() };
             if !seen.insert(name.clone()) {
@@ -83,7 +87,8 @@ impl Csv {
         let is_the_time =
             |(name, cell): (&String, Cell)| name == TIME && !cell.is_quoted && is_exported_time(cell.text);
         let is_like_an_export = splitter.next(&mut first).is_ok() && names.iter().zip(first.iter()).any(is_the_time);
-        Ok(Self { delimiter, quoting: None, names, is_like_an_export })
+        let quotes_all_text = header.iter().all(|name| name.is_quoted) && quotes_all_text(first, &mut splitter);
+        Ok(Self { delimiter, quoting: None, names, is_like_an_export, quotes_all_text })
     }
 
     /// Reads the records after the header. A blank line is one only in a file of one column, where it is a null.
@@ -157,7 +162,7 @@ impl Csv {
             for (((used, key), name), cell) in uses.iter().zip(&keys).zip(&self.names).zip(record.iter()) {
                 let text = match used {
                     Use::Ignored => continue,
-                    Use::Text | Use::TextAndTyped if nulls.is_null_as_text(cell) => continue,
+                    Use::Text | Use::TextAndTyped if nulls.is_null_as_text(cell, self.quotes_all_text) => continue,
                     Use::Text | Use::TextAndTyped => cell.text,
                     // Most writers mean a missing value by it, but an export means the double.
                     Use::Double if cell.text == "NaN" && self.is_like_an_export && !nulls.are_given => cell.text,
@@ -179,6 +184,24 @@ impl Csv {
             each(&event)
         })
     }
+}
+
+/// Whether the first records have text in quotes, and none without them that is not a marker or a boolean.
+fn quotes_all_text(mut record: Cells, splitter: &mut Splitter) -> bool {
+    let is_text = |it: &str| {
+        it.starts_with(char::is_alphabetic) && !USUAL_MARKERS.contains(&it) && !["TRUE", "FALSE", "Inf"].contains(&it)
+    };
+    let mut has_quotes = false;
+    for _ in 0..SEARCHED_RECORDS {
+        if record.iter().any(|cell| !cell.is_quoted && is_text(cell.text)) {
+            return false;
+        }
+        has_quotes |= record.iter().any(|cell| cell.is_quoted);
+        if !matches!(splitter.next(&mut record), Ok(Some(_))) {
+            break;
+        }
+    }
+    has_quotes
 }
 
 /// Whether a cell is a number as JSON writes them.
@@ -210,8 +233,9 @@ impl NullMarkers {
         cell.is_empty() || self.typed.iter().any(|marker| marker == cell)
     }
 
-    fn is_null_as_text(&self, Cell { text, is_quoted }: Cell) -> bool {
-        let is_marker = self.text.iter().any(|marker| marker == text);
+    fn is_null_as_text(&self, Cell { text, is_quoted }: Cell, quotes_all_text: bool) -> bool {
+        let markers = if quotes_all_text { &self.typed } else { &self.text };
+        let is_marker = markers.iter().any(|marker| marker == text);
         if is_quoted { is_marker && self.are_given } else { is_marker || text.is_empty() }
     }
 
@@ -224,7 +248,8 @@ impl NullMarkers {
             let (uses, mut records) = (csv.uses(spec), 0);
             let search = |record: &Cells| {
                 for ((used, name), cell) in uses.iter().zip(&csv.names).zip(record.iter()) {
-                    let marker = USUAL_MARKERS.into_iter().find(|it| *it == cell.text);
+                    let is_plainly_null = csv.quotes_all_text && !cell.is_quoted;
+                    let marker = USUAL_MARKERS.into_iter().find(|it| *it == cell.text && !is_plainly_null);
                     found.extend(marker.map(|marker| (marker, Use::Typed.min(*used), name)));
                 }
                 records += 1;

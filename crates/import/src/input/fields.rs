@@ -82,10 +82,16 @@ pub fn field_of(spec: &TableSpec, column: &DeclaredColumn) -> Option<String> {
     }
 }
 
+/// An export may be older than a rename or a drop. A stored column has the name that its column had first.
+fn is_or_was_column(spec: &TableSpec, name: &str) -> bool {
+    let mut names = spec.columns.queryable().flat_map(|it| [&it.name].into_iter().chain(&it.was));
+    names.any(|it| it == name) || spec.columns.iter().any(|stored| stored.name == name)
+}
+
 impl Fields {
     /// A reason to think that the file has the table's rows, if reading it as events would change them.
     pub fn doubt(&self, spec: &TableSpec) -> Option<String> {
-        let is_export = self.is_like_an_export && self.names.iter().all(|name| spec.columns.find(name).is_some());
+        let is_export = self.is_like_an_export && self.names.iter().all(|name| is_or_was_column(spec, name));
         if is_export && (spec.source.explode.is_some() || !spec.source.key_value_lists.is_empty()) {
             return Some("it looks like an export, and the table would take its arrays apart again".into());
         }

@@ -1,0 +1,13 @@
+# The check for stray quotes refused addresses, and missed some stray quotes
+
+**How it showed.** Python's `"12 Main St\nSpringfield, IL"` after a time was refused. Two stray quotes still swallowed records if one line
+between them was short, if the first line had a quoted comma too, or if the first quote was in the header.
+
+**Cause.** The check counted the delimiters of each raw line, and wanted all lines to agree. It left out the header.
+
+**Fix.** It counts cells, and doubts a record if most of its lines could be records. A line that has words where the record has its
+time is not one.
+
+**Test.** The tests in `import/src/input/cells.rs`.
+
+**Cost.** Stray quotes round lines of which half are malformed too still pass, since such a file is also valid CSV with a cell of prose.
