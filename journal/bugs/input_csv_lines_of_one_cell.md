@@ -5,8 +5,8 @@ between them was short, if the first line had a quoted comma too, or if the firs
 
 **Cause.** The check counted the delimiters of each raw line, and wanted all lines to agree. It left out the header.
 
-**Fix.** It counts cells, and doubts a record if most of its lines could be records. A line that has words where the record has its
-time is not one.
+**Fix.** It counts cells, and doubts a record if most of its lines could be records. A line that has no time where the record has
+one is not one.
 
 **Test.** The tests in `import/src/input/cells.rs`.
 

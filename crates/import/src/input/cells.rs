@@ -67,12 +67,18 @@ impl Cells {
         }
         lines.push(line);
         lines.retain(|line| line[..] != [("", None)]);
-        let is_time = |cell: &Cell| !cell.text.contains(LINE_BREAKS) && has_digits_of_a_time(cell.text);
-        let times: Vec<_> = self.iter().enumerate().filter(|(_, it)| is_time(it)).map(|(place, _)| place).collect();
-        // Prose may happen to have the right number of commas, but it has words where the record has its time.
+        let is_time = |text: &str| !text.contains(LINE_BREAKS) && digits(text) >= FEWEST_DIGITS_OF_A_TIME;
+        let times: Vec<_> = self.iter().map(|cell| cell.text).enumerate().filter(|(_, text)| is_time(text)).collect();
+        // A day and a month may each be a digit shorter. Of several such cells, some may be numbers or missing.
+        let resembles = |cell: &str, time: &str| {
+            let is_no_text = !cell.contains(char::is_alphabetic) || USUAL_MARKERS.contains(&cell.trim());
+            digits(cell) >= FEWEST_DIGITS_OF_A_TIME.min(digits(time) - 2) || (times.len() > 1 && is_no_text)
+        };
+        // Prose may happen to have the right number of commas, but it has no time where the record has one.
         let is_record = |line: &&Vec<(&str, Option<usize>)>| {
-            let others = || times.iter().filter(|place| line[**place].1 != Some(**place)).map(|place| line[*place].0);
-            line.len() == self.len() && (others().next().is_none() || !others().all(is_words))
+            let others = || times.iter().filter(|(place, _)| line[*place].1 != Some(*place));
+            line.len() == self.len()
+                && (others().next().is_none() || others().any(|(place, time)| resembles(line[*place].0, time)))
         };
         let records = lines.iter().filter(is_record).count();
         records > 1 && 2 * records > lines.len()
@@ -80,14 +86,11 @@ impl Cells {
 }
 
 const LINE_BREAKS: [char; 2] = ['\n', '\r'];
+/// As in `1/2/2027`.
+const FEWEST_DIGITS_OF_A_TIME: usize = 6;
 
-/// Whether it has as many digits as `1/2/2027`.
-fn has_digits_of_a_time(cell: &str) -> bool {
-    cell.bytes().filter(u8::is_ascii_digit).count() >= 6
-}
-
-fn is_words(cell: &str) -> bool {
-    cell.contains(char::is_alphabetic) && !has_digits_of_a_time(cell) && !USUAL_MARKERS.contains(&cell.trim())
+fn digits(text: &str) -> usize {
+    text.bytes().filter(u8::is_ascii_digit).count()
 }
 
 pub struct Splitter<'a> {
@@ -255,8 +258,8 @@ mod tests {
         for text in [
             "@,\"x,1\n@,y\n@,12\",3\n",
             "@,\"a,b\",\"x\n@,c,12\"\n",
-            "@,\"x\r\n\r\nNA,12\"\r\n",
-            "555-123456,\"x,@\nnone,12\",@\n",
+            "Jan 15 2027,\"x\r\n\r\nJan 5 2027,12\"\r\n",
+            "555-123456,\"x,@\nNA,12\",@\n",
         ] {
             assert!(is_doubted(text), "{text}");
         }
@@ -268,6 +271,7 @@ mod tests {
         for text in [
             "@,\"12 Main St\nSpringfield, IL\"\n",
             "@,\"12 Main St, Apt 4\r\n10115 Berlin, DE\",3\n",
+            "@,\"a\n, b\"\n",
             "\"Dear Ann, hello\nBob\",@\n",
             "\"@\",\"a\nb, c\nd, e\"\n",
         ] {
