@@ -69,10 +69,11 @@ impl Cells {
         lines.retain(|line| line[..] != [("", None)]);
         let is_time = |text: &str| !text.contains(LINE_BREAKS) && digits(text) >= FEWEST_DIGITS_OF_A_TIME;
         let times: Vec<_> = self.iter().map(|cell| cell.text).enumerate().filter(|(_, text)| is_time(text)).collect();
-        // A day and a month may each be a digit shorter. Of several such cells, some may be numbers or missing.
+        // A day and a month may each be a digit shorter. A number, or one of several such cells, may be no time at all.
         let resembles = |cell: &str, time: &str| {
             let is_no_text = !cell.contains(char::is_alphabetic) || USUAL_MARKERS.contains(&cell.trim());
-            digits(cell) >= FEWEST_DIGITS_OF_A_TIME.min(digits(time) - 2) || (times.len() > 1 && is_no_text)
+            let may_be_no_time = times.len() > 1 || digits(time) == time.len();
+            digits(cell) >= FEWEST_DIGITS_OF_A_TIME.min(digits(time) - 2) || (may_be_no_time && is_no_text)
         };
         // Prose may happen to have the right number of commas, but it has no time where the record has one.
         let is_record = |line: &&Vec<(&str, Option<usize>)>| {
@@ -259,6 +260,7 @@ mod tests {
             "@,\"x,1\n@,y\n@,12\",3\n",
             "@,\"a,b\",\"x\n@,c,12\"\n",
             "Jan 15 2027,\"x\r\n\r\nJan 5 2027,12\"\r\n",
+            "1234567,\"x,Jan 3 2027\n5,12\",Jan 7 2027\n",
             "555-123456,\"x,@\nNA,12\",@\n",
         ] {
             assert!(is_doubted(text), "{text}");
