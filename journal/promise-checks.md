@@ -52,7 +52,7 @@ This was a full release build, with the first fixes of every area. Bare names ar
 | audit short `--relational 1 --prepared 1 --files 1 --replays 2 --users 1` | 88401 | 52 | 4,106 | Passed |
 | audit short `--disk-faults 7 --rot 2` | 88402 | 29 | 3,440 | Passed |
 | `audit-ageing` | 88412 | 130 | 11,554 | Passed, with no wrong answer after rot |
-| `audit-s3` | 88414 | | | Had not ended when this was written |
+| `audit-s3`, with `--retention --s3` and no etcd | 88414 | 38 | 11,750 | Passed |
 | `audit-drills` | 88418 | 12 | 1,842 | **Failed** `no-failed-query`. A split that reset connections put a query in quarantine, which outlasted it. A bug that 665e1bf has too: `cluster_reset_connections_quarantine_query` |
 | `audit-hostile` | 88419 | | 258 | Passed |
 | `faults-tls` | 88416 | 84 | 2,848 | Passed |
