@@ -105,6 +105,10 @@ pub fn verify(position: &ReadPosition, held: &Offsets, partition: &mut dyn Repla
             );
             return Err(common.into_loss(&cause, position));
         }
+        let cause = format!(
+            "{DIVERGED}. It may also have new events before offset {start}, where the table began, which a skip does not read"
+        );
+        return Err(common.into_loss(&cause, position));
     }
     Err(common.into_loss(DIVERGED, position))
 }

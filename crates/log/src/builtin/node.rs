@@ -113,6 +113,10 @@ impl LogNode {
         ))
     }
 
+    fn has_format(&self, wanted: Format) -> bool {
+        self.format.get().is_some_and(|format| format() >= wanted)
+    }
+
     async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
         let written = self.disk.write(group, batches).await;
         *self.failure.lock() = written.clone().err().map(|error| (error, Instant::now()));
@@ -147,6 +151,8 @@ impl LogNode {
 
     /// Writes the queued appends in groups, and replies to each once its group is durable.
     async fn commit_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Queued>) {
+        // An append that names its user shows that the upgrade is finished, even before this node has heard of it.
+        let mut has_users = false;
         while let Some(first) = queue.recv().await {
             let next_at = Instant::now() + MIN_GROUP_INTERVAL;
             let mut bytes = first.append.batch.len();
@@ -156,6 +162,13 @@ impl LogNode {
             {
                 bytes += queued.append.batch.len();
                 waiting.push(queued);
+            }
+            has_users |= self.has_format(Format::V0_3_1) || waiting.iter().any(|it| it.append.shared_id.is_some());
+            // An append from before the upgrade may have been overtaken by its repeat, whose receipt only the user can find.
+            for overtaken in
+                waiting.extract_if(.., |it| has_users && it.append.once.is_some() && it.append.shared_id.is_none())
+            {
+                _ = overtaken.reply.send(Err(CallError::Failed("an upgrade was finished during this append".into())));
             }
             let (outcomes, written) = loop {
                 let _writing = self.disk.writing.lock().await;
@@ -248,8 +261,7 @@ impl LogNode {
                 Ok(true) => self.disk.snapshot().await,
                 swept => swept.map(drop),
             };
-            let may_compact = self.format.get().is_some_and(|format| format() >= Format::V0_3_1);
-            let compacted = if may_compact { compactor.run(&self.disk).await } else { Ok(()) };
+            let compacted = if self.has_format(Format::V0_3_1) { compactor.run(&self.disk).await } else { Ok(()) };
             if let Err(error) = tidied.and(compacted) {
                 tracing::warn!(%error, "cannot tidy the log's disk");
             }

@@ -13,6 +13,7 @@
 
 use super::{
     cluster::{TIMEOUT, run_blocking},
+    expansion::SMALLEST_REPLY_BYTES,
     native::{Description, Failure, Item, NO_LEADER},
     prefetch::Prefetch,
     session::{Position, Session},
@@ -53,6 +54,10 @@ const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SHARED_BACKLOG: u64 = 2_000;
 /// A reader that gets a fetch of this size takes a client of its own too.
 const MAX_SHARED_FETCH_BYTES: usize = 192 << 10;
+/// So does one that has not reached the partition's end for this long, since its small replies may be what holds it back.
+const LAGGING_AFTER: Duration = Duration::from_secs(1);
+/// A smaller fetch than this did not end because its reply was full, but at an open transaction or the like.
+const FULL_REPLY_BYTES: usize = SMALLEST_REPLY_BYTES as usize / 4;
 /// A reader keeps its own client until its fetches have been smaller than this for [`OWN_CLIENT_LINGER`].
 const QUIET_FETCH_BYTES: usize = 16 << 10;
 /// It is long enough that a short lull does not cost a new client.
@@ -98,6 +103,7 @@ pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, 
         leader: NO_LEADER,
         session: None,
         own_client_until: Instant::now(),
+        behind_since: None,
         poll_interval: Duration::ZERO,
         prefetch: Prefetch::new(buffers),
         loss: None,
@@ -126,6 +132,8 @@ struct ReaderTask {
     session: Option<Session>,
     /// The reader does not use the shared client until this time.
     own_client_until: Instant,
+    /// Since when each fetch of records has ended before the partition did.
+    behind_since: Option<Instant>,
     /// The poll interval of the next fetch. It is zero while more records are waiting.
     poll_interval: Duration,
     prefetch: Prefetch,
@@ -237,12 +245,13 @@ impl ReaderTask {
         let bytes: usize = fetched.records.iter().map(|(_, record)| record.len()).sum();
         let is_busy = bytes >= BUSY_BYTES || fetched.records.len() >= FETCH_RECORDS;
         let own_client_bytes = if is_shared { MAX_SHARED_FETCH_BYTES } else { QUIET_FETCH_BYTES };
-        if is_busy || bytes >= own_client_bytes {
+        let inflated = bytes + fetched.records.len() * BYTES_PER_RECORD;
+        if self.is_lagging(fetched.end, inflated) || is_busy || bytes >= own_client_bytes {
             self.want_own_client();
         }
         let has_caught_up = self.at.next >= end;
         let is_misplaced = if is_shared { self.wants_own_client() } else { has_caught_up && !self.wants_own_client() };
-        if self.needs_other_replies(fetched, bytes) || is_misplaced {
+        if self.needs_other_replies(inflated) || is_misplaced {
             self.close().await;
         } else if is_busy {
             self.close_unless_its_turn().await;
@@ -251,11 +260,21 @@ impl ReaderTask {
         }
     }
 
+    /// Notes whether a fetch of so many `bytes` has reached the partition's `end`. Returns whether none has for [`LAGGING_AFTER`].
+    fn is_lagging(&mut self, end: Offset, bytes: usize) -> bool {
+        if self.at.next >= end || (1..FULL_REPLY_BYTES).contains(&bytes) {
+            self.behind_since = None;
+            return false;
+        }
+        bytes > 0 && self.behind_since.get_or_insert_with(Instant::now).elapsed() >= LAGGING_AFTER
+    }
+
     /// Notes how far the topic's records expand. Returns whether the consumer's replies are of the wrong size for that.
-    fn needs_other_replies(&mut self, fetched: &Fetched, payload_bytes: usize) -> bool {
+    fn needs_other_replies(&mut self, inflated: usize) -> bool {
         let Some(session) = self.session.as_mut().filter(|it| !it.consumer.is_shared()) else { return false };
-        let inflated = payload_bytes + fetched.records.len() * BYTES_PER_RECORD;
-        let fitting = session.expansion.add(inflated as u64, session.consumer.fetched_bytes());
+        let is_drained = !self.poll_interval.is_zero();
+        let fitting =
+            session.expansion.add(inflated as u64, session.consumer.fetched_bytes(), is_drained, Instant::now());
         fitting.inspect(|fitting| *self.at.topic.reply_bytes.lock() = *fitting).is_some()
     }
 

@@ -71,7 +71,7 @@ impl Position {
         let position = ReadPosition { log, next: self.next, start: self.start, bookmarks: &self.bookmarks };
         let evidence =
             divergence::verify(&position, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
-        let expansion = Expansion::new(consumer.reply_bytes, consumer.fetched_bytes());
+        let expansion = Expansion::new(consumer.reply_bytes, consumer.fetched_bytes(), Instant::now());
         consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
         Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence, expansion })
     }

@@ -59,12 +59,15 @@ struct Builtin {
     machine: Arc<Machine>,
     disk: Arc<dyn Store>,
     logs: Logs,
+    /// The cluster's format, as far as the node has heard.
+    format: Arc<Mutex<Format>>,
 }
 
 impl Builtin {
     async fn on(disk: Arc<dyn Store>) -> Self {
         let machine = Arc::new(Machine::default());
-        let mut builtin = Self { logs: Logs::new(machine.clone(), Some("log".into())), machine, disk };
+        let format = Arc::new(Mutex::new(Format::NEWEST));
+        let mut builtin = Self { logs: Logs::new(machine.clone(), Some("log".into())), machine, disk, format };
         builtin.crash_and_restart().await;
         builtin
     }
@@ -74,7 +77,7 @@ impl Builtin {
     }
 
     async fn append(&self, partition: u32, sequence: u64, records: Vec<Bytes>) -> Result<Offsets, LogError> {
-        self.logs.append(TABLE, Partition(partition), once_as(None, "producer", sequence), records).await
+        self.logs.append(TABLE, Partition(partition), once_as(Some("user"), "producer", sequence), records).await
     }
 
     async fn files(&self, kind: &str) -> Vec<String> {
@@ -131,7 +134,8 @@ impl Subject for Builtin {
                 break node;
             }
         };
-        node.follow_format(|| Format::NEWEST);
+        let format = self.format.clone();
+        node.follow_format(move || *format.lock());
         *self.machine.node.lock() = Some(node);
     }
 
@@ -304,7 +308,7 @@ async fn producers_that_retry_through_crashes_and_disk_failures_append_exactly_o
         let mut sent = Vec::new();
         for sequence in 0..2_000 {
             let (once, records) = (
-                once_as(None, &name.to_string(), sequence),
+                once_as(Some("user"), &name.to_string(), sequence),
                 events(name * 10_000 + sequence..name * 10_000 + sequence + 2),
             );
             let offsets = loop {
@@ -459,14 +463,30 @@ async fn each_user_has_its_own_producers_and_a_repeat_across_the_upgrade_counts_
     let append = async |user, producer, numbers| {
         log.append_with(once_as(user, producer, 0), events(numbers)).await.map(|offsets| offsets.start.0)
     };
-    assert_eq!(append(Some("ann"), "p", 0..1).await, Ok(0));
-    assert_eq!(append(Some("bob"), "p", 0..1).await, Ok(1));
-    assert_eq!(append(Some(""), "p", 0..1).await, Ok(2));
-    assert_eq!(append(Some("ann"), "p", 0..1).await, Ok(0));
-
-    assert_eq!(append(None, "old", 0..1).await, Ok(3));
-    assert_eq!(append(Some("ann"), "old", 0..1).await, Ok(3));
+    *log.format.lock() = Format::V0_3;
+    assert_eq!(append(None, "old", 0..1).await, Ok(0));
+    *log.format.lock() = Format::NEWEST;
+    assert_eq!(append(Some("ann"), "old", 0..1).await, Ok(0));
     assert!(matches!(append(Some("bob"), "old", 1..2).await, Err(LogError::Invalid(_))));
+
+    assert_eq!(append(Some("ann"), "p", 0..1).await, Ok(1));
+    assert_eq!(append(Some("bob"), "p", 0..1).await, Ok(2));
+    assert_eq!(append(Some(""), "p", 0..1).await, Ok(3));
+    assert_eq!(append(Some("ann"), "p", 0..1).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_from_before_the_upgrade_that_its_repeat_has_overtaken_is_refused() {
+    let mut log = Builtin::start().await;
+    let is_refused = async |log: &Builtin| {
+        matches!(log.append_with(once_as(None, "p", 0), events(0..1)).await, Err(LogError::Unavailable(_)))
+    };
+    *log.format.lock() = Format::V0_3;
+    log.append_with(once_as(Some("ann"), "p", 0), events(0..1)).await.unwrap();
+    assert!(is_refused(&log).await, "the node has not heard of the upgrade");
+    *log.format.lock() = Format::NEWEST;
+    log.crash_and_restart().await;
+    assert!(is_refused(&log).await);
 }
 
 #[tokio::test(start_paused = true)]
