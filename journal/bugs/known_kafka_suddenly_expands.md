@@ -1,6 +1,6 @@
 # A topic that suddenly compresses far better takes an ingester past its memory
 
-**How it showed.** 54 MB of plain records were followed by zstd records that shrink several thousand times, and one reply passed
+**How it showed.** 53 MB of plain records were followed by zstd records that shrink several thousand times, and one reply passed
 `--memory`.
 
 **Cause.** The size of a reply follows from the records before it, and librdkafka inflates all of a reply at once.
