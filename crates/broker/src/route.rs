@@ -12,6 +12,7 @@ use std::{
 };
 
 /// How many servers are asked to read a file through before it counts as missing. A whole zone may be unable to.
+/// Those that give no reply do not count, since any number of servers may be dead.
 const MAX_READ_THROUGHS: u8 = 8;
 /// A node is given this many rows of a scan before its pieces go to their other holders. Below that, fewer and larger
 /// partials cost less than more parallelism gains.
@@ -131,7 +132,7 @@ impl<'a> SubRequest<'a> {
     pub fn tried(mut self, target: Target, replied: bool, why: Arc<str>) -> Self {
         self.first_is_fresher = false;
         self.holders.retain(|holder| *holder != target.node);
-        self.read_throughs += u8::from(target.read_through);
+        self.read_throughs += u8::from(target.read_through && replied);
         if target.read_through || !replied {
             self.excluded.push(target.node);
         }

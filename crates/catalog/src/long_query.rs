@@ -42,7 +42,7 @@ pub struct LongQuery {
     /// The object at [`Self::saved_path`], once it has been stored. Another broker can run the query from it.
     pub saved: Option<StoredObject>,
     takeovers: u8,
-    /// The time that coordinators have measured since it ended.
+    /// The time that coordinators have measured since it ended, or since its lease was last renewed.
     #[serde(with = "Since0_3_1")]
     pub kept_for: Millis,
 }
@@ -95,8 +95,11 @@ pub enum QueryOp {
     TakeOver {
         changed: Version,
     },
-    /// Sets [`LongQuery::kept_for`].
-    KeptFor(Millis),
+    /// Sets [`LongQuery::kept_for`], unless the record has changed since that version.
+    KeptFor {
+        changed: Version,
+        time: Millis,
+    },
 }
 
 impl LongQuery {
@@ -191,8 +194,8 @@ impl Catalog {
                 require!(is_abandoned, Stale, "query {id} has a broker, or cannot be taken over");
                 self.renew_long_query(id)?.takeovers += 1;
             }
-            QueryOp::KeptFor(time) => {
-                if let Some(query) = self.long_queries.get_mut(&id) {
+            QueryOp::KeptFor { changed, time } => {
+                if let Some(query) = self.long_queries.get_mut(&id).filter(|query| query.changed == changed) {
                     Arc::make_mut(query).kept_for = time;
                 }
             }
@@ -209,6 +212,7 @@ impl Catalog {
         let query = Arc::make_mut(running.ok_or_else(|| Refusal::NotFound(format!("query {id} has ended")))?);
         query.changed = self.version;
         query.changed_at = self.at;
+        query.kept_for = 0;
         Ok(query)
     }
 

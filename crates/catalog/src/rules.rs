@@ -8,6 +8,8 @@ use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, forma
 
 /// Users are limited, since all of them are in every snapshot and in every node's memory.
 const MOST_USERS: usize = 100_000;
+/// So are a table's open loads, each of which keeps an offset for every partition.
+const MOST_OPEN_LOADS: usize = 1_000;
 
 pub(crate) fn invalid(error: SpecError) -> Refusal {
     Refusal::Invalid(error.0)
@@ -61,6 +63,14 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
         TableOp::Delete { filter, .. } | TableOp::Forget { filter, .. } => {
             table.require_current(filter)?;
             check_stored_filter(filter)
+        }
+        TableOp::BeginLoad { .. } | TableOp::BeginSampledLoad { .. } => {
+            require!(
+                table.loads.len() < MOST_OPEN_LOADS,
+                Stale,
+                "the table has {MOST_OPEN_LOADS} open loads; finish or abort some, or wait for --load-timeout"
+            );
+            Ok(())
         }
         TableOp::FinishReplay(replay) => table.check_replay(replay),
         _ => Ok(()),

@@ -2,17 +2,22 @@
 
 use crate::term::Term;
 use baton_catalog::{LongQuery, Op, QueryOp, QueryState};
-use baton_types::{Format, Millis, QueryId, Version, time::DAY};
+use baton_types::{
+    Format, Millis, QueryId, Version,
+    time::{DAY, MINUTE},
+};
 use futures::future::join_all;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 /// A lease ends when it has not been renewed for this long. An election takes less, so losing a coordinator fails no query.
-const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
+const LEASE_TIMEOUT: Millis = MINUTE;
 /// How long a query's outcome can be fetched after it has ended.
 const RESULT_RETENTION: Millis = DAY;
 /// How often the time that an outcome has been kept is committed, which bounds what a change of leader loses of it.
 const RECORD_EVERY: Duration = Duration::from_secs(600);
+/// The same for a lease that is not being renewed. A broker that is alive renews it every few seconds.
+const RECORD_LEASE_EVERY: Duration = Duration::from_secs(10);
 /// How often the leases and outcomes are looked at.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of one listing or deletion of results.
@@ -21,24 +26,29 @@ const LAPSED: &str = "the query's broker stopped, or lost touch with the cluster
 
 /// Fails the queries whose leases have lapsed, and forgets the outcomes that are old enough.
 pub(crate) async fn end_lapsed(term: Arc<Term>) {
-    // When this leader first saw each query's record as it is now. Measuring from then needs no wall clock.
-    let mut first_seen = BTreeMap::<(QueryId, Version, Millis), Instant>::new();
+    // For how long this leader has seen each query's record as it is now. Measuring that needs no wall clock.
+    let mut unchanged_for = BTreeMap::<(QueryId, Version, Millis), Duration>::new();
     loop {
         sleep(CHECK_INTERVAL).await;
+        // Time in which this process is paused, or cannot commit, does not count: no lease could be renewed in it.
+        if term.committer.is_stalled() {
+            continue;
+        }
         let catalog = term.catalog();
-        let earlier = std::mem::take(&mut first_seen);
+        let earlier = std::mem::take(&mut unchanged_for);
         let mut commits = Vec::new();
         for (&id, query) in &catalog.long_queries {
             let state = (id, query.changed, query.kept_for);
-            let since = earlier.get(&state).copied().unwrap_or_else(Instant::now);
-            first_seen.insert(state, since);
-            let kept_for = query.kept_for.saturating_add(since.elapsed().as_millis() as Millis);
-            let op = if query.is_running() && since.elapsed() >= LEASE_TIMEOUT {
+            let unrecorded = earlier.get(&state).map_or(Duration::ZERO, |time| *time + CHECK_INTERVAL);
+            unchanged_for.insert(state, unrecorded);
+            let kept_for = query.kept_for.saturating_add(unrecorded.as_millis() as Millis);
+            let record_every = if query.is_running() { RECORD_LEASE_EVERY } else { RECORD_EVERY };
+            let op = if query.is_running() && kept_for >= LEASE_TIMEOUT {
                 QueryOp::Report(QueryState::failed("unavailable", LAPSED))
             } else if !query.is_running() && kept_for >= RESULT_RETENTION {
                 QueryOp::Forget
-            } else if !query.is_running() && since.elapsed() >= RECORD_EVERY && catalog.format >= Format::V0_3_1 {
-                QueryOp::KeptFor(kept_for)
+            } else if unrecorded >= record_every && catalog.format >= Format::V0_3_1 {
+                QueryOp::KeptFor { changed: query.changed, time: kept_for }
             } else {
                 continue;
             };

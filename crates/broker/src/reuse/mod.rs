@@ -163,11 +163,10 @@ impl WindowCache {
     /// The key's entry, which is new if it had none or one that was too old.
     fn entry(&self, key: &WindowKey) -> Entry {
         let new = || {
-            Ok::<_, Infallible>(Entry {
-                window: Arc::new(Mutex::new(Window::new(&key.scan))),
-                bytes: Window::OVERHEAD as u64,
-                created: Instant::now(),
-            })
+            // It is weighed with its scan from the start, since a query that fails never weighs it again.
+            let window = Window::new(&key.scan);
+            let bytes = window.bytes() as u64;
+            Ok::<_, Infallible>(Entry { window: Arc::new(Mutex::new(window)), bytes, created: Instant::now() })
         };
         let Ok(mut entry) = self.cache.get_or_insert_with(key, new);
         if entry.created.elapsed() >= MAX_AGE {

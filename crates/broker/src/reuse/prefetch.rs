@@ -7,14 +7,14 @@
 
 use super::{WindowKey, window::PrefetchedEdge};
 use crate::{Broker, QueryOptions, gather::Reader, shapes::ShapeKind};
-use baton_types::{Interval, Millis, QueryError, QueryId, cpu_usage};
+use baton_types::{Budget, Interval, Millis, QueryError, QueryId, Reservation, cpu_usage};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
-/// Further windows are not prefetched. The limit bounds the queue to about 20 MB.
-const MAX_SCHEDULED: usize = 65_536;
+/// The memory for the queue, which keeps each window's scan alive. Further windows are not prefetched.
+const QUEUE_BYTES: u64 = 64 << 20;
 /// Enough for 10,000 windows to be read within the time for them, even if each read takes 100 ms.
 const CONCURRENT_PREFETCHES: usize = 64;
 /// The least step is divided into so many ticks. For a minute, a tick is 20 ms.
@@ -34,6 +34,7 @@ struct Prefetch {
     /// The options of the query that saw the last slide, so that the same user is charged.
     options: QueryOptions,
     shape: ShapeKind,
+    _memory: Reservation,
 }
 
 /// The schedule of prefetches.
@@ -41,6 +42,7 @@ pub(super) struct Prefetcher {
     least_step: Millis,
     /// By the time at which they are due, and the hash of their scans.
     queue: Mutex<BTreeMap<(Instant, u64), Prefetch>>,
+    memory: Budget,
 }
 
 /// How long after `now` a window that has just moved its start by `step` will do so again, if that can be foreseen.
@@ -52,7 +54,7 @@ fn time_to_next_slide(start: Millis, step: Millis, least_step: Millis, now: Mill
 
 impl Prefetcher {
     pub fn new(least_step: Millis) -> Self {
-        Self { least_step, queue: Mutex::default() }
+        Self { least_step, queue: Mutex::default(), memory: Budget::new(QUEUE_BYTES) }
     }
 
     fn tick(&self) -> Duration {
@@ -67,12 +69,11 @@ impl Prefetcher {
         let lead = self.tick() * (LEAD_TICKS.start + (reader.affinity % LEAD_TICKS.len() as u64) as u32);
         let expected = Interval::new(wanted.from + step, wanted.to.saturating_add(wait));
         let options = QueryOptions { trace: None, ..reader.options };
-        let prefetch =
-            Prefetch { key: key.clone(), expected, start: wanted.from, slides_at, options, shape: reader.shape };
-        let mut queue = self.queue.lock();
-        if queue.len() < MAX_SCHEDULED {
-            queue.insert((slides_at.checked_sub(lead).unwrap_or(slides_at), reader.affinity), prefetch);
-        }
+        let bytes = size_of::<Prefetch>() + key.scan.estimated_bytes();
+        let Some(_memory) = self.memory.try_reserve(bytes as u64) else { return };
+        let (key, start, shape) = (key.clone(), wanted.from, reader.shape);
+        let prefetch = Prefetch { key, expected, start, slides_at, options, shape, _memory };
+        self.queue.lock().insert((slides_at.checked_sub(lead).unwrap_or(slides_at), reader.affinity), prefetch);
     }
 
     /// Waits until a prefetch is due, and takes it from the queue.

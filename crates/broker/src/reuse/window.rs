@@ -180,7 +180,7 @@ pub(super) struct Window {
 
 impl Window {
     /// What a window counts for in the cache beside its partials and results, in bytes.
-    pub const OVERHEAD: usize = 1_024;
+    const OVERHEAD: usize = 1_024;
 
     pub fn new(scan: &Arc<Scan>) -> Self {
         let (edge, body, next_edge, latest_start, results, credit) = Default::default();

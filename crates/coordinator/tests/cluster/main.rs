@@ -421,7 +421,8 @@ async fn a_leap_of_the_clock_does_not_take_a_fresh_result_away() {
     rig.process(&rig.leading().await).skew.store(365 * DAY, Relaxed);
     sleep(seconds(3_700)).await;
     assert!((3_600_000..3_700_000).contains(&rig.catalog().await.long_queries[&id].kept_for));
-    rig.propose(Op::Query(id, QueryOp::KeptFor(DAY - 100_000))).await.unwrap();
+    let changed = rig.catalog().await.long_queries[&id].changed;
+    rig.propose(Op::Query(id, QueryOp::KeptFor { changed, time: DAY - 100_000 })).await.unwrap();
     sleep(seconds(90)).await;
     assert!(rig.catalog().await.long_queries.contains_key(&id));
     sleep(seconds(20)).await;
