@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 /// the dashboards' limit during faults to ask another.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(60);
 /// How long a ping waits for its reply. A node is sent one ping at a time.
-const PING_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause after a failed ping, so that a node which refuses connections is not pinged in a tight loop.
 const PING_PAUSE: Duration = Duration::from_millis(100);
 /// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.

@@ -3,8 +3,9 @@
 //! Scans are bounded, so none should. But if one does, through a bug, retries would carry it from node to node until
 //! none is left. So a scan is given up once two nodes in a row have gone while they had it, and is then refused for a
 //! while. The second node must have answered a ping after the first had gone: nodes that fail together prove nothing.
+//! Nor does a connection that broke, so the quarantine is lifted if that node turns out to have survived.
 
-use baton_types::QueryError;
+use baton_types::{NodeId, QueryError};
 use parking_lot::RwLock;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
@@ -15,9 +16,16 @@ const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
 /// The longest quarantine, and also how long a scan is remembered after its quarantine has ended.
 const MAX_QUARANTINE: Duration = Duration::from_secs(3_600);
 
-/// For the hash of each quarantined scan: when its latest quarantine ends, and that quarantine's length.
+/// The second node that went while it had a scan, and when the scan was sent to it.
+#[derive(Clone, Copy)]
+pub(crate) struct Casualty {
+    pub node: NodeId,
+    pub asked_at: Instant,
+}
+
+/// For the hash of each quarantined scan: when its latest quarantine ends, that quarantine's length, and its reason.
 #[derive(Default)]
-pub(crate) struct Quarantine(RwLock<BTreeMap<u64, (Instant, Duration)>>);
+pub(crate) struct Quarantine(RwLock<BTreeMap<u64, (Instant, Duration, Casualty)>>);
 
 fn refusal(left: Duration) -> QueryError {
     let seconds = left.as_secs() + 1;
@@ -27,25 +35,31 @@ fn refusal(left: Duration) -> QueryError {
 }
 
 impl Quarantine {
-    /// Fails if the scan with this hash is in quarantine.
-    pub fn check(&self, scan: u64) -> Result<(), QueryError> {
-        let until = self.0.read().get(&scan).map(|(until, _)| *until);
-        match until.and_then(|until| until.checked_duration_since(Instant::now())) {
-            Some(left) => Err(refusal(left)),
-            None => Ok(()),
+    /// Fails if the scan with this hash is in quarantine, unless its casualty `has_survived`.
+    pub async fn check<F: Future<Output = bool>>(
+        &self,
+        scan: u64,
+        has_survived: impl FnOnce(Casualty) -> F,
+    ) -> Result<(), QueryError> {
+        let Some((until, _, casualty)) = self.0.read().get(&scan).copied() else { return Ok(()) };
+        let Some(left) = until.checked_duration_since(Instant::now()) else { return Ok(()) };
+        if !Box::pin(has_survived(casualty)).await {
+            return Err(refusal(left));
         }
+        self.0.write().remove(&scan);
+        Ok(())
     }
 
     /// Quarantines the scan with this hash. Returns the error for the query that saw the nodes fail.
-    pub fn add(&self, scan: u64) -> QueryError {
+    pub fn add(&self, scan: u64, casualty: Casualty) -> QueryError {
         let (mut scans, now) = (self.0.write(), Instant::now());
-        scans.retain(|_, (until, _)| now < *until + MAX_QUARANTINE);
+        scans.retain(|_, (until, ..)| now < *until + MAX_QUARANTINE);
         let term = match scans.get(&scan) {
-            Some((until, _)) if now < *until => return refusal(*until - now),
-            Some((_, last)) => MAX_QUARANTINE.min(2 * *last),
+            Some((until, ..)) if now < *until => return refusal(*until - now),
+            Some((_, last, _)) => MAX_QUARANTINE.min(2 * *last),
             None => FIRST_QUARANTINE,
         };
-        scans.insert(scan, (now + term, term));
+        scans.insert(scan, (now + term, term, casualty));
         metrics::counter!("baton_broker_quarantined_scans_total").increment(1);
         refusal(term)
     }
@@ -59,13 +73,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_the_scan_itself_is_refused_and_for_longer_each_time() {
         let quarantine = Quarantine::default();
+        let casualty = Casualty { node: NodeId(1), asked_at: Instant::now() };
+        let check = |scan| quarantine.check(scan, |_| async { false });
         for term in [FIRST_QUARANTINE, 2 * FIRST_QUARANTINE, 4 * FIRST_QUARANTINE] {
             // Several queries may find out together.
-            _ = [quarantine.add(1), quarantine.add(1)];
+            _ = [quarantine.add(1, casualty), quarantine.add(1, casualty)];
             sleep(term - Duration::from_secs(1)).await;
-            assert!(quarantine.check(1).is_err() && quarantine.check(2).is_ok());
+            assert!(check(1).await.is_err() && check(2).await.is_ok());
             sleep(Duration::from_secs(2)).await;
-            assert!(quarantine.check(1).is_ok());
+            assert!(check(1).await.is_ok());
         }
     }
 }

@@ -11,14 +11,14 @@ use baton_scan::{
 };
 use baton_types::{Env, EnvExt, scan::Grouping};
 use baton_wire::{
-    Call, CallError, FetchRuns, FetchedRuns, GetUsage, KeepRuns, Produced, Reduce, Request, RunsId, Transport,
-    TransportExt, answer,
+    Call, CallError, FetchRuns, FetchedRuns, GetUptime, GetUsage, KeepRuns, Produced, Reduce, Request, RunsId,
+    Transport, TransportExt, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Runs that no broker has asked to keep within this time are dropped. Nobody ever asks for those of a hedge that lost.
 const UNCLAIMED_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,6 +37,7 @@ pub struct Exchange {
     pool: Arc<Pool>,
     transport: Arc<dyn Transport>,
     kept: Mutex<BTreeMap<RunsId, Kept>>,
+    started: Instant,
 }
 
 struct Kept {
@@ -73,7 +74,7 @@ fn checked(partitions: &Range<u16>) -> Result<Range<usize>, CallError> {
 
 impl Exchange {
     pub fn new(env: Arc<dyn Env>, pool: Arc<Pool>, transport: Arc<dyn Transport>) -> Arc<Self> {
-        Arc::new(Self { env, pool, transport, kept: Mutex::default() })
+        Arc::new(Self { env, pool, transport, kept: Mutex::default(), started: Instant::now() })
     }
 
     /// Answers the requests of an exchange, and refuses all others.
@@ -83,6 +84,7 @@ impl Exchange {
             Request::FetchRuns(fetch) => self.hand_out(fetch).await,
             Request::Reduce(reduce) => self.reduce(reduce).await,
             Request::GetUsage(request) => answer::<GetUsage>(request.cpu_usage()),
+            Request::GetUptime(_) => answer::<GetUptime>(self.started.elapsed()),
             other => Err(other.misdirected()),
         }
     }

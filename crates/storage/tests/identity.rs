@@ -238,7 +238,8 @@ async fn a_catalog_that_lacks_a_confirmed_commit_is_refused_until_a_takeover() {
         let elsewhere = Arc::new(MemoryStore::default());
         let places = if is_noted_in_deep_storage { [deep.clone(), elsewhere] } else { [elsewhere, own.clone()] };
         let [in_deep, in_folder] = places;
-        let sequence = ConfirmingSequence::new(files, &identity, in_deep, in_folder);
+        let sequence =
+            ConfirmingSequence::new(files, &identity, GuardedStore::new(in_deep, identity.clone()), in_folder);
         for position in [1, 2].map(Version) {
             sequence.append(position, "change".into()).await.unwrap();
             sequence.confirm(position).await.unwrap();

@@ -89,6 +89,8 @@ requests! {
     // To the coordinator
     MarkStorage -> String;
     IsInUse -> bool;
+    // To servers and ingesters
+    GetUptime -> std::time::Duration;
 }
 
 impl Request {
@@ -398,6 +400,10 @@ pub struct JobStatus {
 /// Tells a silent node from a busy one. A node replies at once, whatever else it is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
+
+/// Asks for how long a node's process has been running, which tells whether it has survived a broken connection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUptime;
 
 /// Asks a node to scan pieces into one partial result. Servers take pieces of segments, and ingesters pieces of tails.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,7 +14,9 @@ use crate::{
     Broker, QueryOptions,
     busy::{Mirrored, Shortcuts},
     memory::{OwnedReservation, Reservation},
+    peers::PING_TIMEOUT,
     peers::Peer,
+    quarantine::Casualty,
     route::{SubRequest, stable_hash},
     rows_gone,
     shapes::ShapeKind,
@@ -28,10 +30,10 @@ use baton_scan::{
     summary,
 };
 use baton_types::{
-    EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
+    EnvExt, Format, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
     scan::{Expr, Priority, Scan},
 };
-use baton_wire::{Call, CallError, Piece};
+use baton_wire::{Call, CallError, GetUptime, Piece};
 use parking_lot::Mutex;
 use round::{Gathered, Round, rows};
 use std::{
@@ -200,6 +202,16 @@ impl<'a> Reader<'a> {
         self.read_pieces(plan, strategy).await
     }
 
+    /// Whether the node that seemed to die of this scan answers, and has been running since before it was asked.
+    async fn has_survived(&self, Casualty { node, asked_at }: Casualty) -> bool {
+        let peers = &self.broker.peers;
+        let Some(peer) = peers.get(self.catalog, node).filter(|_| self.catalog.format >= Format::V0_3_1) else {
+            return false;
+        };
+        let uptime = tokio::time::timeout(PING_TIMEOUT, peers.call(&peer, GetUptime)).await;
+        uptime.is_ok_and(|uptime| uptime.is_ok_and(|uptime| uptime > asked_at.elapsed()))
+    }
+
     /// Reads the pieces as they are, erased rows included.
     pub async fn read_pieces(&self, mut plan: ScanPlan<'a>, strategy: &Strategy) -> Result<Replies, QueryError> {
         if !plan.gone.is_empty() {
@@ -208,7 +220,7 @@ impl<'a> Reader<'a> {
         if plan.is_empty() {
             return Ok(Replies::default());
         }
-        self.broker.quarantine.check(self.affinity)?;
+        self.broker.quarantine.check(self.affinity, |casualty| self.has_survived(casualty)).await?;
         if let Some(account) = self.options.cpu_account().filter(|_| self.options.is_long) {
             Box::pin(self.broker.quotas.repaid(account)).await;
         }

@@ -9,6 +9,7 @@ use crate::{
     busy::{Mirrored, Stripes},
     overload::LIGHT_ROWS,
     peers::{DOWN_PENALTY, Peer},
+    quarantine::Casualty,
     route::{SubRequest, Target, route, route_by_stripe},
     strategy::Strategy,
 };
@@ -300,6 +301,7 @@ impl<'a> Round<'_, 'a> {
         if is_suspect {
             peers.call(peer, Ping).await?;
         }
+        let casualty = Casualty { node: target.node, asked_at: Instant::now() };
         let reply = self.reader.call(peer, request).await;
         if let Ok(Scanned { read, declined, .. }) = &reply {
             span.set("baton.rows_read", || (read.raw + read.summarised) as i64);
@@ -308,7 +310,7 @@ impl<'a> Round<'_, 'a> {
         }
         span.end(&reply);
         if is_suspect && matches!(reply, Err(CallError::Unreachable(_))) {
-            return Err(self.reader.broker.quarantine.add(self.reader.affinity).into());
+            return Err(self.reader.broker.quarantine.add(self.reader.affinity, casualty).into());
         }
         let mut scanned = reply?;
         scanned.declined.sort();

@@ -143,12 +143,13 @@ impl Storage {
             (Some(CatalogHome::Etcd(etcd)), CatalogUse::Write(_)) => Some(etcd.clone()),
             _ => None,
         };
+        let deep = GuardedStore::with_etcd(deep, identity.clone(), etcd);
         let mut catalog = None;
         if let Some(home) = home {
             let sequence = self.open_sequence(&home, time_limit).await?;
             catalog = Some(Arc::new(ConfirmingSequence::new(sequence, &identity, deep.clone(), Arc::new(folder))) as _);
         }
-        Ok(Joined { deep: GuardedStore::with_etcd(deep, identity.clone(), etcd), identity, catalog })
+        Ok(Joined { deep, identity, catalog })
     }
 
     /// Returns once deep storage is seen to have another owner. This is for a node that started with only the identity

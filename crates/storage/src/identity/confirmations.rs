@@ -4,7 +4,7 @@
 //! empty file in deep storage and in the coordinator's own folder. No node starts on a catalog that ends before a note.
 //! The notes belong to one owner of deep storage, so a takeover is how an operator accepts the loss.
 
-use super::Identity;
+use super::{CatalogAddress, Identity, guard::GuardedStore};
 use crate::{Appended, Read, Sequence, Store, StoreError, sequence::files::highest};
 use async_trait::async_trait;
 use baton_types::Version;
@@ -31,6 +31,8 @@ pub(super) async fn highest_in(place: &dyn Store, identity: &Identity) -> Result
 /// A coordinator's sequence, which notes the positions that are confirmed to clients.
 pub struct ConfirmingSequence {
     inner: Arc<dyn Sequence>,
+    /// The guard of deep storage, if the commits are files in it. They are then written only while it permits writes.
+    guard: Option<Arc<GuardedStore>>,
     folder: String,
     /// The highest position that is to be noted. Changes that wait together share one note.
     wanted: AtomicU64,
@@ -46,9 +48,14 @@ struct Place {
 
 impl ConfirmingSequence {
     /// `own` is the coordinator's folder.
-    pub fn new(inner: Arc<dyn Sequence>, identity: &Identity, deep: Arc<dyn Store>, own: Arc<dyn Store>) -> Self {
+    pub fn new(inner: Arc<dyn Sequence>, identity: &Identity, deep: Arc<GuardedStore>, own: Arc<dyn Store>) -> Self {
+        let guard = (identity.catalog == CatalogAddress::Files).then(|| deep.clone());
         let [deep, own] = [deep, own].map(|store| Place { store, noted: Mutex::default() });
-        Self { inner, folder: identity.confirmation_folder(), wanted: AtomicU64::default(), deep, own }
+        Self { inner, guard, folder: identity.confirmation_folder(), wanted: AtomicU64::default(), deep, own }
+    }
+
+    fn require_ownership(&self) -> Result<(), StoreError> {
+        self.guard.as_ref().map_or(Ok(()), |guard| guard.require_ownership())
     }
 
     async fn note(&self, place: &Place, position: Version) -> Result<(), StoreError> {
@@ -83,6 +90,7 @@ async fn delete_before(store: Arc<dyn Store>, folder: String, kept: String) {
 #[async_trait]
 impl Sequence for ConfirmingSequence {
     async fn append(&self, position: Version, commit: Bytes) -> Result<Appended, StoreError> {
+        self.require_ownership()?;
         self.inner.append(position, commit).await
     }
 
@@ -91,6 +99,7 @@ impl Sequence for ConfirmingSequence {
     }
 
     async fn trim(&self, through: Version) -> Result<(), StoreError> {
+        self.require_ownership()?;
         self.inner.trim(through).await
     }
 

@@ -176,7 +176,7 @@ impl GuardedStore {
         }
     }
 
-    fn require_ownership(&self) -> Result<(), StoreError> {
+    pub(super) fn require_ownership(&self) -> Result<(), StoreError> {
         match &*self.ownership.lock() {
             Ownership::Ours => Ok(()),
             Ownership::Missing => Err(StoreError::Failed(format!(
