@@ -74,6 +74,10 @@ impl Snapshot for RestrictedSnapshot {
         if self.may_read(name) { self.pinned.table(name) } else { None }
     }
 
+    fn keeps_undeclared_summaries(&self, table: &str) -> bool {
+        self.may_read(table) && self.pinned.keeps_undeclared_summaries(table)
+    }
+
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         self.pinned.scan(&*self.restrict(scan)?).await
     }

@@ -213,6 +213,10 @@ impl Snapshot for Pinned {
         self.find(name).map(|table| table.spec.clone())
     }
 
+    fn keeps_undeclared_summaries(&self, table: &str) -> bool {
+        self.find(table).is_some_and(|table| table.keeps_undeclared_summaries())
+    }
+
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         if let Some(lease) = &self.lease {
             return Box::pin(self.scan_in_rounds(scan, lease)).await;

@@ -12,7 +12,7 @@ use crate::{
 };
 use baton_types::{
     Content, FileId, Format, Interval, Intervals, Level, SegmentMeta, Summary, SummaryId, Version,
-    scan::{Expr, Scan},
+    scan::{Expr, Filter, Scan},
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -44,6 +44,13 @@ impl Table {
     pub fn declares(&self, summary: &Summary) -> bool {
         let mut kept = self.physical.summaries.iter().chain(self.closing.summaries());
         kept.any(|it| it.is_declared && *it.definition == *summary)
+    }
+
+    /// Whether a closed day keeps a summary that was chosen by tuning, or has since left the table file.
+    pub fn keeps_undeclared_summaries(&self) -> bool {
+        let count = Summary::groups(Filter::TRUE, Vec::new(), []).id();
+        let is_declared = |id| self.physical.summaries.iter().any(|it| it.is_declared && it.id == id);
+        self.closing.summaries().any(|it| !it.definition.is_sample() && it.id != count && !is_declared(it.id))
     }
 
     /// Whether the summary's definition may show what some user asked. Only admins are then shown it.

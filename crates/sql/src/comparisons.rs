@@ -78,7 +78,7 @@ fn may_change(term: &Expr) -> bool {
     }
 }
 
-fn is_constant(expr: &Expr) -> bool {
+pub fn is_constant(expr: &Expr) -> bool {
     let varies = |term: &Expr| {
         Ok(matches!(term, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_) | Expr::Exists(_)))
     };

@@ -10,6 +10,7 @@
 use crate::{
     comparisons, decimals, durations,
     error::invalid,
+    exact::WIDE_INTEGER,
     functions::{self, conversion::*, time::ROUND_DOWN},
     values,
 };
@@ -165,6 +166,14 @@ impl Converter<'_> {
                 either(is_mistaken, lit("none"), Some(cast(number, Text.arrow())))
             }
             ([Some(Long | Double), Some(Text)], Operator::Eq | Operator::NotEq) => cast(value, Text.arrow()),
+            // In a wider type, the stand-in for a number beyond all longs can move beyond them.
+            ([Some(Text), Some(Long)], _) => {
+                let long = with_all_digits(self.read_as(value.clone(), op, Long));
+                let is_beyond = self.is_mistaken(value, &long, Long);
+                let outwards = either(is_beyond, long.clone(), Some(lit(0_i64)));
+                cast(cast(long, WIDE_INTEGER) + cast(outwards, WIDE_INTEGER), WIDE_INTEGER)
+            }
+            ([Some(Long), Some(Text)], _) => cast(value, WIDE_INTEGER),
             ([Some(Text), _], _) => with_all_digits(self.convert(value, op, kinds)),
             _ => self.convert(value, op, kinds),
         }
@@ -250,12 +259,15 @@ impl ExprPlanner for Operands {
             BinaryOperator::Multiply => Operator::Multiply,
             BinaryOperator::Divide => Operator::Divide,
             BinaryOperator::Modulo => Operator::Modulo,
-            BinaryOperator::StringConcat
-                if [&raw.left, &raw.right].map(|it| converter.kind(it)).contains(&Some(Boolean)) =>
-            {
-                return Err(invalid("|| joins strings; write OR to join conditions, or CONCAT for a boolean's text"));
-            }
-            BinaryOperator::StringConcat => {
+            // The custom operator is a `||` directly inside a comparison.
+            BinaryOperator::StringConcat | BinaryOperator::Custom(_) => {
+                let kinds = [&raw.left, &raw.right].map(|it| converter.kind(it));
+                let is_of_text = raw.op == BinaryOperator::StringConcat && kinds.contains(&Some(Text));
+                if kinds.contains(&Some(Boolean)) && !is_of_text {
+                    return Err(invalid(
+                        "|| joins strings; write OR to join conditions, or CONCAT for a boolean's text",
+                    ));
+                }
                 return Ok(PlannerResult::Planned(functions::call("concat", None, vec![raw.left, raw.right])));
             }
             _ => return Ok(PlannerResult::Original(raw)),
@@ -284,7 +296,8 @@ impl ExprPlanner for Operands {
                 if !is_spelled(field, "epoch") {
                     return Err(invalid("only EPOCH can be extracted from an interval; use TIMESTAMPDIFF"));
                 }
-                return Ok(PlannerResult::Planned(cast(mem::take(length), Long.arrow()) / lit(1000_i64)));
+                // Its seconds are those of a time that long after 1970, so `FLOOR` rounds them in the same way.
+                *length = call("millis_to_timestamp", cast(mem::take(length), Long.arrow()));
             }
             // As in Druid, a string that does not hold JSON is a JSON string.
             (json::VALUE_FUNCTION | "json_query", [text, path])

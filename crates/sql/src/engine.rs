@@ -9,7 +9,7 @@
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 use crate::{
-    Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
+    Accuracy, Description, Dialect, Limits, Options, Parameter, Rows, Statement,
     cache::{BoundPlan, PlanCache},
     catalog::{PlanSource, SourceKind},
     error,
@@ -113,7 +113,7 @@ impl Engine {
     /// unchanged.
     ///
     /// Days without raw rows may have only summaries that an earlier release compiled. So a query that finds its rows
-    /// gone is tried again as those releases read it: see [`crate::Dialect::release`].
+    /// gone is tried again in the dialects of that table's summaries: see [`crate::Dialect::release`].
     pub async fn run(
         &self,
         sql: &str,
@@ -122,20 +122,29 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
-        if let Err(QueryError::RowsGone(_)) = result {
-            for dialect in options.dialect.earlier() {
-                let earlier =
-                    Box::pin(self.run_once(sql, parameters, Options { dialect, ..options }, snapshot.clone()));
-                match earlier.await {
-                    Err(QueryError::RowsGone(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => {}
-                    found => return found,
+        let Err(QueryError::RowsGone(missing)) = &result else { return result };
+        let mut needed = Box::pin(self.dialects_of_summaries(missing, &*snapshot)).await?;
+        for earlier in Dialect::earlier() {
+            if !needed.contains(&earlier) {
+                continue;
+            }
+            let heeds_sizes = earlier.heeds_sizes && options.dialect.heeds_sizes;
+            let dialect = Dialect { release: earlier.release, heeds_sizes, ..options.dialect };
+            match Box::pin(self.run_once(sql, parameters, Options { dialect, ..options }, snapshot.clone())).await {
+                // It may be of another table now.
+                Err(QueryError::RowsGone(more))
+                    if more.first().map(|it| &it.table) != missing.first().map(|it| &it.table) =>
+                {
+                    needed.extend(Box::pin(self.dialects_of_summaries(&more, &*snapshot)).await?);
                 }
+                Err(QueryError::RowsGone(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => {}
+                found => return found,
             }
         }
         result
     }
 
-    async fn run_once(
+    pub(crate) async fn run_once(
         &self,
         sql: &str,
         parameters: &[Parameter],

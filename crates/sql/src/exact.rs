@@ -36,7 +36,7 @@ use datafusion::{
 use std::sync::Arc;
 
 /// The 128-bit type in which longs are summed, so that an overflow is detected instead of wrapping around.
-const WIDE_INTEGER: DataType = DataType::Decimal128(28, 0);
+pub const WIDE_INTEGER: DataType = DataType::Decimal128(28, 0);
 /// The longest bucket that is rewritten as `TIME_FLOOR`: about 68 years, well within what that function takes.
 const MAX_BUCKET_SECONDS: i64 = 1 << 31;
 const STRING_AGG: &str = "string_agg";
@@ -309,8 +309,17 @@ pub fn operators(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
 
 /// Makes `ILIKE` ignore case just as a scan does. Arrow's would take the long s for an `s`.
 pub fn fold_cases(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    fold_cases_of(plan, |_| true)
+}
+
+/// [`fold_cases`] for the constants alone, which no scan gets to see. It must run before they are simplified.
+pub fn fold_cases_of_constants(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    fold_cases_of(plan, crate::comparisons::is_constant)
+}
+
+fn fold_cases_of(plan: LogicalPlan, is_chosen: fn(&Expr) -> bool) -> Result<Transformed<LogicalPlan>> {
     let fold = |term| match term {
-        Expr::Like(mut like) if like.case_insensitive => {
+        Expr::Like(mut like) if like.case_insensitive && is_chosen(&like.expr) => {
             for text in [&mut like.expr, &mut like.pattern] {
                 **text = functions::call(FOLD_CASE, None, vec![cast(std::mem::take(text), DataType::Utf8)]);
             }
@@ -321,6 +330,9 @@ pub fn fold_cases(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     };
     let names = NamePreserver::new(&plan);
     let rewrite = |expr: Expr| {
+        if !expr.exists(|term| Ok(matches!(term, Expr::Like(like) if like.case_insensitive)))? {
+            return Ok(Transformed::no(expr));
+        }
         let name = names.save(&expr);
         Ok(expr.transform_up(fold)?.update_data(|expr| name.restore(expr)))
     };

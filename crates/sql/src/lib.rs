@@ -104,8 +104,10 @@ pub struct Options {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dialect {
     /// Whether to follow Druid where its clients and PostgreSQL's expect different things. In Druid a backslash in a `LIKE`
-    /// without `ESCAPE` is itself, and a type's length or scale has no effect.
+    /// without `ESCAPE` is itself.
     pub is_druids: bool,
+    /// Whether a cast heeds its type's length or scale. It does not in Druid, and did not before 0.3.1.
+    pub heeds_sizes: bool,
     /// The format of the release whose expressions the text is compiled to. A summary is found by its expressions, and
     /// one that outlives its raw rows cannot be built again. So whatever changes the expression of a text must keep the
     /// old one for earlier releases.
@@ -113,12 +115,13 @@ pub struct Dialect {
 }
 
 impl Dialect {
-    pub const BATON: Self = Self { is_druids: false, release: Format::NEWEST };
-    pub const DRUID: Self = Self { is_druids: true, ..Self::BATON };
+    pub const BATON: Self = Self { is_druids: false, heeds_sizes: true, release: Format::NEWEST };
+    pub const DRUID: Self = Self { is_druids: true, heeds_sizes: false, ..Self::BATON };
 
-    /// This dialect in each earlier release, the latest first.
-    fn earlier(self) -> impl Iterator<Item = Self> {
-        (Format::OLDEST.0..self.release.0).rev().map(move |format| Self { release: Format(format), ..self })
+    /// The dialects in which an earlier release may have compiled a text, from the nearest to [`Self::BATON`] on.
+    fn earlier() -> impl Iterator<Item = Self> {
+        let of = |format| [true, false].map(|heeds_sizes| Self { heeds_sizes, release: Format(format), ..Self::BATON });
+        (Format::OLDEST.0..Format::NEWEST.0).rev().flat_map(of)
     }
 }
 

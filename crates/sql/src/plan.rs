@@ -307,7 +307,9 @@ impl Planner {
 
     fn simplify(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let context = self.context();
-        plan.transform_up_with_subqueries(|node| self.simplifier.rewrite(node, &context)).data()
+        let simplify =
+            |node| exact::fold_cases_of_constants(node)?.transform_data(|it| self.simplifier.rewrite(it, &context));
+        plan.transform_up_with_subqueries(simplify).data()
     }
 
     /// The fast path for a plain query. Returns its plan if that is one scan and a projection. The optimizer's other

@@ -168,7 +168,9 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.depth += 1;
+        spell_out_like(expr);
         flow(self.rewrite_symmetric(expr))?;
+        tested(expr).into_iter().for_each(mark_pipes);
         flow(self.rewrite_tuples(expr))?;
         balance(expr);
         flow(self.rewrite_intervals(expr))?;
@@ -254,7 +256,7 @@ impl Rewriter<'_> {
                 Ok(Expr::Trim { expr, trim_where, trim_what, trim_characters })
             }
             // `conversions` makes a call of it, once the operands' types are known.
-            Expr::BinaryOp { op: BinaryOperator::StringConcat, .. } => Ok(expr),
+            Expr::BinaryOp { op: BinaryOperator::StringConcat | BinaryOperator::Custom(_), .. } => Ok(expr),
             Expr::BinaryOp { left, op, right }
                 if self.dialect.release >= Format::V0_3_1
                     && let Some(form) = regexp_operator(&op) =>
@@ -385,9 +387,11 @@ impl Rewriter<'_> {
             "DATE" => format!("date_trunc('day', {cast}($1 AS {nearest}))"),
             _ => format!("named({cast}($1 AS {nearest}), '{cast} {nearest}')"),
         };
-        let heeds_sizes = !self.dialect.is_druids && self.dialect.release >= Format::V0_3_1;
-        let sizes =
-            written.split(['(', ')']).nth(1).filter(|_| heeds_sizes).map(|it| it.split(',').collect::<Vec<_>>());
+        let sizes = written
+            .split(['(', ')'])
+            .nth(1)
+            .filter(|_| self.dialect.heeds_sizes)
+            .map(|it| it.split(',').collect::<Vec<_>>());
         let form = match (name.as_str(), nearest, sizes.as_deref()) {
             ("DECIMAL" | "NUMERIC", _, Some([_])) => format!("round({form}, 0)"),
             ("DECIMAL" | "NUMERIC", _, Some([_, scale])) => format!("round({form}, {scale})"),
@@ -587,6 +591,46 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
             conditions.iter_mut().map(|branch| &mut branch.condition).chain([&mut **operand]).collect()
         }
         _ => Vec::new(),
+    }
+}
+
+/// The operands of any condition that tests values.
+fn tested(expr: &mut Expr) -> Vec<&mut Expr> {
+    let is_match = matches!(expr, Expr::BinaryOp { op, .. } if regexp_operator(op).is_some());
+    match (expr, is_match) {
+        (Expr::BinaryOp { left, right, .. }, true) => vec![left, right],
+        (Expr::Like { expr, pattern, .. } | Expr::ILike { expr, pattern, .. }, _) => vec![expr, pattern],
+        (Expr::IsNull(expr) | Expr::IsNotNull(expr) | Expr::InSubquery { expr, .. }, _) => vec![expr],
+        (Expr::AnyOp { left, .. } | Expr::AllOp { left, .. }, _) => vec![left],
+        (other, _) => compared(other),
+    }
+}
+
+/// Marks each `||` that is not in brackets as a custom operator, which takes no boolean. Whoever writes
+/// `name = 'a' || is_test` means `OR`.
+fn mark_pipes(expr: &mut Expr) {
+    let mut open = vec![expr];
+    while let Some(expr) = open.pop() {
+        let Expr::BinaryOp { left, op, right } = expr else { continue };
+        if *op == BinaryOperator::StringConcat {
+            *op = BinaryOperator::Custom(op.to_string());
+        }
+        open.extend([&mut **left, right]);
+    }
+}
+
+/// Rewrites PostgreSQL's `~~` and its like, which is how that database writes `LIKE` in the SQL that it sends on.
+fn spell_out_like(expr: &mut Expr) {
+    use BinaryOperator::{PGILikeMatch, PGLikeMatch, PGNotILikeMatch, PGNotLikeMatch};
+    if let Expr::BinaryOp { left, op: op @ (PGLikeMatch | PGNotLikeMatch | PGILikeMatch | PGNotILikeMatch), right } =
+        expr
+    {
+        let (value, pattern) = (Box::new(take(left)), Box::new(take(right)));
+        let negated = matches!(op, PGNotLikeMatch | PGNotILikeMatch);
+        *expr = match op {
+            PGLikeMatch | PGNotLikeMatch => Expr::Like { negated, any: false, expr: value, pattern, escape_char: None },
+            _ => Expr::ILike { negated, any: false, expr: value, pattern, escape_char: None },
+        };
     }
 }
 

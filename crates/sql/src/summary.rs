@@ -6,7 +6,8 @@
 use crate::{Dialect, Engine, Options};
 use async_trait::async_trait;
 use baton_types::{
-    DeclaredSummary, Format, Intervals, Millis, QueryError, Snapshot, SpecError, Summary, TableScan, TableSpec,
+    DeclaredSummary, Format, Intervals, Millis, Missing, QueryError, Snapshot, SpecError, Summary, TableScan,
+    TableSpec,
     scan::{Output, Sql},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -87,13 +88,40 @@ impl Engine {
             if is_stored(new) || (!had_leaves && format.check(new).is_ok()) {
                 continue;
             }
-            for dialect in Dialect::BATON.earlier() {
+            for dialect in Dialect::earlier() {
                 if let Some(earlier) = self.compile_summary(declared, &table, dialect).await.ok().filter(is_stored) {
                     declared.compiled = Some(Arc::new(earlier));
                     break;
                 }
             }
         }
+    }
+
+    /// The earlier dialects that the summaries of the table with `missing` rows need. Each has the wrong answers of its
+    /// release, so a table gets none that its summaries can do without.
+    pub(crate) async fn dialects_of_summaries(
+        &self,
+        missing: &[Missing],
+        snapshot: &dyn Snapshot,
+    ) -> Result<Vec<Dialect>, QueryError> {
+        let Some(table) = missing.first().and_then(|it| snapshot.table(&it.table)) else { return Ok(Vec::new()) };
+        // Nothing says who compiled a summary without a text. A cast that ignores its size would match too many.
+        let has_no_text = snapshot.keeps_undeclared_summaries(&table.name);
+        let mut needed: Vec<_> = Dialect::earlier().filter(|it| has_no_text && it.heeds_sizes).collect();
+        for declared in &table.summaries {
+            let Some(stored) = declared.compiled.as_deref() else { continue };
+            for dialect in std::iter::once(Dialect::BATON).chain(Dialect::earlier()) {
+                match self.compile_summary(declared, &table, dialect).await {
+                    Ok(compiled) if compiled == *stored => {
+                        needed.push(dialect);
+                        break;
+                    }
+                    Ok(_) | Err(QueryError::Syntax(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(needed)
     }
 
     async fn compile_summary(
@@ -104,7 +132,8 @@ impl Engine {
     ) -> Result<Summary, QueryError> {
         let recorder = Arc::new(Recorder { table: table.clone(), scans: Mutex::default() });
         let sql = format!("EXPLAIN {}", query(declared, &table.as_file()).map_err(invalid)?);
-        self.run(&sql, &[], Options { plan_cache: false, dialect, ..Options::default() }, recorder.clone()).await?;
+        self.run_once(&sql, &[], Options { plan_cache: false, dialect, ..Options::default() }, recorder.clone())
+            .await?;
         let scans = recorder.scans.lock();
         let cannot_be_kept = || QueryError::Invalid("some of it cannot run where the data is; see EXPLAIN".into());
         let [TableScan { intervals, scan, .. }] = &scans[..] else { return Err(cannot_be_kept()) };

@@ -384,6 +384,7 @@ fn is_comparison(operator: &BinaryOperator) -> bool {
     use BinaryOperator::*;
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship)
         || matches!(operator, PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch)
+        || matches!(operator, PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch)
 }
 
 fn operator(operator: &BinaryOperator) -> Result<()> {
@@ -394,7 +395,6 @@ fn operator(operator: &BinaryOperator) -> Result<()> {
         BitwiseXor => return Err(unsupported("^ means different things in different SQLs; use POWER or BITWISE_XOR")),
         Arrow | LongArrow | HashArrow | HashLongArrow => "; write JSON_VALUE(ext, '$.name'), or JSON_QUERY",
         PGBitwiseShiftLeft | PGBitwiseShiftRight | PGBitwiseXor => "; use the BITWISE_ functions",
-        PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch => "; write LIKE or ILIKE",
         _ => "",
     };
     Err(unsupported(format!("there is no operator {operator}{advice}")))
@@ -416,6 +416,17 @@ fn unchained<const COUNT: usize>(operands: [&Expr; COUNT]) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Whether `expr` is made of literals and operators alone.
+fn is_constant(expr: &Expr) -> bool {
+    let check = |term: &Expr| match term {
+        Expr::Value(_) | Expr::Nested(_) | Expr::UnaryOp { .. } | Expr::BinaryOp { .. } | Expr::Cast { .. } => {
+            ControlFlow::Continue(())
+        }
+        _ => ControlFlow::Break(()),
+    };
+    ast::visit_expressions(expr, check).is_continue()
 }
 
 /// Refuses each clause of a call that its function would not heed.
@@ -460,9 +471,7 @@ fn call(function: &Function) -> Result<()> {
     let is_sized = is_listed(TAKE_SIZES, &written);
     for (place, argument) in args.iter().enumerate() {
         match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(size))
-                if is_sized && place > 0 && !matches!(size, Expr::Value(_)) =>
-            {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(size)) if is_sized && place > 0 && !is_constant(size) => {
                 return Err(invalid(format!("argument {} of {name} must be a constant", place + 1)));
             }
             FunctionArg::Unnamed(FunctionArgExpr::Expr(_)) => {}

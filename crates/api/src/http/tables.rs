@@ -9,8 +9,9 @@ use super::{
 };
 use crate::Code;
 use axum::{http::header, response::IntoResponse};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_catalog::{Op, TableOp, Tail, raw_from};
-use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, scan::Filter, shaping::LastingChanges};
+use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, format, scan::Filter, shaping::LastingChanges};
 use baton_wire::CallError;
 use serde_json::{Value, json};
 
@@ -26,10 +27,19 @@ pub struct ShowMode {
     /// their stored names too.
     #[serde(default)]
     tuned_layout: bool,
+    /// In place of the file, its `as` and `where` as ingesters evaluate them. Another release may compile their text otherwise.
+    #[serde(default)]
+    formulas: bool,
 }
 
 pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> impl IntoResponse {
-    let spec = if mode.tuned_layout { json!(access.table.physical.spec) } else { json!(access.table.spec.as_file()) };
+    let spec = match mode {
+        ShowMode { formulas: true, .. } => {
+            json!({"formulas": BASE64_STANDARD.encode(format::encode(&access.table.physical.spec.formulas))})
+        }
+        ShowMode { tuned_layout: true, .. } => json!(access.table.physical.spec),
+        _ => json!(access.table.spec.as_file()),
+    };
     ([(header::ETAG, format!("\"{}\"", access.table.declared_at))], axum::Json(spec))
 }
 

@@ -17,12 +17,13 @@ use crate::{
     terminal,
 };
 use anyhow::{Context, anyhow, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_import::{
     infer::Hints,
     input::{Input, NullMarkers, Quoting},
 };
 use baton_segment::Segment;
-use baton_types::TableSpec;
+use baton_types::{TableSpec, format};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use gather::{Gatherer, LoadContext};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -126,7 +127,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     let declared = client.send(definition_request(&client, &args.table)).await.map_err(nothing_loaded)?;
     let declared: TableSpec = serde_json::from_value(declared)?;
     let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
-    let spec = Arc::new(with_formulas(spec).await?);
+    let spec = Arc::new(with_stored_formulas(&client, spec).await.map_err(nothing_loaded)?);
     let (slices, nulls) = survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
@@ -196,7 +197,23 @@ fn definition_request(client: &Client, table: &str) -> reqwest::RequestBuilder {
     client.request(Method::GET, &["tables", table]).query(&[("tuned_layout", true)])
 }
 
-/// Compiles the table's `as` and `where` here, since replies have only their text.
+/// Gets the formulas that the table's topics are read with, since this release may compile their text to others.
+async fn with_stored_formulas(client: &Client, spec: TableSpec) -> anyhow::Result<TableSpec> {
+    if !spec.has_sql() {
+        return Ok(spec);
+    }
+    match client.send(client.request(Method::GET, &["tables", &spec.name]).query(&[("formulas", true)])).await {
+        Ok(reply) => {
+            let encoded = reply["formulas"].as_str().context("the broker did not give the table's formulas")?;
+            Ok(TableSpec { formulas: format::decode(&BASE64_STANDARD.decode(encoded)?)?, ..spec })
+        }
+        // A broker of an earlier release has only their text to give.
+        Err(Failure::Refused(_)) => with_formulas(spec).await,
+        Err(failure) => Err(failure.into()),
+    }
+}
+
+/// Compiles the `as` and `where` of a table file.
 pub async fn with_formulas(spec: TableSpec) -> anyhow::Result<TableSpec> {
     if !spec.has_sql() {
         return Ok(spec);

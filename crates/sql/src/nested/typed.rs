@@ -21,10 +21,12 @@ pub fn call(name: &str, arguments: impl Into<Vec<Expr>>) -> Expr {
     functions::call(name, None, arguments.into())
 }
 
-/// The type that a value has as an element of an array. As in Druid, a time is its milliseconds there.
+/// The type that a value has as an element of an array. As in Druid, a time is its milliseconds there, and so
+/// is an interval.
 pub fn as_element(kind: &DataType) -> DataType {
     match values::nearest_kind(kind) {
         _ if kind.is_null() || is_nested(kind) => kind.clone(),
+        _ if crate::durations::is_duration(kind) => DataType::Int64,
         ColumnType::Timestamp => DataType::Int64,
         scalar => scalar.arrow(),
     }

@@ -40,8 +40,9 @@ impl LogicalOptimizer {
         let rule = |name, order, rewrite| Arc::new(Rule { name, order, rewrite });
         Self(Optimizer::with_rules(vec![
             Arc::new(OptimizeUnions::new()),
+            rule("fold_cases", Some(ApplyOrder::BottomUp), fold_cases as Rewrite),
             Arc::new(SimplifyExpressions::new()),
-            rule("extract_join_keys", Some(ApplyOrder::BottomUp), extract_join_keys as Rewrite),
+            rule("extract_join_keys", Some(ApplyOrder::BottomUp), extract_join_keys),
             rule("drop_repeated_keys", None, drop_repeated_keys),
             Arc::new(EliminateFilter::new()),
             Arc::new(EliminateCrossJoin::new()),
@@ -67,6 +68,10 @@ impl LogicalOptimizer {
 }
 
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
+
+fn fold_cases(plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    crate::exact::fold_cases_of_constants(plan)
+}
 
 /// A function as one of the optimizer's rules.
 #[derive(Debug)]

@@ -46,6 +46,7 @@ pub struct Fixture {
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
     pub shares: Mutex<Shares>,
+    pub keeps_undeclared_summaries: Mutex<bool>,
     /// The time that summaries are taken to answer, for estimates.
     pub summarised: Mutex<Intervals>,
     /// What a scan of more rows than its budget is given. `MIN` and `MAX` of `cost` are taken to be summarised.
@@ -102,6 +103,7 @@ impl Fixture {
             scans: Mutex::default(),
             failure: Mutex::default(),
             shares: Mutex::default(),
+            keeps_undeclared_summaries: Mutex::default(),
         })
     }
 
@@ -162,6 +164,10 @@ impl Snapshot for Fixture {
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
         self.tables().into_iter().find(|table| table.name == name)
+    }
+
+    fn keeps_undeclared_summaries(&self, _: &str) -> bool {
+        *self.keeps_undeclared_summaries.lock()
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
