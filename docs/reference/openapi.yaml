@@ -106,7 +106,9 @@ paths:
     parameters: [&table {name: table, in: path, required: true, schema: {type: string}}]
     get:
       summary: A table's file. With `tuned_layout`, it has the sort columns and indexes that tuning added too
-      parameters: [{name: tuned_layout, in: query, schema: {type: boolean, default: false}}]
+      parameters:
+        - {name: tuned_layout, in: query, schema: {type: boolean, default: false}}
+        - {name: formulas, in: query, description: "For `baton load`: gives the compiled formulas instead", schema: {type: boolean, default: false}}
       responses: &table_reply {"200": {description: A table file, content: *table_file}, default: *error}
     put:
       summary: Changes a table. Dropping or widening a column, or a shorter retention or `keep.raw`, needs `confirm`. A dry run says what would go
