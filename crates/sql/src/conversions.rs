@@ -108,7 +108,9 @@ impl Converter<'_> {
             return long;
         }
         let long = with_all_digits(long);
-        either(has_stand_in(long.clone()), cast(text, Long.arrow()), Some(long))
+        // DataFusion reports a cast of a constant that fails, even in a branch that is never taken.
+        let doubtful = either(has_stand_in(long.clone()), text, None);
+        either(has_stand_in(long.clone()), cast(doubtful, Long.arrow()), Some(long))
     }
 
     /// Converts the string `text` for use as the left operand of `op`, whose right operand has the type `other`.

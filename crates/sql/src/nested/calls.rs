@@ -11,8 +11,8 @@ use datafusion::{
     arrow::datatypes::DataType::{self, Boolean, Int64, Utf8},
     error::Result,
     logical_expr::{
-        ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, expr::ScalarFunction,
-        lit, when,
+        ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast,
+        expr::ScalarFunction, lit, when,
     },
 };
 use std::{any::Any, sync::Arc};
@@ -96,6 +96,10 @@ const FORMS: &[Form] = &[
         // As with IN, it is unknown whether a null is equal to anything.
         let [element, array] = exactly(arguments)?;
         let array = array.read_array_literal(&as_element(&element.kind))?;
+        let element = match spelled_number(&element, &array) {
+            Some(kind) => Typed::new(cast(element.expr, kind.clone()), kind.clone()),
+            None => element,
+        };
         let has = |it| Some(of_two("array_contains", vec![array.clone(), make_array(vec![it])?])?.expr);
         let is_empty = call("array_length", [own_array(array.clone())?.expr]).eq(lit(0_i64));
         let (is_known, is_in) = (element.expr.clone().is_not_null(), has(element)?);
@@ -214,6 +218,12 @@ fn of_two(name: &str, arguments: Vec<Typed>) -> Option<Typed> {
     Some(Typed::new(call(name, [left.array(&element)?, right.array(&element)?]), list_of(element)))
 }
 
+/// The type of an array's numbers, if `element` is a string that the query spells out. As in `IN`, it is read as that type.
+fn spelled_number<'a>(element: &Typed, array: &'a Typed) -> Option<&'a DataType> {
+    let is_spelled = element.kind.is_string() && matches!(element.expr, Expr::Literal(..) | Expr::Placeholder(_));
+    element_of(&array.kind).filter(|kind| is_spelled && kind.is_numeric())
+}
+
 /// Converts either of two array arguments that is written as a string literal, such as `'{a,b}'`, to an array.
 fn with_array_literals(arguments: Vec<Typed>) -> Option<Vec<Typed>> {
     let [left, right] = exactly(arguments)?;
@@ -279,6 +289,11 @@ impl TypedFunction {
 
     /// Refuses to look for a time or a double among strings, or the reverse, which would compare their texts.
     pub fn check_types(&self, arguments: &[Typed]) -> Result<()> {
+        if let ("any_equals", [element, array]) = (self.name, arguments)
+            && spelled_number(element, array).is_some()
+        {
+            return Ok(());
+        }
         let has = |test: fn(&DataType) -> bool| {
             // While a statement is described, an array parameter has the type of a string.
             let mut known = arguments.iter().filter(|it| !matches!(it.expr, Expr::Placeholder(_)));
