@@ -14,6 +14,9 @@ from statistics, and then from whether a costly condition was refused. Time, err
 A node selects a step's rows by it, copies the columns that the conditions read into a segment in memory, and selects there. It then
 copies the other columns of those rows, and aggregates the second copy (`scan/src/fold/own_rows.rs`). Summaries are read in the same way.
 
+A copy has a number of the user's own rows, and one thread reads a whole file. At first a copy had those of a fixed number of the file's
+rows, which [told of the hidden values between them](bugs/secure_sorted_hidden_values_show.md).
+
 ## What it costs
 
 Microseconds of CPU time for a tenant with a quarter of a file of two million rows, from

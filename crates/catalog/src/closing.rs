@@ -213,6 +213,7 @@ impl Table {
                 );
             }
             if let Some((summary, input)) = obstacle(summaries, filter) {
+                let summary = self.summary_name(summary, false);
                 return Err(Refusal::Invalid(format!(
                     "keep.raw has closed days before {open_from}, and their {summary} cannot take rows out by {input}; \
                      name the columns to forget in them, start the interval there, delete whole days, or use only columns \

@@ -170,7 +170,8 @@ impl Table {
             let (kept, lost): (Vec<_>, Vec<_>) =
                 summaries.iter().partition(|it| can_forget(&it.definition, filter, columns));
             let Some(KeptSummary { definition, .. }) = lost.first() else { continue };
-            let why = format!("the {definition} of the rolled-up days holds such values, and cannot forget them");
+            let summary = self.summary_name(definition, false);
+            let why = format!("the {summary} of the rolled-up days holds such values, and cannot forget them");
             require!(
                 kept.iter().any(|it| it.definition.filter.is_true()),
                 Invalid,

@@ -100,7 +100,9 @@ impl Table {
             })
             .collect();
         let has_no_rows = |it: &KeptSummary| !it.definition.filter.is_true() && !self.timeline.has_section(leaf, it.id);
-        if answering.iter().any(|it| has_no_rows(it)) {
+        let is_empty = answering.iter().any(|it| has_no_rows(it));
+        // Under a row filter, what is gone must not tell whether a hidden row passes a summary's filter.
+        if is_empty && scan.filter.as_restricted().is_none() {
             return;
         }
         let mut rest = spans.intersect(&intervals);
@@ -110,13 +112,16 @@ impl Table {
             let usable = (0..).zip(leaf.sections()).filter(|(_, section)| {
                 section.level == Some(level) && answering.iter().any(|it| it.id == section.summary)
             });
-            let Some((section, _)) = usable.min_by_key(|(_, section)| section.rows) else { continue };
+            let section = usable.min_by_key(|(_, section)| section.rows).map(|(position, _)| position);
+            if section.is_none() && !is_empty {
+                continue;
+            }
             // A bucket will do if all that the leaf has in it is still wanted.
             let grain = level.grain();
             let buckets = rest.widen(&grain).subtract(&spans.subtract(&rest).widen(&grain));
             rest = rest.subtract(&buckets);
             gap_level = level;
-            if !buckets.is_empty() {
+            if let Some(section) = section.filter(|_| !buckets.is_empty()) {
                 let piece = SegmentPiece { file, section, intervals: buckets, offsets: None, hidden: hidden.clone() };
                 plan.segments.push(PlannedSegment { segment: leaf, piece });
             }

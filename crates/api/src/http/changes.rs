@@ -143,7 +143,8 @@ async fn commit_deletion(access: &TableAdmin, deletion: TableOp, reply: Value) -
 async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filter, forget: Forget) -> Reply {
     let judge = |table: &Table| table.judge_forgetting(interval, &filter, &forget).map_err(CallError::from);
     let describe = |ForgetOutcome { still_counted_in, dropped }: &ForgetOutcome| {
-        let dropped: Vec<_> = dropped.iter().map(|summary| summary.definition.to_string()).collect();
+        let to_admin = access.caller.is_admin();
+        let dropped: Vec<_> = dropped.iter().map(|it| access.table.summary_name(&it.definition, to_admin)).collect();
         json!({"still_counted_in": still_counted_in.map(|it| it.to_string()), "dropped_summaries": dropped})
     };
     let mut reply = describe(&judge(&access.table)?);

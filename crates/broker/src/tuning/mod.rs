@@ -327,8 +327,14 @@ fn can_recur(entry: &LoggedScan, table: &Table) -> bool {
 
 impl Broker {
     /// The table's file with what tuning would choose now, if it did not wait to see whether the traffic lasts.
-    /// Nothing is changed. `bytes_share` stands in for the configured budget.
-    pub async fn advise(self: &Arc<Self>, name: &str, bytes_share: Option<f64>) -> Result<TableSpec, QueryError> {
+    /// Nothing is changed. `bytes_share` stands in for the configured budget. Summaries that may show what others asked
+    /// are added only for an admin of the cluster.
+    pub async fn advise(
+        self: &Arc<Self>,
+        name: &str,
+        bytes_share: Option<f64>,
+        to_admin: bool,
+    ) -> Result<TableSpec, QueryError> {
         let catalog = self.head().await?;
         let table = catalog.table(name).ok_or_else(|| QueryError::Invalid(format!("there is no table {name:?}")))?;
         let mut log = self.query_log.read(self).await.map_err(unavailable)?;
@@ -346,6 +352,7 @@ impl Broker {
         let mut spec = table.spec.with_layout(table.spec.layout().extended_by(&choices.layout));
         let is_declared = |id| table.physical.summary(id).is_some_and(|kept| kept.is_declared);
         let added = choices.summaries.iter().filter(|summary| !is_declared(summary.id()));
+        let added = added.filter(|summary| to_admin || !table.is_confidential(summary));
         let added = added.filter_map(|summary| table.spec.columns.declared_summary(summary));
         spec.summaries.extend(added.map(|summary| DeclaredSummary::of(&summary)));
         spec.samples = table.spec.samples.extended_by(&choices.samples);

@@ -424,9 +424,14 @@ fn with_tls_everywhere_events_flow_and_strangers_stay_out() {
 
 #[test]
 fn an_open_cluster_stays_on_loopback_and_away_from_other_sites() {
-    let cluster = cluster(&["--allow-unauthenticated-network", "--host-names", "baton.example,other.example"]);
+    check_open_cluster(&[], 403);
+    check_open_cluster(&["--allow-unauthenticated-network", "--host-names", "baton.example,other.example"], 200);
+}
+
+fn check_open_cluster(flags: &[&str], status_by_name: u16) {
+    let cluster = cluster(flags);
     let status = |headers: &[(&str, &str)]| cluster.request("POST", "/v1/sql", headers, br#"{"query": "SELECT 1"}"#).0;
-    assert_eq!(status(&[("Host", "other.example:8888"), ("Origin", "http://other.example:8888")]), 200);
+    assert_eq!(status(&[("Host", "other.example:8888"), ("Origin", "http://other.example:8888")]), status_by_name);
     assert_eq!(status(&[("Origin", cluster.url())]), 200);
     assert_eq!(status(&[("Host", "localhost:1"), ("Origin", "http://localhost:1")]), 200);
     assert_eq!(status(&[("Origin", "https://evil.example")]), 403);

@@ -136,7 +136,8 @@ impl<'a> BoundScan<'a> {
         const LONG_SLICE: Duration = Duration::from_millis(100);
         const SHORTER_BY: usize = 16;
         if slice > LONG_SLICE {
-            self.step = (self.step / SHORTER_BY).max(1);
+            let rows = self.own_rows.as_mut().map_or(&mut self.step, |own| &mut own.most_rows);
+            *rows = (*rows / SHORTER_BY).max(1);
         }
     }
 }
@@ -283,7 +284,8 @@ impl<'a> Aggregator<'a> {
         };
         selector.will_read(|| ColumnsRead::of_filter(conditions));
         let own_rows = Some(OwnRows::new(input, conditions, ColumnsRead::of_output(&scan.output)));
-        Ok(BoundScan { own_rows, ..BoundScan::new(scan, selector, self.budget) })
+        let step = selector.section.rows().next_power_of_two();
+        Ok(BoundScan { own_rows, step, ..BoundScan::new(scan, selector, self.budget) })
     }
 
     /// Ends the scan of an input. Fails if any bytes that were read from it have rotted.

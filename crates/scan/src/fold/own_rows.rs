@@ -4,6 +4,9 @@
 //! and bounds follow from them alone, and all that the user wrote is bound to that copy. So no hidden row can decide
 //! what is skipped, what a row may cost, or which error is met. There are two copies: of the columns that the user's
 //! conditions read, and then of the other columns in the rows that those select.
+//!
+//! Which rows share a copy decides what they may cost and which error comes first. So a copy has a number of the user's
+//! own rows, however many hidden ones lie between them: in a sorted file, that would tell of their values.
 
 use super::{Aggregator, BoundScan, Stats, leading_column};
 use crate::{
@@ -11,6 +14,7 @@ use crate::{
     error::Result,
     select::{STEP_ROWS, Selector, columns_read::ColumnsRead},
 };
+use baton_segment::BLOCK;
 use baton_types::{TIME, scan::Filter};
 use std::ops::Range;
 
@@ -20,13 +24,17 @@ pub(super) struct OwnRows<'a> {
     conditions: &'a Filter,
     tested: ColumnsRead<'a>,
     output: ColumnsRead<'a>,
-    /// How many rows the next copy may have. It shrinks if they turn out to be large or costly.
-    most_rows: usize,
+    /// How many rows the next copy may have. It doubles, unless they turn out to be large or costly.
+    pub most_rows: usize,
+    /// How many of the rows that are left have been searched for the next copy, and those that passed the row filter.
+    searched: usize,
+    found: Vec<u32>,
 }
 
 impl<'a> OwnRows<'a> {
     pub fn new(input: &'a Input, conditions: &'a Filter, output: ColumnsRead<'a>) -> Self {
-        Self { input, conditions, tested: ColumnsRead::of_filter(conditions), output, most_rows: STEP_ROWS }
+        let tested = ColumnsRead::of_filter(conditions);
+        Self { input, conditions, tested, output, most_rows: BLOCK, searched: 0, found: Vec::new() }
     }
 
     /// Copies as many of the first or last `rows` as fit `most_bytes`, and at least one. Returns them with their copy.
@@ -52,7 +60,8 @@ fn leading(len: usize, count: usize, backwards: bool) -> Range<usize> {
 }
 
 impl<'a> Aggregator<'a> {
-    /// Takes one step among `rows`, from their start or their end. Returns how many of them it has dealt with.
+    /// Takes one step among `rows`, from their start or their end. Returns how many of them it has dealt with. They must be
+    /// all the rows that are left of a claim.
     pub(super) fn fold_own_rows(
         &mut self,
         bound_scan: &mut BoundScan<'a>,
@@ -66,18 +75,34 @@ impl<'a> Aggregator<'a> {
         if bound_scan.selector.selects_nothing() || self.is_satisfied() {
             return Ok(rows.len());
         }
-        let BoundScan { selector, scan, own_rows: Some(own), step, .. } = bound_scan else {
+        let BoundScan { selector, scan, own_rows: Some(own), .. } = bound_scan else {
             unreachable!("the scan has a row filter")
         };
-        let (examined, before) = (selector.select(rows.clone(), &mut self.batch)?, self.stats);
-        let mut visible = Vec::new();
-        self.batch.list(&mut visible);
+        let searched = own.searched..rows.len().min(own.searched + selector.step());
+        let next = match backwards {
+            true => rows.end - searched.end..rows.end - searched.start,
+            false => rows.start + searched.start..rows.start + searched.end,
+        };
+        let examined = selector.select(next, &mut self.batch)?;
+        self.count(selector.section, examined);
+        let known = own.found.len();
+        self.batch.list(&mut own.found);
+        own.found.rotate_left(if backwards { known } else { 0 });
+        if own.found.is_empty() {
+            return Ok(searched.end);
+        }
+        if own.found.len() < own.most_rows && searched.end < rows.len() {
+            own.searched = searched.end;
+            return Ok(0);
+        }
+        own.searched = 0;
+        let (visible, before) = (std::mem::take(&mut own.found), self.stats);
         // The rows that this step deals with, and those of them that are yet to pass the user's conditions.
         let mut taken = &visible[leading(visible.len(), own.most_rows, backwards)];
         let mut passed = Vec::new();
         if own.conditions.is_true() {
             passed.extend(taken);
-        } else if !taken.is_empty() {
+        } else {
             let (copied, copy) = own.copy(taken, &own.tested, self.budget.bytes, backwards)?;
             let mut selector = Selector::new(&copy, own.conditions, self.budget)?;
             selector.check_cost(self.memory_bytes)?;
@@ -103,16 +128,15 @@ impl<'a> Aggregator<'a> {
             }
         }
         self.stats = Stats { selected: self.stats.selected, ..before };
-        self.count(selector.section, examined);
-        *step = selector.step().min(2 * *step);
-        let Some(&last) = last else { return Ok(rows.len()) };
+        selector.note_read(taken);
+        let last = *last.expect("a step takes a row at least");
         let position = visible.partition_point(|&row| row < last);
         let done = if backwards { visible.len() - position } else { position + 1 };
-        if done == visible.len() {
-            own.most_rows = STEP_ROWS.min(own.most_rows.max(2 * done));
-            return Ok(rows.len());
-        }
         own.most_rows = STEP_ROWS.min(2 * done);
-        Ok(if backwards { rows.end - last as usize } else { last as usize + 1 - rows.start })
+        Ok(match (done == visible.len(), backwards) {
+            (true, _) => searched.end,
+            (false, true) => rows.end - last as usize,
+            (false, false) => last as usize + 1 - rows.start,
+        })
     }
 }

@@ -218,10 +218,12 @@ impl Job {
     }
 
     /// Hands out the next range of rows. Claims are whole inputs at first, since every dictionary that a lane meets
-    /// costs it time. Towards the end they shrink, so that all lanes finish together.
+    /// costs it time. Towards the end they shrink, so that all lanes finish together. Under a row filter they stay whole,
+    /// since hidden rows would decide between which of the user's own they are cut.
     fn claim(&self, backwards: bool) -> Option<Claim> {
         let mut shared = self.shared.lock();
-        let most = shared.unclaimed_rows.div_ceil(self.plan.lanes).next_multiple_of(STEP_ROWS);
+        let shares = if self.plan.scan.filter.as_restricted().is_some() { 1 } else { self.plan.lanes };
+        let most = shared.unclaimed_rows.div_ceil(shares).next_multiple_of(STEP_ROWS);
         let Some(next) = shared.claims.front_mut() else {
             shared.claiming -= 1;
             return None;

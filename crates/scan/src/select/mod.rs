@@ -277,6 +277,13 @@ impl<'a> Selector<'a> {
         }
     }
 
+    /// Says that the caller has read these rows, which an earlier call than the last may have selected.
+    pub fn note_read(&mut self, rows: &[u32]) {
+        if let Some(reads) = &mut self.reads {
+            reads.selected.note_blocks(rows.iter().map(|&row| row as usize / BLOCK));
+        }
+    }
+
     /// Fails if any bytes that have been read have rotted. Nothing that was made of them counts before this has passed.
     pub fn check_reads(&mut self) -> Result<()> {
         let Some(reads) = &mut self.reads else { return Ok(()) };

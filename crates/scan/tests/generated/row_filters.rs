@@ -146,3 +146,32 @@ fn files_that_differ_only_in_hidden_rows_give_the_same_replies() {
         }
     });
 }
+
+/// A few rows far apart, so that it takes several steps to find those of one copy.
+#[test]
+fn it_does_not_show_how_many_hidden_rows_lie_between_a_users_own() {
+    let mut draw = Draw::new(0);
+    let spec = baton_types::TableSpec { sort_by: vec!["word".into()], ..draw.table() };
+    let text = |text: &str| Value::String(text.into());
+    let own: Vec<_> = std::iter::repeat_with(|| draw.file(&spec, 500).1).flatten().take(1_500).collect();
+    let own = own.into_iter().enumerate().map(|(position, mut row)| {
+        row.extend([("tenant", text("t0")), ("word", text(["b", "y"][position % 2]))]);
+        row
+    });
+    let own: Vec<_> = own.collect();
+    let [between, after] = ["m", "z"].map(|word| {
+        let mut hidden = own[0].clone();
+        hidden.extend([("tenant", text("rival")), ("word", text(word))]);
+        let rows = [own.clone(), vec![hidden; 140_000]].concat();
+        segment(&spec, &rows, Compression::Light, &Split { time_buckets: false, ..Split::default() })
+    });
+    let word = |word| Filter::In(column("word", ColumnType::String), vec![text(word)]);
+    let row_filter = Filter::In(column("tenant", ColumnType::String), vec![text("t0")]);
+    for _ in 0..300 {
+        let mut scan = draw.scan(&[]);
+        let failing_late = Filter::Any(vec![word("b"), failing()]);
+        scan.filter = draw.pick(&[scan.filter, failing_late]);
+        let scan = restricted(&row_filter, scan);
+        assert!(reply(&scan, &between, 1 << 30) == reply(&scan, &after, 1 << 30), "{scan:?}");
+    }
+}
