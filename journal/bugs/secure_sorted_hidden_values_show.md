@@ -10,5 +10,7 @@ divide a file among them under a row filter, since hidden rows would decide wher
 
 **Test.** The script, and `scan/tests/generated/row_filters.rs`.
 
-**Cost.** Under a row filter, a scan uses no more threads than it has files. Where files themselves are cut
+**Cost.** Under a row filter, a scan uses no more threads than it has files. For a tenant with 540,000 of 900,000 rows, on four threads
+of a busy machine, that made the slowest of twelve queries take 0.8 to 2.1 s in place of 0.4 s. The newest 100 rows took 5 to 15 ms in place of 50.
+Where files themselves are cut
 [still depends on all rows](secure_hidden_rows_show_their_times.md).
