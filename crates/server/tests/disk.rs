@@ -556,3 +556,19 @@ async fn rounds_that_each_fit_are_too_large_together() {
     let refusal = rig.call(within_a_megabyte(pieces)).await.err();
     assert!(matches!(refusal, Some(CallError::Query(QueryError::TooLarge(_)))), "{refusal:?}");
 }
+
+#[tokio::test]
+async fn what_was_read_through_is_forgotten_within_an_hour() {
+    let mut rig = Rig::new();
+    rig.restart_with(NEVER, 64 << 20);
+    // A small file is fetched whole, and a large one in ranges.
+    for file in [rig.publish(1).await, publish_large(&rig).await.0] {
+        let sum = rig.sum(&[file], true).await.unwrap();
+        rig.deep.delete(&file.id.path()).await.unwrap();
+        assert_eq!(rig.sum(&[file], true).await, Some(sum));
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(3_600)).await;
+        tokio::time::resume();
+        until(async || rig.sum(&[file], true).await.is_none()).await;
+    }
+}
