@@ -4,7 +4,8 @@
 
 **Cause.** The first table's id was always 1, and the built-in log goes by ids.
 
-**Fix.** From format 8 on, the first id is a random step like all others.
+**Fix.** From format 8 on, the first id is a random step like all others. It is a multiple of `TABLE_TURNS`, so that the table's
+first seals come when they did before, and no test depends on chance.
 
 **Test.** The script. The simulation now runs with a random id.
 

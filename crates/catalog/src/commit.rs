@@ -13,6 +13,10 @@ use baton_types::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// Tables take turns at sealing by their ids modulo this. A cluster's first table always has the first turn, so that it
+/// seals at the same moments in every cluster, whatever its random id.
+pub const TABLE_TURNS: u64 = 1_024;
+
 /// How many dropped tables [`Catalog::dropped_logs`] remembers. The limit keeps snapshots small.
 const DROPPED_LOGS_KEPT: usize = 256;
 /// Stands for the version that carried out a request that was refused. No commit has it.
@@ -399,8 +403,11 @@ impl Catalog {
                 );
                 // A restore forgets the latest tables, but the built-in log still has their events, by id. Ids
                 // therefore advance by a random step, so that a new table does not inherit those events.
-                let is_fixed = self.last_table == TableId::default() && self.format < Format::V0_3_1;
-                let leap = if is_fixed { 1 } else { 1 + (nonce >> 32) };
+                let leap = 1 + match self.last_table {
+                    TableId(0) if self.format < Format::V0_3_1 => 0,
+                    TableId(0) => (nonce >> 32) * TABLE_TURNS,
+                    _ => nonce >> 32,
+                };
                 let id = self.last_table.0.checked_add(leap).map(TableId);
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
                 self.last_table = id;

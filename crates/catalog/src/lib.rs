@@ -46,7 +46,7 @@ pub use clock::{Age, PacedClock};
 pub use closing::{ClosedDays, Closing, raw_from};
 pub use cluster::{Catalog, Node, Role};
 pub use codec::{Damaged, decode, encode};
-pub use commit::{Commit, Draft, Op, Refusal, TableOp};
+pub use commit::{Commit, Draft, Op, Refusal, TABLE_TURNS, TableOp};
 pub use corrections::Corrections;
 pub use erasure::{Probe, Reach};
 pub use expiry::{Expiry, Tick};

@@ -24,7 +24,8 @@ pub fn first_seal_share(table: TableId, partition: Partition) -> f64 {
     const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
     /// Sets a table's partitions apart from those of the next table.
     const TABLE_STEP: f64 = std::f64::consts::SQRT_2;
-    1.0 - (f64::from(partition.0) * GOLDEN_RATIO + table.0.saturating_sub(1) as f64 * TABLE_STEP).fract()
+    let turn = table.0.saturating_sub(1) % baton_catalog::TABLE_TURNS;
+    1.0 - (f64::from(partition.0) * GOLDEN_RATIO + turn as f64 * TABLE_STEP).fract()
 }
 
 /// The oldest of the unsealed batches, if it is time to seal them. They end with the batch that reaches one of `limits`.
