@@ -83,7 +83,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [promise-checks](promise-checks.md) | Every promise held against running nodes: the runs, their failures and the verdicts |
 | [loosened-checks](loosened-checks.md) | Checks that had been loosened, and whether each is restored or is as strict |
 | [generated-queries](generated-queries.md) | Generated queries against DuckDB, over summaries, samples, cold rows and large group-bys |
-| [bugs](bugs.md) | What they found |
+| [bugs](bugs.md) | What they found. The folder [bugs](bugs) has a file for each bug that was found in 0.3.0 or since |
 
 ## The trade-offs that were built both ways
 
