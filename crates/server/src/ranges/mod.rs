@@ -70,9 +70,12 @@ impl RangeReader {
         // The scan will read path columns in place of JSON values.
         let reads_paths = path_column::may_serve(scan);
         let rewritten = reads_paths.then(|| Arc::new(path_column::rewrite(scan, &|name| excerpt.has_column(name))));
-        let scan = rewritten.as_ref().unwrap_or(scan);
+        let (asked, scan) = (scan, rewritten.as_ref().unwrap_or(scan));
         if is_pruned {
-            let needed = needed_columns(scan, piece);
+            let mut needed = needed_columns(scan, piece);
+            // A column that is being forgotten is read itself, since its path columns still have the values.
+            let is_blanked = |name: &&str| piece.hidden.iter().flat_map(|it| &it.blank).any(|it| it == name);
+            needed.extend(needed_columns(asked, piece).into_iter().filter(is_blanked));
             excerpt.retain_columns(|name| needed.contains(name));
             outlines
                 .extend(prune::columns(scan.filter.prunable()).into_iter().filter_map(|name| excerpt.dictionary(name)));
