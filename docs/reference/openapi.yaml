@@ -299,7 +299,7 @@ paths:
     post:
       summary: Replays one batch of the rejected events. Repeat it with the reply's `up_to` until that says `done`
       requestBody:
-        content: {application/json: {schema: {type: object, properties: {up_to: *integer}}}}
+        content: {application/json: {schema: {type: object, properties: {up_to: *integer, confirm: {type: boolean}}}}}
       responses:
         "200":
           description: What became of the batch's events

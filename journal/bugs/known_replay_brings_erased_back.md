@@ -9,7 +9,7 @@ day counted twice.
 the version that rejected it. The broker leaves out the rows that they cover. Where the outcome is not known (the replacement can be undone,
 the condition's column was widened or dropped, or too many deletions followed), it keeps the event. The commit is refused if a deletion came
 in between. Deletions from before format 8 are not remembered: the replay is refused if the table's tombstones or recent changes show one,
-and otherwise cannot know.
+and [needs a confirmation](life_replay_after_upgrade_brings_erased_back.md) if there may have been one.
 
 **Test.** `testing/bugs/repro/known_replay_brings_erased_back.py`, and `catalog/tests/pairs.rs`.
 

@@ -8,7 +8,7 @@ use baton_decode::{Outcome, Record, Registry, Schemas, Shaper};
 use baton_holder::DeepStore;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{EnvExt, HiddenRows, LoadId, Millis, OFFSET, Offset, TableSpec, Version, scan::Filter};
+use baton_types::{EnvExt, HiddenRows, LoadId, Millis, OFFSET, Offset, TableSpec, Version};
 use baton_wire::CallError;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -167,17 +167,18 @@ impl ReplayBatch {
         let mut held: BTreeMap<_, _> = doubted.map(|(position, _)| (position, MAY_BE_A_TOMBSTONE)).collect();
         let shaped = rows.write(&Split::default())?;
         drop(rows);
-        let hidden = |rule: &ReplayRule, filter| {
+        let hidden = |rule: &ReplayRule| {
             let covered = taken.partition_point(|(_, record)| record.rejected_at <= rule.covers);
-            HiddenRows { interval: rule.interval, below: Some(Offset(covered as u64)), filter, blank: Vec::new() }
+            let below = Some(Offset(covered as u64));
+            HiddenRows { interval: rule.interval, below, filter: rule.filter.clone(), blank: Vec::new() }
         };
         let mut left_out = Vec::new();
         for rule in &self.rules {
             match &rule.action {
-                ReplayAction::LeaveOut(filter) => left_out.push(hidden(rule, filter.clone())),
+                ReplayAction::LeaveOut => left_out.push(hidden(rule)),
                 ReplayAction::HoldBack(why) => {
                     for segment in &shaped {
-                        let rows = judge_rows(segment, vec![hidden(rule, Arc::new(Filter::TRUE))])?;
+                        let rows = judge_rows(segment, vec![hidden(rule)])?;
                         held.extend(
                             rows.into_iter().filter(|(_, is_hidden)| *is_hidden).map(|(record, _)| (record, &**why)),
                         );

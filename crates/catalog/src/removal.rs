@@ -8,12 +8,12 @@ use baton_types::{Format, Interval, Version, scan::Filter, time};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// A table remembers the conditions of at most this many removals, with at most this many bytes, since they are in
-/// every snapshot.
+/// A table has at most this many removals, whose conditions have at most this many bytes, since they are in every
+/// snapshot. Beyond that, the oldest are merged.
 const MAX_REMOVALS: usize = 1_000;
 const MAX_BYTES: u64 = 4 << 20;
 
-/// One deletion or replacement, or several old ones whose conditions have been forgotten.
+/// One deletion or replacement, or several old ones that have been merged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Removal {
     /// The version that committed it.
@@ -21,24 +21,26 @@ pub(crate) struct Removal {
     /// It covers the records that were rejected up to this version. For a replacement, that is when it began.
     covers: Version,
     interval: Interval,
-    /// `None` if it has been forgotten.
-    filter: Option<Arc<Filter>>,
-    /// The encoded size of `filter`.
+    filter: Arc<Filter>,
+    /// If so, it covers all that the merged ones did, and perhaps more.
+    is_merged: bool,
+    /// At least the encoded size of `filter`, unless that is true.
     bytes: u64,
 }
 
-/// What a replay must do about the rows in `interval` of the records that were rejected up to the version `covers`.
+/// What a replay must do about the rows in `interval` that match `filter`, of the records that were rejected up to the
+/// version `covers`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ReplayRule {
     pub covers: Version,
     pub interval: Interval,
+    pub filter: Arc<Filter>,
     pub action: ReplayAction,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ReplayAction {
-    /// Leave out the rows that match.
-    LeaveOut(Arc<Filter>),
+    LeaveOut,
     /// Keep each record that has such a row for a later replay, for this reason.
     HoldBack(String),
 }
@@ -47,25 +49,29 @@ impl Table {
     /// The rules by which a replay has the outcome that its records would have had if they had never been rejected.
     /// Wherever that outcome is not known yet, the records are held back.
     pub fn replay_rules(&self) -> Vec<ReplayRule> {
-        let of_removal = |&Removal { version, covers, interval, ref filter, .. }: &Removal| {
+        let of_removal = |&Removal { version, covers, interval, ref filter, is_merged, .. }: &Removal| {
             let can_be_undone = self.tombstones.iter().any(|it| it.version == version && it.is_restorable());
-            let action = match filter {
-                _ if can_be_undone => ReplayAction::HoldBack(format!(
-                    "its time was replaced at version {version}, which can still be undone"
-                )),
-                Some(filter) if self.require_current(filter).is_ok() => ReplayAction::LeaveOut(filter.clone()),
-                Some(_) => ReplayAction::HoldBack(format!(
+            let why = if can_be_undone {
+                format!("its time was replaced at version {version}, which can still be undone")
+            } else if is_merged {
+                format!("a deletion up to version {version} may cover it, and there have been too many since to tell")
+            } else if self.require_current(filter).is_err() {
+                format!(
                     "the deletion at version {version} may cover it, and a column of its condition has since been \
                      dropped or widened"
-                )),
-                None => ReplayAction::HoldBack(format!(
-                    "a deletion up to version {version} may cover it, and there have been too many since to remember it"
-                )),
+                )
+            } else {
+                return ReplayRule { covers, interval, filter: filter.clone(), action: ReplayAction::LeaveOut };
             };
-            ReplayRule { covers, interval, action }
+            let filter = Arc::new(self.spec.columns.may_hold(filter));
+            ReplayRule { covers, interval, filter, action: ReplayAction::HoldBack(why) }
         };
-        let hold =
-            |interval, why| ReplayRule { covers: Version(u64::MAX), interval, action: ReplayAction::HoldBack(why) };
+        let hold = |interval, why| ReplayRule {
+            covers: Version(u64::MAX),
+            interval,
+            filter: Arc::new(Filter::TRUE),
+            action: ReplayAction::HoldBack(why),
+        };
         let replacing = self.loads.values().filter_map(|load| load.replace);
         let mut rules: Vec<_> = replacing.map(|it| hold(it, format!("a replacement of {it} is under way"))).collect();
         // Only the slow hand of the clock can say that a row is too old, and a load takes no row that is hidden.
@@ -78,6 +84,21 @@ impl Table {
         rules
     }
 
+    /// Whether a replay that began at `up_to` has records from before format 8 which a deletion or a replacement may have
+    /// followed, without a trace that tells what it removed.
+    pub fn may_replay_removed_rows(&self, up_to: Version) -> bool {
+        let tried_at = self.record_files.iter().filter(|it| it.rejected_at == Version::default()).map(|it| it.tried_at);
+        let Some(since) = tried_at.min().filter(|since| *since <= up_to) else { return false };
+        // The change at `since` may be an earlier replay, and then nothing says when the records were first rejected.
+        self.changes.after(Version(since.0.saturating_sub(1))).is_none_or(|mut changes| {
+            changes.any(|it| it.version <= up_to && it.appended.is_none() && !self.remembers_removals_at(it.version))
+        })
+    }
+
+    fn remembers_removals_at(&self, version: Version) -> bool {
+        self.removals.front().is_some_and(|oldest| oldest.version <= version)
+    }
+
     /// Refuses a replay whose rows a deletion or a replacement has overtaken since it read its [`Self::replay_rules`].
     pub(crate) fn check_replay(&self, replay: &Replay) -> Result<(), Refusal> {
         let Some(load) = self.loads.get(&replay.load) else { return Ok(()) };
@@ -87,9 +108,8 @@ impl Table {
         if let Some(since) = inputs.filter(|it| it.rejected_at == Version::default()).map(|it| it.tried_at).min() {
             let tombstones = self.tombstones.iter().filter(|it| it.version >= since && it.cause != Cause::Expired);
             let versions = tombstones.filter(|it| has_rows_in(it.interval)).map(|it| it.version);
-            let is_remembered = |version: &Version| self.removals.iter().any(|it| it.version <= *version);
             require!(
-                versions.chain(self.changes.deletions_since(since)).all(|version| is_remembered(&version)),
+                versions.chain(self.changes.deletions_since(since)).all(|version| self.remembers_removals_at(version)),
                 Invalid,
                 "rows were deleted or replaced after these events were rejected, and before `baton upgrade finish`; a \
                  replay cannot apply that, and might bring the rows back, so discard the events"
@@ -120,8 +140,12 @@ impl Table {
             return;
         }
         let bytes = encode(&filter).len() as u64;
-        self.removals.push_back(Removal { version, covers, interval, filter: Some(filter), bytes });
-        while self.removals.len() > MAX_REMOVALS || self.removals.iter().map(|it| it.bytes).sum::<u64>() > MAX_BYTES {
+        self.removals.push_back(Removal { version, covers, interval, filter, is_merged: false, bytes });
+        loop {
+            let is_too_large = self.removals.iter().map(|it| it.bytes).sum::<u64>() > MAX_BYTES;
+            if !is_too_large && self.removals.len() <= MAX_REMOVALS {
+                return;
+            }
             let oldest = self.removals.pop_front().expect("there are too many");
             if self.removals.is_empty() {
                 self.removals.push_back(oldest.clone());
@@ -129,13 +153,19 @@ impl Table {
             let next = &mut self.removals[0];
             let hull =
                 Interval::new(oldest.interval.from.min(next.interval.from), oldest.interval.to.max(next.interval.to));
-            *next = Removal { covers: oldest.covers.max(next.covers), interval: hull, filter: None, bytes: 0, ..*next };
+            let (filter, bytes) = if is_too_large || oldest.filter.is_true() || next.filter.is_true() {
+                (Filter::TRUE, 0)
+            } else {
+                (either(Arc::unwrap_or_clone(oldest.filter), &next.filter), oldest.bytes + next.bytes)
+            };
+            let (covers, filter) = (oldest.covers.max(next.covers), Arc::new(filter));
+            *next = Removal { covers, interval: hull, filter, is_merged: true, bytes, ..*next };
         }
     }
 
     /// Forgets the replacement at `version`, which has been rolled back.
     pub(crate) fn undo_removal(&mut self, version: Version) {
-        self.removals.retain(|it| it.version != version || it.filter.is_none());
+        self.removals.retain(|it| it.version != version || it.is_merged);
     }
 
     /// Forgets the removals that cover no kept record.
@@ -145,4 +175,23 @@ impl Table {
             self.removals.retain(|it| oldest.is_some_and(|oldest| oldest <= it.covers));
         }
     }
+}
+
+/// A filter that holds where one of the two does. However many are added, it gets no deeper, and has one list of values
+/// for each expression.
+fn either(earlier: Filter, next: &Filter) -> Filter {
+    let mut parts = if let Filter::Any(parts) = earlier { parts } else { vec![earlier] };
+    let lists = parts.iter_mut().find_map(|part| match (part, next) {
+        (Filter::In(value, values), Filter::In(other, more)) if value == other => Some((values, more)),
+        _ => None,
+    });
+    match lists {
+        Some((values, more)) => {
+            values.extend_from_slice(more);
+            values.sort();
+            values.dedup();
+        }
+        None => parts.push(next.clone()),
+    }
+    Filter::Any(parts)
 }

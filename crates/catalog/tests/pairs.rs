@@ -211,7 +211,7 @@ impl World {
         rows.retain(|_| THE_DAY.from >= self.table().expiry.accepted_from);
         for rule in self.table().replay_rules().into_iter().filter(|rule| rule.interval.overlaps(THE_DAY)) {
             match rule.action {
-                ReplayAction::LeaveOut(filter) => rows.retain(|row| !matches(&filter, row)),
+                ReplayAction::LeaveOut => rows.retain(|row| !matches(&rule.filter, row)),
                 ReplayAction::HoldBack(_) => {
                     (rows, rest) = (Vec::new(), Some(RejectFile { file: self.file_ref(), events: 2 }))
                 }
@@ -346,6 +346,8 @@ fn rejected_events_are_held_back_once_their_deletion_has_been_forgotten_among_to
     }
     let rules = world.table().replay_rules();
     assert!(rules.len() <= 1_000 && matches!(rules[0].action, ReplayAction::HoldBack(_)));
+    let Filter::Any(merged) = &*rules[0].filter else { panic!("all events are held back") };
+    assert_eq!(merged[0].values_of("user").unwrap(), (PERSON..=PERSON + 100).map(Value::Long).collect::<Vec<_>>());
     world.change(TableOp::ForgetRejects(Millis::MAX)).unwrap();
     assert_eq!(world.table().replay_rules(), []);
 }

@@ -11,10 +11,10 @@ use serde_json::{Value, json};
 const TRIES: usize = 5;
 
 /// Replays batch after batch, and says what became of the events.
-pub async fn run(client: &Client, table: &str) -> anyhow::Result<String> {
+pub async fn run(client: &Client, table: &str, yes: bool) -> anyhow::Result<String> {
     let (mut batches, mut up_to) = (Vec::new(), Value::Null);
     loop {
-        let batch = next_batch(client, table, &up_to).await.map_err(|failure| {
+        let batch = next_batch(client, table, &up_to, yes).await.map_err(|failure| {
             anyhow::anyhow!("{failure}\n{}Run it again for the rest; no event is replayed twice.", report(&batches))
         })?;
         if batch["done"] == true {
@@ -25,8 +25,12 @@ pub async fn run(client: &Client, table: &str) -> anyhow::Result<String> {
     }
 }
 
-async fn next_batch(client: &Client, table: &str, up_to: &Value) -> Result<Value, Failure> {
-    let (path, body) = (["tables", table, "replay"], json!({"up_to": up_to}));
+async fn next_batch(client: &Client, table: &str, up_to: &Value, yes: bool) -> Result<Value, Failure> {
+    let (path, mut body) = (["tables", table, "replay"], json!({"up_to": up_to}));
+    // Brokers before 0.3.1 refuse the field.
+    if yes {
+        body["confirm"] = true.into();
+    }
     for _ in 1..TRIES {
         match client.post_change(&path, &body).await {
             Err(Failure::Refused(_) | Failure::Busy(_)) => {}

@@ -139,7 +139,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             ("deleted".into(), destroy(client, request, yes, says).await?)
         }
         Command::Replay { table, discard: false } => {
-            terminal::report(&crate::replay::run(client, &table).await?);
+            terminal::report(&crate::replay::run(client, &table, yes).await?);
             return Ok(());
         }
         Command::Replay { table, discard: true } => {

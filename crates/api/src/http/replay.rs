@@ -4,6 +4,7 @@ use super::{
     guard::TableAdmin,
     message::{Json, Options, Reply},
 };
+use crate::Code;
 use baton_broker::StagedReplay;
 use baton_catalog::TableOp;
 use baton_types::{Millis, Version};
@@ -16,10 +17,20 @@ pub struct Batch {
     /// The version from the first batch's reply. Events that were rejected after it, or rejected again, are not
     /// replayed.
     up_to: Option<Version>,
+    /// Allows replaying events from before format 8 although they may bring back rows that were removed.
+    #[serde(default)]
+    confirm: bool,
 }
 
-pub async fn replay(access: TableAdmin, Json(Batch { up_to }): Json<Batch>) -> Reply {
+pub async fn replay(access: TableAdmin, Json(Batch { up_to, confirm }): Json<Batch>) -> Reply {
     let (broker, up_to) = (&access.service.broker, up_to.unwrap_or(access.caller.catalog.version));
+    if !confirm && access.table.may_replay_removed_rows(up_to) {
+        return Err(Code::Conflict.because(
+            "some of these events were rejected before the upgrade to 0.3.1 was finished, and a replay cannot apply the \
+             deletions and replacements of that time; if there were none, or you will repeat them, go ahead with \
+             `baton table replay --yes` (\"confirm\": true)",
+        ));
+    }
     let Some(StagedReplay { replay, rows, deleted, lost, reason }) = broker.stage_replay(&access.table, up_to).await?
     else {
         return Ok(json!({"done": true, "up_to": up_to}).into());

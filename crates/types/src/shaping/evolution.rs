@@ -11,12 +11,12 @@
 
 use super::{Columns, DeclaredColumn, Decoding};
 use crate::{
-    Column, ColumnType, SpecError, Summary, SummaryShape, TIME, TableSpec,
+    Column, ColumnType, SpecError, Summary, SummaryShape, TIME, TableSpec, Value,
     scan::{Call, Expr, Filter},
     table::require,
 };
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Bound};
 
 /// The changes to columns that cannot be undone, by their declared names.
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -233,6 +233,48 @@ impl Columns {
         let is_outgrown =
             |it: &DeclaredColumn| it.stored_as.iter().any(|old| is_read(&old.name)) && !is_read(it.stored_name());
         !read.iter().any(is_dropped) && !self.declared().iter().any(is_outgrown)
+    }
+
+    /// A filter for rows that are written now. It holds for all that `filter` was meant for, though its columns may have
+    /// been dropped or widened since it was compiled. It may hold for others too.
+    pub fn may_hold(&self, filter: &Filter) -> Filter {
+        let each = |parts: &[Filter]| parts.iter().map(|part| self.may_hold(part)).collect();
+        match filter {
+            Filter::All(parts) => Filter::All(each(parts)),
+            Filter::Any(parts) => Filter::Any(each(parts)),
+            _ if self.are_current(&filter.columns()) => filter.clone(),
+            _ => self.test_of_widened_number(filter).unwrap_or(Filter::TRUE),
+        }
+    }
+
+    /// Carries a list or a range over from a column of numbers to the one that it has been widened to.
+    fn test_of_widened_number(&self, filter: &Filter) -> Option<Filter> {
+        let (Filter::In(Expr::Column(old), _) | Filter::Range(Expr::Column(old), ..)) = filter else { return None };
+        let owner = self.owner_of(&old.name).filter(|_| matches!(old.kind, ColumnType::Long | ColumnType::Double))?;
+        let mut newest = Expr::Column(owner.stored_columns().swap_remove(0));
+        if owner.kind != ColumnType::Double {
+            let (name, kind) = (Call::TRY_CAST.into(), ColumnType::Double);
+            newest = Expr::Call(Box::new(Call { name, arguments: vec![newest], kind, zone: None, can_fail: false }));
+        }
+        let double = |value: &Value, plus: f64| match value {
+            Value::Long(number) => Value::Double(*number as f64 + plus),
+            other => other.clone(),
+        };
+        // Of whole numbers, `>= 100` may have been written as `> 99`.
+        let outer = |bound: &Bound<Value>, step| match bound {
+            Bound::Included(value) => Bound::Included(double(value, step)),
+            Bound::Excluded(value) => Bound::Included(double(value, 0.0)),
+            Bound::Unbounded => Bound::Unbounded,
+        };
+        match filter {
+            Filter::In(_, values) => {
+                let mut values: Vec<_> = values.iter().map(|it| double(it, 0.0)).collect();
+                values.dedup();
+                Some(Filter::In(newest, values))
+            }
+            Filter::Range(_, low, high) => Some(Filter::Range(newest, outer(low, -1.0), outer(high, 1.0))),
+            _ => None,
+        }
     }
 
     /// The same summary in terms of the declared columns, if they can express it.
