@@ -7,8 +7,8 @@ merged over empty days.
 
 **Fix.** No leaf reaches across a day without rows. The catalog's spans are too coarse to tell, so the job reads the times, rolls up the
 first run of consecutive days, and leaves the rest raw for the next job (`server/src/roll_up.rs`). Leaves and their samples are merged only
-within such a run. Leaves that an earlier release made stay as they are, and so do the lists of the days that they reach across: those days
-cannot be told from days whose rows were deleted.
+within such a run. Leaves that an earlier release made stay as they are, and so do the lists of the days that they reach across. [Rows that come
+into those days stay raw](life_old_leaf_fixes_list_of_empty_days.md).
 
 **Test.** `testing/bugs/repro/life_leaf_fixes_list_of_empty_days.py`, and `no_leaf_is_merged_across_a_day_without_rows`.
 

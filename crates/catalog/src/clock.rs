@@ -102,12 +102,16 @@ impl PacedClock {
         Self { measured, wall, reversible, irreversible, last_confirmed, ..self }
     }
 
-    /// If the wall clock is far behind the slow hand, one of them is wrong. This is then the time in which new rows
-    /// speak for the wall clock: it ends at about its reading, and has the length `within`.
+    /// If the wall clock is far behind the slow hand, one of them is wrong.
+    pub(crate) fn is_disputed(self) -> bool {
+        self.irreversible.saturating_sub(self.wall) > CONTRADICTION
+    }
+
+    /// While the clock is disputed, the time in which new rows speak for the wall clock: it ends at about its reading,
+    /// and has the length `within`.
     pub fn disputed_time(self, within: Millis) -> Option<Interval> {
         let latest = self.wall.saturating_add(CONTRADICTION / 2);
-        let is_disputed = self.irreversible.saturating_sub(self.wall) > CONTRADICTION;
-        is_disputed.then(|| Interval::new(self.wall.saturating_sub(within), latest).intersect(Interval::ALL))
+        self.is_disputed().then(|| Interval::new(self.wall.saturating_sub(within), latest).intersect(Interval::ALL))
     }
 
     /// Takes the wall clock to be right, and the hands to have been ahead. That can only delay a deletion.

@@ -245,7 +245,12 @@ impl Table {
         let begins_to_age = self.spec.needs_clock() && !before.needs_clock();
         let restarts_clock =
             begins_to_age || before.retention.is_some() != self.spec.retention.is_some() && !was_closing;
-        let clock = self.expiry.clock.filter(|_| !restarts_clock);
+        let mut clock = self.expiry.clock.filter(|_| !restarts_clock);
+        // The sender has judged the new ages by the wall clock, so a slow hand that is far ahead of it must not apply them.
+        let ages = |spec: &TableSpec| (spec.retention, spec.keep.raw);
+        if ages(before) != ages(&self.spec) && step.format >= Format::V0_3_1 {
+            clock = clock.map(|it| if it.is_disputed() { it.turned_back() } else { it });
+        }
         self.closing = Arc::new(self.closing_at(clock, has_new_list, step.version));
         let rounding = |spec: &TableSpec| (spec.chunk, spec.keep.raw.is_some());
         if rounding(before) != rounding(&self.spec) && step.format >= Format::V0_3_1 {

@@ -135,6 +135,21 @@ impl Table {
         hulls.widen(&Level::Day.grain())
     }
 
+    /// The days whose raw rows stay though they are due. A leaf reaches across them without rows there, and so has fixed
+    /// a list for them that lacks a summary which the table now declares.
+    pub fn days_left_raw(&self) -> Intervals {
+        let wanted = self.summaries_to_keep();
+        let lacks_one = |closed: &&ClosedDays| {
+            wanted.iter().any(|wanted| wanted.is_declared && closed.summaries.iter().all(|it| it.id != wanted.id))
+        };
+        let lacking = self.closing.closed.iter().filter(lacks_one).flat_map(|closed| closed.days.iter());
+        let gaps = |days| {
+            let filled: Intervals = self.leaves(days).flat_map(|leaf| leaf.file.spans.iter()).collect();
+            self.rolled_up_days(days).subtract(&filled.widen(&Level::Day.grain()))
+        };
+        lacking.fold(Intervals::default(), |all, days| all.union(&gaps(days)))
+    }
+
     /// The closed days, with their lists of summaries, that have a leaf in `interval`.
     fn lists_in(&self, interval: Interval) -> impl Iterator<Item = &ClosedDays> {
         let days = self.rolled_up_days(interval);

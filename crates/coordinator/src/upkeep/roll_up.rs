@@ -25,8 +25,9 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
     let UpkeepContext { table, version, policy, .. } = *context;
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
     let mut groups = BTreeMap::<(Interval, Millis), Vec<&SegmentEntry>>::new();
+    let left_raw = table.days_left_raw();
     for &segment in segments.iter().filter(|segment| !segment.is_derived()) {
-        if let Some((start, days)) = first_days(table, segment)
+        if let Some((start, days)) = first_days(table, segment, &left_raw)
             && !table.is_frozen(segment, version)
         {
             groups.entry((days, Level::Month.grain().floor(start))).or_default().push(segment);
@@ -187,11 +188,16 @@ fn due_for_samples(
 
 /// Where a segment's unexpired rows start, and the closed days around that which keep the same list of summaries.
 /// Returns `None` if the rows are to stay raw.
-fn first_days(table: &Table, segment: &SegmentEntry) -> Option<(Millis, Interval)> {
-    let start = segment.file.spans.iter().map(|span| span.intersect(table.kept())).find(|span| !span.is_empty())?.from;
+fn first_days(table: &Table, segment: &SegmentEntry, left_raw: &Intervals) -> Option<(Millis, Interval)> {
+    // Only the start of a span is known to have a row, so a span that starts in `left_raw` is passed over whole.
+    let mut spans = segment.file.spans.iter().map(|span| span.intersect(table.kept()));
+    let start = spans.find(|span| !span.is_empty() && !left_raw.contains(span.from))?.from;
     let is_due = segment.is_rolled_up() || start < table.closing.due_before;
     let (days, _) = table.closing.closed_days_at(start).filter(|_| is_due)?;
-    Some((start, days))
+    if segment.is_rolled_up() {
+        return Some((start, days));
+    }
+    Intervals::from(days).subtract(left_raw).iter().find(|days| days.contains(start)).map(|days| (start, days))
 }
 
 /// The job that rolls up the segments' rows within `days`, all of which keep the same summaries. Their other rows stay raw.
