@@ -1,56 +1,146 @@
 //! Corrects what DataFusion makes of the relations after `FROM`, before it plans the rest of a `SELECT` on them.
 
-use crate::{error::unsupported, optimizer::forget_dependencies};
+use crate::{error::unsupported, input_names, optimizer::forget_dependencies};
 use datafusion::{
     common::{
         Column,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
-    error::{DataFusionError, Result},
+    error::Result,
     logical_expr::{
-        Expr, JoinConstraint, JoinType, LogicalPlan, Projection,
+        Expr, JoinConstraint, JoinType, LogicalPlan,
         planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
-        utils::expand_wildcard,
     },
     sql::sqlparser::ast::{
-        self, Ident, JoinOperator, Select, SelectItem, TableAlias, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+        self, Ident, JoinOperator, Query, Select, SetExpr, TableAlias, TableFactor, TableWithJoins, VisitMut,
+        VisitorMut, visit_expressions,
     },
 };
 use std::{
+    collections::HashMap,
     mem,
     ops::ControlFlow,
     sync::{
-        Arc,
+        Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
-/// The alias that [`bracket_merging_joins`] gives to joins whose columns `*` selects. No query can write it.
-const UNDER_STAR: &str = "\0*";
+/// The start of the aliases that [`bracket`] gives. No query can write it.
+const LABEL: char = '\0';
 
-/// Puts brackets around the joins that have `USING` or `NATURAL`, so that [`Relations`] is given them as one relation.
-pub fn bracket_merging_joins(tree: &mut impl VisitMut) -> Result<()> {
-    tree.visit(&mut Bracketer).break_value().map_or(Ok(()), Err)
+/// The alias around a use of a subquery's own `WITH` query in a further subquery. No query can write it.
+const DISTANT_USE: &str = "\u{1}";
+
+/// The tables' columns that `USING` or `NATURAL` made one, from left to right, or else a single column.
+pub type Merged = Vec<Column>;
+
+/// Where [`input_names`] may have work, puts brackets and a label around each item after `FROM`, so that [`Relations`]
+/// is given it as one relation and notes its columns. Returns whether there are any.
+pub fn bracket(query: &mut Query) -> bool {
+    let mut bracketer = Bracketer::default();
+    let _ = query.visit(&mut bracketer);
+    bracketer.labels > 0
 }
 
-struct Bracketer;
+#[derive(Default)]
+struct Bracketer {
+    labels: usize,
+    /// How many expressions and `LATERAL` subqueries enclose the place that is being visited.
+    depth: usize,
+    /// For each enclosing query, its depth and the names of its `WITH` queries.
+    with_queries: Vec<(usize, Vec<String>)>,
+}
+
+impl Bracketer {
+    fn bracket(&mut self, select: &mut Select) {
+        for from in select.from.iter_mut().filter(|from| label(&from.relation).is_none()) {
+            self.labels += 1;
+            put_in_brackets(&mut from.relation, mem::take(&mut from.joins), &format!("{LABEL}{}", self.labels));
+        }
+    }
+}
+
+fn put_in_brackets(relation: &mut TableFactor, joins: Vec<ast::Join>, alias: &str) {
+    let table_with_joins = TableWithJoins { relation: relation.clone(), joins }.into();
+    let alias = TableAlias { explicit: true, name: Ident::new(alias), columns: Vec::new(), at: None };
+    *relation = TableFactor::NestedJoin { table_with_joins, alias: Some(alias) };
+}
 
 impl VisitorMut for Bracketer {
-    type Break = DataFusionError;
+    type Break = ();
 
-    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
-        let has_table_star = select.projection.iter().any(|item| matches!(item, SelectItem::QualifiedWildcard(..)));
-        for from in select.from.iter_mut().filter(|from| merges_columns(from)) {
-            if has_star && has_table_star {
-                return ControlFlow::Break(unsupported("with USING or NATURAL, select either * or a table's .*"));
-            }
-            let joins = TableWithJoins { relation: from.relation.clone(), joins: mem::take(&mut from.joins) };
-            let alias = TableAlias { explicit: true, name: Ident::new(UNDER_STAR), columns: Vec::new(), at: None };
-            from.relation =
-                TableFactor::NestedJoin { table_with_joins: joins.into(), alias: has_star.then_some(alias) };
+    fn pre_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<()> {
+        self.depth += usize::from(matches!(relation, TableFactor::Derived { lateral: true, .. }));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<()> {
+        self.depth -= usize::from(matches!(relation, TableFactor::Derived { lateral: true, .. }));
+        if let TableFactor::Table { name, .. } = relation
+            && let Some(name) = name.0.last().and_then(|part| part.as_ident())
+            && let Some((depth, _)) = self.with_queries.iter().rfind(|(_, names)| names.contains(&name.value))
+            && (1..self.depth).contains(depth)
+        {
+            put_in_brackets(relation, Vec::new(), DISTANT_USE);
         }
         ControlFlow::Continue(())
+    }
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let names = query.with.iter().flat_map(|with| &with.cte_tables).map(|it| it.alias.name.value.clone());
+        self.with_queries.push((self.depth, names.collect()));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        let is_join =
+            |from: &TableWithJoins| !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. });
+        if select.from.len() > 1 || select.from.iter().any(is_join) {
+            self.bracket(select);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.with_queries.pop();
+        let find = |expr: &ast::Expr| match input_names::is_aggregate(expr) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        };
+        if let SetExpr::Select(select) = &mut *query.body
+            && visit_expressions(&query.order_by, find).is_break()
+        {
+            self.bracket(select);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn label(relation: &TableFactor) -> Option<&String> {
+    match relation {
+        TableFactor::NestedJoin { alias: Some(alias), .. } => {
+            Some(&alias.name.value).filter(|it| it.starts_with(LABEL))
+        }
+        _ => None,
+    }
+}
+
+/// The joins of an item that [`bracket`] has put in brackets.
+pub fn bracketed_joins(from: &mut TableWithJoins) -> &mut [ast::Join] {
+    match &mut from.relation {
+        TableFactor::NestedJoin { table_with_joins, .. } => &mut table_with_joins.joins,
+        _ => &mut [],
     }
 }
 
@@ -76,6 +166,17 @@ fn merges_columns(from: &TableWithJoins) -> bool {
 pub struct Relations {
     /// Set while a relation is handed back to DataFusion, which first offers it to this planner again.
     is_handing_back: AtomicBool,
+    /// The columns of each relation that has a label.
+    seen: Mutex<HashMap<String, Vec<Merged>>>,
+}
+
+impl Relations {
+    /// The columns after the `FROM` of `select`, if they were noted.
+    pub fn columns(&self, select: &Select) -> Option<Vec<Merged>> {
+        let seen = self.seen.lock().unwrap();
+        let items = select.from.iter().map(|from| seen.get(label(&from.relation)?).cloned());
+        Some(items.collect::<Option<Vec<_>>>()?.concat())
+    }
 }
 
 impl RelationPlanner for Relations {
@@ -87,9 +188,10 @@ impl RelationPlanner for Relations {
         if self.is_handing_back.swap(false, Relaxed) {
             return Ok(RelationPlanning::Original(Box::new(relation)));
         }
-        let (mut joins, mut is_under_star) = (None, false);
+        let (mut joins, mut is_distant, label) = (None, false, label(&relation).cloned());
         if let TableFactor::NestedJoin { table_with_joins, alias } = &mut relation {
-            is_under_star = alias.take_if(|alias| alias.name.value == UNDER_STAR).is_some();
+            alias.take_if(|_| label.is_some());
+            is_distant = alias.take_if(|alias| alias.name.value == DISTANT_USE).is_some();
             joins = merges_columns(table_with_joins).then(|| table_with_joins.clone());
             if joins.is_some() && alias.is_some() {
                 return Err(unsupported("a join with USING or NATURAL cannot have an alias; select from it instead"));
@@ -97,13 +199,20 @@ impl RelationPlanner for Relations {
         }
         self.is_handing_back.store(true, Relaxed);
         let plan = forget_dependencies(context.plan(relation)?)?;
-        let plan = match joins {
-            Some(joins) => {
-                let merged = merged_columns(&joins.relation, &joins.joins, &plan)?;
-                if is_under_star { in_order(merged, plan)? } else { plan }
-            }
-            None => forget_merged_columns(plan)?,
-        };
+        // Its outer columns would be taken from the nearest query that has their names.
+        if is_distant && !plan.all_out_ref_exprs().is_empty() {
+            return Err(unsupported("a WITH query that reads the outer row cannot be used in a further subquery"));
+        }
+        // A join in the query's own brackets may be one side of a further `USING`.
+        let is_whole = label.is_some() || joins.is_none();
+        if let Some(label) = label {
+            let columns = match joins {
+                Some(joins) => merged_columns(&joins.relation, &joins.joins, &plan)?,
+                None => unmerged_columns(&plan),
+            };
+            self.seen.lock().unwrap().insert(label, columns);
+        }
+        let plan = if is_whole { forget_merged_columns(plan)? } else { plan };
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
     }
 }
@@ -120,21 +229,21 @@ fn forget_merged_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// The columns of `plan`, which joins `first` with `joins`, in the standard's order: those that a join merges come
-/// first. Each entry has the tables' columns that were merged into one.
-fn merged_columns(first: &TableFactor, joins: &[ast::Join], plan: &LogicalPlan) -> Result<Vec<Vec<Column>>> {
+/// first.
+fn merged_columns(first: &TableFactor, joins: &[ast::Join], plan: &LogicalPlan) -> Result<Vec<Merged>> {
     let Some((last, earlier)) = joins.split_last() else {
         return match first {
             TableFactor::NestedJoin { table_with_joins: it, alias: None } => {
                 merged_columns(&it.relation, &it.joins, plan)
             }
-            _ => Ok(plan.schema().columns().into_iter().map(|column| vec![column]).collect()),
+            _ => Ok(unmerged_columns(plan)),
         };
     };
     let LogicalPlan::Join(join) = plan else { return Err(unsupported("this join cannot have USING or NATURAL")) };
     let mut left = merged_columns(first, earlier, &join.left)?;
     let mut right = merged_columns(&last.relation, &[], &join.right)?;
     let place =
-        |side: &[Vec<Column>], key: &Expr| side.iter().position(|it| it.iter().any(|it| key.try_as_col() == Some(it)));
+        |side: &[Merged], key: &Expr| side.iter().position(|it| it.iter().any(|it| key.try_as_col() == Some(it)));
     let mut keys = if join.join_constraint == JoinConstraint::Using { join.on.clone() } else { Vec::new() };
     if let Some(ast::JoinConstraint::Natural) = constraint(last) {
         // Without a common column DataFusion makes a cross join, which has no row if the right side has none.
@@ -153,13 +262,6 @@ fn merged_columns(first: &TableFactor, joins: &[ast::Join], plan: &LogicalPlan) 
     Ok([merged, left, right].concat())
 }
 
-/// Orders the columns of `plan` so that `*`, which shows one of the columns that were merged, gives them like `merged`.
-fn in_order(merged: Vec<Vec<Column>>, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let count = merged.len();
-    let columns = merged.into_iter().flatten().map(Expr::Column).collect();
-    let plan = LogicalPlan::Projection(Projection::try_new(columns, Arc::new(plan))?);
-    if expand_wildcard(plan.schema(), &plan, None)?.len() != count {
-        return Err(unsupported("* cannot merge a column of these joins with USING or NATURAL; name the columns"));
-    }
-    Ok(plan)
+fn unmerged_columns(plan: &LogicalPlan) -> Vec<Merged> {
+    plan.schema().columns().into_iter().map(|column| vec![column]).collect()
 }

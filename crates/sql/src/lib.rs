@@ -32,6 +32,7 @@ mod functions;
 mod grammar;
 mod inference;
 mod information;
+mod input_names;
 mod nested;
 mod optimizer;
 mod parse;

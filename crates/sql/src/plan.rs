@@ -14,7 +14,7 @@ use crate::{
     execute::DirectProjection,
     from_clause::{self, Relations},
     functions::Library,
-    inference, nested,
+    inference, input_names, nested,
     optimizer::{LogicalOptimizer, physical},
     parse::{self, Mode},
     pg_catalog::{own_type, postgres_type},
@@ -272,15 +272,26 @@ impl Planner {
         )?;
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
-        from_clause::bracket_merging_joins(&mut parsed.query)?;
-        let names = NameResolver {
+        let has_labels = from_clause::bracket(&mut parsed.query);
+        let mut names = NameResolver {
             release: query.dialect.release,
             shows_draws: parsed.names_draws,
             ..self.names(query.zone, Some(snapshot))
         };
-        let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
-        let logical =
-            SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(parsed.query), &mut context)?;
+        let mut tree = parsed.query;
+        let logical = loop {
+            let relations = Arc::new(Relations::default());
+            names.relation_planners[0] = relations.clone();
+            let kept = has_labels.then(|| tree.clone());
+            let mut context = PlannerContext::new().with_prepare_param_data_types(slots.clone());
+            let planned =
+                SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(tree), &mut context);
+            let Some(mut kept) = kept else { break planned? };
+            if !input_names::qualify(&mut kept, &relations)? {
+                break planned?;
+            }
+            tree = kept;
+        };
         let logical = match query.row_limit {
             Some(rows) => LogicalPlanBuilder::from(logical).limit(0, Some(rows))?.build()?,
             None => logical,

@@ -1,0 +1,190 @@
+//! Writes out which table's column a bare name or a `*` means, where DataFusion would take another.
+//!
+//! If two tables of a `SELECT` have a name, DataFusion looks for it in the query around, even if `USING` has merged the
+//! two. It also lets an alias hide the input of an aggregate in `ORDER BY`. The tables' columns are known only once they
+//! are planned, so a query is planned again after such names were qualified.
+
+use crate::{
+    error::{flow, invalid},
+    from_clause::{self, Merged, Relations},
+    functions,
+};
+use datafusion::{
+    common::Column,
+    error::{DataFusionError, Result},
+    sql::sqlparser::ast::{
+        Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, VisitMut, VisitorMut,
+    },
+};
+use std::{mem, ops::ControlFlow};
+
+/// Qualifies names by the columns that `relations` saw when `query` was last planned. Returns whether it changed any.
+pub fn qualify(query: &mut Query, relations: &Relations) -> Result<bool> {
+    let mut qualifier = Qualifier { relations, has_changed: false };
+    match query.visit(&mut qualifier) {
+        ControlFlow::Break(stopped) => stopped.map(|()| true),
+        ControlFlow::Continue(()) => Ok(qualifier.has_changed),
+    }
+}
+
+pub fn is_aggregate(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(it) if it.over.is_none() && functions::is_aggregate(&it.name.to_string().to_ascii_lowercase()))
+}
+
+struct Qualifier<'a> {
+    relations: &'a Relations,
+    has_changed: bool,
+}
+
+impl Qualifier<'_> {
+    /// Replaces the bare names in `clause` for which `meaning`, which is told whether an aggregate reads them, has one.
+    fn replace(
+        &mut self,
+        clause: &mut impl VisitMut,
+        meaning: impl Fn(&str, bool) -> Result<Option<Expr>>,
+    ) -> Result<()> {
+        let mut names = Names { meaning, subqueries: 0, aggregates: 0, has_changed: &mut self.has_changed };
+        clause.visit(&mut names).break_value().map_or(Ok(()), Err)
+    }
+
+    fn qualify_select(&mut self, select: &mut Select, inputs: &[Merged]) -> Result<()> {
+        self.replace(&mut select.projection, |name, _| shared(inputs, name))?;
+        self.replace(&mut select.selection, |name, _| shared(inputs, name))?;
+        self.replace(&mut select.named_window, |name, _| shared(inputs, name))?;
+        let items = &select.projection;
+        let input_first = |name: &str, _| shared(inputs, name).or_else(|error| selected(items, name).ok_or(error));
+        self.replace(&mut select.group_by, input_first)?;
+        self.replace(&mut select.having, input_first)?;
+        self.replace(&mut select.qualify, |name, is_input| output_first(items, inputs, name, is_input))?;
+        for from in &mut select.from {
+            for join in from_clause::bracketed_joins(from) {
+                use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+                if let Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) =
+                    &mut join.join_operator
+                    && let JoinConstraint::On(on) = on
+                {
+                    // A table that is joined later may be what makes the name ambiguous.
+                    self.replace(on, |name, _| Ok(shared(inputs, name).unwrap_or(None)))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl VisitorMut for Qualifier<'_> {
+    /// It is `Ok` once a `*` was written out, since the columns that were seen above it are then out of date.
+    type Break = Result<()>;
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        let Some(inputs) = self.relations.columns(select) else { return ControlFlow::Continue(()) };
+        let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
+        if has_star && inputs.iter().any(|merged| merged.len() > 1) {
+            write_out_stars(&mut select.projection, &inputs);
+            return ControlFlow::Break(Ok(()));
+        }
+        flow(self.qualify_select(select, &inputs)).map_break(Err)
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        let SetExpr::Select(select) = &*query.body else { return ControlFlow::Continue(()) };
+        let Some(inputs) = self.relations.columns(select) else { return ControlFlow::Continue(()) };
+        let meaning = |name: &str, is_input| output_first(&select.projection, &inputs, name, is_input);
+        flow(self.replace(&mut query.order_by, meaning)).map_break(Err)
+    }
+}
+
+fn reference(column: &Column) -> Expr {
+    let name = |name: &str| Ident::with_quote('"', name);
+    match &column.relation {
+        Some(table) => Expr::CompoundIdentifier(vec![name(table.table()), name(&column.name)]),
+        None => Expr::Identifier(name(&column.name)),
+    }
+}
+
+/// The one input that is called `name`, if its table has a name.
+fn input<'a>(inputs: &'a [Merged], name: &str) -> Result<Option<&'a Merged>> {
+    match inputs.iter().filter(|merged| merged[0].name == name).collect::<Vec<_>>()[..] {
+        [] => Ok(None),
+        [merged] => Ok(merged[0].relation.is_some().then_some(merged)),
+        _ => Err(invalid(format!("the column {name} is ambiguous; put its table's name before it"))),
+    }
+}
+
+/// What `name` means if several tables have it. Only inner and left joins merge columns, so it is the leftmost.
+fn shared(inputs: &[Merged], name: &str) -> Result<Option<Expr>> {
+    Ok(input(inputs, name)?.filter(|merged| merged.len() > 1).map(|merged| reference(&merged[0])))
+}
+
+/// If the result has a column `name`, gives the table's column that it is, or none for an alias or a bare name.
+fn selected(items: &[SelectItem], name: &str) -> Option<Option<Expr>> {
+    items.iter().find_map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } | SelectItem::UnnamedExpr(Expr::Identifier(alias)) => {
+            (alias.value == name).then_some(None)
+        }
+        SelectItem::UnnamedExpr(column @ Expr::CompoundIdentifier(parts)) => {
+            (parts.last()?.value == name).then(|| Some(column.clone()))
+        }
+        _ => None,
+    })
+}
+
+/// What `name` means in a clause where the result's columns come before the tables', except inside an aggregate.
+fn output_first(items: &[SelectItem], inputs: &[Merged], name: &str, is_input: bool) -> Result<Option<Expr>> {
+    match selected(items, name) {
+        Some(_) if is_input => Ok(input(inputs, name)?.map(|merged| reference(&merged[0]))),
+        Some(column) => Ok(column.filter(|_| !matches!(shared(inputs, name), Ok(None)))),
+        // A table's `.*` may have the name.
+        None => Ok(shared(inputs, name).unwrap_or(None)),
+    }
+}
+
+fn write_out_stars(items: &mut Vec<SelectItem>, inputs: &[Merged]) {
+    for item in mem::take(items) {
+        match item {
+            SelectItem::Wildcard(_) => {
+                items.extend(inputs.iter().map(|merged| SelectItem::UnnamedExpr(reference(&merged[0]))));
+            }
+            other => items.push(other),
+        }
+    }
+}
+
+/// Visits the bare names of one clause, but not those of its subqueries.
+struct Names<'a, F> {
+    meaning: F,
+    /// How many subqueries enclose the place that is being visited.
+    subqueries: usize,
+    /// How many aggregates do.
+    aggregates: usize,
+    has_changed: &'a mut bool,
+}
+
+impl<F: Fn(&str, bool) -> Result<Option<Expr>>> VisitorMut for Names<'_, F> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+        self.subqueries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+        self.subqueries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        self.aggregates += usize::from(is_aggregate(expr));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        self.aggregates -= usize::from(is_aggregate(expr));
+        let (Expr::Identifier(name), 0) = (&*expr, self.subqueries) else { return ControlFlow::Continue(()) };
+        flow((self.meaning)(&name.value, self.aggregates > 0).map(|column| {
+            if let Some(column) = column {
+                (*expr, *self.has_changed) = (column, true);
+            }
+        }))
+    }
+}
