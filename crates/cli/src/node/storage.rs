@@ -22,6 +22,9 @@ const FOUNDING_POLL: Duration = Duration::from_millis(100);
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An attempt to join that takes longer is made again, since a request to a store may hang for minutes.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a node looks for a newer note of a confirmed change in a directory, and in a bucket, where listings cost money.
+const NOTE_POLL: Duration = Duration::from_millis(100);
+const BUCKET_NOTE_POLL: Duration = Duration::from_secs(5);
 
 /// Where a cluster's data and catalog are. All its nodes must agree, for ever.
 #[derive(Clone, clap::Args)]
@@ -147,7 +150,10 @@ impl Storage {
         let mut catalog = None;
         if let Some(home) = home {
             let sequence = self.open_sequence(&home, time_limit).await?;
-            catalog = Some(Arc::new(ConfirmingSequence::new(sequence, &identity, deep.clone(), Arc::new(folder))) as _);
+            let sequence = Arc::new(ConfirmingSequence::new(sequence, &identity, deep.clone(), Arc::new(folder)));
+            let interval = if matches!(location, Location::Dir(_)) { NOTE_POLL } else { BUCKET_NOTE_POLL };
+            tokio::spawn(ConfirmingSequence::keep_copying_notes(Arc::downgrade(&sequence), interval));
+            catalog = Some(sequence as _);
         }
         Ok(Joined { deep, identity, catalog })
     }

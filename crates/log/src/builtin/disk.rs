@@ -100,6 +100,8 @@ impl Disk {
             disk.make_durable(path).await?;
             tracing::warn!(%error, "the log starts, but takes no appends until its disk can be written");
         }
+        // Without its mount, the folder would take appends that are hidden once the mount is back.
+        disk.store.anchor(FOLDER).await?;
         Ok(disk)
     }
 

@@ -2,77 +2,133 @@
 //!
 //! Before a client hears that its change is made, the change's version is noted outside the catalog, as the name of an
 //! empty file in deep storage and in the coordinator's own folder. No node starts on a catalog that ends before a note.
+//! Deep storage may go back together with the catalog, so every coordinator and broker also keeps a copy of the newest note
+//! that it has seen there. A deep storage whose notes end before that one has another history, however long it is.
 //! The notes belong to one owner of deep storage, so a takeover is how an operator accepts the loss.
 
-use super::{CatalogAddress, Identity, guard::GuardedStore};
+use super::{CatalogAddress, Identity, Mismatch, guard::GuardedStore};
 use crate::{Appended, Read, Sequence, Store, StoreError, sequence::files::highest};
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 
 /// A place that takes longer than this is done without, so that changes can be made while deep storage hangs.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Older notes are deleted with one in this many, since that takes a listing.
 const NOTES_PER_CLEANUP: u64 = 16;
 
-/// The highest version of this owner's catalog that `place` has a note of, or 0.
-pub(super) async fn highest_in(place: &dyn Store, identity: &Identity) -> Result<Version, StoreError> {
-    Ok(highest(&place.list(&identity.confirmation_folder()).await?))
+/// The highest version that each place has a note of, or 0.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Notes {
+    deep: Version,
+    own: Version,
+    copied: Version,
 }
 
-/// A coordinator's sequence, which notes the positions that are confirmed to clients.
+impl Notes {
+    /// Reads this owner's notes. `own` is the node's folder.
+    pub(super) async fn read(deep: &dyn Store, own: &dyn Store, identity: &Identity) -> Result<Self, StoreError> {
+        let folder = identity.confirmation_folder();
+        Ok(Self {
+            copied: highest(&own.list(&copies_folder(&folder)).await?),
+            own: highest(&own.list(&folder).await?),
+            deep: highest(&deep.list(&folder).await?),
+        })
+    }
+
+    /// Why a catalog that ends at `head` cannot be the one that the notes were made for, if it cannot.
+    pub(super) fn mismatch(&self, head: Version) -> Option<Mismatch> {
+        let confirmed = self.deep.max(self.own).max(self.copied);
+        if head < confirmed {
+            return Some(Mismatch::LostCommits { head, confirmed });
+        }
+        // Backups leave the notes out, so a deep storage without any proves nothing.
+        (self.deep > Version(0) && self.deep < self.copied).then_some(Mismatch::OtherHistory { confirmed: self.copied })
+    }
+}
+
+fn copies_folder(notes_folder: &str) -> String {
+    format!("{notes_folder}-copied")
+}
+
+/// The sequence of a coordinator or a broker, which notes the positions that are confirmed to clients.
 pub struct ConfirmingSequence {
     inner: Arc<dyn Sequence>,
     /// The guard of deep storage, if the commits are files in it. They are then written only while it permits writes.
     guard: Option<Arc<GuardedStore>>,
-    folder: String,
-    /// The highest position that is to be noted. Changes that wait together share one note.
-    wanted: AtomicU64,
     deep: Place,
     own: Place,
+    /// Also in the node's folder, but only for positions that deep storage has a note of.
+    copied: Place,
 }
 
 struct Place {
     store: Arc<dyn Store>,
+    folder: String,
+    /// The highest position that is to be noted. Changes that wait together share one note.
+    wanted: AtomicU64,
     /// The last position that this process has noted here, and how many it has. It is locked during a write.
     noted: Mutex<(Version, u64)>,
 }
 
 impl ConfirmingSequence {
-    /// `own` is the coordinator's folder.
+    /// `own` is the node's folder.
     pub fn new(inner: Arc<dyn Sequence>, identity: &Identity, deep: Arc<GuardedStore>, own: Arc<dyn Store>) -> Self {
         let guard = (identity.catalog == CatalogAddress::Files).then(|| deep.clone());
-        let [deep, own] = [deep, own].map(|store| Place { store, noted: Mutex::default() });
-        Self { inner, guard, folder: identity.confirmation_folder(), wanted: AtomicU64::default(), deep, own }
+        let folder = identity.confirmation_folder();
+        let copied = Place::new(own.clone(), copies_folder(&folder));
+        Self { inner, guard, deep: Place::new(deep, folder.clone()), own: Place::new(own, folder), copied }
+    }
+
+    /// Copies deep storage's newest note to the node's folder in each `interval`, until the sequence is dropped.
+    pub async fn keep_copying_notes(sequence: Weak<Self>, interval: Duration) {
+        while let Some(this) = sequence.upgrade() {
+            if let Ok(Ok(notes)) = timeout(NOTE_TIMEOUT, this.deep.store.list(&this.deep.folder)).await {
+                // A failure leaves the note for the next turn.
+                _ = this.copied.note(highest(&notes)).await;
+            }
+            drop(this);
+            sleep(interval).await;
+        }
     }
 
     fn require_ownership(&self) -> Result<(), StoreError> {
         self.guard.as_ref().map_or(Ok(()), |guard| guard.require_ownership())
     }
+}
 
-    async fn note(&self, place: &Place, position: Version) -> Result<(), StoreError> {
+impl Place {
+    fn new(store: Arc<dyn Store>, folder: String) -> Self {
+        Self { store, folder, wanted: AtomicU64::default(), noted: Mutex::default() }
+    }
+
+    async fn note(&self, position: Version) -> Result<(), StoreError> {
+        self.wanted.fetch_max(position.0, Ordering::Relaxed);
         let write = async {
-            let mut noted = place.noted.lock().await;
+            let mut noted = self.noted.lock().await;
             let (last, count) = *noted;
             if last >= position {
                 return Ok(());
             }
             let wanted = Version(self.wanted.load(Ordering::Relaxed));
             let path = format!("{}/{:016}", self.folder, wanted.0);
-            match place.store.create_unique(&path, Bytes::new()).await {
+            match self.store.create_unique(&path, Bytes::new()).await {
                 Ok(()) | Err(StoreError::Exists(_)) => *noted = (wanted, count + 1),
                 Err(error) => return Err(error),
             }
             if count % NOTES_PER_CLEANUP == 0 {
-                tokio::spawn(delete_before(place.store.clone(), self.folder.clone(), path));
+                tokio::spawn(delete_before(self.store.clone(), self.folder.clone(), path));
             }
             Ok(())
         };
@@ -105,8 +161,10 @@ impl Sequence for ConfirmingSequence {
 
     /// One note is enough, or a table could not be dropped to make room in a deep storage that is full.
     async fn confirm(&self, position: Version) -> Result<(), StoreError> {
-        self.wanted.fetch_max(position.0, Ordering::Relaxed);
-        let (deep, own) = tokio::join!(self.note(&self.deep, position), self.note(&self.own, position));
+        let (deep, own) = tokio::join!(self.deep.note(position), self.own.note(position));
+        if deep.is_ok() && own.is_ok() {
+            _ = self.copied.note(position).await;
+        }
         deep.or(own)
     }
 }

@@ -2,12 +2,13 @@
 
 use super::{
     CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner, checked_line,
-    confirmations, deletions,
+    confirmations::Notes,
+    deletions,
     judge::{CatalogFindings, Findings, Verdict, judge},
     pulse::{PULSE_INTERVAL, Pulses},
 };
 use crate::{Store, StoreError, require_atomic_create, store::probe::require_consistency};
-use baton_types::{ClusterId, FileId, Format, Membership, Version};
+use baton_types::{ClusterId, FileId, Format, Membership};
 use tokio::time::sleep;
 
 /// A node that is starting, with the places that its settings name.
@@ -64,12 +65,10 @@ impl JoiningNode<'_> {
         if let Some(home) = self.catalog {
             let identity = home.identity(self.deep).await?;
             // The notes are read first: they are made after their commits, so the head cannot be behind by a race.
-            let mut confirmed = Version::default();
-            if let Some(owner) = &found.deep {
-                for place in [self.deep, self.folder] {
-                    confirmed = confirmed.max(confirmations::highest_in(place, owner).await?);
-                }
-            }
+            let notes = match &found.deep {
+                Some(owner) => Notes::read(self.deep, self.folder, owner).await?,
+                None => Notes::default(),
+            };
             let head = home.head(self.deep).await?;
             let pulses = match (home, &found.deep) {
                 (CatalogHome::Etcd(etcd), Some(owner)) => Some(Pulses::read(self.deep, etcd, owner).await?),
@@ -79,7 +78,7 @@ impl JoiningNode<'_> {
                 address: home.address(),
                 identity,
                 head,
-                confirmed,
+                notes,
                 old_copy: pulses.as_ref().and_then(Pulses::mismatch),
                 pulsed_elsewhere: pulses.is_some_and(|pulses| pulses.was_last_elsewhere(self.location)),
             });

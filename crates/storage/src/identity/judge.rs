@@ -1,6 +1,6 @@
 //! Decides from the three identities whether a node may start. This module is pure, and `join` does the I/O.
 
-use super::{CatalogAddress, Identity, Mismatch};
+use super::{CatalogAddress, Identity, Mismatch, confirmations::Notes};
 use baton_types::{Format, Version};
 
 /// What a node found in the places that its settings name.
@@ -22,8 +22,8 @@ pub struct CatalogFindings {
     pub address: CatalogAddress,
     pub identity: Option<Identity>,
     pub head: Version,
-    /// The highest version that deep storage or the node's folder knows to have been confirmed to a client.
-    pub confirmed: Version,
+    /// What deep storage and the node's folder know to have been confirmed to clients.
+    pub notes: Notes,
     /// What the pulses say, if they show this catalog or deep storage to be an old copy.
     pub old_copy: Option<Mismatch>,
     /// The last pulse was noted under another `--deep-storage`.
@@ -56,9 +56,7 @@ pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatc
     let verdict = match (&found.deep, &found.catalog) {
         (Some(deep), Some(catalog)) => {
             check_catalog(deep, catalog)?;
-            if catalog.head < catalog.confirmed {
-                return Err(Mismatch::LostCommits { head: catalog.head, confirmed: catalog.confirmed });
-            }
+            catalog.notes.mismatch(catalog.head).map_or(Ok(()), Err)?;
             Verdict::Join(deep.clone())
         }
         (Some(deep), None) => Verdict::Join(deep.clone()),

@@ -128,6 +128,12 @@ pub enum Mismatch {
     )]
     LostCommits { head: Version, confirmed: Version },
     #[error(
+        "the change of version {confirmed} was confirmed to a client on another copy of this deep storage. Correct \
+         --deep-storage, or run `baton catalog take-over` to accept that the changes made there are undone \
+         (docs/guides/catalog.md)"
+    )]
+    OtherHistory { confirmed: Version },
+    #[error(
         "--deep-storage holds a cluster's files, but no intact record in {OWNERS} says whose; correct --deep-storage, \
          or run `baton catalog take-over` if they are this catalog's"
     )]
