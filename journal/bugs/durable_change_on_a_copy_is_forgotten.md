@@ -7,7 +7,8 @@ restarted on the original without a word, and the rows were back.
 
 **Fix.** A node keeps [copies of deep storage's notes](durable_standby_starts_on_old_catalog.md) apart from its own, and refuses a
 deep storage whose notes end before its copy. What is left: an original that has no note at all is admitted, since a backup has
-none either, and so is one whose copy could not take the note.
+none either, and so is one whose copy could not take the note. A broker that died within 0.1 s of the change has no copy yet,
+and answers from the original, although the coordinator refuses it.
 
 **Test.** `testing/bugs/repro/durable_change_on_a_copy_is_forgotten.py`.
 

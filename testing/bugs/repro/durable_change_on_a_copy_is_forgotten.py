@@ -9,6 +9,7 @@ at that version, and a catalog in files has no pulses.
 Right: the copy is refused, or the original is once the copy has confirmed a change.
 """
 from _durable import *
+from glob import glob
 
 
 def main():
@@ -26,6 +27,9 @@ def main():
         sh(f"mount --bind {old} {deep}")
         start_all(cluster)
         is_deleted = until(lambda: cluster.call("/v1/tables/u/delete", {"where": "n < 50"}, timeout=10)[0] == 200, 30, 1)
+        # The guide gives brokers a moment to copy the note.
+        newest = lambda folder: max(map(os.path.basename, glob(f"{folder}/confirmations/*/*")), default="")
+        until(lambda: all(newest(node["dir"]) == newest(deep) for node in cluster.role("broker")), 20)
         stop_all(cluster)
         sh(f"umount -l {deep}")
         start_all(cluster)
