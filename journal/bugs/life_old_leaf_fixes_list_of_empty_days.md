@@ -4,8 +4,8 @@
 
 **Cause.** A leaf must lie in days with one list, so those days cannot get another.
 
-**Fix.** A day in which no leaf's spans have rows stays raw while its list lacks a declared summary (`days_left_raw`). The simulation's
-check of overdue roll-ups spares those days. A leaf has at most 16 spans, so its shortest gaps may be closed, and those days are as before.
+**Fix.** A day in which no leaf's spans have rows stays raw while its list lacks a declared summary (`days_left_raw`).
+A leaf has at most 16 spans, so its shortest gaps may be closed, and those days are as before.
 
 **Test.** `testing/bugs/repro/life_old_leaf_fixes_list_of_empty_days.py`.
 

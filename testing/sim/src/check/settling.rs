@@ -61,11 +61,8 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
         ensure!(early <= 0, CLOCKS, "rows are hidden {early} ms before their time");
     }
     let due = Interval::new(table.kept().from, table.closing.due_before);
-    let left_raw = table.days_left_raw();
     let is_overdue = |segment: &&Arc<SegmentEntry>| {
-        !segment.is_summary()
-            && !segment.file.spans.meets(&left_raw)
-            && !table.is_frozen(segment, cluster.ledger.catalog().version)
+        !segment.is_summary() && !table.is_frozen(segment, cluster.ledger.catalog().version)
     };
     let overdue = table.timeline.descendants(None, due).into_iter().find(is_overdue);
     ensure!(overdue.is_none(), SETTLES, "{overdue:?} has not been rolled up");
