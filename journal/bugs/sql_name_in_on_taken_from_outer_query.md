@@ -1,11 +1,13 @@
-# A shared name in a subquery's `ON` is read from the outer query (open)
+# A bare name in a subquery's ON was read from the outer query
 
-**How it showed.** In `EXISTS (SELECT 1 FROM u JOIN w USING (id) JOIN y ON id = n JOIN t ON ...)`, `id` is the outer row's. So it is in an `ON`
-within brackets, and where it is ambiguous. 0.3.0 refused these queries.
+**How it showed.** That happened to a name which two of its tables share, if the `ON` was within brackets, a table that is joined
+later had the name too, or the name was ambiguous. It came with the planner's fixes, and 0.3.0 refused these queries.
 
-**Cause.** The fix of [sql_merged_column_taken_from_outer_query](sql_merged_column_taken_from_outer_query.md) visits only the outermost
-joins. It knows only the columns of the whole `FROM`, so it leaves a name alone that is ambiguous there.
+**Cause.** Only the outermost joins were visited, and their names were resolved among the columns of the whole `FROM`.
 
-**Open.** Each `ON` needs the columns of its own two sides. That has not been tried.
+**Fix.** Every `ON` is visited, and its names are resolved among the tables that its own join has (`qualify_joins`). An ambiguous
+one is refused. Brackets with an alias are not entered, but may have no `USING`.
 
-**Test.** `testing/bugs/repro/sql_name_in_on_taken_from_outer_query.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_name_in_on_taken_from_outer_query.py`.
+
+**Cost.** None measured.

@@ -1,10 +1,12 @@
-# `ORDER BY` after a table's `.*` sorts by the other side of a `USING` (open)
+# A table's .* was sorted by the other side's column
 
-**How it showed.** `SELECT w.* FROM t LEFT JOIN w USING (id) ORDER BY id NULLS LAST` puts rows of nulls among the others, since it sorts
-by `t.id`. It came with the fix of [sql_merged_column_taken_from_outer_query](sql_merged_column_taken_from_outer_query.md), and no release had it.
+**How it showed.** `SELECT w.* FROM t LEFT JOIN w USING (id) ORDER BY id` sorted by `t.id`. It came with the planner's fixes, and
+no release had it.
 
-**Cause.** `output_first` in `sql/src/input_names.rs` does not see the columns of `w.*`, and so takes the merged column.
+**Cause.** The columns of `w.*` were not counted among those of the result, so the name was taken for the merged column.
 
-**Open.** It should take the column of the table whose `.*` is selected. That has not been tried.
+**Fix.** They are counted.
 
-**Test.** `testing/bugs/repro/sql_table_star_sorted_by_other_side.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_table_star_sorted_by_other_side.py`.
+
+**Cost.** None.

@@ -136,12 +136,11 @@ fn label(relation: &TableFactor) -> Option<&String> {
     }
 }
 
-/// The joins of an item that [`bracket`] has put in brackets.
-pub fn bracketed_joins(from: &mut TableWithJoins) -> &mut [ast::Join] {
-    match &mut from.relation {
-        TableFactor::NestedJoin { table_with_joins, .. } => &mut table_with_joins.joins,
-        _ => &mut [],
-    }
+/// What is inside a relation's brackets, unless the query has given them an alias, which hides the names inside.
+pub fn in_brackets(relation: &mut TableFactor) -> Option<&mut TableWithJoins> {
+    let TableFactor::NestedJoin { table_with_joins, alias } = relation else { return None };
+    let is_ours = |alias: &TableAlias| alias.name.value.starts_with(LABEL) || alias.name.value == DISTANT_USE;
+    alias.as_ref().is_none_or(is_ours).then_some(table_with_joins)
 }
 
 fn constraint(join: &ast::Join) -> Option<&ast::JoinConstraint> {

@@ -13,10 +13,11 @@ use datafusion::{
     common::Column,
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, VisitMut, VisitorMut,
+        Expr, Ident, JoinConstraint, JoinOperator, ObjectName, Query, Select, SelectItem,
+        SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
     },
 };
-use std::{mem, ops::ControlFlow};
+use std::{iter, mem, ops::ControlFlow};
 
 /// Qualifies names by the columns that `relations` saw when `query` was last planned. Returns whether it changed any.
 pub fn qualify(query: &mut Query, relations: &Relations) -> Result<bool> {
@@ -56,20 +57,62 @@ impl Qualifier<'_> {
         self.replace(&mut select.group_by, input_first)?;
         self.replace(&mut select.having, input_first)?;
         self.replace(&mut select.qualify, |name, is_input| output_first(items, inputs, name, is_input))?;
-        for from in &mut select.from {
-            for join in from_clause::bracketed_joins(from) {
-                use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-                if let Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) =
-                    &mut join.join_operator
-                    && let JoinConstraint::On(on) = on
-                {
-                    // A table that is joined later may be what makes the name ambiguous.
-                    self.replace(on, |name, _| Ok(shared(inputs, name).unwrap_or(None)))?;
-                }
+        let all_tables: Vec<_> = select.from.iter_mut().flat_map(table_names).collect();
+        select.from.iter_mut().try_for_each(|from| self.qualify_joins(from, inputs, &all_tables))
+    }
+
+    /// Qualifies the names in each `ON` of `from`, which sees only the two sides of its own join.
+    fn qualify_joins(&mut self, from: &mut TableWithJoins, inputs: &[Merged], all_tables: &[String]) -> Result<()> {
+        let mut joined = Vec::new();
+        let further = from.joins.iter_mut().map(|join| (&mut join.relation, Some(&mut join.join_operator)));
+        for (relation, operator) in iter::once((&mut from.relation, None)).chain(further) {
+            if let Some(inner) = from_clause::in_brackets(relation) {
+                self.qualify_joins(inner, inputs, all_tables)?;
+            }
+            joined.extend(names_in(relation));
+            use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+            if let Some(Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on)) =
+                operator
+                && let JoinConstraint::On(on) = on
+            {
+                let is_in = |tables: &[String], column: &Column| tables.iter().any(|table| is_of(column, table));
+                let is_seen = |column: &&Column| is_in(&joined, column) || !is_in(all_tables, column);
+                let seen = inputs.iter().map(|merged| merged.iter().filter(is_seen).cloned().collect::<Merged>());
+                let seen: Vec<_> = seen.filter(|merged| !merged.is_empty()).collect();
+                self.replace(on, |name, _| shared(&seen, name))?;
             }
         }
         Ok(())
     }
+}
+
+fn table_names(from: &mut TableWithJoins) -> Vec<String> {
+    let further = from.joins.iter_mut().map(|join| &mut join.relation);
+    iter::once(&mut from.relation).chain(further).flat_map(names_in).collect()
+}
+
+/// The names by which the tables of a relation are known outside it.
+fn names_in(relation: &mut TableFactor) -> Vec<String> {
+    if let Some(inner) = from_clause::in_brackets(relation) {
+        return table_names(inner);
+    }
+    let name = match &*relation {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::UNNEST { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => Some(&alias.name),
+        TableFactor::Table { name, .. } => last_part(name),
+        _ => None,
+    };
+    Vec::from_iter(name.map(|it| it.value.clone()))
+}
+
+fn last_part(name: &ObjectName) -> Option<&Ident> {
+    name.0.last()?.as_ident()
+}
+
+fn is_of(column: &Column, table: &str) -> bool {
+    column.relation.as_ref().is_some_and(|relation| relation.table() == table)
 }
 
 impl VisitorMut for Qualifier<'_> {
@@ -134,9 +177,25 @@ fn output_first(items: &[SelectItem], inputs: &[Merged], name: &str, is_input: b
     match selected(items, name) {
         Some(_) if is_input => Ok(input(inputs, name)?.map(|merged| reference(&merged[0]))),
         Some(column) => Ok(column.filter(|_| !matches!(shared(inputs, name), Ok(None)))),
-        // A table's `.*` may have the name.
-        None => Ok(shared(inputs, name).unwrap_or(None)),
+        None => match input(inputs, name).unwrap_or(None).filter(|merged| merged.len() > 1) {
+            Some(merged) => {
+                let of_star = merged.iter().find(|column| !is_input && is_under_star(items, column));
+                Ok(Some(reference(of_star.unwrap_or(&merged[0]))))
+            }
+            // An ambiguous name may be that of one table's `.*`.
+            None => Ok(None),
+        },
     }
+}
+
+/// Whether the result has `column` as a part of its table's `.*`.
+fn is_under_star(items: &[SelectItem], column: &Column) -> bool {
+    items.iter().any(|item| match item {
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+            last_part(table).is_some_and(|table| is_of(column, &table.value))
+        }
+        _ => false,
+    })
 }
 
 fn write_out_stars(items: &mut Vec<SelectItem>, inputs: &[Merged]) {
