@@ -8,6 +8,8 @@ later had the name too, or the name was ambiguous. It came with the planner's fi
 **Fix.** Every `ON` is visited, and its names are resolved among the tables that its own join has (`qualify_joins`). An ambiguous
 one is refused. Brackets with an alias are not entered, but may have no `USING`.
 
+See [sql_ambiguous_name_in_aliased_join](sql_ambiguous_name_in_aliased_join.md) for that.
+
 **Test.** `testing/bugs/repro/sql_name_in_on_taken_from_outer_query.py`.
 
 **Cost.** None measured.

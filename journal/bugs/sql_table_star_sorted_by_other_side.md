@@ -5,7 +5,8 @@ no release had it.
 
 **Cause.** The columns of `w.*` were not counted among those of the result, so the name was taken for the merged column.
 
-**Fix.** They are counted.
+**Fix.** They are counted for a name that is a whole key of `ORDER BY`. Inside an expression, or in `QUALIFY`, the name is the merged
+column. A first version of this fix got that wrong, as did a selected `w.id` before it.
 
 **Test.** `testing/bugs/repro/sql_table_star_sorted_by_other_side.py`.
 

@@ -13,8 +13,8 @@ use datafusion::{
     common::Column,
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        Expr, Ident, JoinConstraint, JoinOperator, ObjectName, Query, Select, SelectItem,
-        SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+        Expr, Ident, JoinConstraint, JoinOperator, ObjectName, OrderBy, OrderByExpr, OrderByKind, Query, Select,
+        SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
     },
 };
 use std::{iter, mem, ops::ControlFlow};
@@ -75,8 +75,9 @@ impl Qualifier<'_> {
                 operator
                 && let JoinConstraint::On(on) = on
             {
+                let has_unnamed = joined.iter().any(String::is_empty);
                 let is_in = |tables: &[String], column: &Column| tables.iter().any(|table| is_of(column, table));
-                let is_seen = |column: &&Column| is_in(&joined, column) || !is_in(all_tables, column);
+                let is_seen = |column: &&Column| is_in(&joined, column) || has_unnamed && !is_in(all_tables, column);
                 let seen = inputs.iter().map(|merged| merged.iter().filter(is_seen).cloned().collect::<Merged>());
                 let seen: Vec<_> = seen.filter(|merged| !merged.is_empty()).collect();
                 self.replace(on, |name, _| shared(&seen, name))?;
@@ -91,7 +92,7 @@ fn table_names(from: &mut TableWithJoins) -> Vec<String> {
     iter::once(&mut from.relation).chain(further).flat_map(names_in).collect()
 }
 
-/// The names by which the tables of a relation are known outside it.
+/// The names by which the tables of a relation are known outside it. That of a table without one is empty.
 fn names_in(relation: &mut TableFactor) -> Vec<String> {
     if let Some(inner) = from_clause::in_brackets(relation) {
         return table_names(inner);
@@ -104,7 +105,7 @@ fn names_in(relation: &mut TableFactor) -> Vec<String> {
         TableFactor::Table { name, .. } => last_part(name),
         _ => None,
     };
-    Vec::from_iter(name.map(|it| it.value.clone()))
+    vec![name.map(|it| it.value.clone()).unwrap_or_default()]
 }
 
 fn last_part(name: &ObjectName) -> Option<&Ident> {
@@ -132,8 +133,15 @@ impl VisitorMut for Qualifier<'_> {
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         let SetExpr::Select(select) = &*query.body else { return ControlFlow::Continue(()) };
         let Some(inputs) = self.relations.columns(select) else { return ControlFlow::Continue(()) };
-        let meaning = |name: &str, is_input| output_first(&select.projection, &inputs, name, is_input);
-        flow(self.replace(&mut query.order_by, meaning)).map_break(Err)
+        let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by else {
+            return ControlFlow::Continue(());
+        };
+        let items = &select.projection;
+        let qualify = |key: &mut OrderByExpr| match key.expr {
+            Expr::Identifier(_) => self.replace(key, |name, _| Ok(sort_key(items, &inputs, name))),
+            _ => self.replace(key, |name, is_input| output_first(items, &inputs, name, is_input)),
+        };
+        flow(keys.iter_mut().try_for_each(qualify)).map_break(Err)
     }
 }
 
@@ -172,20 +180,23 @@ fn selected(items: &[SelectItem], name: &str) -> Option<Option<Expr>> {
     })
 }
 
-/// What `name` means in a clause where the result's columns come before the tables', except inside an aggregate.
+/// What `name` means in an expression that may use the result's aliases, except inside an aggregate.
 fn output_first(items: &[SelectItem], inputs: &[Merged], name: &str, is_input: bool) -> Result<Option<Expr>> {
     match selected(items, name) {
         Some(_) if is_input => Ok(input(inputs, name)?.map(|merged| reference(&merged[0]))),
-        Some(column) => Ok(column.filter(|_| !matches!(shared(inputs, name), Ok(None)))),
-        None => match input(inputs, name).unwrap_or(None).filter(|merged| merged.len() > 1) {
-            Some(merged) => {
-                let of_star = merged.iter().find(|column| !is_input && is_under_star(items, column));
-                Ok(Some(reference(of_star.unwrap_or(&merged[0]))))
-            }
-            // An ambiguous name may be that of one table's `.*`.
-            None => Ok(None),
-        },
+        Some(None) => Ok(None),
+        // An ambiguous name may be that of one table's column in the result.
+        column => Ok(shared(inputs, name).unwrap_or(column.flatten())),
     }
+}
+
+/// What `name` means as a whole key of `ORDER BY`, where any column of the result comes before a merged one.
+fn sort_key(items: &[SelectItem], inputs: &[Merged], name: &str) -> Option<Expr> {
+    if let Some(column) = selected(items, name) {
+        return column.filter(|_| !matches!(shared(inputs, name), Ok(None)));
+    }
+    let merged = input(inputs, name).ok()?.filter(|merged| merged.len() > 1)?;
+    Some(reference(merged.iter().find(|column| is_under_star(items, column)).unwrap_or(&merged[0])))
 }
 
 /// Whether the result has `column` as a part of its table's `.*`.

@@ -24,6 +24,8 @@ def main():
             promised(status == 400 or reply.get("rows") == [[1], [2]], f"{query} gave {reply.get('rows', reply)}, not both rows")
         query = QUERY.format("u JOIN w ON id = 2")
         promised(c.sql(query)[0] == 400, f"{query} was not refused")
+        query = "SELECT COUNT(*) FROM u JOIN (SELECT 2 AS n) y ON id = n, (SELECT id FROM t)"
+        promised((reply := c.sql(query)[1]).get("rows") == [[2]], f"{query} gave {reply}")
 
 
 run(main)

@@ -18,6 +18,10 @@ def main():
         right, rows = c.rows(QUERY.format("w.id")), c.rows(QUERY.format("id"))
         need(right[0][1] == 2, f"the qualified name gave {right}")
         promised(rows == right, f"{QUERY.format('id')} gave {rows}, not {right}")
+        # Inside an expression the name is the merged column.
+        for items in "w.*", "w.id":
+            query = f"SELECT {items} FROM t LEFT JOIN w USING (id) ORDER BY id + 0 NULLS LAST LIMIT 1"
+            promised((rows := c.rows(query))[0][-1] is None, f"{query} gave {rows}")
 
 
 run(main)
