@@ -1,7 +1,7 @@
 # Checks of the promises
 
 [The list](../testing/bugs/PROMISES.md) is checked on running nodes, from the documents and without sight of the implementation. Every
-node is a process of its own. The machine was very busy throughout, with a load of 20 to 340 on 32 cores, so **no run here asserts timings.**
+node is a process of its own. The machine was very busy throughout, with a load of 20 to 340 on 32 cores, so **no run here asserts timings** unless it says so.
 
 To repeat the check, run `scripts/check-promises SEED` with a new seed, and `testing/bugs/run`. A promise holds if the runs that its line
 names pass and every script that it names is right.
@@ -73,6 +73,58 @@ This was a full release build, with the first fixes of every area. Bare names ar
 
 Not run with the fixes: any timings, the whole deck of drills, `--no-conditional-writes`, `--bulk`, and `audit-edges`, `audit-disks` and
 `faults-etcd` in the form that `scripts/check-promises` has them.
+
+## 02142a4
+
+This was a full release build, after the last fixes. Bare names are runs of `scripts/check-promises 91500`. Each ran once, and only the scripts of known bugs failed.
+
+| Run | Seed | Faults | Answers | Outcome |
+|---|--:|--:|--:|---|
+| `audit-services` | 91501 | 42 | 10,908 | Passed |
+| `audit-ageing` | 91502 | 115 | 11,548 | Passed |
+| `audit-edges` | 91503 | 97 | 11,873 | Passed |
+| `audit-s3` | 91504 | 56 | 12,334 | Passed |
+| `audit-disks` | 91505 | 76 | 5,930 | Passed |
+| `faults-tls` | 91506 | 86 | 2,916 | Passed |
+| `faults-etcd` | 91507 | 83 | 2,851 | Passed |
+| `audit-drills` | 91508 | 7 | 2,077 | Passed |
+| `audit-hostile` | 91509 | | 410 | Passed |
+| `life-1`, `life-2` | 91510, 91511 | | | Passed |
+| `queries` | 91512 | | | Passed: 2,906 as in DuckDB, 76 refused, 18 skipped |
+| `direct-1` to `direct-3`, which are all 18 scenarios, and `second-reading` | | | | Passed |
+| audit `--seconds 120 --disk-faults 7`, **with timings** | 91520 | 46 | 7,754 | Passed, although the machine was busy |
+| audit `--drills --short --seconds 60 --etcd --only damage_catalog_and_kill,drain_and_kill,kill,rolling_restart` | 91521 | 11 | 2,301 | Passed |
+| The simulation, 200 fresh seeds in each of the eight ranges, from 640,000 and 964,000 of each million | | | | Passed |
+| `testing/bugs/run --fast --only fixed` | | | | All 149 scripts were right |
+| `testing/bugs/run --fast --only open --timeout 300` | | | | 30 showed their bug. `secure_reader_poisons_tuning` could not tell, since its set-up's queries timed out. `known_many_kafka_partitions_resume_late` gave no verdict in time |
+
+That makes 619 faults and 70,902 right answers. These ran on 062068a, which differs from 02142a4 only in the journal:
+
+| Run | Seed | Faults | Answers | Outcome |
+|---|--:|--:|--:|---|
+| audit `--short --seconds 40 --etcd --upgrade-from` 0.2 | 756757 | 54 | 4,348 | Passed |
+| The same from 665e1bf | 184234 | 59 | 4,476 | Passed |
+| The scripts of `slow.txt`, but for `known_many_tables_memory` | | | | Right, other than the one that is open |
+
+One broken promise had no script. The exception X5 was tried, and is now the open bug
+[`known_clocks_ahead_hide_saved_events`](bugs/known_clocks_ahead_hide_saved_events.md). The audit makes that fault too, and passes.
+
+Three more were found by attempts to break the fixes, and not by these runs. Each shows on this build: `input_csv_letter_before_epoch_time` is open, and
+`sql_name_in_on_taken_from_outer_query` and `sql_table_star_sorted_by_other_side` have a fix in 7b6ca18, which no run here had.
+
+### The verdicts then
+
+| Of the 194 promises | |
+|---|--:|
+| Held | 131 |
+| Held in part, as the list says of each | 26 |
+| Broken, by the 35 scripts of `open.txt` and the two that have a fix in 7b6ca18 | 37 |
+| Not checked | 0 |
+
+Among the broken are B1, B3 and B5 of the brief: all three by the clocks' bug, and B1 also by `known_kafka_rewritten_behind_retention`.
+
+Not run: a long run on a quiet machine, 30,000 seeds of the simulation, the whole deck of drills, `--no-conditional-writes`, `--bulk`, loss of
+power, `known_many_tables_memory`, and a trial of the exceptions X2 and X8.
 
 ## Checks that changed with the system
 
