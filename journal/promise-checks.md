@@ -96,7 +96,7 @@ This was a full release build, after the last fixes. Bare names are runs of `scr
 | audit `--drills --short --seconds 60 --etcd --only damage_catalog_and_kill,drain_and_kill,kill,rolling_restart` | 91521 | 11 | 2,301 | Passed |
 | The simulation, 200 fresh seeds in each of the eight ranges, from 640,000 and 964,000 of each million | | | | Passed |
 | `testing/bugs/run --fast --only fixed` | | | | All 149 scripts were right |
-| `testing/bugs/run --fast --only open --timeout 300` | | | | 30 showed their bug. `secure_reader_poisons_tuning` could not tell, since its set-up's queries timed out. `known_many_kafka_partitions_resume_late` gave no verdict in time |
+| `testing/bugs/run --fast --only open --timeout 300` | | | | 31 showed their bug. `secure_reader_poisons_tuning` could not tell, since its set-up's queries timed out |
 
 That makes 619 faults and 70,902 right answers. These ran on 062068a, which differs from 02142a4 only in the journal:
 
@@ -109,7 +109,8 @@ That makes 619 faults and 70,902 right answers. These ran on 062068a, which diff
 One broken promise had no script. The exception X5 was tried, and is now the open bug
 [`known_clocks_ahead_hide_saved_events`](bugs/known_clocks_ahead_hide_saved_events.md). The audit makes that fault too, and passes.
 
-Three more were found by attempts to break the fixes, and not by these runs. Each shows on this build: `input_csv_letter_before_epoch_time` is open, and
+Four more were found by attempts to break the fixes, and not by these runs. Each shows on this build: `input_csv_letter_before_epoch_time` and
+`sql_ambiguous_name_in_aliased_join` are open, and
 `sql_name_in_on_taken_from_outer_query` and `sql_table_star_sorted_by_other_side` have a fix in 7b6ca18, which no run here had.
 
 ### The verdicts then
@@ -118,7 +119,7 @@ Three more were found by attempts to break the fixes, and not by these runs. Eac
 |---|--:|
 | Held | 131 |
 | Held in part, as the list says of each | 26 |
-| Broken, by the 35 scripts of `open.txt` and the two that have a fix in 7b6ca18 | 37 |
+| Broken, by the 36 scripts of `open.txt` and the two that have a fix in 7b6ca18 | 37 |
 | Not checked | 0 |
 
 Among the broken are B1, B3 and B5 of the brief: all three by the clocks' bug, and B1 also by `known_kafka_rewritten_behind_retention`.
