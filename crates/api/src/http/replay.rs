@@ -69,7 +69,9 @@ pub async fn discard(access: TableAdmin, Options(Discard { dry_run, before }): O
     let files = access.table.record_files.iter().take_while(|file| file.at < before);
     let mut reply = json!({"events": files.clone().map(|file| u64::from(file.records.events)).sum::<u64>()});
     if dry_run {
-        reply["before"] = files.map(|file| file.at + 1).max().unwrap_or(0).into();
+        // `sys.rejected` goes on showing events that have been replayed, and those are discarded too.
+        let shown = access.table.rejects.iter().map(|kept| kept.at).take_while(|at| *at < before);
+        reply["before"] = files.map(|file| file.at).chain(shown).max().map_or(0, |newest| newest + 1).into();
         return Ok(reply.into());
     }
     access.change_with_reply("discarding the rejected events", TableOp::ForgetRejects(before), reply).await

@@ -144,6 +144,18 @@ fn rejected_events_are_replayed_once_each_however_many_ask() {
 }
 
 #[test]
+fn a_discard_also_takes_the_replayed_events_out_of_sys_rejected() {
+    let cluster = cluster(&[]);
+    produce(&cluster, &[json!({"__time": 1, "n": 0.5})], 0);
+    wait_for_rejected(&cluster, 1);
+    update(&cluster, &columns(json!([{"name": "n", "type": "double"}]))).unwrap();
+    assert!(baton(&cluster, &["table", "replay", "t"]).contains("replayed 1 event"));
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM sys.rejected"), json!([[1]]));
+    baton(&cluster, &["table", "replay", "t", "--discard", "--yes"]);
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM sys.rejected"), json!([[0]]));
+}
+
+#[test]
 fn a_trickle_of_rejected_records_from_many_partitions_is_merged_and_replayed() {
     const PARTITIONS: u64 = 48;
     let (kafka, cluster) = (Kafka::start(), Cluster::start(BATON, &[]));
