@@ -32,4 +32,7 @@ it nor the code that it checks. Either it is restored, or the line says why it i
 | The simulation spares faults that would destroy a last copy | **Confirmed.** Nothing is promised of rows whose every copy is gone but an honest error, which the audit's `damage_every_copy` and `delete_needed_files` check |
 | The densest stream's files may be rewritten four times, not three (15f0f7a) | It concerns only speed, and no promise. Left as it is |
 | The README's promise 7 gained "filtered", and its promises an exception for rot | The first is right, since a table's `where` is its owner's wish and the records are counted. The second is no fix: [the list](../testing/bugs/PROMISES.md) keeps B1 and B5 binding over it |
-| The simulation's deep storage outlasts a checkpoint by 100 ms, it has no forgetting, and it misses a planted bug that the audit catches. A planted reuse of a zone's bucket was missed | **Not reviewed.** These need the simulation's and the kernels' code |
+| `.ci/run` had not passed whole in one run | It has since, on 8ba2b61 |
+| A planted reuse of a zone's bucket for earlier times was missed | **No test can catch it, since it changes no answer.** `buckets_tile_the_days_around_changes_of_offset_in_every_zone` shows that all times in a bucket give that same bucket. It was planted again against a new scan of unordered rows around seven changes of the clocks, which stayed right |
+| The simulation has no forgetting and no replays, and it misses `old-definition-read-after-its-update` | **Still so, and other checks have them.** `scripts/plant-bugs --audit` holds the audit to that bug and to `replayed-records-are-kept`, and `life_sequences.py` compares forgetting with a model. All planted bugs still fit the code, but they were not planted again |
+| The simulation's deep storage outlasts a checkpoint by 100 ms | **Confirmed.** Without that, a leader dies and deep storage fails before any other node could have read the checkpoint. That is two faults at once, for which only an honest error is promised, and the run gave one |

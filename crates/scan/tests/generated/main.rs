@@ -11,10 +11,11 @@ mod sieve;
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
 use arrow_schema::DataType;
 use baton_scan::{Input, Limits, Partial, Pool, ScanError, run_here, summary, visible_rows};
-use baton_segment::SummaryWriter;
+use baton_segment::{Compression, Split, SummaryWriter};
 use baton_types::{
-    Interval, Intervals, Level, OFFSET, Offset, QueryError, Summary, TIME, TableSpec, Value,
+    Grain, Interval, Intervals, Level, OFFSET, Offset, QueryError, Summary, TIME, TableSpec, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+    time::{self, DAY, HOUR, MINUTE},
 };
 use draw::Draw;
 use reference::{Failure, Row, long, number};
@@ -163,6 +164,40 @@ fn raw_rows_agree_with_the_reference() {
             assert_same_estimates(&scan, [apart, check(seed, &scan, &rows, pooled.map(|it| it.0).map_err(Into::into))]);
         }
     });
+}
+
+/// A scan remembers the last row's bucket, so the rows come in no order of time.
+#[test]
+fn buckets_agree_with_the_reference_around_changes_of_the_clocks() {
+    let changes = [
+        ("Europe/Berlin", "2026-03-29T01:00:00Z"),
+        ("Europe/Berlin", "2026-10-25T01:00:00Z"),
+        ("America/Havana", "2026-03-08T05:00:00Z"),
+        ("America/Havana", "2026-11-01T05:00:00Z"),
+        ("America/St_Johns", "2010-11-07T02:31:00Z"),
+        ("Australia/Lord_Howe", "2026-04-04T15:00:00Z"),
+        ("Pacific/Apia", "2011-12-30T10:00:00Z"),
+    ];
+    for (seed, (zone, change)) in (0..).zip(changes) {
+        let mut draw = Draw::new(seed);
+        let spec = TableSpec { sort_by: vec!["price".into()], ..draw.table() };
+        let first = time::parse(change).unwrap() - 3 * HOUR;
+        let mut rows: Vec<_> = (0..3).flat_map(|_| draw.file(&spec, 2_000).1).collect();
+        for row in &mut rows {
+            row.insert(TIME, Value::Long(first + draw.below(6 * 60) as i64 * MINUTE));
+        }
+        // With so long a span, the buckets do not fit in a table.
+        rows[0].insert(TIME, Value::Long(first + 100_000 * DAY));
+        let input = draw::segment(&spec, &rows, Compression::Light, &Split { time_buckets: false, ..Split::default() });
+        for length in [15 * MINUTE, 45 * MINUTE, HOUR, 2 * HOUR, 6 * HOUR, DAY] {
+            let keys = vec![Expr::TimeFloor(Grain { zone: zone.parse().ok(), ..Grain::every(length) })];
+            let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
+            let scan =
+                Scan { filter: Filter::TRUE, output: Output::Groups { keys, aggregates }, top: None, sieve: None };
+            let partial = run_apart(&mut draw, &scan, std::slice::from_ref(&input));
+            assert!(check(seed, &scan, &rows.iter().collect::<Vec<_>>(), partial).is_some());
+        }
+    }
 }
 
 /// The input itself if its sums do not fit, or if an expression fails on one of its rows.
