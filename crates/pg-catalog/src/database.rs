@@ -100,6 +100,14 @@ fn install_functions(database: &Connection, catalog: &Arc<Catalog>) -> rusqlite:
             Ok(if is_null { Stored::Null } else { store(&body(&catalog, &arguments)?) })
         })?;
     }
+    database.create_scalar_function("pg_divisor", 1, PURE, |call| match call.get(0)? {
+        Stored::Integer(0) | Stored::Real(0.0) => Ok(invalid("division by zero")?),
+        divisor => Ok(divisor),
+    })?;
+    database.create_scalar_function("pg_at_most_one", 1, PURE, |call| match call.get::<i64>(0)? {
+        0 | 1 => Ok(true),
+        _ => Ok(invalid("a subquery that is used as a value gave more than one row")?),
+    })?;
     let catalog = catalog.clone();
     database.create_scalar_function("pg_cast", 3, PURE, move |call| {
         let kind = |place| call.get(place).map(|id| Type::with_id(id).unwrap_or(Type::UNKNOWN));

@@ -137,7 +137,12 @@ impl Translator {
             Expr::Exists { subquery, negated } => {
                 boolean(format!("{}EXISTS ({})", not_if(*negated), self.query(subquery)?.sql))
             }
-            Expr::Subquery(query) => self.one_column(query).map(|(sql, kind)| Term::new(format!("({sql})"), kind))?,
+            Expr::Subquery(query) => {
+                // SQLite would give the first of many rows.
+                let (sql, kind) = self.one_column(query)?;
+                let rows = format!("SELECT c0 FROM ({sql}) LIMIT 2");
+                Term::new(format!("(SELECT CASE WHEN pg_at_most_one(count(*)) THEN min(c0) END FROM ({rows}))"), kind)
+            }
             Expr::Array(array) => {
                 let elements = self.terms(&array.elem)?;
                 let (elements, kind) = self.alike(elements);
@@ -263,6 +268,7 @@ impl Translator {
             _ => return unsupported(format!("{} {symbol} {}", left.kind, right.kind)),
         };
         let [left, right] = [left, right].map(|it| self.cast(it, operands).sql);
+        let right = if matches!(symbol, "/" | "%") { format!("pg_divisor({right})") } else { right };
         Ok(Term::new(format!("({left} {symbol} {right})"), result))
     }
 
