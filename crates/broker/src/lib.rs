@@ -38,8 +38,8 @@ use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
-    Budget, Env, EnvExt, FileId, LoadId, Millis, Missing, QueryError, QueryId, SegmentMeta, Snapshot, TableId,
-    TableSpec, Version, cpu_usage,
+    Budget, Env, EnvExt, FileId, Intervals, LoadId, Millis, Missing, QueryError, QueryId, SegmentMeta, Snapshot,
+    TableId, TableSpec, Version, cpu_usage,
     sample::DrawGenerator,
     scan::{Filter, Scan},
 };
@@ -209,8 +209,6 @@ pub struct AsOf {
 
 /// How long a query waits for the catalog, for example during an election.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
-/// A partial answer is planned again each time that more intervals turn out to be missing, up to this many runs in all.
-const MAX_PARTIAL_ROUNDS: usize = 8;
 /// How long one broker waits for another to list or cancel queries.
 const OTHER_BROKER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a change to the catalog waits for the leader's reply.
@@ -409,14 +407,15 @@ impl Broker {
             let now = lease.and_then(|lease| lease.began_at).unwrap_or_else(|| self.env.now());
             let mut missing: Vec<Missing> = Vec::new();
             let pilots = pinned::Pilots::default();
-            for round in 1.. {
-                let without = missing.iter().map(|missing| missing.interval).collect();
+            loop {
+                let without: Intervals = missing.iter().map(|missing| missing.interval).collect();
+                let is_new = |gap: &Missing| !Intervals::from(gap.interval).subtract(&without).is_empty();
                 let pinned = Arc::new(Pinned::new(
                     self.clone(),
                     catalog.clone(),
                     now,
                     options,
-                    without,
+                    without.clone(),
                     lease.cloned(),
                     pilots.clone(),
                 ));
@@ -426,15 +425,15 @@ impl Broker {
                         let (tables, stats) = pinned.outcome();
                         return Ok(Answer { value, missing, as_of: AsOf { now, catalog, tables }, stats: Some(stats) });
                     }
+                    // A run ends at the first scan that lacks time. Each further run leaves out more, until the deadline.
                     Err(QueryError::Missing(more) | QueryError::RowsGone(more))
-                        if options.allow_partial && round < MAX_PARTIAL_ROUNDS =>
+                        if options.allow_partial && more.iter().any(is_new) =>
                     {
                         missing.extend(more);
                     }
                     Err(error) => return Err(error),
                 }
             }
-            unreachable!("the last round returns")
         };
         let run = std::pin::pin!(run);
         let must_stop = async {
