@@ -8,8 +8,7 @@ with this driver.
 **Fix.** asyncpg, known by how it writes its encoding at startup, is told `numeric`. A whole value is bound as a long and any other
 as a double, as its literal would be. If that changes the result's types the statement fails, and is described with those fractions
 when the driver prepares it again. Other drivers are still told `int8`, since strictly typed ones send no integer for a `numeric`.
-Tests of equality, lists and `LIMIT` stay `int8` too, because asyncpg takes no NumPy integer for a `numeric` and ids often are such.
-So `n = $1` with 1.5 still matches 1. No type takes both without loss, and the server never sees the fraction.
+[asyncpg_equality_cuts_fractions](asyncpg_equality_cuts_fractions.md) did the same for equality and lists.
 
 **Test.** `crates/cli/tests/clients/postgres/prepared.py`.
 

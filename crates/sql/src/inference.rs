@@ -29,23 +29,19 @@ pub fn finer_types(plan: &LogicalPlan) -> Result<BTreeMap<String, Option<Type>>>
     Ok(walk.placeholders)
 }
 
-/// The ids of the placeholders that are computed with or ordered by, and so may sensibly have a fraction even beside a
-/// long. The others are only tested for equality, or are a `LIMIT` or an `OFFSET`.
+/// The ids of the placeholders that may sensibly have a fraction even beside a long: all but a `LIMIT` or an `OFFSET`.
 pub fn quantities(plan: &LogicalPlan) -> Result<BTreeSet<String>> {
-    use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
     let mut ids = BTreeSet::new();
-    let mut note_operands = |expr: &Expr| match expr {
-        Expr::BinaryExpr(BinaryExpr { op: Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom, .. })
-        | Expr::InList(_)
-        | Expr::InSubquery(_) => Ok(TreeNodeRecursion::Continue),
-        _ => expr.apply_children(|operand| {
-            if let Expr::Placeholder(placeholder) = operand {
-                ids.insert(placeholder.id.clone());
-            }
-            Ok(TreeNodeRecursion::Continue)
-        }),
+    let mut note = |expr: &Expr| {
+        if let Expr::Placeholder(placeholder) = expr {
+            ids.insert(placeholder.id.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
     };
-    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note_operands)))?;
+    plan.apply_with_subqueries(|node| match node {
+        LogicalPlan::Limit(_) => Ok(TreeNodeRecursion::Continue),
+        _ => node.apply_expressions(|expr| expr.apply(&mut note)),
+    })?;
     Ok(ids)
 }
 

@@ -1,4 +1,4 @@
-//! Keeps asyncpg from cutting 0.5 to 0 in `n * $1`.
+//! Keeps asyncpg from cutting 0.5 to 0 in `n * $1`, or 1.5 to 1 in `n = $1`.
 //!
 //! Where other drivers refuse a fraction for an `int8` parameter, asyncpg drops it without a word. So it is told that such
 //! a parameter is a `numeric`, and the value then means what its literal means: a long if it is whole, or else a double.
@@ -10,7 +10,7 @@ use super::{arguments::Argument, commands::Sql};
 use crate::ApiError;
 use baton_pg_catalog::Type;
 use baton_sql::Parameter;
-use baton_types::{ColumnType, Value};
+use baton_types::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
@@ -24,15 +24,30 @@ pub fn are_cut_by(startup: &BTreeMap<String, String>) -> bool {
     startup.get("client_encoding").is_some_and(|encoding| encoding == "'utf-8'")
 }
 
-/// Reads a `numeric` that was sent in the place of a long.
-pub fn read_quantity(bytes: Option<&[u8]>, is_binary: bool) -> Result<Argument, ApiError> {
-    Ok(match Argument::read(bytes, Type::NUMERIC, is_binary, None)? {
-        Argument::One(Parameter::Null(_)) => Argument::One(Parameter::null(ColumnType::Long)),
-        Argument::One(number) if let Some(long) = number.whole_number() => {
-            Argument::One(Parameter::Value(Value::Long(long)))
+/// The type that is told in the place of `int8`, or of an array of those.
+fn numeric(long: Option<Type>) -> Type {
+    if long.is_some_and(Type::is_array) { Type::NUMERIC.array() } else { Type::NUMERIC }
+}
+
+/// Reads what was sent as a `numeric`, or an array of those, in the place of the type `long`.
+pub fn read_quantity(bytes: Option<&[u8]>, long: Option<Type>, is_binary: bool) -> Result<Argument, ApiError> {
+    let narrowed = |number: Parameter| number.whole_number().map_or(number, |it| Parameter::Value(Value::Long(it)));
+    if bytes.is_none() {
+        return Argument::read(None, long.unwrap_or(Type::INT8), is_binary, None);
+    }
+    Ok(match Argument::read(bytes, numeric(long), is_binary, None)? {
+        Argument::One(number) => Argument::One(narrowed(number)),
+        Argument::Array(numbers, kind) => {
+            let numbers: Vec<_> = numbers.into_iter().map(narrowed).collect();
+            let kind = if numbers.iter().any(has_fraction) { kind } else { Type::INT8.array() };
+            Argument::Array(numbers, kind)
         }
-        fraction => fraction,
+        interval => interval,
     })
+}
+
+fn has_fraction(number: &Parameter) -> bool {
+    matches!(number, Parameter::Decimal(_) | Parameter::Value(Value::Double(_)))
 }
 
 /// The quantities that had a fraction when a session last bound any.
@@ -51,11 +66,10 @@ fn hash(sql: &Sql) -> u64 {
 
 impl LastFractions {
     pub fn among(sql: &Sql, quantities: &BTreeSet<usize>, arguments: &[Argument]) -> Self {
-        let has_fraction = |place: &usize| {
-            matches!(
-                arguments.get(*place),
-                Some(Argument::One(Parameter::Decimal(_) | Parameter::Value(Value::Double(_))))
-            )
+        let has_fraction = |place: &usize| match arguments.get(*place) {
+            Some(Argument::One(number)) => has_fraction(number),
+            Some(Argument::Array(numbers, _)) => numbers.iter().any(has_fraction),
+            _ => false,
         };
         Self { query: hash(sql), places: quantities.iter().copied().filter(has_fraction).collect() }
     }
@@ -68,6 +82,6 @@ impl LastFractions {
 
 /// These types, with `numeric` at `places`.
 pub fn with_numerics(types: &[Option<Type>], places: &BTreeSet<usize>) -> Vec<Option<Type>> {
-    let widened = |(place, kind): (usize, &Option<Type>)| places.contains(&place).then_some(Type::NUMERIC).or(*kind);
+    let widened = |(place, kind): (usize, &Option<Type>)| places.contains(&place).then(|| numeric(*kind)).or(*kind);
     types.iter().enumerate().map(widened).collect()
 }

@@ -105,7 +105,6 @@ impl Runner {
             known.get(place).copied().flatten().or(inferred)
         };
         description.parameters = (0..known.len().max(inferred.len())).map(kind).collect();
-        description.long_quantities.retain(|place| !arrays.contains(place));
         Ok(description)
     }
 

@@ -281,7 +281,7 @@ impl Session {
         let argument = |(place, bytes): (usize, &Option<bytes::Bytes>)| {
             let is_binary = values::is_binary(&bind.parameter_format_codes, place);
             if statement.quantities.contains(&place) {
-                return fractions::read_quantity(bytes.as_deref(), is_binary);
+                return fractions::read_quantity(bytes.as_deref(), statement.types[place], is_binary);
             }
             let kind = match statement.types.get(place).copied().flatten().unwrap_or(Type::TEXT) {
                 Type::TEXT if !is_binary && is_list(bytes) && may_be_lists.contains(&place) => Type::TEXT.array(),

@@ -143,6 +143,10 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
             "SELECT SUM(n * ?) FROM t",
             "SELECT n FROM t WHERE n >= ? ORDER BY n",
             "SELECT n FROM t WHERE id < ? ORDER BY n",
+            "SELECT n FROM t WHERE n = ? ORDER BY n",
+            "SELECT n FROM t WHERE id = ? ORDER BY n",
+            "SELECT n FROM t WHERE n <> ? ORDER BY n",
+            "SELECT n FROM t WHERE n IN (?, 7) ORDER BY n",
             "SELECT n FROM t WHERE n IN (SELECT n FROM t WHERE n BETWEEN ? AND 9) ORDER BY n",
             "SELECT SUM(id) + ? FROM t WHERE n = 2",
             "SELECT COALESCE(SUM(id), ?) FROM t WHERE n = 2",
@@ -157,9 +161,15 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
                     rows = await self.connection.fetch(sql.replace("?", "$1"), value)
                     self.assertEqual([repr(row[0]) for row in rows], wanted)
 
+    async def test_a_list_keeps_its_fractions_and_its_digits(self):
+        for column, values, wanted in [("n", [1.5, 2], [2]), ("n", [1, None], [1]), ("n", [], []), ("id", [ID], [2]), ("id", [ID, 0.5], [2])]:
+            with self.subTest(values):
+                rows = await self.connection.fetch(f"SELECT n FROM t WHERE {column} = ANY($1)", values)
+                self.assertEqual([row[0] for row in rows], wanted)
+
     async def test_a_fraction_is_refused_where_the_driver_cannot_prepare_again(self):
         statement = await self.connection.prepare("SELECT n * $1 FROM t WHERE id = $2 LIMIT $3")
-        self.assertEqual([kind.name for kind in statement.get_parameters()], ["numeric", "int8", "int8"])
+        self.assertEqual([kind.name for kind in statement.get_parameters()], ["numeric", "numeric", "int8"])
         self.assertEqual([await statement.fetchval(value, ID, 1) for value in (3, None)], [6, None])
         with self.assertRaisesRegex(asyncpg.PostgresError, "float8"):
             await statement.fetchval(0.5, ID, 1)
