@@ -1,5 +1,12 @@
-# estimate_rows does not hold for STDDEV, MEDIAN, a join or a window over raw rows: the whole table is read, and the reply does not say so
+# `estimate_rows` did not hold for what the broker computes from rows
 
-**Open.** No fix has been tried yet.
+**How it showed.** `STDDEV`, `MEDIAN`, a join or a window read the whole table, and the reply did not say so.
 
-**Test.** `testing/bugs/repro/broker_estimate_rows_ignored.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** Every scan of rows was taken for a query that only lists rows.
+
+**Fix.** Such a scan is compared with the budget if the plan has an aggregate, a join, a window or a subquery. A scan with a `LIMIT` and no
+order is not.
+
+**Test.** `testing/bugs/repro/broker_estimate_rows_ignored.py`, and `crates/sql/tests/sql/estimates.rs`.
+
+**Cost.** Such queries get `not_estimable`, as the reference says.

@@ -13,6 +13,7 @@ use baton_types::{
     sample::{Need, Sampling},
     scan::{Aggregate, Filter, Order, Output, Scan, Top},
 };
+use datafusion::{common::tree_node::TreeNodeRecursion, logical_expr::LogicalPlan};
 use std::sync::Arc;
 
 pub enum Decision {
@@ -52,7 +53,8 @@ pub async fn decide(
 ) -> Result<Decision, QueryError> {
     let Some(query) = &exact.plan.estimable else { return Ok(Decision::Exact) };
     for scan in exact.scans.iter().flatten() {
-        if matches!(scan.scan.output, Output::Rows(_)) {
+        let has_first_rows = scan.scan.top.as_ref().is_some_and(|top| top.order.is_empty() && top.limit.is_some());
+        if matches!(scan.scan.output, Output::Rows(_)) && (has_first_rows || only_lists_rows(&exact.plan.logical)) {
             continue;
         }
         let Some(basis) = snapshot.estimate_basis(&scan.table) else {
@@ -66,6 +68,7 @@ pub async fn decide(
         scan.scan.for_each_input(&mut |input| reads_draws |= input.as_column().is_some_and(|it| it.name == DRAW));
         let reading = match query {
             Ok(_) if reads_draws => Err(Obstacle::Draws),
+            Ok(_) if matches!(scan.scan.output, Output::Rows(_)) => Err(Obstacle::Grouping),
             Ok(query) => Chooser { query, exact: scan, basis, row_budget, snapshot }.reading(&sets, sampling).await?,
             Err(obstacle) => Err(*obstacle),
         };
@@ -78,6 +81,16 @@ pub async fn decide(
         };
     }
     Ok(Decision::Exact)
+}
+
+/// Whether the plan returns its scans' rows without combining them.
+fn only_lists_rows(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Aggregate, Distinct, Join, Subquery, Window};
+    let find = |node: &LogicalPlan| match node {
+        Aggregate(_) | Distinct(_) | Join(_) | Subquery(_) | Window(_) => Ok(TreeNodeRecursion::Stop),
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    plan.apply_with_subqueries(find).is_ok_and(|end| end != TreeNodeRecursion::Stop)
 }
 
 /// Those of a query's aggregates that need the same kind of sample, or that cannot be estimated from any.
