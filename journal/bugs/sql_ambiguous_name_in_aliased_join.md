@@ -1,11 +1,11 @@
-# An ambiguous name in a join with an alias is read from the outer query (open)
+# An ambiguous name in a join with an alias was read from the outer query
 
-**How it showed.** `EXISTS (SELECT 1 FROM (u JOIN w ON id = 2) g)` compares the outer `id`, though `u` and `w` both have one.
+**How it showed.** `EXISTS (SELECT 1 FROM (u JOIN w ON id = 2) g)` compared the outer `id`, though `u` and `w` both have one.
 
-**Cause.** The columns inside such brackets are not noted, so their names are not checked.
+**Cause.** The columns inside such brackets were not noted, so their names were not checked.
 
-**Fix.** None has been tried. The inner join could get a label of its own.
+**Fix.** The inner join gets a label of its own, and the names in its `ON` are resolved among its own columns.
 
-**Test.** `testing/bugs/repro/sql_ambiguous_name_in_aliased_join.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_ambiguous_name_in_aliased_join.py`, and `crates/sql/tests/sql/cases/subqueries.txt`.
 
-**Cost.** None.
+**Cost.** Such a query is refused.

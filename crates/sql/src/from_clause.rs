@@ -54,7 +54,11 @@ struct Bracketer {
 
 impl Bracketer {
     fn bracket(&mut self, select: &mut Select) {
-        for from in select.from.iter_mut().filter(|from| label(&from.relation).is_none()) {
+        select.from.iter_mut().for_each(|from| self.bracket_item(from));
+    }
+
+    fn bracket_item(&mut self, from: &mut TableWithJoins) {
+        if label(&from.relation).is_none() {
             self.labels += 1;
             put_in_brackets(&mut from.relation, mem::take(&mut from.joins), &format!("{LABEL}{}", self.labels));
         }
@@ -87,6 +91,10 @@ impl VisitorMut for Bracketer {
 
     fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<()> {
         self.depth -= usize::from(matches!(relation, TableFactor::Derived { lateral: true, .. }));
+        // An alias hides the tables that the join's own `ON` sees, so their columns are noted apart.
+        if let TableFactor::NestedJoin { table_with_joins, alias: Some(_) } = relation {
+            self.bracket_item(table_with_joins);
+        }
         if let TableFactor::Table { name, .. } = relation
             && let Some(name) = name.0.last().and_then(|part| part.as_ident())
             && let Some((depth, _)) = self.with_queries.iter().rfind(|(_, names)| names.contains(&name.value))
@@ -170,10 +178,10 @@ pub struct Relations {
 }
 
 impl Relations {
-    /// The columns after the `FROM` of `select`, if they were noted.
-    pub fn columns(&self, select: &Select) -> Option<Vec<Merged>> {
+    /// The columns of these items after a `FROM`, if they were noted.
+    pub fn columns(&self, from: &[TableWithJoins]) -> Option<Vec<Merged>> {
         let seen = self.seen.lock().unwrap();
-        let items = select.from.iter().map(|from| seen.get(label(&from.relation)?).cloned());
+        let items = from.iter().map(|from| seen.get(label(&from.relation)?).cloned());
         Some(items.collect::<Option<Vec<_>>>()?.concat())
     }
 }

@@ -17,7 +17,7 @@ use datafusion::{
         SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
     },
 };
-use std::{iter, mem, ops::ControlFlow};
+use std::{iter, mem, ops::ControlFlow, slice};
 
 /// Qualifies names by the columns that `relations` saw when `query` was last planned. Returns whether it changed any.
 pub fn qualify(query: &mut Query, relations: &Relations) -> Result<bool> {
@@ -120,8 +120,19 @@ impl VisitorMut for Qualifier<'_> {
     /// It is `Ok` once a `*` was written out, since the columns that were seen above it are then out of date.
     type Break = Result<()>;
 
+    fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<Self::Break> {
+        if from_clause::in_brackets(relation).is_none()
+            && let TableFactor::NestedJoin { table_with_joins: from, .. } = relation
+            && let Some(inputs) = self.relations.columns(slice::from_ref(from))
+        {
+            let all_tables = table_names(from);
+            return flow(self.qualify_joins(from, &inputs, &all_tables)).map_break(Err);
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        let Some(inputs) = self.relations.columns(select) else { return ControlFlow::Continue(()) };
+        let Some(inputs) = self.relations.columns(&select.from) else { return ControlFlow::Continue(()) };
         let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
         if has_star && inputs.iter().any(|merged| merged.len() > 1) {
             write_out_stars(&mut select.projection, &inputs);
@@ -132,7 +143,7 @@ impl VisitorMut for Qualifier<'_> {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         let SetExpr::Select(select) = &*query.body else { return ControlFlow::Continue(()) };
-        let Some(inputs) = self.relations.columns(select) else { return ControlFlow::Continue(()) };
+        let Some(inputs) = self.relations.columns(&select.from) else { return ControlFlow::Continue(()) };
         let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by else {
             return ControlFlow::Continue(());
         };
