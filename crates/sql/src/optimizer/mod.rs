@@ -9,13 +9,15 @@ mod decorrelate;
 mod detach;
 pub mod physical;
 
+use crate::functions::{self, NAMED};
 use datafusion::{
+    arrow::datatypes::DataType,
     common::{
         DFSchemaRef, FunctionalDependencies, NullEquality,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
-    logical_expr::{Aggregate, Distinct, Expr, LogicalPlan},
+    logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, lit},
     optimizer::{
         ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule, eliminate_cross_join::EliminateCrossJoin,
         eliminate_duplicated_expr::EliminateDuplicatedExpr, eliminate_filter::EliminateFilter,
@@ -29,6 +31,9 @@ use std::sync::Arc;
 
 /// The aggregates whose result shows the order in which they were given their rows.
 const ORDERED_AGGREGATES: [&str; 2] = ["array_agg", "string_agg"];
+
+/// The label of a cast that [`mark_casts`] has wrapped.
+const MAY_FAIL: &str = "may fail";
 
 /// Rewrites logical plans.
 pub struct LogicalOptimizer(Optimizer);
@@ -163,8 +168,37 @@ fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
         LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
             Ok(Transformed::no(plan))
         }
+        _ if matches!(plan, LogicalPlan::Filter(_)) => {
+            let marked = mark_casts(plan)?;
+            let pushed = PushDownFilter::new().rewrite(marked.data, config)?;
+            if marked.transformed { pushed.map_data(unmark_casts) } else { Ok(pushed) }
+        }
         _ => PushDownFilter::new().rewrite(plan, config),
     }
+}
+
+/// DataFusion moves the conditions that call no function to the front, where a cast of a string would fail on the rows that
+/// an earlier condition was to remove. So such casts in a chain of filters are wrapped in a call while it looks at them.
+fn mark_casts(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Filter(filter) = &plan else { return Ok(Transformed::no(plan)) };
+    let schema = filter.input.schema().clone();
+    let mark = |term: Expr| match &term {
+        Expr::Cast(cast) if cast.expr.get_type(&schema).is_ok_and(|kind| kind == DataType::Utf8) => {
+            Ok(Transformed::yes(functions::library_call(NAMED, vec![term, lit(MAY_FAIL)])))
+        }
+        _ => Ok(Transformed::no(term)),
+    };
+    plan.map_expressions(|expr| expr.transform_up(mark))?.transform_data(|plan| plan.map_children(mark_casts))
+}
+
+fn unmark_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let unmark = |term: Expr| match term {
+        Expr::ScalarFunction(mut call) if call.name() == NAMED && call.args[1] == lit(MAY_FAIL) => {
+            Ok(Transformed::yes(call.args.swap_remove(0)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    plan.transform_down(|node| node.map_expressions(|expr| expr.transform_up(unmark))).data()
 }
 
 /// Removes each `ORDER BY` of a subquery whose order nothing above it can show, since it would hinder pushdown.
