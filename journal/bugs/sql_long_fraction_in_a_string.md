@@ -1,11 +1,16 @@
-# A very fine fraction in a string is lost
+# A very fine fraction in a string was lost
 
-**How it showed.** `s = 1` holds for `'1.0000000000000000001'`.
+**How it showed.** `s = 1` held for `'1.0000000000000000001'`, also for such a string in JSON.
 
-**Cause.** The released functions read such a string as a double, and stored deletions and summaries need them unchanged.
+**Cause.** The released functions read a string with a point as a double. Those that keep all digits were used only beside large or varying
+longs.
 
-**Open.** The functions that keep all digits exist, but only in format 8, and are used for large or varying longs. Using them for every long
-would give each `s = 1` another expression. No summary of an earlier release would match it, and no scan could check it until an upgrade is
-finished. That was judged worse than this bug, and was not tried.
+**Fix.** Every comparison of a string with a long uses them, in queries, native filters, and new deletions, row filters and summaries.
+Beside the least and the greatest long, the longs on either side of the string decide. Stored conditions and summaries keep the released
+functions, and so their meaning.
 
-**Test.** `testing/bugs/repro/sql_long_fraction_in_a_string.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_long_fraction_in_a_string.py`, and `crates/sql/tests/sql/cases/comparisons.txt`.
+
+**Cost.** `s = 1` has another expression, so an earlier release's summary of it serves raw days only once the table file is written again.
+Until an upgrade is finished, scans still use the released functions, and a new deletion or row filter with such a comparison is refused.
+Speed was not measured.

@@ -52,32 +52,32 @@ fn is_spelled_out(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(..) | Expr::Placeholder(_))
 }
 
-/// Whether comparing a string with this long needs more than the released functions, which may lose the digits of so large
-/// a number, or give it as a stand-in.
-pub fn is_large(long: i64) -> bool {
-    decimals::is_ambiguous(long as f64)
-}
+/// The two longs that also stand in for what no long can hold.
+pub const STAND_INS: [i64; 2] = [i64::MIN, i64::MAX];
 
-/// Whether a long is one of the two that also stand in for what no long can hold.
 fn has_stand_in(long: Expr) -> Expr {
-    long.clone().eq(lit(i64::MIN)).or(long.eq(lit(i64::MAX)))
+    long.clone().eq(lit(STAND_INS[0])).or(long.eq(lit(STAND_INS[1])))
 }
 
 fn is_json_value(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
 }
 
-/// Makes a call that reads a string as a long keep all its digits. A number in JSON is a long or a double already.
+/// Makes a call that reads a string as a long keep all its digits.
 fn with_all_digits(read: Expr) -> Expr {
     match read {
         Expr::ScalarFunction(mut read)
-            if let Some((_, exact)) = WITH_ALL_DIGITS.iter().find(|it| it.0 == read.name())
-                && !is_json_value(&read.args[0]) =>
+            if let Some((_, exact)) = WITH_ALL_DIGITS.iter().find(|it| it.0 == read.name()) =>
         {
             call(exact, read.args.remove(0))
         }
         other => other,
     }
+}
+
+/// The longs on either side of the number in a string. Beyond all longs, both are the nearest one.
+fn longs_around(text: &Expr) -> [Expr; 2] {
+    [TEXT_TO_LONG_FLOOR, TEXT_TO_LONG_CEIL].map(|name| with_all_digits(call(name, text.clone())))
 }
 
 /// Converts the operands of one query.
@@ -171,7 +171,8 @@ impl Converter<'_> {
             // In a wider type, the stand-in for a number beyond all longs can move beyond them.
             ([Some(Text), Some(Long)], _) => {
                 let long = with_all_digits(self.read_as(value.clone(), op, Long));
-                let is_beyond = self.is_mistaken(value, &long, Long);
+                let [floor, ceiling] = longs_around(&value);
+                let is_beyond = self.is_mistaken(value, &long, Long).and(floor.eq(ceiling));
                 let outwards = either(is_beyond, long.clone(), Some(lit(0_i64)));
                 cast(cast(long, WIDE_INTEGER) + cast(outwards, WIDE_INTEGER), WIDE_INTEGER)
             }
@@ -194,14 +195,13 @@ impl Converter<'_> {
     fn compare(self, text: Expr, op: Operator, number: Expr) -> Expr {
         let number = decimals::as_long(&number).map_or(number, lit);
         let kind = self.kind(&number).unwrap_or(Double);
-        let (is_large, may_be_stand_in) = match &number {
-            Expr::Literal(ScalarValue::Int64(Some(long)), _) => (is_large(*long), [i64::MIN, i64::MAX].contains(long)),
-            Expr::Literal(ScalarValue::Float64(Some(double)), _) => (false, double.is_nan()),
+        let may_be_stand_in = match &number {
+            Expr::Literal(ScalarValue::Int64(Some(long)), _) => STAND_INS.contains(long),
+            Expr::Literal(ScalarValue::Float64(Some(double)), _) => double.is_nan(),
             // The plan cache makes no placeholder of such a number.
-            other => (!is_spelled_out(other), !is_spelled_out(other)),
+            other => !is_spelled_out(other),
         };
-        let read = self.read_as(text.clone(), op, kind);
-        let usual = binary_expr(if is_large { with_all_digits(read) } else { read }, op, number.clone());
+        let usual = binary_expr(with_all_digits(self.read_as(text.clone(), op, kind)), op, number.clone());
         if !may_be_stand_in {
             return usual;
         }
@@ -212,10 +212,11 @@ impl Converter<'_> {
             Operator::NotEq | Operator::IsDistinctFrom => usual.or(is_mistaken),
             _ if kind == Double => usual,
             _ => {
-                // The string is no long, so it compares with the long as with the next double towards zero.
-                let inside = cast(number, Double.arrow()) * lit(1.0_f64.next_down());
-                let by_doubles = binary_expr(self.double(text), op, inside);
-                is_mistaken.clone().and(by_doubles).or((!is_mistaken).and(usual))
+                // The string differs from the long, which is the least or the greatest.
+                let [floor, ceiling] = longs_around(&text);
+                let is_less = floor.lt(number).or(ceiling.eq(lit(i64::MIN)));
+                let by_neighbours = if matches!(op, Operator::Lt | Operator::LtEq) { is_less } else { !is_less };
+                is_mistaken.clone().and(by_neighbours).or((!is_mistaken).and(usual))
             }
         }
     }

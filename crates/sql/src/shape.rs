@@ -80,7 +80,7 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         Some(ColumnType::Timestamp) => Argument::Slot(Some(ColumnType::Timestamp)),
         _ if matches!(parameter, Parameter::FineTime(_)) => Argument::TimeText,
         _ if lexer.inspected.contains(&place) => Argument::Known(parameter.clone()),
-        _ if matches!(parameter, Parameter::Value(Value::Long(it)) if conversions::is_large(*it)) => {
+        _ if matches!(parameter, Parameter::Value(Value::Long(it)) if conversions::STAND_INS.contains(it)) => {
             Argument::Known(parameter.clone())
         }
         _ if matches!(parameter, Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it) || it.is_nan()) => {
@@ -283,7 +283,7 @@ impl Lexer<'_> {
         if let Some(text) = quoted {
             self.lift(start, end, Value::String(text.replace("''", "'")), ColumnType::String);
         } else if let Ok(long) = text.parse() {
-            if !conversions::is_large(long) {
+            if !conversions::STAND_INS.contains(&long) {
                 self.lift(start, end, Value::Long(long), ColumnType::Long);
             }
         } else if let (true, Ok(double)) = (text.contains('.'), text.parse())

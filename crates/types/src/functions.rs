@@ -21,6 +21,20 @@ pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
 pub const TEXT_TO_NUMBER: [&str; 5] =
     [TEXT_TO_LONG, TEXT_TO_LONG_FLOOR, TEXT_TO_LONG_CEIL, TEXT_TO_EQUAL_LONG, TEXT_TO_EQUAL_DOUBLE];
 
+/// The functions above read a string that has a point or an exponent as a double, which loses digits. Each that gives a long
+/// is paired here with one that keeps them.
+pub const WITH_ALL_DIGITS: [(&str, &str); 4] = [
+    (TEXT_TO_LONG, "digits_to_long"),
+    (TEXT_TO_LONG_FLOOR, "digits_to_long_floor"),
+    (TEXT_TO_LONG_CEIL, "digits_to_long_ceil"),
+    (TEXT_TO_EQUAL_LONG, "digits_to_equal_long"),
+];
+
+/// The function that `name` is paired with in [`WITH_ALL_DIGITS`], or else `name` itself.
+pub fn through_doubles(name: &str) -> &str {
+    WITH_ALL_DIGITS.iter().find(|(_, exact)| *exact == name).map_or(name, |(released, _)| released)
+}
+
 /// One call of a function, with its literal arguments filled in. The others are called its columns.
 pub trait Kernel: Send + Sync {
     /// The cost of one row, given the bytes of the longest string in each column.

@@ -9,20 +9,11 @@ use baton_types::{
 use datafusion::error::Result;
 
 pub use baton_types::functions::{
-    TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR,
+    TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, WITH_ALL_DIGITS,
 };
 
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
-
-/// The released functions read a string that has a point or an exponent as a double, which loses digits beyond 2^53. Each
-/// is paired here with one that keeps them.
-pub const WITH_ALL_DIGITS: [(&str, &str); 4] = [
-    (TEXT_TO_LONG, "digits_to_long"),
-    (TEXT_TO_LONG_FLOOR, "digits_to_long_floor"),
-    (TEXT_TO_LONG_CEIL, "digits_to_long_ceil"),
-    (TEXT_TO_EQUAL_LONG, "digits_to_equal_long"),
-];
 
 pub const FUNCTIONS: &[Definition] = &[
     define(TEXT_TO_LONG, &[Text], 1..=1, Long, |c| to_long(c, f64::trunc)),
@@ -68,6 +59,9 @@ fn to_long(call: &Call, round: fn(f64) -> f64) -> Result<Value> {
 /// Like [`to_long`], with all the string's digits. `choose` is given the longs on either side of the number.
 fn by_digits(call: &Call, choose: fn(i64, i64) -> i64) -> Result<Value> {
     let text = call.text(0).trim();
+    if let Ok(long) = text.parse() {
+        return Ok(Value::Long(long));
+    }
     let exact = number(text).and_then(|_| Neighbours::of(text.strip_prefix('+').unwrap_or(text)));
     Ok(match (exact.map(|it| it.nearest_longs()), to_long(call, f64::floor)?, to_long(call, f64::ceil)?) {
         (Some([down, up]), ..) | (None, Value::Long(down), Value::Long(up)) => Value::Long(choose(down, up)),

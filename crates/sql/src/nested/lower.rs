@@ -11,7 +11,11 @@ use crate::{
     functions::{APPROX_DISTINCT, NAMED},
     pushdown::project_as,
 };
-use baton_types::{ColumnType, functions::TEXT_TO_NUMBER, json};
+use baton_types::{
+    ColumnType,
+    functions::{TEXT_TO_NUMBER, through_doubles},
+    json,
+};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef, Schema},
@@ -19,11 +23,11 @@ use datafusion::{
         DFSchema, DFSchemaRef, ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
-    error::Result,
+    error::{DataFusionError, Result},
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{
-        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Subquery, TryCast,
-        Union, WindowFrameBound, expr_rewriter::NamePreserver, utils::merge_schema,
+        Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Subquery,
+        TryCast, Union, WindowFrameBound, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema,
     },
 };
 use std::{mem, sync::Arc};
@@ -164,6 +168,11 @@ fn lower_schema(mut node: LogicalPlan, zone: Option<Tz>) -> Result<Transformed<L
     node.recompute_schema().map(Transformed::yes)
 }
 
+/// JSON would be compared as its text, in which 10 is less than 9.
+fn unordered_json() -> DataFusionError {
+    unsupported("a JSON value is neither less nor greater than another; compare JSON_VALUE(... RETURNING type)")
+}
+
 /// Lowers expressions over columns of these types.
 #[derive(Clone, Copy)]
 struct Lowering<'a>(&'a DFSchema);
@@ -176,6 +185,10 @@ impl Lowering<'_> {
 
     fn is_array(self, expr: &Expr) -> bool {
         expr.get_type(self.0).is_ok_and(|kind| element_of(&kind).is_some())
+    }
+
+    fn is_json(self, expr: &Expr) -> bool {
+        expr.get_type(self.0).is_ok_and(|kind| shown_kind(&kind) == ColumnType::Json)
     }
 
     fn children(self, expr: Expr) -> Result<Expr> {
@@ -204,9 +217,16 @@ impl Lowering<'_> {
                 return Ok(expr);
             }
             // As in Druid, a JSON boolean is 1 or 0 beside a number.
-            Expr::ScalarFunction(call) if TEXT_TO_NUMBER.contains(&call.name()) && is_json_value(&call.args[0]) => {
+            Expr::ScalarFunction(call)
+                if TEXT_TO_NUMBER.contains(&through_doubles(call.name())) && is_json_value(&call.args[0]) =>
+            {
                 call.args[0] = typed::call(json::BOOLEAN_DIGIT_FUNCTION, [self.expr(mem::take(&mut call.args[0]))?]);
                 return Ok(expr);
+            }
+            Expr::ScalarFunction(call)
+                if matches!(call.name(), "greatest" | "least") && call.args.iter().any(|it| self.is_json(it)) =>
+            {
+                return Err(unordered_json());
             }
             Expr::ScalarFunction(call) => self.check_arguments(call.name(), &call.args)?,
             Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
@@ -218,6 +238,13 @@ impl Lowering<'_> {
                     let refused = || invalid(format!("a {} cannot be cast to {}", shown_kind(&from), shown_kind(to)));
                     return self.typed(mem::take(value))?.to(to).ok_or_else(refused);
                 }
+            }
+            Expr::BinaryExpr(BinaryExpr { left: value, op: Lt | LtEq | Gt | GtEq, .. })
+            | Expr::Between(Between { expr: value, .. })
+            | Expr::SetComparison(SetComparison { expr: value, op: Lt | LtEq | Gt | GtEq, .. })
+                if self.is_json(value) =>
+            {
+                return Err(unordered_json());
             }
             Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) if self.is_array(left) => {
                 return self.by_sort_keys([left, right]).map(|()| expr);

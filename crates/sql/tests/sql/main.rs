@@ -14,3 +14,4 @@ mod path_columns;
 mod shares;
 mod subqueries;
 mod summaries;
+mod type_pairs;

@@ -6,7 +6,7 @@
 use super::{BOOLEAN_DIGIT_FUNCTION, DOUBLE_FUNCTION, LONG_FUNCTION, Path, Step, VALUE_FUNCTION};
 use crate::{
     Column, ColumnType, Value,
-    functions::{TEXT_TO_EQUAL_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, TEXT_TO_NUMBER},
+    functions::{TEXT_TO_EQUAL_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, TEXT_TO_NUMBER, through_doubles},
     scan::{Expr, Filter, Scan},
 };
 use std::ops::Bound;
@@ -76,6 +76,8 @@ fn unary_call(value: &Expr) -> Option<(&str, &Expr)> {
 /// [`BOOLEAN_DIGIT_FUNCTION`] may come between them. It changes nothing at a path that has a column of numbers.
 fn converted_json_value(value: &Expr) -> Option<(&str, &str, &str)> {
     let (function, argument) = unary_call(value)?;
+    // A path has a column of numbers only if its values are longs and doubles, which have no further digits.
+    let function = through_doubles(function);
     let inner = unary_call(argument).filter(|(name, _)| *name == BOOLEAN_DIGIT_FUNCTION);
     json_value(inner.map_or(argument, |(_, inner)| inner)).map(|(json_column, path)| (function, json_column, path))
 }
