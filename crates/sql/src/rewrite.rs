@@ -104,8 +104,8 @@ pub enum Now {
 /// Rewrites `tree` in place. Known parameters become literals, and the current time becomes what `now` says.
 pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, dialect: Dialect) -> Result<()> {
     let mut rewriter = Rewriter { parameters, now, dialect, depth: 0, copied: 0 };
-    // Parameters come first, so that all later steps treat them as the literals of the same values.
-    visit_expressions_mut(tree, |expr| flow(rewriter.fill_parameter(expr))).break_value().map_or(Ok(()), Err)?;
+    // These come first, so that all later steps treat them as the plain literals of the same values.
+    visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr))).break_value().map_or(Ok(()), Err)?;
     nested::syntax::apply(tree)?;
     tree.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
 }
@@ -191,7 +191,11 @@ impl VisitorMut for Rewriter<'_> {
 }
 
 impl Rewriter<'_> {
-    fn fill_parameter(&mut self, expr: &mut Expr) -> Result<()> {
+    /// Rewrites a known parameter, or a string between `$$`.
+    fn make_plain_literal(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Expr::Value(ast::ValueWithSpan { value: ast::Value::DollarQuotedString(quoted), .. }) = expr {
+            *expr = string(mem::take(&mut quoted.value));
+        }
         if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr
             && let Some(index) = name.get(1..).and_then(|digits| digits.parse::<usize>().ok()?.checked_sub(1))
         {
@@ -396,8 +400,13 @@ impl Rewriter<'_> {
             ("DECIMAL" | "NUMERIC", _, Some([_])) => format!("round({form}, 0)"),
             ("DECIMAL" | "NUMERIC", _, Some([_, scale])) => format!("round({form}, {scale})"),
             (_, "VARCHAR", Some([length])) if length.parse::<u32>().is_ok() => format!("left({form}, {length})"),
-            (_, "TIMESTAMP(3)", Some(["0" | "1" | "2"])) => {
-                return Err(unsupported(format!("there is no type {to}; round a time with DATE_TRUNC or TIME_FLOOR")));
+            (_, "TIMESTAMP(3)", Some([places @ ("0" | "1" | "2")])) => {
+                let (half, period) = match *places {
+                    "0" => (500, "PT1S"),
+                    "1" => (50, "PT0.1S"),
+                    _ => (5, "PT0.01S"),
+                };
+                format!("time_floor(timestampadd('MILLISECOND', {half}, {form}), '{period}')")
             }
             _ => form,
         };

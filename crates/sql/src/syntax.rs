@@ -351,6 +351,7 @@ fn expression(expr: &Expr) -> Result<()> {
         Expr::Value(literal) => match literal.value {
             Value::Number(..)
             | Value::SingleQuotedString(_)
+            | Value::DollarQuotedString(_)
             | Value::UnicodeStringLiteral(_)
             | Value::Boolean(_)
             | Value::Null
