@@ -1,5 +1,11 @@
-# `baton advise` prints a table file that Baton refuses, if the dashboard groups by a date or asks for a weekday in a time zone
+# `baton advise` printed a table file that was refused
 
-**Open.** No fix has been tried yet.
+**How it showed.** The file had a summary by a date or a weekday in a time zone, or with a comparison of arrays.
 
-**Test.** `testing/bugs/repro/broker_advice_cannot_be_applied.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** SQL cannot write those expressions, and nothing read the advice back.
+
+**Fix.** Each advised summary is compiled as a table file would be, and is left out if that fails.
+
+**Test.** `testing/bugs/repro/broker_advice_cannot_be_applied.py`.
+
+**Cost.** Only tuning can make those summaries.

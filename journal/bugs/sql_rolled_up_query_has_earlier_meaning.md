@@ -12,4 +12,4 @@ earlier ones are still tried, but casts always heed their sizes.
 **Test.** `testing/bugs/repro/sql_rolled_up_query_has_earlier_meaning.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** A query that gets `rows_gone` compiles the table's summaries, each up to five times. Not measured. See
-`upgrade_earlier_summary_changes_whole_query` for what is left.
+`upgrade_earlier_summary_changes_whole_query` for what has replaced the second run.

@@ -1,11 +1,15 @@
-# An earlier release's summary changes the meaning of a whole query
+# An earlier release's summary changed the meaning of a whole query
 
-**How it showed.** Beside a key that only a summary of 0.2 has, `SUBSTRING` past the end is the empty string, and `'nan' > 5.0` holds.
+**How it showed.** Beside a key that only a summary of 0.2 has, `SUBSTRING` past the end was the empty string, and `'nan' > 5.0` held.
 
-**Cause.** A query has one dialect. For the same reason a window across two releases' definitions of one text gets `rows_gone`.
+**Cause.** A query whose rows were gone was planned again, whole, in the earlier dialect.
 
-**Open.** The earlier dialect is now kept from tables that do not need it, and the sizes of casts are decided apart: see
-`sql_rolled_up_query_has_earlier_meaning`. The rest needs a dialect for each expression, or summaries that are matched by their text.
-Neither has been tried.
+**Fix.** A query is always planned in today's dialect (`crates/sql/src/earlier.rs`). Each summary's text is compiled in both, which pairs
+its keys, aggregates and conditions. In a scan whose rows are gone, those of one summary are exchanged for the stored ones. A summary that
+no table file declares gets its text from its definition.
 
-**Test.** `testing/bugs/repro/upgrade_earlier_summary_changes_whole_query.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/upgrade_earlier_summary_changes_whole_query.py`, and `crates/sql/tests/sql/engine.rs`.
+
+**Cost.** A window across two releases' definitions of one text still gets `rows_gone`. So does a query that spells a summary's expression
+so that it compiles otherwise than the summary's text, and one of an undeclared summary that reads a string as a double, unless it writes
+`TRY_CAST`. Speed was not measured.

@@ -15,7 +15,7 @@ use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
-    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
+    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
     sample::{Need, Sampling},
     scan::{Filter, Scan},
 };
@@ -74,8 +74,8 @@ impl Snapshot for RestrictedSnapshot {
         if self.may_read(name) { self.pinned.table(name) } else { None }
     }
 
-    fn keeps_undeclared_summaries(&self, table: &str) -> bool {
-        self.may_read(table) && self.pinned.keeps_undeclared_summaries(table)
+    fn undeclared_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
+        if self.may_read(table) { self.pinned.undeclared_summaries(table) } else { Vec::new() }
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

@@ -15,7 +15,8 @@ use async_trait::async_trait;
 use baton_catalog::{Catalog, Role, Sampler, Table};
 use baton_scan::{partitioned::ExchangePlan, run_stage, summary};
 use baton_types::{
-    EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
+    EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableId, TableScan, TableSpec,
+    in_flight,
     sample::{Need, Sampling},
     scan::{Output, Scan},
 };
@@ -213,8 +214,8 @@ impl Snapshot for Pinned {
         self.find(name).map(|table| table.spec.clone())
     }
 
-    fn keeps_undeclared_summaries(&self, table: &str) -> bool {
-        self.find(table).is_some_and(|table| table.keeps_undeclared_summaries())
+    fn undeclared_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
+        self.find(table).map(|table| table.undeclared_summaries()).unwrap_or_default()
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

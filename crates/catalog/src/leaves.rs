@@ -46,11 +46,13 @@ impl Table {
         kept.any(|it| it.is_declared && *it.definition == *summary)
     }
 
-    /// Whether a closed day keeps a summary that was chosen by tuning, or has since left the table file.
-    pub fn keeps_undeclared_summaries(&self) -> bool {
+    /// The summaries of closed days that were chosen by tuning, or have since left the table file.
+    pub fn undeclared_summaries(&self) -> Vec<Arc<Summary>> {
         let count = Summary::groups(Filter::TRUE, Vec::new(), []).id();
         let is_declared = |id| self.physical.summaries.iter().any(|it| it.is_declared && it.id == id);
-        self.closing.summaries().any(|it| !it.definition.is_sample() && it.id != count && !is_declared(it.id))
+        let kept = self.closing.summaries().filter(|it| !it.definition.is_sample() && it.id != count);
+        let undeclared = kept.filter(|it| !is_declared(it.id)).map(|it| (it.id, it.definition.clone()));
+        undeclared.collect::<std::collections::BTreeMap<_, _>>().into_values().collect()
     }
 
     /// Whether the summary's definition may show what some user asked. Only admins are then shown it.

@@ -9,9 +9,10 @@
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 use crate::{
-    Accuracy, Description, Dialect, Limits, Options, Parameter, Rows, Statement,
+    Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
     cache::{BoundPlan, PlanCache},
     catalog::{PlanSource, SourceKind},
+    earlier::Translating,
     error,
     estimate::{self, Decision, Reading},
     execute::{self, Input},
@@ -23,7 +24,7 @@ use crate::{
     workers::Workers,
 };
 use baton_types::{
-    ColumnType, QueryError, Snapshot, TableScan, TableSpec,
+    ColumnType, Format, QueryError, Snapshot, TableScan, TableSpec,
     in_flight::Reservation,
     scan::{Expr, Filter},
     work_budget,
@@ -113,7 +114,7 @@ impl Engine {
     /// unchanged.
     ///
     /// Days without raw rows may have only summaries that an earlier release compiled. So a query that finds its rows
-    /// gone is tried again in the dialects of that table's summaries: see [`crate::Dialect::release`].
+    /// gone is tried again with those summaries' expressions: see [`crate::earlier`].
     pub async fn run(
         &self,
         sql: &str,
@@ -123,22 +124,25 @@ impl Engine {
     ) -> Result<Rows, QueryError> {
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
         let Err(QueryError::RowsGone(missing)) = &result else { return result };
-        let mut needed = Box::pin(self.dialects_of_summaries(missing, &*snapshot)).await?;
-        for earlier in Dialect::earlier() {
-            if !needed.contains(&earlier) {
-                continue;
-            }
-            let heeds_sizes = earlier.heeds_sizes && options.dialect.heeds_sizes;
-            let dialect = Dialect { release: earlier.release, heeds_sizes, ..options.dialect };
-            match Box::pin(self.run_once(sql, parameters, Options { dialect, ..options }, snapshot.clone())).await {
-                // It may be of another table now.
-                Err(QueryError::RowsGone(more))
-                    if more.first().map(|it| &it.table) != missing.first().map(|it| &it.table) =>
-                {
-                    needed.extend(Box::pin(self.dialects_of_summaries(&more, &*snapshot)).await?);
+        let mut formats = vec![snapshot.format(), Format::NEWEST];
+        formats.dedup();
+        for format in formats {
+            let (mut tables, mut next) = (Vec::new(), missing.first().map(|it| it.table.clone()));
+            let mut translations = Vec::new();
+            // Once one table is answered, it may be another whose rows are gone.
+            while let Some(table) = next.take().filter(|table| !tables.contains(table)) {
+                let more = Box::pin(self.translations(&table, (options.dialect, format), &*snapshot)).await?;
+                if more.is_empty() {
+                    break;
                 }
-                Err(QueryError::RowsGone(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => {}
-                found => return found,
+                translations.extend(more);
+                tables.push(table);
+                let translating = Translating { inner: snapshot.clone(), translations: translations.clone(), format };
+                match Box::pin(self.run_once(sql, parameters, options, Arc::new(translating))).await {
+                    Err(QueryError::RowsGone(more)) => next = more.first().map(|it| it.table.clone()),
+                    Err(QueryError::Unsupported(_)) => {}
+                    found => return found,
+                }
             }
         }
         result

@@ -20,6 +20,7 @@ mod conversions;
 mod cost;
 mod decimals;
 mod durations;
+mod earlier;
 mod engine;
 mod error;
 mod estimate;

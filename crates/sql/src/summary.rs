@@ -6,9 +6,8 @@
 use crate::{Dialect, Engine, Options};
 use async_trait::async_trait;
 use baton_types::{
-    DeclaredSummary, Format, Intervals, Millis, Missing, QueryError, Snapshot, SpecError, Summary, TableScan,
-    TableSpec,
-    scan::{Output, Sql},
+    DeclaredSummary, Format, Intervals, Millis, QueryError, Snapshot, SpecError, Summary, TableScan, TableSpec,
+    scan::{Output, Scan, Sql},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use parking_lot::Mutex;
@@ -17,6 +16,7 @@ use std::sync::Arc;
 /// A snapshot with one table and no rows, which records the scans that it is asked to explain.
 struct Recorder {
     table: Arc<TableSpec>,
+    format: Format,
     scans: Mutex<Vec<TableScan>>,
 }
 
@@ -24,6 +24,10 @@ struct Recorder {
 impl Snapshot for Recorder {
     fn now(&self) -> Millis {
         0
+    }
+
+    fn format(&self) -> Format {
+        self.format
     }
 
     fn tables(&self) -> Vec<Arc<TableSpec>> {
@@ -97,31 +101,16 @@ impl Engine {
         }
     }
 
-    /// The earlier dialects that the summaries of the table with `missing` rows need. Each has the wrong answers of its
-    /// release, so a table gets none that its summaries can do without.
-    pub(crate) async fn dialects_of_summaries(
-        &self,
-        missing: &[Missing],
-        snapshot: &dyn Snapshot,
-    ) -> Result<Vec<Dialect>, QueryError> {
-        let Some(table) = missing.first().and_then(|it| snapshot.table(&it.table)) else { return Ok(Vec::new()) };
-        // Nothing says who compiled a summary without a text. A cast that ignores its size would match too many.
-        let has_no_text = snapshot.keeps_undeclared_summaries(&table.name);
-        let mut needed: Vec<_> = Dialect::earlier().filter(|it| has_no_text && it.heeds_sizes).collect();
-        for declared in &table.summaries {
-            let Some(stored) = declared.compiled.as_deref() else { continue };
-            for dialect in std::iter::once(Dialect::BATON).chain(Dialect::earlier()) {
-                match self.compile_summary(declared, &table, dialect).await {
-                    Ok(compiled) if compiled == *stored => {
-                        needed.push(dialect);
-                        break;
-                    }
-                    Ok(_) | Err(QueryError::Syntax(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => {}
-                    Err(error) => return Err(error),
-                }
+    /// Leaves out each summary of `spec` that is not compiled yet, and whose text cannot be.
+    pub async fn drop_unreadable_summaries(&self, spec: &mut TableSpec) -> Result<(), QueryError> {
+        let table = Arc::new(spec.clone());
+        for declared in std::mem::take(&mut spec.summaries) {
+            let is_known = matches!(declared.definition(&table), Ok(Some(_)));
+            if is_known || unless_refused(self.compile_summary(&declared, &table, Dialect::BATON).await)?.is_some() {
+                spec.summaries.push(declared);
             }
         }
-        Ok(needed)
+        Ok(())
     }
 
     async fn compile_summary(
@@ -130,23 +119,50 @@ impl Engine {
         table: &Arc<TableSpec>,
         dialect: Dialect,
     ) -> Result<Summary, QueryError> {
-        let recorder = Arc::new(Recorder { table: table.clone(), scans: Mutex::default() });
+        of_scan(&*self.scan_of_summary(declared, table, dialect, Format::NEWEST).await?, declared, table)
+    }
+
+    /// The scan of the query that a summary stands for, on a cluster that is at `format`.
+    pub(crate) async fn scan_of_summary(
+        &self,
+        declared: &DeclaredSummary,
+        table: &Arc<TableSpec>,
+        dialect: Dialect,
+        format: Format,
+    ) -> Result<Arc<Scan>, QueryError> {
+        let recorder = Arc::new(Recorder { table: table.clone(), format, scans: Mutex::default() });
         let sql = format!("EXPLAIN {}", query(declared, &table.as_file()).map_err(invalid)?);
         self.run_once(&sql, &[], Options { plan_cache: false, dialect, ..Options::default() }, recorder.clone())
             .await?;
         let scans = recorder.scans.lock();
-        let cannot_be_kept = || QueryError::Invalid("some of it cannot run where the data is; see EXPLAIN".into());
         let [TableScan { intervals, scan, .. }] = &scans[..] else { return Err(cannot_be_kept()) };
         if *intervals != Intervals::all() {
             return Err(QueryError::Invalid("its condition cannot restrict __time".into()));
         }
-        match &scan.output {
-            Output::Rows(_) => Err(cannot_be_kept()),
-            Output::Groups { .. } if declared.is_copy() => declared.copy(scan.filter.clone(), table).map_err(invalid),
-            Output::Groups { keys, aggregates } => {
-                Ok(Summary::groups(scan.filter.clone(), keys.clone(), aggregates.iter().cloned()))
-            }
+        Ok(scan.clone())
+    }
+}
+
+fn cannot_be_kept() -> QueryError {
+    QueryError::Invalid("some of it cannot run where the data is; see EXPLAIN".into())
+}
+
+/// The summary that `scan` stands for, which `declared` was compiled to.
+pub fn of_scan(scan: &Scan, declared: &DeclaredSummary, table: &TableSpec) -> Result<Summary, QueryError> {
+    match &scan.output {
+        Output::Rows(_) => Err(cannot_be_kept()),
+        Output::Groups { .. } if declared.is_copy() => declared.copy(scan.filter.clone(), table).map_err(invalid),
+        Output::Groups { keys, aggregates } => {
+            Ok(Summary::groups(scan.filter.clone(), keys.clone(), aggregates.iter().cloned()))
         }
+    }
+}
+
+/// Gives `None` if the text is at fault, and keeps any other error.
+pub fn unless_refused<T>(compiled: Result<T, QueryError>) -> Result<Option<T>, QueryError> {
+    match compiled {
+        Err(QueryError::Syntax(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => Ok(None),
+        other => other.map(Some),
     }
 }
 

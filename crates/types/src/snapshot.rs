@@ -64,9 +64,9 @@ pub trait Snapshot: Send + Sync {
     /// The definition of a table. It is the same `Arc` for as long as the definition is unchanged.
     fn table(&self, name: &str) -> Option<Arc<TableSpec>>;
 
-    /// Whether some of the table's rolled-up days keep a summary that its file does not declare now.
-    fn keeps_undeclared_summaries(&self, _table: &str) -> bool {
-        false
+    /// The summaries that some of the table's rolled-up days keep, and that its file does not declare now.
+    fn undeclared_summaries(&self, _table: &str) -> Vec<Arc<crate::Summary>> {
+        Vec::new()
     }
 
     /// The scan's whole, final result, with the columns that [`Scan::schema`] names for [`TableScan::last`].

@@ -150,7 +150,9 @@ pub async fn advice(TableAdmin { by, table, .. }: TableAdmin, Options(Budget { b
     if budget.is_some_and(|budget| !(0.0..=100.0).contains(&budget)) {
         return Err(Code::BadRequest.because("budget: give a share of the raw bytes, like 0.5"));
     }
-    Ok(json!(by.service.broker.advise(&table.spec.name, budget, by.caller.is_admin()).await?).into())
+    let mut advice = by.service.broker.advise(&table.spec.name, budget, by.caller.is_admin()).await?;
+    by.service.engine.drop_unreadable_summaries(&mut advice).await?;
+    Ok(json!(advice).into())
 }
 
 /// Describes a partition's progress in the log's own offsets, which are the ones that producers know.

@@ -169,39 +169,46 @@ async fn only_its_name_shows_the_column_of_draws() {
     }
 }
 
-/// For each try of a query whose rows are gone: whether it has each of the forms that later releases brought. The table has
-/// a summary by each `declared` text, with the definition that the `stored` text has now.
-async fn tries_when_rows_are_gone(summaries: &[[&str; 2]], keeps_undeclared: bool) -> Vec<[bool; 4]> {
+/// For each form in which a query's scan is tried when its rows are gone: whether it has each of the expressions that later
+/// releases brought. The table has a summary by each `declared` text, with the definition that the `stored` text has now.
+async fn tries_when_rows_are_gone(summaries: &[[&str; 2]], are_declared: bool) -> Vec<[bool; 5]> {
     let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(SPEC).unwrap());
     let by = |[_, stored]: &[&str; 2]| serde_json::json!({"by": [stored], "aggregates": ["COUNT(*)"]});
     spec.summaries = summaries.iter().map(|it| serde_json::from_value(by(it)).unwrap()).collect();
     let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
     spec.summaries.iter_mut().zip(summaries).for_each(|(it, [declared, _])| it.by = vec![declared.to_string()]);
+    if !are_declared {
+        *fixture.undeclared_summaries.lock() = spec.summaries.drain(..).filter_map(|it| it.compiled).collect();
+    }
     *fixture.spec.lock() = spec.into();
-    *fixture.keeps_undeclared_summaries.lock() = keeps_undeclared;
     let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
     *fixture.failure.lock() = Some(QueryError::RowsGone(vec![missing]));
-    let sql = r"SELECT LOWER(SUBSTRING(domain, 2)), REGEXP_REPLACE(domain, '\d', 'N'), SUM(LOG(price)),
-        SUM(CAST(price AS DECIMAL(9, 1))) FROM events GROUP BY 1, 2";
+    let sql = r"SELECT LOWER(SUBSTRING(domain, 2)), REGEXP_REPLACE(domain, '\d', 'N'), domain = 1, SUM(LOG(price)),
+        SUM(CAST(price AS DECIMAL(9, 1))) FROM events GROUP BY 1, 2, 3";
     assert!(matches!(fixture.run(sql, &[], Options::default()).await, Err(QueryError::RowsGone(_))));
     let uses = |scan: &baton_types::TableScan| {
         let text = format!("{:?}", scan.scan);
-        ["round", "log10", "empty_to_null", "[0-9]"].map(|part| text.contains(part))
+        ["round", "log10", "empty_to_null", "[0-9]", "digits_to"].map(|part| text.contains(part))
     };
-    fixture.scans.lock().iter().map(uses).collect()
+    let mut tries: Vec<_> = fixture.scans.lock().iter().map(uses).collect();
+    tries.dedup();
+    tries
 }
 
 #[tokio::test]
-async fn a_query_whose_rows_are_gone_is_tried_only_in_the_dialects_that_its_summaries_need() {
-    let (now, v0_3, v0_2) = ([true; 4], [true, false, true, true], [true, false, false, false]);
-    let substring = "LOWER(SUBSTRING(domain, 2))";
-    let (of_v0_2, of_v0_3) =
-        ([substring, r#"LOWER("substr"(domain, 2))"#], ["domain > 5.5", "TRY_CAST(domain AS DOUBLE) > 5.5"]);
-    assert_eq!(tries_when_rows_are_gone(&[], false).await, [now]);
-    assert_eq!(tries_when_rows_are_gone(&[[substring; 2], [of_v0_3[1]; 2]], false).await, [now]);
-    assert_eq!(tries_when_rows_are_gone(&[of_v0_2], false).await, [now, v0_2]);
-    assert_eq!(tries_when_rows_are_gone(&[of_v0_2, of_v0_3], false).await, [now, v0_3, v0_2]);
-    assert_eq!(tries_when_rows_are_gone(&[], true).await, [now, v0_3, v0_2]);
-    let sized = ["UPPER(CAST(domain AS VARCHAR(3)))", "UPPER(CAST(domain AS VARCHAR))"];
-    assert_eq!(tries_when_rows_are_gone(&[sized], false).await, [now, [false, false, true, true]]);
+async fn only_the_expressions_of_an_earlier_summary_get_their_earlier_meaning() {
+    let (now, but) = ([true; 5], |old: usize| std::array::from_fn(|place| place != old));
+    let substring = ["LOWER(SUBSTRING(domain, 2))", r#"LOWER("substr"(domain, 2))"#];
+    let pattern = [r"REGEXP_REPLACE(domain, '\d', 'N')", r#""regexp_replace"(domain, '\d', 'N')"#];
+    let equality = ["domain = 1", "TEXT_TO_EQUAL_LONG(domain) = 1"];
+    let unused = ["domain > 5.5", "TRY_CAST(domain AS DOUBLE) > 5.5"];
+    for are_declared in [true, false] {
+        assert_eq!(tries_when_rows_are_gone(&[], are_declared).await, [now]);
+        assert_eq!(tries_when_rows_are_gone(&[[substring[0]; 2], unused], are_declared).await, [now]);
+        assert_eq!(tries_when_rows_are_gone(&[substring], are_declared).await, [now, but(2)]);
+    }
+    assert_eq!(tries_when_rows_are_gone(&[pattern, equality], true).await, [now, but(3), but(4)]);
+    assert_eq!(tries_when_rows_are_gone(&[pattern], false).await, [now, but(3)]);
+    let sized = ["CAST(price AS DECIMAL(9, 1))", "CAST(price AS DECIMAL)"];
+    assert_eq!(tries_when_rows_are_gone(&[sized], true).await, [now, but(0)]);
 }

@@ -222,6 +222,14 @@ async fn what_cannot_be_estimated_is_exact_or_refused_with_the_reason() {
         let limited = fixture.run(sql, &[], Options { estimate_rows: Some(10), ..ALLOWED }).await;
         assert!(matches!(&limited, Err(QueryError::NotEstimable(why)) if why.contains(reason)), "{sql}: {limited:?}");
     }
+    for sql in [
+        "SELECT STDDEV(cost) FROM events",
+        "SELECT a.cost FROM events a JOIN events b ON a.big = b.big",
+        "SELECT RANK() OVER (ORDER BY cost) FROM events",
+    ] {
+        let limited = fixture.run(sql, &[], Options { estimate_rows: Some(10), ..ALLOWED }).await;
+        assert!(matches!(&limited, Err(QueryError::NotEstimable(_))), "{sql}");
+    }
     let listed =
         fixture.run("SELECT * FROM events LIMIT 1", &[], Options { estimate_rows: Some(10), ..ALLOWED }).await.unwrap();
     assert!(matches!(listed.accuracy, Accuracy::Exact) && listed.schema.fields().len() == 7);

@@ -11,7 +11,7 @@ use baton_scan::{
 use baton_segment::{Segment, Split};
 use baton_sql::{Engine, Limits, Options, Parameter, Rows};
 use baton_types::{
-    EstimateBasis, FileId, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
+    EstimateBasis, FileId, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
     sample::{DrawGenerator, Method, Need, Sampling, ValueRanges},
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
     time,
@@ -46,7 +46,7 @@ pub struct Fixture {
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
     pub shares: Mutex<Shares>,
-    pub keeps_undeclared_summaries: Mutex<bool>,
+    pub undeclared_summaries: Mutex<Vec<Arc<Summary>>>,
     /// The time that summaries are taken to answer, for estimates.
     pub summarised: Mutex<Intervals>,
     /// What a scan of more rows than its budget is given. `MIN` and `MAX` of `cost` are taken to be summarised.
@@ -103,7 +103,7 @@ impl Fixture {
             scans: Mutex::default(),
             failure: Mutex::default(),
             shares: Mutex::default(),
-            keeps_undeclared_summaries: Mutex::default(),
+            undeclared_summaries: Mutex::default(),
         })
     }
 
@@ -166,8 +166,8 @@ impl Snapshot for Fixture {
         self.tables().into_iter().find(|table| table.name == name)
     }
 
-    fn keeps_undeclared_summaries(&self, _: &str) -> bool {
-        *self.keeps_undeclared_summaries.lock()
+    fn undeclared_summaries(&self, _: &str) -> Vec<Arc<Summary>> {
+        self.undeclared_summaries.lock().clone()
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
@@ -206,7 +206,7 @@ impl Snapshot for Fixture {
     }
 
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
-        let Output::Groups { aggregates, .. } = &scan.scan.output else { return Ok(None) };
+        let aggregates = if let Output::Groups { aggregates, .. } = &scan.scan.output { &aggregates[..] } else { &[] };
         let is_summarised = |it: &Aggregate| matches!(&it.function, Function::Min(Expr::Column(column)) | Function::Max(Expr::Column(column)) if column.name == "cost");
         let rows: usize = self.segments.iter().map(|segment| segment.sections()[0].rows()).sum();
         let sampling = self

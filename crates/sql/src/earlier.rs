@@ -1,0 +1,246 @@
+//! Lets a query read the summaries that an earlier release compiled, on days that have no raw rows any more.
+//!
+//! A summary is found by its expressions, and the same text may compile to others now. The query is still planned as this
+//! release plans it. Only in a scan that finds its rows gone are one summary's own expressions exchanged for the stored
+//! ones, so nothing else in the query gets an earlier release's meaning.
+
+use crate::{Dialect, Engine, functions::conversion::TEXT_TO_EQUAL_DOUBLE, summary, template};
+use async_trait::async_trait;
+use baton_types::{
+    DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    functions::TEXT_TO_NUMBER,
+    sample::{Need, Sampling},
+    scan::{Expr, Filter, Output, Scan},
+};
+use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
+use std::{collections::BTreeSet, sync::Arc};
+use tokio::sync::mpsc::Sender;
+
+/// The parts of one summary, each as its text is compiled now and as it is stored.
+#[derive(Clone, Default)]
+pub struct Translation {
+    table: String,
+    values: Vec<(Expr, Expr)>,
+    conditions: Vec<(Filter, Filter)>,
+    /// What the summary's filter tests. A scan's filter may test those more narrowly.
+    tested: Vec<(Expr, Expr)>,
+}
+
+impl Translation {
+    /// Pairs the parts of the two scans that one text gives.
+    fn between(table: &str, now: &Scan, stored: &Scan) -> Option<Self> {
+        let (Output::Groups { keys, aggregates }, Output::Groups { keys: old_keys, aggregates: old_aggregates }) =
+            (&now.output, &stored.output)
+        else {
+            return None;
+        };
+        let mut translation = Self { table: table.into(), ..Self::default() };
+        for (now, stored) in pairs(keys, old_keys)? {
+            translation.add_value(now, stored);
+        }
+        for (now, stored) in pairs(aggregates, old_aggregates)? {
+            translation.add_condition(&now.filter, &stored.filter);
+            if let Some((now, stored)) = now.function.argument().zip(stored.function.argument()) {
+                translation.add_value(now, stored);
+            }
+        }
+        translation.add_condition(&now.filter, &stored.filter);
+        translation.add_tested(&now.filter, &stored.filter);
+        Some(translation)
+    }
+
+    fn add_value(&mut self, now: &Expr, stored: &Expr) {
+        if now == stored || now.kind() != stored.kind() {
+            return;
+        }
+        self.values.push((now.clone(), stored.clone()));
+        // A test for null leaves out the functions that keep a null.
+        self.add_condition(&template::is_null(now), &template::is_null(stored));
+        if let (Expr::Case(now, _), Expr::Case(stored, _)) = (now, stored) {
+            pairs(now, stored).into_iter().flatten().for_each(|(now, stored)| self.add_condition(&now.0, &stored.0));
+        }
+    }
+
+    fn add_condition(&mut self, now: &Filter, stored: &Filter) {
+        let (parts, old_parts) = (now.conjuncts(), stored.conjuncts());
+        let parts = pairs(&parts, &old_parts).into_iter().flatten().map(|(now, stored)| (*now, *stored));
+        let changed = parts.chain([(now, stored)]).filter(|(now, stored)| now != stored);
+        self.conditions.extend(changed.map(|(now, stored)| (now.clone(), stored.clone())));
+    }
+
+    fn add_tested(&mut self, now: &Filter, stored: &Filter) {
+        match (now, stored) {
+            (Filter::All(now), Filter::All(stored)) | (Filter::Any(now), Filter::Any(stored)) => {
+                pairs(now, stored).into_iter().flatten().for_each(|(now, stored)| self.add_tested(now, stored));
+            }
+            (Filter::In(now, _) | Filter::Range(now, ..), Filter::In(stored, _) | Filter::Range(stored, ..))
+                if now != stored && now.kind() == stored.kind() =>
+            {
+                self.tested.push((now.clone(), stored.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    fn value(&self, value: &Expr, tested: &[(Expr, Expr)]) -> Option<Expr> {
+        match self.values.iter().chain(tested).find(|(now, _)| now == value) {
+            Some((_, stored)) => Some(stored.clone()),
+            None => value.map_children(&mut |it| self.value(it, &[]), &mut |it| self.filter(it, &[])),
+        }
+    }
+
+    fn filter(&self, filter: &Filter, tested: &[(Expr, Expr)]) -> Option<Filter> {
+        match self.conditions.iter().find(|(now, _)| now == filter) {
+            Some((_, stored)) => Some(stored.clone()),
+            None => filter.map_children(&mut |it| self.value(it, tested), &mut |it| self.filter(it, tested)),
+        }
+    }
+
+    /// The scan with the summary's stored expressions, if it has any of their texts.
+    fn apply(&self, asked: &TableScan) -> Option<TableScan> {
+        let scan = asked.scan.map_children(&mut |it| self.value(it, &[]), &mut |it| self.filter(it, &[]))?;
+        let scan = Scan { filter: self.filter(&asked.scan.filter, &self.tested)?, ..scan };
+        (asked.table == self.table && scan != *asked.scan).then(|| TableScan { scan: Arc::new(scan), ..asked.clone() })
+    }
+}
+
+fn pairs<'a, T>(now: &'a [T], stored: &'a [T]) -> Option<impl Iterator<Item = (&'a T, &'a T)>> {
+    (now.len() == stored.len()).then(|| now.iter().zip(stored))
+}
+
+/// A text for a summary that no table file declares. It leaves out the conversions of strings to longs, as queries do.
+fn text_of(stored: &Summary, table: &TableSpec) -> Option<DeclaredSummary> {
+    fn value(it: &Expr) -> Option<Expr> {
+        match it {
+            Expr::Call(call) if TEXT_TO_NUMBER.contains(&&*call.name) && call.name != TEXT_TO_EQUAL_DOUBLE => {
+                value(call.arguments.first()?)
+            }
+            _ => it.map_children(&mut value, &mut filter),
+        }
+    }
+    fn filter(it: &Filter) -> Option<Filter> {
+        it.map_children(&mut value, &mut filter)
+    }
+    let declared = table.columns.declared_summary(stored)?;
+    let output = Output::Groups { keys: declared.keys().to_vec(), aggregates: declared.aggregates().to_vec() };
+    let scan = Scan { output, ..Scan::count(declared.filter) }.map_children(&mut value, &mut filter)?;
+    let Output::Groups { keys, aggregates } = scan.output else { return None };
+    Some(DeclaredSummary::of(&Summary::groups(scan.filter, keys, aggregates)))
+}
+
+impl Engine {
+    /// A translation for each summary of the table that is stored as only an earlier release compiles its text. `dialect`
+    /// and `format` are those that the query is planned with.
+    pub(crate) async fn translations(
+        &self,
+        table: &str,
+        (dialect, format): (Dialect, Format),
+        snapshot: &dyn Snapshot,
+    ) -> Result<Vec<Translation>, QueryError> {
+        let Some(table) = snapshot.table(table) else { return Ok(Vec::new()) };
+        let declared = table.summaries.iter().filter_map(|text| Some((text.clone(), text.compiled.clone()?)));
+        let undeclared = snapshot.undeclared_summaries(&table.name).into_iter();
+        let undeclared = undeclared.filter_map(|stored| Some((text_of(&stored, &table)?, stored)));
+        let mut translations = Vec::new();
+        for (text, stored) in declared.chain(undeclared).collect::<Vec<_>>() {
+            for earlier in std::iter::once(Dialect::BATON).chain(Dialect::earlier()) {
+                let old = summary::unless_refused(self.scan_of_summary(&text, &table, earlier, Format::NEWEST).await)?;
+                let is_stored = |scan: &Arc<Scan>| summary::of_scan(scan, &text, &table).is_ok_and(|it| it == *stored);
+                let Some(old) = old.filter(is_stored) else { continue };
+                if earlier != Dialect::BATON {
+                    let now = Dialect { heeds_sizes: dialect.heeds_sizes || earlier.heeds_sizes, ..Dialect::BATON };
+                    let now = summary::unless_refused(self.scan_of_summary(&text, &table, now, format).await)?;
+                    translations.extend(now.and_then(|now| Translation::between(&table.name, &now, &old)));
+                }
+                break;
+            }
+        }
+        Ok(translations)
+    }
+}
+
+/// A snapshot that tries each translation on a scan whose rows are gone.
+pub struct Translating {
+    pub inner: Arc<dyn Snapshot>,
+    pub translations: Vec<Translation>,
+    /// The format to plan for. What the nodes lack of it may be in just those expressions that are exchanged.
+    pub format: Format,
+}
+
+impl Translating {
+    async fn read<T, Reading: Future<Output = Result<T, QueryError>>>(
+        &self,
+        asked: &TableScan,
+        read: impl Fn(TableScan) -> Reading,
+    ) -> Result<T, QueryError> {
+        let is_unanswered = |it: &QueryError| matches!(it, QueryError::RowsGone(_) | QueryError::Unsupported(_));
+        let refusal = match read(asked.clone()).await {
+            Err(error) if is_unanswered(&error) => error,
+            result => return result,
+        };
+        for translation in &self.translations {
+            let Some(translated) = translation.apply(asked) else { continue };
+            match read(translated).await {
+                Err(error) if is_unanswered(&error) => {}
+                result => return result,
+            }
+        }
+        Err(refusal)
+    }
+}
+
+#[async_trait]
+impl Snapshot for Translating {
+    fn now(&self) -> Millis {
+        self.inner.now()
+    }
+
+    fn format(&self) -> Format {
+        self.format
+    }
+
+    fn tables(&self) -> Vec<Arc<TableSpec>> {
+        self.inner.tables()
+    }
+
+    fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
+        self.inner.table(name)
+    }
+
+    async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
+        self.read(scan, |scan| async move { self.inner.scan(&scan).await }).await
+    }
+
+    async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
+        let to = &to;
+        self.read(scan, |scan| async move { self.inner.scan_in_shares(&scan, to.clone()).await }).await
+    }
+
+    async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
+        self.inner.sampling(scan, need, row_budget).await
+    }
+
+    fn summarised(&self, scan: &TableScan, row_budget: u64) -> Intervals {
+        self.inner.summarised(scan, row_budget)
+    }
+
+    fn estimate_basis(&self, table: &str) -> Option<EstimateBasis> {
+        self.inner.estimate_basis(table)
+    }
+
+    fn explain(&self, scan: &TableScan) -> Vec<String> {
+        self.inner.explain(scan)
+    }
+
+    fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
+        self.inner.system_tables()
+    }
+
+    async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
+        self.inner.system_table(name).await
+    }
+
+    async fn system_table_about(&self, name: &str, tables: &BTreeSet<String>) -> Result<RecordBatch, QueryError> {
+        self.inner.system_table_about(name, tables).await
+    }
+}
