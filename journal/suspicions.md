@@ -2,3 +2,11 @@
 
 What was admitted or suspected without a script, and turned out to be no bug, or could not be shown. Those that showed are in [bugs](bugs).
 
+- **A column that was widened twice before format 8 has both `5` and `5.0`:** true, and left so. Each is the text of the value as it was stored, and never changes. Stored deletions, row filters and rolled-up summaries go by those texts, so another expression would show rows that they do not mean ([what happened when it was tried](bugs/upgrade_twice_widened_column.md)). Replacing the old rows makes them alike.
+- **An estimate read 23 times its `estimate_rows`:** not run again. By `catalog/src/sampling.rs`, where a level is not stored yet its filter is tried on denser rows, and only those that pass count towards the budget. The reference now says so.
+- **Sunday's `DOW` and the order of nulls over PostgreSQL's protocol** (K12): the documented dialect, the same on every route. The two errors that `pg_catalog` hid were [a bug](bugs/pg_catalog_hides_errors.md).
+- **`LPAD` limits characters, not bytes** (K21): a string of 4 MB is computed rightly, and scans reckon with four bytes a character. No answer is wrong.
+- **Silent differences from Druid** (K40): `NOT s > 0`, `s = TRUE` and `s = 3` were tried, and give what sql.md says. The others were not tried again.
+- **A sieve raises no overflow in a group that it does not make** (K41): not tried. It can only spare an error of a group that is not in the answer.
+- **A summary by `SUBSTRING` during an upgrade** (K42): scans now compute `SUBSTRING` then, and a summary's stored expression is tried if rows are gone. At worst it is a refusal.
+- **An oversight in `cost.rs`** (K49): not tried. It decides only in which process an operator runs, so it cannot change an answer.
