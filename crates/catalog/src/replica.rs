@@ -217,9 +217,11 @@ impl Replica {
             return Ok(within.start);
         };
         if oldest_kept > within.start {
-            // The snapshot after it may not be durable yet, or be damaged next. The commits stay until there are two more.
-            if !self.snapshots.is_intact(oldest_kept).await? {
-                return Ok(within.start);
+            // Either of the two may be damaged next, and then the other is all that is left.
+            for &version in [oldest_kept].iter().chain(versions.last()) {
+                if !self.snapshots.secure(version).await? {
+                    return Ok(within.start);
+                }
             }
             self.sequence.trim(oldest_kept).await?;
         }

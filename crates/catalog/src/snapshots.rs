@@ -3,6 +3,7 @@
 use crate::{Catalog, CatalogError, Damaged, codec, replica::with_timeout};
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, Version, format::FormatError};
+use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -29,15 +30,20 @@ impl Snapshots {
 
     /// Stores a snapshot of this version, and returns its size in bytes.
     pub async fn store(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
-        let path = self.path(catalog.version);
+        let version = catalog.version;
         // A snapshot that the release before cannot read would end the way back to it, once the commits are trimmed.
         let encode =
             move || catalog.format.check(&*catalog).map(|()| codec::encode_at_least(catalog.format, &*catalog));
         let bytes = self.env.compute(encode).await.map_err(|error| CatalogError::Damaged(error.to_string()))?;
         let size = bytes.len();
-        match self.store.create_unique(&path, bytes).await {
-            Ok(()) | Err(StoreError::Exists(_)) => Ok(size),
-            Err(error) => Err(error.into()),
+        self.write(version, bytes).await?;
+        Ok(size)
+    }
+
+    async fn write(&self, version: Version, bytes: Bytes) -> Result<(), StoreError> {
+        match self.store.create_unique(&self.path(version), bytes).await {
+            Err(StoreError::Exists(_)) => Ok(()),
+            outcome => outcome,
         }
     }
 
@@ -45,10 +51,16 @@ impl Snapshots {
         self.store.delete(&self.path(version)).await
     }
 
-    /// Whether the snapshot matches its checksum. It is not decoded.
-    pub(crate) async fn is_intact(&self, version: Version) -> Result<bool, StoreError> {
-        let bytes = self.store.get(&self.path(version)).await?;
-        Ok(self.env.compute(move || codec::decode::<()>(&bytes).is_ok()).await)
+    /// Whether the snapshot matches its checksum, and so can be relied on. It is not decoded. A snapshot is listed even if
+    /// its writer failed before it was durable, so an intact one is written again.
+    pub(crate) async fn secure(&self, version: Version) -> Result<bool, StoreError> {
+        let bytes = self.store.get_or_damaged(&self.path(version)).await?;
+        let read = bytes.clone();
+        let is_intact = self.env.compute(move || codec::decode::<()>(&read).is_ok()).await;
+        if is_intact {
+            self.write(version, bytes).await?;
+        }
+        Ok(is_intact)
     }
 
     /// The versions that have a snapshot, oldest first.

@@ -42,7 +42,7 @@ pub(crate) const WRITE_ADVICE: &str =
 /// Deep storage, or a node's own disk. Any call may hang, so callers set their own deadlines.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
-    /// Writes a new file, whole or not at all. On `Ok` it survives a loss of power.
+    /// Writes a new file, whole or not at all. On `Ok` or `Exists`, the file of that name survives a loss of power.
     async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
 
     /// Like `create`, for a name that nobody ever gives to other bytes. The store need not look whether the file
