@@ -405,6 +405,10 @@ def limits():
             need(b" 200 " in reader.recv(20), "the large query failed")
             is_held = lambda: "pid=" in sh(f"ss -Htnp 'sport = :8888 and dport = :{reader.getsockname()[1]}'")
             need(is_held(), "the reply fitted in the socket"), promised(until(lambda: not is_held(), 100, 1), "M8: a stalled reader keeps its connection for 100 s")
+        c.create("costly", {"n": "long", "s": {"type": "string", "stored": False}, "m": {"type": "boolean", "as": "REGEXP_LIKE(s, '(a|b){200}c')"}}, source={"partitions": 1})
+        c.append("costly", [{"__time": now_ms(), "n": n, "s": "ab" * n} for n in (5, 500_000, 6)])
+        promised(until(lambda: values(c, "costly") == [5, 6] and status_of(c, "costly").get("rejected") == 1), f"E8: beside a costly record, the rows are {values(c, 'costly')}")
+        c.cli("table", "drop", "costly", "--yes")
         tokens = [c.call("/v1/users", {"name": f"u{i}"})[1]["token"] for i in range(5)]
         [c.call(f"/v1/users/u{i}/grants", dict(table="t", rights=["read"])) for i in range(5)]
         slow = dict(query="SELECT COUNT(*) FROM t a, t b WHERE (a.n * b.n) % 1009 = 7")
