@@ -338,9 +338,16 @@ impl Catalog {
     /// damage or a bug.
     pub fn apply(&self, commit: Commit) -> Result<Self, Refusal> {
         require!(commit.version == self.version.next(), Invalid, "it is meant for position {}", commit.version);
-        let mut next = Self { version: commit.version, at: commit.at, format: commit.format, ..self.clone() };
+        let mut next = self.before_ops_of(&commit);
         commit.ops.into_iter().try_for_each(|op| next.perform(op, commit.nonce, &mut Vec::new()))?;
         Ok(next)
+    }
+
+    /// The state that the ops of the next commit start from.
+    fn before_ops_of(&self, commit: &Commit) -> Self {
+        let mut next = Self { version: commit.version, at: commit.at, format: commit.format, ..self.clone() };
+        next.limit_changes();
+        next
     }
 
     /// Records the outcome of a request, or refuses if it has one already. This is why a retry cannot take effect
@@ -471,7 +478,7 @@ impl Draft {
         let version = base.version.next();
         let format = if base.version == Version::default() { Format::NEWEST } else { base.format };
         let commit = Commit { version, nonce, at, ops: Vec::new(), format };
-        Self { next: Catalog { version, at, format, ..base.clone() }, commit, retired: Vec::new() }
+        Self { next: base.before_ops_of(&commit), commit, retired: Vec::new() }
     }
 
     /// Adds all of `ops` or none.

@@ -5,6 +5,7 @@
 //! `snapshots` do I/O.
 
 mod bookmark;
+mod changes_limit;
 mod choose;
 mod clock;
 mod closing;

@@ -95,6 +95,10 @@ impl Table {
         })
     }
 
+    pub(crate) fn has_records_from_before_0_3_1(&self) -> bool {
+        self.record_files.iter().any(|it| it.rejected_at == Version::default())
+    }
+
     fn remembers_removals_at(&self, version: Version) -> bool {
         self.removals.front().is_some_and(|oldest| oldest.version <= version)
     }

@@ -308,7 +308,15 @@ pub(crate) struct Change {
     pub only_removes: bool,
 }
 
-/// How many changes a table remembers. A cached partial that is older than these is computed again.
+impl Change {
+    /// About what it takes in memory. All replicas must forget the same changes, so this does not ask the compiler.
+    fn bytes(&self) -> usize {
+        64 + 16 * self.spans.as_slice().len()
+    }
+}
+
+/// The most changes that a table remembers. A cached partial that is older than these is computed again.
+/// [`crate::Catalog::limit_changes`] bounds those of all tables together.
 const CHANGES_KEPT: usize = 16_384;
 
 impl Changes {
@@ -335,7 +343,21 @@ impl Changes {
     fn push(&mut self, change: Change) {
         self.recent.push_back(change);
         if self.recent.len() > CHANGES_KEPT {
-            self.complete_after = self.recent.pop_front().expect("not empty").version;
+            self.forget_oldest(1);
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.recent.iter().map(Change::bytes).sum()
+    }
+
+    /// Forgets the oldest changes, so as to free at least this many bytes.
+    pub fn forget_oldest(&mut self, mut bytes: usize) {
+        while bytes > 0
+            && let Some(change) = self.recent.pop_front()
+        {
+            self.complete_after = change.version;
+            bytes = bytes.saturating_sub(change.bytes());
         }
     }
 
