@@ -8,13 +8,14 @@ use baton_wire::{AdmitReply, Call, CallError, Ping, Transport, TransportExt};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
     time::Duration,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A node that leaves a ping unanswered for this long is asked last. It is far above a round trip, and far enough below
 /// the dashboards' limit during faults to ask another.
@@ -26,6 +27,8 @@ const PING_PAUSE: Duration = Duration::from_millis(100);
 /// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.
 const FIRST_SLOW_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_SLOW_BACKOFF: Duration = Duration::from_secs(16);
+/// A node that kept a query waiting for long is asked last for this many times as long, up to the same limit.
+const BACKOFF_PER_WAIT: u32 = 4;
 /// After a failed or slow read-through, a server is the last choice for read-throughs for this long.
 const READ_THROUGH_BACKOFF: Duration = Duration::from_secs(30);
 /// One hedge is earned by this many requests of about its size, so hedges add at most 4%, and large requests cannot
@@ -54,6 +57,8 @@ pub(crate) struct Peer {
     health: Mutex<Health>,
     /// The calls that it has not answered yet.
     outstanding: AtomicU32,
+    /// Those of them that are scans, and have taken many times as long as they should.
+    overdue: AtomicU32,
 }
 
 #[derive(Default)]
@@ -80,7 +85,8 @@ impl Peers {
         let known = self.known.read().get(&id).filter(|peer| peer.address == node.address).cloned();
         known.or_else(|| {
             let (name, address) = (node.name.clone(), node.address.clone());
-            let peer = Arc::new(Peer { name, address, health: Mutex::default(), outstanding: AtomicU32::new(0) });
+            let (health, outstanding, overdue) = Default::default();
+            let peer = Arc::new(Peer { name, address, health, outstanding, overdue });
             self.known.write().insert(id, peer.clone());
             Some(peer)
         })
@@ -98,7 +104,7 @@ impl Peers {
         call: C,
         admit: AdmitReply<'_>,
     ) -> Result<C::Reply, CallError> {
-        let _until_answered = Outstanding::new(peer);
+        let _until_answered = Outstanding::new(&peer.outstanding);
         let reply = self.transport.call_admitting(&peer.address, call, QueryOptions::LONGEST, admit).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.health.lock().failed = true;
@@ -188,24 +194,38 @@ impl Peers {
 }
 
 /// Counts a call until it is dropped.
-struct Outstanding<'a>(&'a Peer);
+struct Outstanding<'a>(&'a AtomicU32);
 
 impl<'a> Outstanding<'a> {
-    fn new(peer: &'a Peer) -> Self {
-        peer.outstanding.fetch_add(1, Ordering::Relaxed);
-        Self(peer)
+    fn new(count: &'a AtomicU32) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
     }
 }
 
 impl Drop for Outstanding<'_> {
     fn drop(&mut self) {
-        self.0.outstanding.fetch_sub(1, Ordering::Relaxed);
+        self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
 impl Peer {
     pub fn outstanding(&self) -> u32 {
         self.outstanding.load(Ordering::Relaxed)
+    }
+
+    /// Waits for a reply of this node, and counts the request as overdue from `overdue_after` on.
+    pub async fn await_reply<T>(&self, overdue_after: Duration, reply: impl Future<Output = T>) -> T {
+        let mut reply = pin!(reply);
+        if let Ok(reply) = timeout(overdue_after, &mut reply).await {
+            return reply;
+        }
+        let _until_answered = Outstanding::new(&self.overdue);
+        reply.await
+    }
+
+    pub fn has_overdue_request(&self) -> bool {
+        self.overdue.load(Ordering::Relaxed) > 0
     }
 
     fn note_reply(&self) {
@@ -227,15 +247,16 @@ impl Peer {
         self.health.lock().bad_read_through_at.is_some_and(|at| at.elapsed() < READ_THROUGH_BACKOFF)
     }
 
-    /// Records that a hedge answered before this node did. The backoff doubles if that happens again soon after the
-    /// last one.
-    pub fn note_lost_to_hedge(&self) {
+    /// Records that this node lost to a hedge, or was overdue, after it had been `waited` for. The backoff doubles if
+    /// that happens again soon after the last one.
+    pub fn note_slow(&self, waited: Duration) {
         let now = Instant::now();
         let mut health = self.health.lock();
-        health.slow_backoff = Some(match health.slow_backoff {
+        let (since, length) = match health.slow_backoff {
             Some(current @ (since, length)) if now < since + length => current,
-            Some((since, length)) if now < since + 4 * length => (now, MAX_SLOW_BACKOFF.min(2 * length)),
+            Some((since, length)) if now < since + 4 * length => (now, 2 * length),
             _ => (now, FIRST_SLOW_BACKOFF),
-        });
+        };
+        health.slow_backoff = Some((since, length.max(waited * BACKOFF_PER_WAIT).min(MAX_SLOW_BACKOFF)));
     }
 }

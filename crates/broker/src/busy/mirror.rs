@@ -309,7 +309,7 @@ impl Mirror {
                 tokio::select! {
                     biased;
                     added = &mut ahead => if added.is_some() { return },
-                    () = fetch::until_hedge_is_due(broker, leader, entry_bytes(tail.entries_in(&offsets))) => leader.note_lost_to_hedge(),
+                    () = fetch::until_hedge_is_due(broker, leader, entry_bytes(tail.entries_in(&offsets))) => leader.note_slow(Duration::ZERO),
                 }
             }
             // The first copy may be half here, so it races with the second.

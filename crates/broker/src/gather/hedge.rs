@@ -3,12 +3,13 @@
 use super::round::{Round, is_easily_repeated, rows};
 use crate::{
     overload::LIGHT_ROWS,
-    peers::{Peer, SILENCE_TIMEOUT},
+    peers::{DOWN_PENALTY, Peer, SILENCE_TIMEOUT},
     route::{SubRequest, Target},
 };
+use baton_catalog::Role;
 use baton_types::NodeId;
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// A request that is slower than this, plus the time for its rows, is hedged if the budget allows.
 const HEDGE_AFTER: Duration = Duration::from_millis(60);
@@ -25,23 +26,69 @@ const USUAL_BYTES_PER_MS: u64 = 50_000;
 /// Requests of over [`LIGHT_ROWS`] are hedged only once no other node works on the scan, and like read-throughs are repeated
 /// only after a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
 const LONG_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+/// A request is *overdue* after this, plus [`OVERDUE_FACTOR`] times as long as it should take. Its hedge needs no budget.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+const OVERDUE_FACTOR: u32 = 4;
+/// A request is not hedged without budget either until it has taken this many times as long as those of its scan that
+/// were answered. So a scan that is merely costly is not repeated on the nodes that happen to end last.
+const STRAGGLER_FACTOR: u32 = 2;
+/// A long query's requests give way to all others, so they get this many times as long.
+const LONG_QUERY_FACTOR: u32 = 10;
+/// A request is overdue after its query's timeout divided by this, which leaves time for both holders and a read-through.
+const TRIES_PER_TIMEOUT: u32 = 4;
 /// With no other source left, a node that has been silent for this long is given up.
 pub(super) const FINAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl<'a> Round<'_, 'a> {
-    /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
+    /// How long a request may take before it is overdue.
+    pub fn overdue_after(&self, target: Target, sub_requests: &[SubRequest]) -> Duration {
+        let usual = usual_time(target, sub_requests);
+        let factor = if self.reader.options.is_long { LONG_QUERY_FACTOR } else { 1 };
+        ((OVERDUE_AFTER + usual * OVERDUE_FACTOR) * factor).min(self.reader.timeout() / TRIES_PER_TIMEOUT).max(usual)
+    }
+
+    /// Whether the fault of an overdue request seems to be its node's.
+    fn is_node_to_blame(&self, node: NodeId) -> bool {
+        let (catalog, peers, now) = (self.reader.catalog, &self.reader.broker.peers, Instant::now());
+        let role = catalog.nodes[&node].role;
+        let others = catalog.nodes.iter().filter(|(id, other)| **id != node && other.role == role);
+        let (mut slow, mut prompt) = (1, 0);
+        for (id, peer) in others.filter_map(|(id, _)| Some((id, peers.get(catalog, *id)?))) {
+            if peers.health_penalty(&peer, now) < DOWN_PENALTY {
+                *if peer.has_overdue_request() || self.reader.busy.lock().contains(id) {
+                    &mut slow
+                } else {
+                    &mut prompt
+                } += 1;
+            }
+        }
+        // Servers can answer for the only ingester, from its files.
+        are_few(slow, prompt) || role == Role::Ingester && slow == 1
+    }
+
+    /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded, or the
+    /// request is overdue.
     pub async fn until_hedge_is_due(&self, peer: &Arc<Peer>, target: Target, sub_requests: &[SubRequest<'a>]) {
         let peers = &self.reader.broker.peers;
         let rows = rows(sub_requests);
-        let factor = if sub_requests.iter().all(SubRequest::has_other_holder) { 1 } else { LAST_HOLDER_FACTOR };
         let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
-        let bytes: u64 = if target.read_through { sub_requests.iter().map(SubRequest::file_bytes).sum() } else { 0 };
+        let bytes = bytes_to_fetch(target, sub_requests);
         let slow = async {
-            let fetching = Duration::from_millis(bytes / USUAL_BYTES_PER_MS);
-            sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * factor + fetching).await;
+            sleep(usual_time(target, sub_requests)).await;
             while !(is_due() && peers.spend_hedge(rows)) {
                 sleep(HEDGE_AFTER).await;
             }
+        };
+        // A node whose scans hang still answers pings, and would soon have used up the budget.
+        let overdue = async {
+            let asked_at = Instant::now();
+            sleep(self.overdue_after(target, sub_requests)).await;
+            let is_straggler = || asked_at.elapsed() >= *self.reader.longest_request.lock() * STRAGGLER_FACTOR;
+            while !(is_straggler() && self.is_node_to_blame(target.node)) {
+                sleep(LONG_SILENCE_TIMEOUT).await;
+            }
+            // Later queries avoid the node even if this one has too little time left for its hedge.
+            peer.note_slow(asked_at.elapsed());
         };
         // Hedging a stalled read-through is not charged to the hedge budget. It limits itself: if deep storage is slow
         // for all servers, there is soon no better server left to ask.
@@ -61,6 +108,35 @@ impl<'a> Round<'_, 'a> {
             () = cut_off, if target.read_through => {}
             () = peers.until_silent(peer, if is_easily_repeated(sub_requests) { SILENCE_TIMEOUT } else { LONG_SILENCE_TIMEOUT }) => {}
             () = slow => {}
+            () = overdue => {}
         }
+    }
+}
+
+/// How long a request may take before a hedge is worth its cost.
+fn usual_time(target: Target, sub_requests: &[SubRequest]) -> Duration {
+    let factor = if sub_requests.iter().all(SubRequest::has_other_holder) { 1 } else { LAST_HOLDER_FACTOR };
+    let fetching = Duration::from_millis(bytes_to_fetch(target, sub_requests) / USUAL_BYTES_PER_MS);
+    (HEDGE_AFTER + Duration::from_millis(rows(sub_requests) / SLOWEST_ROWS_PER_MS)) * factor + fetching
+}
+
+fn bytes_to_fetch(target: Target, sub_requests: &[SubRequest]) -> u64 {
+    if target.read_through { sub_requests.iter().map(SubRequest::file_bytes).sum() } else { 0 }
+}
+
+/// Whether the `slow` nodes are few enough to be at fault themselves: both holders of a piece, or up to half of all.
+/// When most nodes are slow, the cause is the scan or the load, and repeating the work would make it worse.
+fn are_few(slow: usize, prompt: usize) -> bool {
+    slow <= 2 && prompt > 0 || slow <= prompt
+}
+
+#[cfg(test)]
+mod tests {
+    use super::are_few;
+
+    #[test]
+    fn overdue_requests_are_repeated_for_a_few_slow_nodes_but_not_when_most_are_slow() {
+        assert!(are_few(1, 1) && are_few(2, 1) && are_few(40, 80));
+        assert!(!are_few(1, 0) && !are_few(2, 0) && !are_few(3, 1) && !are_few(119, 1));
     }
 }

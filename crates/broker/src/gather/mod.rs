@@ -76,6 +76,8 @@ pub(crate) struct Reader<'a> {
     /// The nodes that are working on a request of over [`crate::overload::LIGHT_ROWS`] for this scan, once for each
     /// such request.
     busy: Mutex<Vec<NodeId>>,
+    /// The longest that a node has taken to answer a request for this scan.
+    longest_request: Mutex<Duration>,
 }
 
 impl<'a> Reader<'a> {
@@ -87,7 +89,7 @@ impl<'a> Reader<'a> {
         options: QueryOptions,
     ) -> Self {
         let reserved = OwnedReservation::new(&broker.merging);
-        let (priority, shape, trace, busy) = Default::default();
+        let (priority, shape, trace, busy, longest_request) = Default::default();
         Self {
             broker,
             catalog,
@@ -100,6 +102,7 @@ impl<'a> Reader<'a> {
             trace,
             reserved,
             busy,
+            longest_request,
         }
     }
 

@@ -166,12 +166,13 @@ impl<'a> Round<'_, 'a> {
     async fn ask(&self, target: Target, sub_requests: Vec<SubRequest<'a>>) -> Gathering<'a> {
         let peer =
             self.reader.broker.peers.get(self.reader.catalog, target.node).expect("routed to a node of this version");
+        let asked_at = Instant::now();
         match self.race(&peer, target, &sub_requests).await {
             Winner::First(reply) => self.complete(&peer, target, &sub_requests, reply).await,
             Winner::Second { result, first_fell_behind } => {
                 match (first_fell_behind, target.read_through) {
                     (true, true) => peer.note_bad_read_through(),
-                    (true, false) => peer.note_lost_to_hedge(),
+                    (true, false) => peer.note_slow(asked_at.elapsed()),
                     (false, _) => {}
                 }
                 Ok(result)
@@ -302,8 +303,10 @@ impl<'a> Round<'_, 'a> {
             peers.call(peer, Ping).await?;
         }
         let casualty = Casualty { node: target.node, asked_at: Instant::now() };
-        let reply = self.reader.call(peer, request).await;
+        let reply = peer.await_reply(self.overdue_after(target, sub_requests), self.reader.call(peer, request)).await;
         if let Ok(Scanned { read, declined, .. }) = &reply {
+            let mut longest = self.reader.longest_request.lock();
+            *longest = casualty.asked_at.elapsed().max(*longest);
             span.set("baton.rows_read", || (read.raw + read.summarised) as i64);
             span.set("baton.cpu_us", || read.cpu_us as i64);
             span.set("baton.declined", || declined.len() as i64);
