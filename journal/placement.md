@@ -29,7 +29,7 @@ default pace of 50 MiB/s into a server and 2 GiB/s in all. `tests/storms` runs t
 | The longest call into placement, which a handoff may wait for | 96 ms | 220 ms | |
 
 The longest calls are wall time on a busy machine. On the large cluster it is the loss of a zone; the others took at most 10 ms. With a grace of only 5 s, which the
-flapping node outlasts until it has doubled twice, 2.3% of its data moves (300,000 parts on 40 servers).
+flapping node outlasted until it had doubled twice, 2.3% of its data moved (300,000 parts on 40 servers). The grace [no longer doubles](bugs/promise_restarts_delay_repair.md).
 
 ## Trade-off 4: by part, or by group
 

@@ -1,5 +1,13 @@
-# A server that returns after its grace reads all its files from deep storage at no rate limit, deletes them, and is then given as many again
+# A server that returned after its grace read all its files from deep storage at no rate limit
 
-**Open.** No fix has been tried yet.
+**How it showed.** At a rate of 3 MiB/s, the returning server read all that it held within three seconds.
 
-**Test.** `testing/bugs/repro/cluster_returning_server_storm.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** A server checks the original before it deletes a copy of a segment that is in use. Such releases counted against no rate.
+
+**Fix.** They count against both rates, after repair and before balancing (`coordinator/src/placement/surplus.rs`). So do those of a server that balancing
+relieves, and of segments that go cold. Copies that wait count towards a server's capacity. Garbage, which may have erased rows, does not wait.
+
+**Test.** `cluster_returning_server_storm.py`, and `the_spare_copies_of_a_returning_server_...` in `coordinator/tests/storms`.
+
+**Cost.** Disks are freed no faster than `--repair-node-rate`. A server that returns with 2 TB needs 11 hours for that at the default, and as long again to be
+refilled, since it is not given back the files that it has. Balancing gets as little as half of `--repair-total-rate`.

@@ -15,7 +15,7 @@ pub struct Config {
     /// How long background changes, such as compactions, may wait to share a commit with an urgent one. This saves money
     /// where the sequence is in an object store, which charges for each commit.
     pub commit_linger: Duration,
-    /// How long a server may be silent before its segments are copied elsewhere. It doubles each time the server flaps.
+    /// How long a server may be silent before its segments are copied elsewhere.
     pub repair_grace: Duration,
     /// How fast repair and balancing may copy segments.
     pub pace: Pace,

@@ -11,6 +11,7 @@
 
 use crate::{context::Context, jobs::Scheduler, lost_files, term::Term};
 use baton_catalog::{Catalog, Op};
+use baton_storage::StoreError;
 use baton_types::{EnvExt, FileId, FileRef, Version};
 use parking_lot::Mutex;
 use std::{
@@ -134,12 +135,14 @@ pub(crate) async fn sweep(collector: Arc<Collector>) {
         let due = term.garbage.lock().next_sweep;
         sleep_until(due).await;
         let before_listing = term.catalog();
-        let paths = timeout(LIST_TIMEOUT, term.deep.list(FileId::FOLDER)).await.ok().and_then(Result::ok);
+        let listed = timeout(LIST_TIMEOUT, term.deep.list(FileId::FOLDER)).await;
+        let paths = listed.unwrap_or_else(|_| Err(StoreError::Failed("it does not answer".into())));
         term.garbage.lock().note_sweep(paths.as_ref().map_or(0, Vec::len), Instant::now());
-        let Some(paths) = paths else {
-            tracing::warn!("cannot list deep storage");
-            continue;
-        };
+        *term.sweep_problem.lock() = paths.as_ref().err().map(|error| {
+            tracing::warn!(%error, "cannot list deep storage");
+            format!("cannot list deep storage, so stray files stay there and lost ones are not found: {error}")
+        });
+        let Ok(paths) = paths else { continue };
         let catalog = term.catalog();
         let (floor, version) = (catalog.floor, catalog.version);
         let compare = move || (lost_files::find(&before_listing, &catalog, &paths), unreferenced(&catalog, paths));

@@ -16,8 +16,8 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const MAX_STEP: Duration = Duration::from_millis(250);
 /// How long, on the real clock, a heartbeat counts as evidence of its sender's vote, clock and address.
 pub(crate) const HEARTBEAT_FRESH_FOR: Duration = Duration::from_secs(1);
-/// A node's grace period doubles each time that it flaps, at most this often. Its flaps are forgotten once it has been up
-/// for as long as the longest grace period.
+/// What damps a flapping node doubles with each flap, at most this often. Its flaps are forgotten once it has been up for
+/// the grace period, doubled as often.
 const MAX_DOUBLINGS: u32 = 4;
 /// With this many nodes known, silent ones are forgotten, and then new ones are refused. It bounds a coordinator's memory.
 const MAX_NODES: usize = 20_000;
@@ -53,6 +53,9 @@ pub struct Member {
     pub draining: bool,
     /// Whether it has been up for long enough, given its past flaps, to be handed others' work for the sake of balance.
     pub steady: bool,
+    /// How many times slower than usual its copies are replaced. This is 1 unless it is lost, has lately come back from
+    /// being lost, and may well do so again. Such repairs are in vain, and at full pace they would add up to a storm.
+    pub repair_slowdown: u32,
     /// A number that changes whenever the node's process starts.
     pub incarnation: u64,
     pub threads: u32,
@@ -81,6 +84,8 @@ struct Heard {
     since: Duration,
     /// How often the node has lately come back after a silence.
     flaps: u32,
+    /// How many of those silences outlasted the grace period.
+    false_losses: u32,
 }
 
 /// The heartbeats that one coordinator has heard, by the name of their node.
@@ -127,13 +132,16 @@ impl Members {
             self.moved = now;
         }
         let clock = self.clock;
-        let (since, flaps) = match self.heard.get(&name) {
+        let (since, flaps, false_losses) = match self.heard.get(&name) {
             Some(last) if last.beat.node.address != beat.node.address && now - last.when < HEARTBEAT_FRESH_FOR => {
                 return Err(HeartbeatError::NameTaken { name, address: last.beat.node.address.clone() });
             }
-            Some(last) if clock - last.at >= HEARTBEAT_TIMEOUT => (clock, (last.flaps + 1).min(MAX_DOUBLINGS)),
-            Some(last) if clock - last.since > self.grace * (1 << MAX_DOUBLINGS) => (last.since, 0),
-            Some(last) => (last.since, last.flaps),
+            Some(last) if clock - last.at >= HEARTBEAT_TIMEOUT => {
+                let false_losses = last.false_losses + u32::from(clock - last.at >= HEARTBEAT_TIMEOUT + self.grace);
+                (clock, (last.flaps + 1).min(MAX_DOUBLINGS), false_losses.min(MAX_DOUBLINGS))
+            }
+            Some(last) if clock - last.since > self.grace * (1 << MAX_DOUBLINGS) => (last.since, 0, 0),
+            Some(last) => (last.since, last.flaps, last.false_losses),
             None => {
                 if self.heard.len() >= MAX_NODES {
                     self.heard.retain(|_, heard| clock - heard.at < HEARTBEAT_TIMEOUT);
@@ -141,11 +149,11 @@ impl Members {
                 if self.heard.len() >= MAX_NODES {
                     return Err(HeartbeatError::TooManyNodes);
                 }
-                (clock, 0)
+                (clock, 0, 0)
             }
         };
         self.sealers.hear(&beat);
-        self.heard.insert(name, Heard { beat: Arc::new(beat), when: now, at: clock, since, flaps });
+        self.heard.insert(name, Heard { beat: Arc::new(beat), when: now, at: clock, since, flaps, false_losses });
         Ok(())
     }
 
@@ -170,8 +178,9 @@ impl Members {
     pub fn member(&self, catalog: &Catalog, id: NodeId) -> Option<Member> {
         let node = catalog.nodes.get(&id)?.clone();
         let heard = self.heard.get(&node.name);
-        let (at, since, flaps) = heard.map_or_else(Default::default, |it| (it.at, it.since, it.flaps));
-        let grace = self.grace * (1 << flaps);
+        let (at, since, flaps, false_losses) =
+            heard.map_or_else(Default::default, |it| (it.at, it.since, it.flaps, it.false_losses));
+        let grace = self.grace;
         let liveness = match self.clock - at {
             silent if silent >= HEARTBEAT_TIMEOUT + grace => Liveness::Lost,
             silent if silent >= HEARTBEAT_TIMEOUT => Liveness::Away,
@@ -180,7 +189,10 @@ impl Members {
             _ if self.unreached_for(&node.name) >= HEARTBEAT_TIMEOUT + grace => Liveness::Lost,
             _ => Liveness::Up,
         };
-        let steady = liveness == Liveness::Up && (flaps == 0 || self.clock - since >= grace / 8);
+        let steady = liveness == Liveness::Up && (flaps == 0 || self.clock - since >= grace * (1 << flaps) / 8);
+        let may_return =
+            liveness == Liveness::Lost && self.clock - at < HEARTBEAT_TIMEOUT + grace * (1 << false_losses);
+        let repair_slowdown = if may_return { 1 << false_losses } else { 1 };
         let (incarnation, threads) = heard.map_or((0, 0), |it| (it.beat.incarnation, it.beat.report.threads));
         let deep_storage = heard.map_or(Reach::Fine, |it| it.beat.report.deep_storage);
         let job_bytes = heard.map_or(0, |it| it.beat.report.job_bytes);
@@ -192,6 +204,7 @@ impl Members {
             liveness,
             draining,
             steady,
+            repair_slowdown,
             incarnation,
             threads,
             job_bytes,

@@ -25,6 +25,8 @@ pub(crate) struct Term {
     pub committer: Committer,
     /// The problems that duties have reported for operators, by table and by the name of the duty.
     pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
+    /// Why the last listing of deep storage failed, if it did.
+    pub sweep_problem: Mutex<Option<String>>,
 }
 
 impl Deref for Term {
@@ -39,7 +41,8 @@ impl Term {
     /// `committer` starts from the version of this coordinator's claim.
     pub fn new(context: Arc<Context>, committer: Committer) -> Self {
         let epoch = committer.catalog().epoch;
-        Self { context, epoch, over: CancellationToken::new(), committer, problems: Mutex::default() }
+        let (over, problems, sweep_problem) = Default::default();
+        Self { context, epoch, over, committer, problems, sweep_problem }
     }
 
     /// Ends the term, and cancels all its tasks.

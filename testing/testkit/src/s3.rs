@@ -58,6 +58,7 @@ pub enum S3Fault {
     /// The next PUT is carried out, and gets 500.
     FailsAfterNextPut,
     ForbidsDeletions,
+    ForbidsListings,
     /// Every PUT gets 507.
     IsFull,
     /// Every request waits this long first, as it would for a store far away.
@@ -205,6 +206,9 @@ impl Server {
             }
             // A deletion of several objects is a POST.
             (Some(S3Fault::ForbidsDeletions), Method::DELETE | Method::POST) => (StatusCode::FORBIDDEN, "AccessDenied"),
+            (Some(S3Fault::ForbidsListings), Method::GET) if !query.is_empty() => {
+                (StatusCode::FORBIDDEN, "AccessDenied")
+            }
             (Some(S3Fault::IsFull), Method::PUT) => (StatusCode::INSUFFICIENT_STORAGE, "StorageFull"),
             (Some(S3Fault::Delays(delay)), _) => {
                 tokio::time::sleep(delay).await;

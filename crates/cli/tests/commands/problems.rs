@@ -52,6 +52,16 @@ fn forbidden_deletions_and_full_deep_storage_beside_etcd() {
 }
 
 #[test]
+fn forbidden_listings() {
+    let (etcd, s3) = (Etcd::start(), S3::start(ConditionalPuts::Atomic));
+    let cluster = cluster_on(&s3, &["--etcd", &etcd.endpoints().join(","), "--garbage-grace", "5s"]);
+    s3.set_fault(Some(S3Fault::ForbidsListings));
+    wait_for_status(&cluster, &["cannot list deep storage", "AccessDenied"]);
+    s3.set_fault(None);
+    wait_for_no_problem(&cluster);
+}
+
+#[test]
 fn full_deep_storage_in_which_no_coordinator_can_begin_to_lead() {
     let s3 = S3::start(ConditionalPuts::Atomic);
     let mut cluster = cluster_on(&s3, &["--no-restart"]);

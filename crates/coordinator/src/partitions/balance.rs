@@ -225,6 +225,7 @@ mod tests {
                 liveness: Liveness::Up,
                 draining: false,
                 steady: true,
+                repair_slowdown: 1,
                 incarnation: 0,
                 threads: 1,
                 job_bytes: 0,

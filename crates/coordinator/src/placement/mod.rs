@@ -6,8 +6,10 @@
 
 mod balance;
 mod choose;
+mod damping;
 mod moves;
 mod pace;
+mod surplus;
 
 pub use moves::{Cause, Move};
 pub use pace::Pace;
@@ -16,6 +18,7 @@ use crate::members::{Liveness, Member};
 use balance::Balance;
 use baton_catalog::{Catalog, SegmentEntry, Table, Timeline};
 use baton_types::{FileId, Interval, Millis, NodeId, SegmentMeta, TableId};
+use damping::Damping;
 use pace::CopyBudget;
 use std::{
     cmp::Reverse,
@@ -23,12 +26,11 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use surplus::Surplus;
 use tokio::time::Instant;
 
 /// A server that has failed to load a file is avoided for this long.
 const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(3);
-/// The most releases that one call returns, so that it holds the lock only briefly.
-const RELEASES_AT_ONCE: usize = 20_000;
 
 /// Identifies a segment. Keys sort with the newest data first, which is the order of repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,12 +76,12 @@ struct Server {
     missing: BTreeSet<FileId>,
     /// Whether `missing` is known for this incarnation.
     audited: bool,
-    /// The copies that it is to delete, and when. A file that is wanted there again is taken off this list.
-    surplus: BTreeMap<FileId, Instant>,
+    surplus: Surplus,
     avoided_until: Instant,
     /// Whether the last move to it has failed. The copies that it lacks are then made elsewhere, if they can be.
     has_failed_move: bool,
     budget: CopyBudget,
+    damping: Damping,
     /// The last segment that balancing looked at.
     cursor: Option<SegmentKey>,
 }
@@ -97,7 +99,7 @@ impl Server {
 
     /// A full server is given nothing, so it passes its capacity by one file at most.
     fn is_full(&self) -> bool {
-        self.capacity_bytes > 0 && self.load() >= self.capacity_bytes
+        self.capacity_bytes > 0 && self.load() + self.surplus.spare_bytes() >= self.capacity_bytes
     }
 
     fn is_present(&self) -> bool {
@@ -130,7 +132,8 @@ pub struct Holding {
 
 /// The index of segments by server, and the segments that need something done.
 ///
-/// Invariant: a segment that is not where it should be is in `unchecked`, `needs_move`, `stuck`, `backing_off` or `reserved`.
+/// Invariant: a segment that is not where it should be is in `unchecked`, `needs_move`, `stuck`, `backing_off` or `reserved`,
+/// or waits in a server's `damping`.
 pub struct Placement {
     catalog: Arc<Catalog>,
     pace: Pace,
@@ -153,10 +156,12 @@ pub struct Placement {
     backing_off: VecDeque<(Instant, SegmentKey)>,
     /// How many reservations and moves each segment has under way.
     reserved: BTreeMap<FileId, u32>,
+    /// The segments whose last move has failed.
+    unloadable: BTreeMap<FileId, SegmentKey>,
     /// The segments with fewer live copies than their table asks for.
     under_replicated: BTreeMap<TableId, BTreeSet<FileId>>,
-    /// When to look at the servers' `surplus`, in order.
-    releases: VecDeque<(Instant, NodeId, FileId)>,
+    /// When to look at the servers' `surplus`, in order, with each file's table if it may still have one.
+    releases: VecDeque<(Instant, NodeId, FileId, Option<TableId>)>,
     /// The limit on the copying of all servers together.
     budget: CopyBudget,
     balance: Balance,
@@ -180,6 +185,7 @@ impl Placement {
             awaited_for_room: BTreeSet::new(),
             backing_off: VecDeque::new(),
             reserved: BTreeMap::new(),
+            unloadable: BTreeMap::new(),
             under_replicated: BTreeMap::new(),
             releases: VecDeque::new(),
             budget: CopyBudget::new(now),
@@ -235,10 +241,11 @@ impl Placement {
                 expected: 0,
                 missing: BTreeSet::new(),
                 audited: false,
-                surplus: BTreeMap::new(),
+                surplus: Surplus::default(),
                 avoided_until: self.now,
                 has_failed_move: false,
                 budget: CopyBudget::new(self.now),
+                damping: Damping::new(self.now),
                 cursor: None,
             };
             self.servers.insert(index, server);
@@ -305,7 +312,7 @@ impl Placement {
             server.segments.insert(key);
             server.bytes += segment.file.file.bytes;
             server.squares += square(segment);
-            server.surplus.remove(&key.id);
+            server.surplus.cancel(key.id);
             if lacking.contains(holder) {
                 server.missing.insert(key.id);
             }
@@ -324,12 +331,13 @@ impl Placement {
             server.squares -= square(segment);
             server.missing.remove(&key.id);
             if !server.incoming.contains(&key) {
-                self.release_later(*holder, key.id);
+                self.release_later(*holder, key.id, Some(table));
             }
         }
         self.balance.disturb();
         self.needs_move.remove(&key);
         self.stuck.remove(&key);
+        self.unloadable.remove(&key.id);
         self.under_replicated.entry(table).or_default().remove(&key.id);
     }
 
@@ -364,6 +372,7 @@ impl Placement {
             server.audited &= server.incarnation == member.incarnation;
             changed |= server.steady != member.steady;
             server.steady = member.steady;
+            server.damping.slowdown = member.repair_slowdown;
             server.incarnation = member.incarnation;
             server.capacity_bytes = member.capacity_bytes;
             changed |= self.set_server(member.id, member.liveness, member.draining, zone);
@@ -371,9 +380,12 @@ impl Placement {
         let is_member = |id: NodeId| members.binary_search_by_key(&id, |it| it.id).is_ok();
         let forgotten: Vec<_> = self.servers.iter().filter(|it| !is_member(it.id)).map(|it| (it.id, it.zone)).collect();
         for (id, zone) in forgotten {
+            self.server_mut(id).damping.slowdown = 1;
             changed |= self.set_server(id, Liveness::Lost, false, zone);
         }
-        self.servers.retain(|it| is_member(it.id) || !it.segments.is_empty() || !it.incoming.is_empty());
+        self.servers.retain(|it| {
+            is_member(it.id) || !it.segments.is_empty() || !it.incoming.is_empty() || !it.damping.waiting.is_empty()
+        });
         if !changed {
             return false;
         }
@@ -422,7 +434,7 @@ impl Placement {
         let server = self.server_mut(server);
         server.incoming.insert(key);
         server.expected += bytes as i64;
-        server.surplus.remove(&key.id);
+        server.surplus.cancel(key.id);
     }
 
     /// Ends a reservation. Unless the catalog has the copy by now, it will be released.
@@ -432,7 +444,7 @@ impl Placement {
         server.incoming.remove(&key);
         server.expected -= bytes as i64;
         if !self.segment(key).is_some_and(|(_, segment)| segment.holders.contains(&id)) {
-            self.release_later(id, key.id);
+            self.release_later(id, key.id, Some(key.table));
         }
         self.end_reservation(key);
     }
@@ -455,27 +467,6 @@ impl Placement {
         self.server_mut(server).avoided_until = now + AVOID_AFTER_FAILURE;
     }
 
-    /// Schedules the deletion of a server's copy. It is delayed for the queries that have pinned an earlier version.
-    fn release_later(&mut self, server: NodeId, file: FileId) {
-        let due = self.now + self.release_delay;
-        self.server_mut(server).surplus.insert(file, due);
-        self.releases.push_back((due, server, file));
-    }
-
-    /// The copies that servers should delete now.
-    pub fn releases(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<FileId>> {
-        let mut releases: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for _ in 0..RELEASES_AT_ONCE {
-            let Some((due, id, file)) = self.releases.pop_front_if(|(due, ..)| *due <= now) else { break };
-            let server = self.server_mut(id);
-            if server.surplus.get(&file) == Some(&due) {
-                server.surplus.remove(&file);
-                releases.entry(id).or_default().push(file);
-            }
-        }
-        releases
-    }
-
     /// Compares the `files` on a server's disk with what it should hold, and returns how many it lacks. The server was asked
     /// for them at the version `asked_at`, so a segment that it was given later does not count as missing.
     pub fn reconcile(
@@ -488,7 +479,9 @@ impl Placement {
     ) -> usize {
         self.now = now;
         files.sort_unstable();
+        let catalog = self.catalog.clone();
         let server = self.server_mut(id);
+        server.surplus.cancel_unused_spares(&catalog);
         let was_due = |key: &SegmentKey| {
             let segment = asked_at.tables.get(&key.table).and_then(|table| table.timeline.get(key.id));
             segment.is_some_and(|segment| segment.holders.contains(&id))
@@ -499,18 +492,28 @@ impl Placement {
         let changed: Vec<_> = server.segments.iter().filter(differs).copied().collect();
         let mut wanted: Vec<_> = server.segments.iter().chain(&server.incoming).map(|key| key.id).collect();
         wanted.sort_unstable();
-        files.retain(|file| wanted.binary_search(file).is_err() && !server.surplus.contains_key(file));
+        files.retain(|file| wanted.binary_search(file).is_err() && !server.surplus.contains(*file));
         let lacking = missing.len();
         server.missing = missing;
         server.audited = server.incarnation == incarnation;
         self.unchecked.extend(changed);
-        files.into_iter().for_each(|file| self.release_later(id, file));
+        for file in files {
+            let table = catalog.tables.values().find(|table| table.timeline.get(file).is_some());
+            self.release_later(id, file, table.map(|table| table.id));
+        }
         lacking
     }
 
-    /// Whether the server is known to have all that it should.
+    /// Whether the server is known to have all that it should, apart from what cannot be had.
     pub fn is_complete(&self, server: NodeId) -> bool {
-        self.server(server).is_some_and(|it| it.audited && it.missing.is_empty())
+        self.server(server).is_some_and(|it| it.audited && it.missing.iter().all(|file| self.has_no_copy(*file)))
+    }
+
+    /// Whether the segment could not be loaded, and no holder has it either. Restarting another server cannot make that worse.
+    fn has_no_copy(&self, file: FileId) -> bool {
+        let lacks = |server: &Server| server.liveness == Liveness::Lost || server.missing.contains(&file);
+        let segment = self.unloadable.get(&file).and_then(|key| self.segment(*key));
+        segment.is_some_and(|(_, segment)| segment.holders.iter().all(|id| self.server(*id).is_none_or(lacks)))
     }
 
     pub fn holding(&self, server: NodeId) -> Holding {
@@ -542,6 +545,7 @@ impl Placement {
         self.unchecked.is_empty()
             && self.needs_move.is_empty()
             && self.backing_off.is_empty()
+            && !self.has_damped()
             && self.reserved.is_empty()
             && matches!(self.balance, Balance::Even | Balance::GivenUp { .. })
             && self.servers.iter().all(is_known)

@@ -68,6 +68,8 @@ enum Step {
     },
     /// The servers that could take it are busy with other moves.
     AwaitBudget,
+    /// The copies of this lost server are replaced slowly, since it may come back.
+    AwaitDamping(NodeId),
     /// The servers that could take it have just failed to load a file.
     AwaitRecovery,
     /// No server will do until the membership changes, or one has room.
@@ -172,11 +174,14 @@ impl Placement {
             let key = self.unchecked.pop_front().expect("counted");
             self.check_key(key);
         }
+        self.resume_damped();
         let mut moves = Vec::new();
         // Repair waits until all segments have been checked, or the newest might not go first.
         if self.unchecked.is_empty() {
             self.repair(&mut moves);
-            if self.needs_move.is_empty() {
+            // This comes before balancing, which would otherwise fill a server whose surplus copies are still there.
+            self.release_spares();
+            if self.needs_move.is_empty() && !self.has_damped() {
                 self.even_out(&mut moves);
             }
         }
@@ -199,6 +204,7 @@ impl Placement {
             let Some(need) = self.need(table, segment) else { continue };
             match self.next_step(segment, need) {
                 Step::Move { to, from } => moves.push(self.start(key, Cause::Repair, to, from)),
+                Step::AwaitDamping(lost) => _ = self.server_mut(lost).damping.waiting.insert(key),
                 Step::AwaitBudget => passed.push(key),
                 // These leave the queue, or a few hundred of them would end every call before it reaches older segments.
                 Step::AwaitRecovery => self.backing_off.push_back((self.now + MOVE_BACKOFF, key)),
@@ -230,6 +236,7 @@ impl Placement {
                     false => Step::AwaitBudget,
                 }
             }
+            Need::Copy { instead_of: Some(lost), .. } if self.is_damped(segment, lost) => Step::AwaitDamping(lost),
             Need::Copy { staying, instead_of } => match self.copy_step(segment, &staying, instead_of) {
                 Step::AwaitServers => match self.drained_without_copy(segment, &staying) {
                     Some(draining) => Step::Move { to: None, from: Some(draining) },
@@ -293,6 +300,7 @@ impl Placement {
         }
         if let Some(from) = from {
             self.server_mut(from).expected -= file.bytes as i64;
+            self.charge_damping(from, bytes);
         }
         Move { key, file, cause, to, from, holders: newcomer.or(from).map(|_| holders) }
     }
@@ -310,6 +318,9 @@ impl Placement {
             server.has_failed_move = !done;
             if done {
                 server.missing.remove(&key.id);
+                self.unloadable.remove(&key.id);
+            } else if self.segment(key).is_some() {
+                self.unloadable.insert(key.id, key);
             }
             self.unreserve(key, file.bytes, to, now);
         }

@@ -1,4 +1,4 @@
-//! Limits how fast repair and balancing copy segments. Handoffs, loads and jobs are not limited.
+//! Limits how fast repair and balancing copy segments, and check the originals of surplus copies. Handoffs, loads and jobs are not limited.
 
 use std::time::Duration;
 use tokio::time::Instant;
@@ -39,12 +39,22 @@ impl CopyBudget {
 
     /// Whether another move may start. The moves under way count too, so that no queue builds up in front of a slow disk.
     pub fn is_open(&self, bytes_per_s: u64, most_moves: usize, now: Instant) -> bool {
-        self.paid_until <= now + BURST && self.moves < most_moves && self.bytes <= bytes_per_s.saturating_mul(4)
+        self.is_paid(now) && self.moves < most_moves && self.bytes <= bytes_per_s.saturating_mul(4)
+    }
+
+    /// Whether the rate allows more bytes now.
+    pub fn is_paid(&self, now: Instant) -> bool {
+        self.paid_until <= now + BURST
+    }
+
+    /// Counts bytes against the rate.
+    pub fn pay(&mut self, bytes: u64, bytes_per_s: u64, now: Instant) {
+        let seconds = bytes.max(MIN_BYTES) as f64 / bytes_per_s.max(1) as f64;
+        self.paid_until = self.paid_until.max(now) + Duration::from_secs_f64(seconds.min(1e6));
     }
 
     pub fn start(&mut self, bytes: u64, bytes_per_s: u64, now: Instant) {
-        let seconds = bytes.max(MIN_BYTES) as f64 / bytes_per_s.max(1) as f64;
-        self.paid_until = self.paid_until.max(now) + Duration::from_secs_f64(seconds.min(1e6));
+        self.pay(bytes, bytes_per_s, now);
         self.moves += 1;
         self.bytes += bytes;
     }

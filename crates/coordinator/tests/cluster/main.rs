@@ -3,6 +3,7 @@
 mod rig;
 
 use baton_catalog::{Op, QueryOp, QueryOwner, QueryState, Refusal, TableOp};
+use baton_storage::Store;
 use baton_types::{
     Interval, Keep, LoadId, NodeId, QueryId, Span, TableSpec,
     time::{DAY, HOUR},
@@ -248,6 +249,25 @@ async fn a_server_with_an_empty_disk_is_refilled() {
     assert_eq!(rig.state("server-0").await, NodeState::CatchingUp);
     rig.settle().await;
     rig.assert_copies(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_without_any_good_copy_keeps_no_restarted_server_from_being_ready() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.load(1).await;
+    rig.settle().await;
+    let (catalog, segment) = (rig.catalog().await, rig.table().await.timeline.iter().next().unwrap().clone());
+    rig.deep.delete(&segment.id().path()).await.unwrap();
+    let holders: Vec<_> = segment.holders.iter().map(|id| &catalog.nodes[id].name).collect();
+    // While the other holder has the last copy, a rolling restart must not go on to it.
+    for (holder, expected) in holders.iter().zip([NodeState::CatchingUp, NodeState::Up]) {
+        rig.process(holder).kill();
+        rig.disks[*holder].files.lock().clear();
+        rig.start(holder);
+        sleep(seconds(20)).await;
+        assert_eq!(rig.state(holder).await, expected);
+    }
+    assert_eq!(rig.state(holders[0]).await, NodeState::Up);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,9 +3,10 @@
 mod scenarios;
 mod world;
 
+use baton_coordinator::Pace;
 use baton_types::NodeId;
 use scenarios::*;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use world::{GRACE, World};
 
 fn cluster() -> World {
@@ -21,6 +22,52 @@ fn a_lost_node_is_repaired_by_all_at_a_set_pace_newest_first() {
 fn a_flapping_node_moves_little_even_if_the_grace_is_too_short() {
     flap(&mut cluster());
     flap(&mut grow(300_000, 40, Duration::from_secs(5)));
+}
+
+#[test]
+fn repair_begins_after_the_grace_however_often_the_node_was_away_before() {
+    let node = NodeId(1);
+    for absence in [Duration::from_secs(5), 2 * GRACE] {
+        let mut world = World::new(6, ZONES, GRACE);
+        world.append(60);
+        for _ in 0..5 {
+            world.down.insert(node);
+            world.pass(absence);
+            world.down.clear();
+            world.pass(Duration::from_secs(5));
+            world.append(6);
+        }
+        assert!(!world.placement.holding(node).is_empty);
+        world.down.insert(node);
+        world.take_moved_bytes();
+        world.pass(GRACE + Duration::from_secs(3));
+        assert!(world.take_moved_bytes() > 0);
+        assert!(world.settle() < 3 * GRACE && world.exposed() == 0);
+    }
+}
+
+#[test]
+fn the_spare_copies_of_a_returning_server_go_at_the_pace_of_repair_and_garbage_at_once() {
+    let (mut world, node) = (World::new(6, ZONES, GRACE), NodeId(1));
+    world.append(600);
+    let held = world.segments().filter(|it| it.holders.contains(&node));
+    let sizes: BTreeMap<_, _> = held.map(|it| (it.id(), it.file.file.bytes)).collect();
+    world.down.insert(node);
+    world.pass(2 * GRACE);
+    world.settle();
+    world.down.clear();
+    world.step();
+    world.released.clear();
+
+    let garbage = world.new_files(1, 1)[0].file.id;
+    let on_disk = sizes.keys().copied().chain([garbage]).collect();
+    world.placement.reconcile(node, 0, on_disk, &world.catalog, world.now);
+    let released = |world: &World| world.released[&node].iter().filter_map(|file| sizes.get(file)).sum::<u64>();
+    world.pass(Duration::from_secs(20));
+    assert!(world.released[&node].contains(&garbage));
+    assert!(released(&world) <= 21 * Pace::default().node_bytes_per_s + 240_000_000);
+    world.pass(Duration::from_secs(1_000));
+    assert_eq!(released(&world), sizes.values().sum::<u64>());
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct World {
     pub capacities: BTreeMap<NodeId, u64>,
     /// Every copy that a move has made, in order.
     pub moved: Vec<Move>,
+    /// The copies that each server has been told to delete.
+    pub released: BTreeMap<NodeId, Vec<FileId>>,
     segments: u64,
     /// On the real clock.
     pub longest_call: Duration,
@@ -63,8 +65,9 @@ impl World {
         let (catalog, now) = (Arc::<Catalog>::default(), Instant::now());
         let placement = Placement::new(catalog.clone(), &[], Pace::default(), Duration::ZERO, now);
         let members = Members::new(String::new(), grace, now);
-        let (down, capacities, moved, segments, longest_call) = Default::default();
-        let mut world = Self { catalog, placement, members, now, down, capacities, moved, segments, longest_call };
+        let (down, capacities, moved, released, segments, longest_call) = Default::default();
+        let mut world =
+            Self { catalog, placement, members, now, down, capacities, moved, released, segments, longest_call };
         let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
         world.commit(vec![Op::CreateTable(spec.unwrap().into())]);
         world.add_servers(servers, zones);
@@ -174,7 +177,9 @@ impl World {
         done.iter().for_each(|step| self.placement.finish(step, true, self.now));
         failed.iter().for_each(|step| self.placement.finish(step, false, self.now));
         self.moved.extend(done.into_iter().filter(|it| it.to.is_some()));
-        self.placement.releases(self.now);
+        for (server, files) in self.placement.releases(self.now) {
+            self.released.entry(server).or_default().extend(files);
+        }
     }
 
     fn timed<T>(&mut self, call: impl FnOnce(&mut Placement, Instant) -> T) -> T {
