@@ -1,5 +1,13 @@
-# Nothing warns before the nodes' one certificate expires, and when it has, queries fail while the status shows no problem
+# Nothing warned before the nodes' certificate expired
 
-**Open.** No fix has been tried yet.
+**How it showed.** Until the certificate expired, no status, metric or log told of it. Then queries failed, and the message advised `--ca`.
 
-**Test.** `testing/bugs/repro/upgrade_certificate_expires_unannounced.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** Nothing read a certificate's dates.
+
+**Fix.** A node reads the dates of `node.pem`, `https.pem`, its certificate for etcd, and the authorities that signed them (`cli/src/certificate.rs`). For the last 30 days,
+or the last sixth of a shorter life, it reports a problem to the status and logs it daily. `baton_certificate_expiry_timestamp_seconds` has the dates.
+`baton certs` renews an authority that would end before the new certificate, with the same name and key, so nodes can still be restarted in turn.
+
+**Test.** `upgrade_certificate_expires_unannounced.py`, the test in `certificate.rs`, and `renewed_certificates_...` in `cli/tests/commands/secured.rs`.
+
+**Cost.** None. The certificates that librdkafka reads for Kafka are not watched.

@@ -160,7 +160,8 @@ impl Client {
         let cause = error.root_cause();
         match unsent {
             true if cause.to_string().contains("certificate") => {
-                Failure::Denied(format!("cannot trust {broker} ({cause}); name the cluster's ca.pem with --ca"))
+                let advice = "name the cluster's ca.pem with --ca, or renew its certificates if they have expired";
+                Failure::Denied(format!("cannot trust {broker} ({cause}); {advice}"))
             }
             true => Failure::Busy(format!(
                 "cannot reach a broker at {broker} ({cause}); start one with `baton up`, or name another with --url"

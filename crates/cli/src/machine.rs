@@ -45,6 +45,11 @@ pub fn claim(dir: &Path) -> anyhow::Result<fs::File> {
     Ok(lock)
 }
 
+/// Whether another process has made a [`claim`] on `dir`.
+pub fn is_claimed(dir: &Path) -> bool {
+    fs::File::open(dir.join("lock")).is_ok_and(|lock| lock.try_lock().is_err())
+}
+
 fn pause() {
     std::thread::sleep(std::time::Duration::from_millis(50));
 }

@@ -4,6 +4,7 @@
 #[cfg(target_os = "linux")]
 mod allocator;
 mod catalog;
+mod certificate;
 mod client;
 mod demo;
 mod estimate;

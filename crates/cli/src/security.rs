@@ -1,6 +1,6 @@
 //! Certificates and secrets: making them, reading them, and refusing to face a network without them.
 
-use crate::terminal;
+use crate::{certificate::Certificate, terminal};
 use anyhow::{Context, bail, ensure};
 use baton_catalog::Role;
 use baton_types::{Env, SystemEnv};
@@ -27,6 +27,7 @@ use tokio_rustls::{
 const MIN_TOKEN_BYTES: usize = 32;
 const AUTHORITY_YEARS: u32 = 20;
 const NODE_YEARS: u32 = 2;
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// Secrets are named by their files, so that none is in a command line.
 #[derive(Clone, clap::Args)]
@@ -60,6 +61,47 @@ fn read(path: &Path) -> anyhow::Result<String> {
 pub fn certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let all = CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect::<Result<Vec<_>, _>>();
     all.ok().filter(|all| !all.is_empty()).with_context(|| format!("{} holds no PEM certificate", path.display()))
+}
+
+/// The names and dates of the certificates in a file. It is never empty.
+fn parsed(path: &Path) -> anyhow::Result<Vec<Certificate>> {
+    let all: Result<_, _> = certificates(path)?.iter().map(|der| Certificate::parse(der)).collect();
+    all.with_context(|| format!("{} holds a malformed certificate", path.display()))
+}
+
+/// The certificates whose expiry would cut a node off, each with the name of its file.
+#[derive(Clone, Default)]
+pub struct Expiries(Vec<(String, Certificate)>);
+
+impl Expiries {
+    /// Adds the chain in `file`, and the authority in the `ca.pem` beside it that has signed the chain.
+    fn add(&mut self, file: &Path) -> anyhow::Result<()> {
+        let (chain, authorities) = (parsed(file)?, file.with_file_name("ca.pem"));
+        let signers = parsed(&authorities)?.into_iter().filter(|it| chain.iter().any(|link| link.issuer == it.subject));
+        let signer = signers.max_by_key(|it| it.expires);
+        for (path, certificate) in [(file, chain.into_iter().min_by_key(|it| it.expires)), (&authorities, signer)] {
+            self.0.extend(certificate.map(|it| (path.display().to_string(), it)));
+        }
+        self.0.sort_by_key(|(_, certificate)| certificate.expires);
+        Ok(())
+    }
+
+    /// The warning for the first to expire, if it is due.
+    pub fn problem(&self) -> Option<String> {
+        self.0.iter().find_map(|(file, certificate)| certificate.warning(file, SystemEnv.now()))
+    }
+
+    /// Puts the dates in the metrics, and logs the warning once a day while there is one.
+    pub async fn announce(self) {
+        for (file, certificate) in self.0.iter().rev() {
+            let seconds = (certificate.expires / 1_000) as f64;
+            metrics::gauge!("baton_certificate_expiry_timestamp_seconds", "file" => file.clone()).set(seconds);
+        }
+        loop {
+            self.problem().inspect(|problem| tracing::warn!("{problem}"));
+            tokio::time::sleep(DAY).await;
+        }
+    }
 }
 
 fn identity(dir: &Path, name: &str) -> anyhow::Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
@@ -126,6 +168,14 @@ impl Security {
         self.tls.as_ref().map(load).transpose().context("--tls: give a directory that `baton certs` made")
     }
 
+    pub fn expiries(&self) -> anyhow::Result<Expiries> {
+        let own = self.tls.iter().chain(&self.etcd_tls).map(|dir| dir.join("node.pem"));
+        let mut files = own.chain(self.tls.iter().map(|dir| dir.join("https.pem"))).filter(|file| file.exists());
+        let mut expiries = Expiries::default();
+        files.try_for_each(|file| expiries.add(&file))?;
+        Ok(expiries)
+    }
+
     pub fn admin_token(&self) -> anyhow::Result<Option<String>> {
         let token = self.admin_token_file.as_deref().map(token).transpose()?;
         ensure!(
@@ -155,12 +205,12 @@ impl Security {
 pub struct CertsArgs {
     /// If it has an authority already, that stays, and only the nodes' certificate is made anew
     dir: PathBuf,
-    /// The names and addresses by which clients call brokers, beside localhost
+    /// The names and addresses by which clients call brokers, beside localhost [default: those of the last certificate]
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     hosts: Vec<String>,
 }
 
-pub fn make_certs(CertsArgs { dir, hosts }: CertsArgs) -> anyhow::Result<()> {
+pub fn make_certs(CertsArgs { dir, mut hosts }: CertsArgs) -> anyhow::Result<()> {
     let write = |name: &str, mode, text: String| {
         let mut options = fs::File::options();
         let file = options.write(true).create(true).truncate(true).mode(mode).open(dir.join(name));
@@ -178,9 +228,26 @@ pub fn make_certs(CertsArgs { dir, hosts }: CertsArgs) -> anyhow::Result<()> {
     if !dir.join("admin.token").exists() {
         write("admin.token", 0o600, baton_api::new_token(baton_api::ADMIN) + "\n")?;
     }
-    let issuer = Issuer::new(authority, KeyPair::from_pem(&read(&dir.join("ca.key"))?)?);
-    let names = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from).into_iter().chain(hosts);
-    let (mut node, key) = (subject(NODE_NAME, names.collect(), NODE_YEARS)?, KeyPair::generate()?);
+    let mut names = Vec::from([NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from));
+    if hosts.is_empty() && dir.join("node.pem").exists() {
+        hosts = parsed(&dir.join("node.pem")).context("name the hosts with --hosts")?.swap_remove(0).hosts;
+    }
+    hosts.retain(|host| !names.contains(host));
+    names.extend(hosts);
+    let (mut node, key) = (subject(NODE_NAME, names, NODE_YEARS)?, KeyPair::generate()?);
+    let authority_key = KeyPair::from_pem(&read(&dir.join("ca.key"))?)?;
+    // With the same name and key, the renewed authority and the former one accept the same certificates.
+    let renewed = authority.self_signed(&authority_key)?;
+    if let [former] = &parsed(&dir.join("ca.pem"))?[..]
+        && former.expires / 1_000 < node.not_after.unix_timestamp()
+        && former.subject == Certificate::parse(renewed.der())?.subject
+    {
+        write("ca.pem", 0o644, renewed.pem())?;
+        terminal::report(
+            "The authority was near its end, and has been renewed. Give nodes and clients the new ca.pem.\n",
+        );
+    }
+    let issuer = Issuer::new(authority, authority_key);
     node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     node.use_authority_key_identifier_extension = true;
     write("node.key", 0o600, key.serialize_pem())?;
@@ -199,7 +266,7 @@ fn subject(name: &str, hosts: Vec<String>, years: u32) -> anyhow::Result<Certifi
     let mut params = CertificateParams::new(hosts).context("--hosts: give names or addresses")?;
     params.distinguished_name.push(DnType::CommonName, name);
     let today = Duration::from_millis(SystemEnv.now() as u64);
-    let (today, day) = (rcgen::date_time_ymd(1970, 1, 1) + today, Duration::from_secs(86_400));
-    (params.not_before, params.not_after) = (today - day, today + day * 365 * years);
+    let today = rcgen::date_time_ymd(1970, 1, 1) + today;
+    (params.not_before, params.not_after) = (today - DAY, today + DAY * 365 * years);
     Ok(params)
 }

@@ -43,6 +43,11 @@ pub trait Transport: Send + Sync + 'static {
     async fn exchange_admitting(&self, address: &str, request: Bytes, _: AdmitReply<'_>) -> Result<Bytes, CallError> {
         self.exchange(address, request).await
     }
+
+    /// What threatens this node's connections, such as a certificate that is about to expire, worded for an operator.
+    fn problem(&self) -> Option<String> {
+        None
+    }
 }
 
 /// The listening side of a node. Its future may be dropped at any await, when the caller leaves.

@@ -47,14 +47,9 @@ impl Leader {
         env.start(async move {
             let heartbeat = || {
                 let unled = this.welcomed.lock().elapsed() > UNLED_AFTER;
-                Heartbeat {
-                    node: node.clone(),
-                    incarnation,
-                    unled,
-                    clock: clock.now(),
-                    report: report(),
-                    build: Build::this(),
-                }
+                let mut report = report();
+                report.problem = report.problem.or_else(|| this.transport.problem());
+                Heartbeat { node: node.clone(), incarnation, unled, clock: clock.now(), report, build: Build::this() }
             };
             // Standbys hear from every node too, so that one which takes over knows at once who is alive.
             let mut beats: FuturesUnordered<_> = this.coordinators.iter().map(|to| this.beat(to, &heartbeat)).collect();

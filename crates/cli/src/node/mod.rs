@@ -17,11 +17,12 @@ use anyhow::Context;
 use baton_api::http::{self, Site};
 use baton_catalog::{Node, Role};
 use baton_types::Span;
-use baton_wire::Credentials;
+use baton_wire::{Credentials, TcpTransport, Tls};
 use futures::future::OptionFuture;
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
+    sync::Arc,
     time::Duration,
 };
 use tokio::net::{TcpListener, TcpSocket};
@@ -136,6 +137,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let security = &args.settings.security;
     security.check_exposure(role, args.listen, args.http)?;
     let (node_tls, tls) = (security.between_nodes()?, security.for_clients()?);
+    let expiries = security.expiries()?;
+    tokio::spawn(expiries.clone().announce());
     let _dir = machine::claim(&args.dir)?;
     let (nodes, clients) = (bind(args.listen, "--listen")?, bind(args.http, "--http")?);
     let postgres = if role == Role::Broker { bind_postgres(args.http.ip(), args.pg_port)? } else { None };
@@ -149,7 +152,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let admitted = admitted?;
         let credentials = Credentials { tls: node_tls, membership: admitted.membership() };
         let misfit = admission::misfit(node.clone(), &args, credentials.clone(), &admitted);
-        let start = roles::start(node, &args, credentials.clone(), &admitted);
+        let transport = TcpTransport::new(credentials.clone()).reporting(move || expiries.problem());
+        let start = roles::start(node, &args, Arc::new(transport), &admitted);
         let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
         let routes = service.clone().map_or_else(axum::Router::new, http::broker);
@@ -161,8 +165,9 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             let (own, cluster) = (metrics(), OptionFuture::from(service.clone().map(http::gauges)));
             async move { own + &cluster.await.unwrap_or_default() }
         };
-        let leaving = leaving.clone();
-        let router = http::probes(move || !leaving.is_cancelled() && ready(), metrics, metrics_guard, routes);
+        let (leaving, node_tls) = (leaving.clone(), credentials.tls.clone());
+        let ready = move || !leaving.is_cancelled() && !node_tls.as_ref().is_some_and(Tls::is_stranger) && ready();
+        let router = http::probes(ready, metrics, metrics_guard, routes);
         let serving_nodes = async {
             if credentials.membership.is_none() {
                 return lone_log::serve(nodes, &args, credentials.tls, handler).await;

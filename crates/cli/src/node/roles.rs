@@ -12,7 +12,7 @@ use baton_server::Server;
 use baton_sql::{Engine, Limits};
 use baton_storage::{DirStore, Store, etcd_runtime};
 use baton_types::{Env, Millis, SystemEnv};
-use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
+use baton_wire::{Handler, Leader, Report, Transport};
 use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use tokio::runtime::{Handle, Runtime};
@@ -42,12 +42,16 @@ fn started<H: Handler>(role: Arc<H>, ready: fn(&H) -> bool) -> Started {
     Started { handler: role.clone(), ready: Arc::new(move || ready(&role)), service: None }
 }
 
-pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: &Admitted) -> anyhow::Result<Started> {
+pub async fn start(
+    node: Node,
+    args: &Args,
+    transport: Arc<dyn Transport>,
+    admitted: &Admitted,
+) -> anyhow::Result<Started> {
     let is_ingester = node.role == Role::Ingester;
     let compute =
         is_ingester.then(|| compute_pool(INGEST_COMPUTE_THREADS + 2 * args.settings.threads())).transpose()?;
     let env: Arc<dyn Env> = Arc::new(NodeEnv { tasks: Handle::current(), compute });
-    let transport: Arc<dyn Transport> = Arc::new(TcpTransport::new(credentials));
     let (settings, coordinators) = (&args.settings, args.coordinators.clone());
     let (threads, memory) = (settings.threads(), settings.memory());
     let plan = MemoryPlan::new(settings, node.role);

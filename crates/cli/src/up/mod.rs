@@ -22,7 +22,7 @@ use std::{
     cell::Cell,
     fs,
     io::Write,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 use tokio::time::sleep;
@@ -88,6 +88,7 @@ pub async fn run(
     let file = dir.join("cluster.json");
     _ = fs::remove_file(&file);
     fs::create_dir_all(dir.join("logs"))?;
+    until_former_nodes_have_ended(&dir).await;
     let is_new = !Layout::exists(&dir);
     let mut layout = Layout::resume(&dir, &args)?;
     // Storage is opened here so that a wrong address fails at once. The nodes themselves would keep retrying.
@@ -136,6 +137,21 @@ pub async fn run(
     };
     cluster.stop().await;
     outcome
+}
+
+/// The nodes of a `baton up` that was killed are killed with it, but keep their ports and their directories' locks until
+/// the kernel has taken them apart. A node that somebody has started by hand does not end, and its port or lock is then
+/// reported as being in use.
+async fn until_former_nodes_have_ended(dir: &Path) {
+    let give_up = Instant::now() + node::STOP_TIMEOUT;
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let mut is_running = machine::is_claimed(&entry.path());
+        while is_running && Instant::now() < give_up {
+            // A pause follows the last look too, since a process lets go of its lock and of its ports one by one.
+            is_running = machine::is_claimed(&entry.path());
+            sleep(TICK).await;
+        }
+    }
 }
 
 /// Waits until a leader knows every node and every broker answers. Returns the first broker.

@@ -423,6 +423,51 @@ fn with_tls_everywhere_events_flow_and_strangers_stay_out() {
 }
 
 #[test]
+fn renewed_certificates_keep_their_hosts_and_an_old_authority_is_announced_and_renewed() {
+    let certs = TempDir::new().unwrap();
+    let dir = within(&certs, "");
+    let mut long_ago = Command::new("faketime");
+    long_ago.args(["-f", &format!("-{}d", 20 * 365 - 10), BATON]);
+    run(long_ago, &["certs", &dir, "--hosts", "baton.example,10.0.0.7"], "").unwrap();
+    let old_authority = fs::read(within(&certs, "ca.pem")).unwrap();
+    run(Command::new(BATON), &["certs", &dir], "").unwrap();
+    let verify = ["verify", "-CAfile", &within(&certs, "ca.pem"), "-verify_hostname", "baton.example", "-verify_ip"];
+    let node = within(&certs, "node.pem");
+    run(Command::new("openssl"), &[&verify[..], &["10.0.0.7", &node]].concat(), "").unwrap();
+    let ten_years = ["x509", "-in", &within(&certs, "ca.pem"), "-checkend", "315360000"];
+    run(Command::new("openssl"), &ten_years, "").unwrap();
+
+    fs::write(within(&certs, "ca.pem"), old_authority).unwrap();
+    let it = Guarded::start(certs, &["--tls", &dir]);
+    assert!(it.rule(&["status"]).contains("ca.pem expires at"));
+}
+
+#[test]
+fn a_broker_with_another_authoritys_certificate_is_not_ready() {
+    let (ours, theirs, mixed) = (certs(), certs(), certs());
+    fs::copy(within(&ours, "ca.pem"), within(&mixed, "ca.pem")).unwrap();
+    let dir = within(&ours, "");
+    let it = Guarded::start(ours, &["--tls", &dir]);
+    let (coordinator, deep) = (it.cluster.node("coordinator-0"), it.cluster.dir().join("deep"));
+    for (certs, expected) in [(&it.certs, "200"), (&theirs, "503"), (&mixed, "503")] {
+        let [listen, http] = [0; 2].map(|_| format!("127.0.0.1:{}", free_port()));
+        let mut node = Command::new(BATON);
+        node.args(["node", "broker", "--dir", &within(certs, "node"), "--listen", &listen, "--http", &http]);
+        node.args(["--coordinators", coordinator["address"].as_str().unwrap(), "--tls", &within(certs, "")]);
+        node.args(["--pg-port", "0", "--threads", "2", "--deep-storage"]).arg(&deep);
+        let mut node = baton_testkit::Process::start(node, &certs.path().join("log"));
+        let status_of = |path: &str| {
+            let ask = ["-sk", "-o", "/dev/null", "-w", "%{http_code}", &format!("https://{http}{path}")];
+            run(Command::new("curl"), &ask, "").unwrap_or_default()
+        };
+        node.wait_until(|| status_of("/health") == "200");
+        // By then it has read the catalog, which needs no other node.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        node.wait_until(|| status_of("/ready") == expected);
+    }
+}
+
+#[test]
 fn an_open_cluster_stays_on_loopback_and_away_from_other_sites() {
     check_open_cluster(&[], 403);
     check_open_cluster(&["--allow-unauthenticated-network", "--host-names", "baton.example,other.example"], 200);

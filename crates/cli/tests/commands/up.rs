@@ -37,6 +37,21 @@ fn no_node_outlives_a_killed_up() {
 }
 
 #[test]
+fn up_waits_for_a_node_that_is_slow_to_die() {
+    let mut cluster = cluster(&[]);
+    let lock = fs::File::open(format!("{}/lock", cluster.node("server-0")["dir"].as_str().unwrap())).unwrap();
+    cluster.stop();
+    lock.lock().unwrap();
+    let dying = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        drop(lock);
+    });
+    cluster.restart();
+    dying.join().unwrap();
+    assert!(!fs::read_to_string(cluster.node("server-0")["log"].as_str().unwrap()).unwrap().contains("in use"));
+}
+
+#[test]
 fn a_drain_and_a_rolling_restart_by_argv_fail_no_query() {
     let mut cluster = cluster(&["--no-restart", "--servers", "3", "--coordinators", "2", "--brokers", "2"]);
     run(cluster.command(), &["produce", "t"], &events(0..3_000)).unwrap();

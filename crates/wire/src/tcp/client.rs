@@ -36,6 +36,7 @@ pub struct TcpTransport {
     last_call: AtomicU64,
     pulls: PullLimiter,
     credentials: Credentials,
+    problem: Option<Box<dyn Fn() -> Option<String> + Send + Sync>>,
 }
 
 /// The handle of the task that owns the connection to one address.
@@ -82,6 +83,12 @@ impl TcpTransport {
         Self { credentials, ..Self::default() }
     }
 
+    /// Says where [`Transport::problem`] comes from.
+    #[must_use]
+    pub fn reporting(self, problem: impl Fn() -> Option<String> + Send + Sync + 'static) -> Self {
+        Self { problem: Some(Box::new(problem)), ..self }
+    }
+
     fn peer(&self, address: &str) -> Arc<Peer> {
         let mut peers = self.peers.lock();
         if let Some(peer) = peers.get(address).filter(|peer| !peer.commands.is_closed()) {
@@ -98,6 +105,10 @@ impl TcpTransport {
 
 #[async_trait]
 impl Transport for TcpTransport {
+    fn problem(&self) -> Option<String> {
+        self.problem.as_ref()?()
+    }
+
     async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError> {
         self.exchange_admitting(address, request, &|_| Ok(())).await
     }
