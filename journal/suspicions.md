@@ -10,3 +10,4 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **A sieve raises no overflow in a group that it does not make** (K41): not tried. It can only spare an error of a group that is not in the answer.
 - **A summary by `SUBSTRING` during an upgrade** (K42): scans now compute `SUBSTRING` then, and a summary's stored expression is tried if rows are gone. At worst it is a refusal.
 - **An oversight in `cost.rs`** (K49): not tried. It decides only in which process an operator runs, so it cannot change an answer.
+- **Tails from before a new column cannot be read while deep storage is down** (K16): no longer so. They are rebuilt by the definition that made them, which a test in `ingest/tests/one_partition.rs` now shows for a new column and time field. failures.md was out of date, and is corrected.

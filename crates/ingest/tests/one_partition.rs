@@ -300,6 +300,22 @@ async fn without_deep_storage_it_gets_its_tail_from_the_log() {
     assert_eq!(until(async || rig.count(0..150).await.ok()).await, 150);
 }
 
+#[tokio::test]
+async fn without_deep_storage_it_gets_the_files_from_before_a_new_column_or_time_field_too() {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
+    *rig.tells_definitions.lock() = true;
+    let events = |count| (0..count).map(|i| format!(r#"{{"__time": {i}, "ts": 7, "n": {i}}}"#).into()).collect();
+    rig.logs().append(TABLE, PARTITION, Default::default(), events(100)).await.unwrap();
+    until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
+    rig.logs().append(TABLE, PARTITION, Default::default(), events(50)).await.unwrap();
+    rig.saved(150).await;
+    let changed = TABLE_FILE.replace("]}", r#", {"name": "n", "type": "long"}]}"#);
+    let changed = changed.replace(r#""timestamp""#, r#""timestamp", "from": "ts""#);
+    rig.alter(TableOp::Update(TableSpec::from_json(&changed).unwrap().into()));
+    rig.start_ingester(config(), Arc::new(Unreachable));
+    assert_eq!(until(async || rig.count(0..150).await.ok()).await, 150);
+}
+
 /// Deep storage loses a checkpoint's file and a seal's, and a new ingester's encoder lays the same events out otherwise.
 async fn lose_tail_and_change_table(change: impl FnOnce(&mut TableSpec)) -> Arc<Rig> {
     let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
