@@ -10,7 +10,7 @@ x-node: &node
   image: baton
   build: ..
   restart: unless-stopped
-  stop_grace_period: 20s
+  stop_grace_period: 20s # Keep it above --stop-delay and 10 s.
   depends_on: [etcd, s3]
   ulimits: {nofile: 65536}
   environment:
