@@ -11,3 +11,5 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **A summary by `SUBSTRING` during an upgrade** (K42): scans now compute `SUBSTRING` then, and a summary's stored expression is tried if rows are gone. At worst it is a refusal.
 - **An oversight in `cost.rs`** (K49): not tried. It decides only in which process an operator runs, so it cannot change an answer.
 - **Tails from before a new column cannot be read while deep storage is down** (K16): no longer so. They are rebuilt by the definition that made them, which a test in `ingest/tests/one_partition.rs` now shows for a new column and time field. failures.md was out of date, and is corrected.
+- **etcd's memory did not level off** (K51): not shown to be a bug, and not measured again. Each trim deletes old commits and compacts etcd's history. etcd 3.4 keeps its last 100,000 writes in memory (`--snapshot-count`), and the run had only 34,000 commits, which would explain the growth.
+- **Saves were fenced in three bursts of the long run** (K54): not looked into. A fenced save commits nothing, and the partition's new leader reads those events again. The failed listings are in [sweep_fails_silently](bugs/sweep_fails_silently.md).
