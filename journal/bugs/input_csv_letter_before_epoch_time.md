@@ -1,10 +1,12 @@
-# A letter before a time in milliseconds is taken for stray quotes (open)
+# A letter before a time in milliseconds was taken for stray quotes
 
-**How it showed.** The record `"Hi Bob,\nthanks,\nAnn",1704067200000` is refused. It came with the fix of
+**How it showed.** The record `"Hi Bob,\nthanks,\nAnn",1704067200000` was refused. It came with the fix of
 [input_csv_stray_quote](input_csv_stray_quote.md), and no release had it.
 
-**Cause.** A number may be no time, so a line with an empty cell in its place counts as a record.
+**Cause.** A number may be no time, so a line with an empty cell in its place counted as a record.
 
-**Open.** The check does not know which column is the time. Telling it has not been tried. Nothing is lost, and the error names `--quoting on`.
+**Fix.** The check is told which column has the time. Inference, which has no table yet, takes the first that is named like one.
 
-**Test.** `testing/bugs/repro/input_csv_letter_before_epoch_time.py`, which is expected to fail.
+**Test.** The script, and the tests in `import/src/input/cells.rs`.
+
+**Cost.** None.

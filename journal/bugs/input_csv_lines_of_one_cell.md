@@ -10,4 +10,4 @@ one is not one.
 
 **Test.** The tests in `import/src/input/cells.rs`.
 
-**Cost.** Stray quotes round lines of which half are malformed too still pass, since such a file is also valid CSV with a cell of prose.
+**Cost.** None. Stray quotes round lines of which half are malformed were [left for later](input_csv_stray_quotes_among_bad_lines.md).

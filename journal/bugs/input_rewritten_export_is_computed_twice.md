@@ -1,14 +1,14 @@
-# A rewritten export is computed twice (open)
+# A rewritten export was computed twice
 
 **How it showed.** With `cost` defined as `cost * 1000`, an export whose times another tool had rewritten was loaded back with
 costs a thousand times too large.
 
-**Cause.** That file is the same, byte for byte, as a file of the table's events.
+**Cause.** Only the way in which its times were written told an export from events with the same fields.
 
-**Fix.** None can tell the two apart. [known_export_loaded_back](known_export_loaded_back.md) refuses each file that shows a sign
-of being an export. What is left to try is to refuse every load into such a table until it has `--holds`, which would also refuse
-its ordinary events.
+**Fix.** A file with the fields of rows now needs `--holds`, unless one of its first values cannot be a row's, such as a cost of 7,
+or the formulas change nothing the second time (`import/src/doubts.rs`). A formula that is not understood can give any value.
+An export with a further column, or with computed values that were changed, still passes for events.
 
-**Test.** `testing/bugs/repro/input_rewritten_export_is_computed_twice.py`, which is expected to fail.
+**Test.** The script, and `commands/round_trip.rs`.
 
-**Cost.** None.
+**Cost.** Events need `--holds events` if they could be rows: always for `n + 1` or a double's `n * 1000`, unless they have a further field.

@@ -5,6 +5,7 @@
 //!                       └─────► `baton load`
 //! ```
 
+pub mod doubts;
 pub mod infer;
 pub mod input;
 pub mod sample;

@@ -139,10 +139,14 @@ impl Sample {
     /// Shows what the table would store. The records are shaped and written as in an ingester or a load, and are then
     /// read back by a scan.
     pub fn preview(&self, spec: &TableSpec) -> anyhow::Result<Preview> {
+        self.stored_rows(spec, Some(SHOWN_ROWS))
+    }
+
+    pub(crate) fn stored_rows(&self, spec: &TableSpec, limit: Option<u64>) -> anyhow::Result<Preview> {
         let (rows, tally) = self.shape(spec)?;
         let stored = |it: &Column| Expr::Column(Column { name: it.name.clone(), kind: it.kind.stored() });
         let output = Output::Rows(spec.columns.iter().map(stored).collect());
-        let top = Some(Top { order: Vec::new(), limit: Some(SHOWN_ROWS) });
+        let top = limit.map(|_| Top { order: Vec::new(), limit });
         let scan = Scan { filter: Filter::TRUE, output, top, sieve: None };
         let files = rows.write(&Split::default())?.into_iter().map(|file| baton_scan::Input::whole(file, 0));
         let (partial, _) = run_here(&scan, &files.collect::<Vec<_>>(), Default::default())?;

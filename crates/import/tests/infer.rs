@@ -4,6 +4,7 @@ use arrow_array::{builder::*, types::Int32Type, *};
 use arrow_cast::display::array_value_to_string;
 use arrow_schema::{DataType, Field};
 use baton_import::{
+    doubts,
     infer::{Hints, Profile, propose},
     input::{Input, NullMarkers, Source},
     sample::Sample,
@@ -360,4 +361,25 @@ fn parquet_with_two_columns_of_one_name_is_refused() {
     writer.write(&batch).unwrap();
     let input = Input::open("a.parquet".into(), Source::memory(writer.into_inner().unwrap().into()), None).unwrap();
     assert!(input.fields().is_err_and(|error| error.to_string().contains("two columns")));
+}
+
+#[test]
+fn numbers_that_look_like_epoch_seconds_need_a_format() {
+    for (name, text, format, is_doubted) in [
+        ("a.csv", "__time\n1704067200\n1704067201\n", "", true),
+        ("a.ndjson", "{\"__time\": 1704067200}\n", "", true),
+        ("a.csv", "__time\n1704067200\n", r#", "format": "epoch_ms""#, false),
+        ("a.csv", "__time\n1704067200\n", r#", "format": "epoch_s""#, false),
+        ("a.csv", "__time\n1704067200000\n", "", false),
+        ("a.csv", "__time\n0\n1704067200\n", "", false),
+        ("a.csv", "__time\n1970-01-20T00:00:00Z\n", "", false),
+    ] {
+        let spec = format!(r#"{{"name": "t", "columns": [{{"name": "__time", "type": "timestamp"{format}}}]}}"#);
+        let (input, spec) = (Input::open(name.into(), Source::memory(text.into()), None), TableSpec::from_json(&spec));
+        assert_eq!(
+            doubts::of_seconds(&input.unwrap(), &spec.unwrap(), &NullMarkers::new(&[])).is_some(),
+            is_doubted,
+            "{text}"
+        );
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! As a shortcut, a batch of scalars is converted a whole column at a time, where that is sure to give the same rows.
 
-use super::{gather::Gatherer, input::time_field, plan::Slice};
+use super::{gather::Gatherer, plan::Slice};
 use anyhow::{Context, ensure};
 use arrow_array::{
     Array, ArrayRef, RecordBatch, TimestampMillisecondArray,
@@ -11,7 +11,7 @@ use arrow_array::{
 };
 use arrow_cast::cast;
 use arrow_schema::{DataType, Schema, TimeUnit};
-use baton_import::input::{Input, field_of};
+use baton_import::input::{Input, field_of, time_field};
 use baton_types::{
     Column, ColumnType, Interval, Level, TIME, TableSpec, convert,
     shaping::{DeclaredColumn, Origin},

@@ -3,8 +3,11 @@
 use super::{columnar, gather::Gatherer, plan::Slice};
 use crate::machine;
 use anyhow::Context;
-use baton_import::input::{self, Format, Input, NullMarkers, Quoting, field_of};
-use baton_types::{TIME, TableSpec};
+use baton_import::{
+    doubts,
+    input::{self, Format, Input, NullMarkers, Quoting, field_of, time_field},
+};
+use baton_types::TableSpec;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{ops::ControlFlow, path::PathBuf};
 
@@ -58,11 +61,6 @@ pub async fn open_all(places: &[PathBuf], &Reading { format, quoting, .. }: &Rea
     stream::iter(found).map(open).buffered(machine::cores()).try_collect().await
 }
 
-/// The top-level field of a file that the time is read from, if there is one.
-pub fn time_field(spec: &TableSpec) -> Option<String> {
-    field_of(spec, spec.columns.find(TIME)?)
-}
-
 /// Returns the slices of the load's input number `position`, and notes on how its fields differ from the table's
 /// columns.
 pub fn survey(
@@ -70,15 +68,23 @@ pub fn survey(
     position: usize,
     spec: &TableSpec,
     holds: Option<Holds>,
+    nulls: &NullMarkers,
 ) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
     let slices = match input.format() {
         Format::Parquet => columnar::survey(input, position, spec)?,
         _ => text_slices(input, position, spec),
     };
     let fields = input.fields()?;
-    if let Some(doubt) = fields.doubt(spec).filter(|_| holds.is_none()) {
+    if let Some(doubt) = holds.is_none().then(|| doubts::of_rows(input, &fields, spec, nulls)).flatten() {
         anyhow::bail!(
             "{doubt}; add --holds rows to store its columns as they are, or --holds events to shape it by the table file"
+        );
+    }
+    // A table's own rows are read without its formats, so no format could settle that.
+    if let Some(column) = (holds != Some(Holds::Rows)).then(|| doubts::of_seconds(input, spec, nulls)).flatten() {
+        anyhow::bail!(
+            "its times for {column:?} look like epoch seconds, but would be taken for milliseconds in January 1970; give \
+             that column the format epoch_s or epoch_ms in the table file"
         );
     }
     if input.format() == Format::Ndjson {

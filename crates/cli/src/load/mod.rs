@@ -241,8 +241,8 @@ async fn survey(
     mut nulls: NullMarkers,
 ) -> anyhow::Result<(Vec<plan::Slice>, NullMarkers)> {
     let one = |(position, input): (usize, &Input)| {
-        let (input, spec) = (input.clone(), spec.clone());
-        input::blocking(move || input::survey(&input, position, &spec, holds).context(input.name))
+        let (input, spec, nulls) = (input.clone(), spec.clone(), nulls.clone());
+        input::blocking(move || input::survey(&input, position, &spec, holds, &nulls).context(input.name))
     };
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;

@@ -110,3 +110,36 @@ fn an_export_keeps_the_mode_of_the_file_that_it_replaces_and_the_link_to_it() {
     assert_eq!(fs::read_to_string(&path).unwrap(), "s\n\n");
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o640);
 }
+
+#[test]
+fn a_file_with_the_fields_of_rows_is_loaded_unasked_only_if_it_has_events_or_that_makes_no_difference() {
+    let cluster = Cluster::start(BATON, &[]);
+    let cases = [
+        (json!({"type": "long", "as": "x * 1000"}), json!(7), Some(json!(7000))),
+        (json!({"type": "long", "as": "CASE WHEN x > 0 THEN 60 * x END"}), json!(7), Some(json!(420))),
+        (json!({"type": "string", "as": "'id-' || x"}), json!("a"), Some(json!("id-a"))),
+        (json!({"type": "string", "as": "SPLIT_PART(x, '@', 2)"}), json!("a@b"), Some(json!("b"))),
+        (json!({"type": "string", "from": "x.inner"}), json!({"inner": "a"}), Some(json!("a"))),
+        (json!({"type": "long", "from": "x.inner"}), json!({"inner": 1}), Some(json!(1))),
+        (json!({"type": "string", "as": "LOWER(TRIM(x))"}), json!("a"), None),
+        (json!({"type": "long", "as": "COALESCE(x, 0)"}), json!(1), None),
+        (json!({"type": "string", "as": "NULLIF(x, '')"}), json!("a"), None),
+        (json!({"type": "double", "as": "ROUND(x, 2)"}), json!(1.5), None),
+    ];
+    for (number, (mut column, event, row)) in cases.into_iter().enumerate() {
+        let name = format!("t{number}");
+        column["name"] = "x".into();
+        let table = json!({"name": name, "columns": [{"name": "__time", "type": "timestamp"}, column]});
+        run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
+        let with = |value: &Value| file(&cluster, "a.ndjson", json!({"__time": 5, "x": value}).to_string());
+        baton(&cluster, &["load", &name, &with(&event)]);
+        if let Some(row) = &row {
+            refused(cluster.command(), &["load", &name, &with(row)], &["--holds rows"]);
+        }
+        assert_eq!(
+            rows(cluster.command(), &format!("SELECT x FROM {name}")),
+            json!([[row.unwrap_or(event)]]),
+            "{table}"
+        );
+    }
+}

@@ -5,6 +5,7 @@ mod propose;
 mod times;
 
 pub use profile::Profile;
+pub(crate) use propose::is_named_like_a_time;
 pub use propose::{Hints, InferError, Proposal, propose};
 
 use crate::input::{Input, Layout, NullMarkers};
@@ -26,7 +27,7 @@ impl Input {
                 Ok(ControlFlow::Continue(()))
             }),
             Layout::Csv(csv) => self.with_text(|text| {
-                csv.read(text, |record| {
+                csv.read(text, None, |record| {
                     let cells = record.iter().map(|cell| Some(cell.text).filter(|cell| !nulls.is_null(cell)));
                     if !record.is_blank() {
                         profile.add_cells(csv.names.iter().map(String::as_str).zip(cells));

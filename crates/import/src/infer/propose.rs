@@ -108,22 +108,13 @@ impl Leaf<'_> {
         if fits { times.best() } else { Vec::new() }
     }
 
-    fn is_named_like_a_time(&self) -> bool {
-        let mut words = String::new();
-        for (letter, before) in self.path().chars().zip(" ".chars().chain(self.path().chars())) {
-            words.extend((letter.is_uppercase() && before.is_lowercase()).then_some(' '));
-            words.extend(letter.to_lowercase());
-        }
-        words.split(|it: char| !it.is_alphabetic()).any(|word| TIME_WORDS.contains(&word) || word.ends_with("time"))
-    }
-
     /// How well it would do as the event time, the lowest best. `None` if it does not hold times.
     fn time_rank(&self) -> Option<(bool, bool, bool)> {
         if let Some(kind) = self.declared_time() {
             return Some((false, !self.is_always_there, kind == ColumnType::Date));
         }
         let format = *self.time_formats(FEWEST_TIMES_SHARE).first()?;
-        let is_doubtful = format.is_numeric() && !self.is_named_like_a_time();
+        let is_doubtful = format.is_numeric() && !is_named_like_a_time(&self.path());
         // Any number of ten digits could be seconds, and any of four a year. Milliseconds are seldom anything else.
         (!is_doubtful || format.name() == Some("epoch_ms")).then_some(())?;
         let has_gaps = !self.is_always_there || self.field.times.best_fits() < self.field.scalars;
@@ -378,4 +369,13 @@ impl<'a> Proposer<'a> {
         let has_booleans = elements.is_unquoted && elements.kinds.contains(&Scalar::Boolean);
         array.filter(|it| *it != ColumnType::StringArray || !has_booleans).unwrap_or(ColumnType::Json)
     }
+}
+
+pub(crate) fn is_named_like_a_time(path: &str) -> bool {
+    let mut words = String::new();
+    for (letter, before) in path.chars().zip(" ".chars().chain(path.chars())) {
+        words.extend((letter.is_uppercase() && before.is_lowercase()).then_some(' '));
+        words.extend(letter.to_lowercase());
+    }
+    words.split(|it: char| !it.is_alphabetic()).any(|word| TIME_WORDS.contains(&word) || word.ends_with("time"))
 }

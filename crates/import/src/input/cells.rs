@@ -49,8 +49,9 @@ impl Cells {
         })
     }
 
-    /// Whether most of its lines would be records of their own, if the quotes round its line breaks were stray.
-    fn has_records_for_lines(&self, delimiter: char) -> bool {
+    /// Whether its lines would be records of their own, if the quotes round its line breaks were stray. One is enough if it
+    /// has a time of its own at `time_place`. Otherwise most of them must look like records.
+    fn has_records_for_lines(&self, delimiter: char, time_place: Option<usize>) -> bool {
         // The cells of each line, with their places in the record unless they are pieces of a cell.
         let (mut lines, mut line) = (Vec::new(), Vec::new());
         for (place, Cell { text, .. }) in self.iter().enumerate() {
@@ -69,10 +70,19 @@ impl Cells {
         lines.retain(|line| line[..] != [("", None)]);
         let is_time = |text: &str| !text.contains(LINE_BREAKS) && digits(text) >= FEWEST_DIGITS_OF_A_TIME;
         let times: Vec<_> = self.iter().map(|cell| cell.text).enumerate().filter(|(_, text)| is_time(text)).collect();
+        let known_time = times.iter().copied().find(|(place, _)| Some(*place) == time_place);
+        let has_own_time = |line: &Vec<(&str, Option<usize>)>| {
+            let is_own =
+                |(place, time): (usize, &str)| line[place].1 != Some(place) && is_written_like(line[place].0, time);
+            line.len() == self.len() && known_time.is_some_and(is_own)
+        };
+        if lines.iter().any(has_own_time) {
+            return true;
+        }
         // A day and a month may each be a digit shorter. A number, or one of several such cells, may be no time at all.
         let resembles = |cell: &str, time: &str| {
             let is_no_text = !cell.contains(char::is_alphabetic) || USUAL_MARKERS.contains(&cell.trim());
-            let may_be_no_time = times.len() > 1 || digits(time) == time.len();
+            let may_be_no_time = times.len() > 1 || (known_time.is_none() && digits(time) == time.len());
             digits(cell) >= FEWEST_DIGITS_OF_A_TIME.min(digits(time) - 2) || (may_be_no_time && is_no_text)
         };
         // Prose may happen to have the right number of commas, but it has no time where the record has one.
@@ -94,11 +104,24 @@ fn digits(text: &str) -> usize {
     text.bytes().filter(u8::is_ascii_digit).count()
 }
 
+/// Whether `cell` has about as many digits as `time`, with the same signs between them. Two numbers must be equally long.
+fn is_written_like(cell: &str, time: &str) -> bool {
+    let (cell, time) = (cell.trim().trim_matches('"'), time.trim());
+    let signs = |text: &str| text.replace(char::is_alphanumeric, "");
+    let has_letters = |text: &str| text.contains(char::is_alphabetic);
+    let leeway = if signs(time).is_empty() { 0 } else { 2 };
+    signs(cell) == signs(time)
+        && has_letters(cell) == has_letters(time)
+        && digits(cell).abs_diff(digits(time)) <= leeway
+}
+
 pub struct Splitter<'a> {
     text: &'a mut dyn BufRead,
     delimiter: u8,
-    /// Without it, cells are quoted, but a record is refused if most of its lines could be records too.
+    /// Without it, cells are quoted, but a record is refused if its lines could be records too.
     quoting: Option<Quoting>,
+    /// Which cell of a record has its time, if that is known.
+    pub time_place: Option<usize>,
     lines: u64,
     /// The lines of the present record.
     raw: Vec<u8>,
@@ -106,7 +129,7 @@ pub struct Splitter<'a> {
 
 impl<'a> Splitter<'a> {
     pub fn new(text: &'a mut dyn BufRead, delimiter: u8, quoting: Option<Quoting>) -> Self {
-        Self { text, delimiter, quoting, lines: 0, raw: Vec::new() }
+        Self { text, delimiter, quoting, time_place: None, lines: 0, raw: Vec::new() }
     }
 
     /// Reads the first record that is not blank. Quotes count there in any case.
@@ -122,7 +145,10 @@ impl<'a> Splitter<'a> {
     pub fn next(&mut self, record: &mut Cells) -> anyhow::Result<Option<u64>> {
         let line = self.lines + 1;
         let has_read = self.split(record).with_context(|| format!("line {line}"))?;
-        if self.quoting.is_none() && self.lines > line && record.has_records_for_lines(self.delimiter.into()) {
+        if self.quoting.is_none()
+            && self.lines > line
+            && record.has_records_for_lines(self.delimiter.into(), self.time_place)
+        {
             bail!(
                 "lines {line} to {} are one record by their quotes, but they look like records of their own; add \
                  --quoting on if they are one, or --quoting off if quotes are ordinary characters in this file",
@@ -266,6 +292,22 @@ mod tests {
             assert!(is_doubted(text), "{text}");
         }
         assert!(Splitter::new(&mut &b"at,\"a\n1,x\n2,12\"\n"[..], b',', None).header().is_err());
+    }
+
+    #[test]
+    fn the_time_column_tells_records_from_prose() {
+        for (time_place, text, is_doubted) in [
+            (1, "\"Hi Bob,\nthanks,\nAnn\",1704067200000\n", false),
+            (1, "\"Call Bob,4915112345\nor\nAnn\",1704067200000\n", false),
+            (0, "2027-01-04,\"Paid:\nOrder 12345678, twice\nthanks\"\n", false),
+            (0, "2027-01-04,\"x\n2027-01-05,y\nshort\n2027-01-06,a,b\nc,d,12\"\n", true),
+            (0, "Jan 15 2027,\"x\n\n?\n?\nFeb 5 2027,12\"\n", true),
+            (1, "\"x\n?\ny,1704067200001\n?\n12\",1704067200000\n", true),
+        ] {
+            let mut bytes = text.as_bytes();
+            let mut splitter = Splitter { time_place: Some(time_place), ..Splitter::new(&mut bytes, b',', None) };
+            assert_eq!(splitter.next(&mut Cells::default()).is_err(), is_doubted, "{text}");
+        }
     }
 
     #[test]

@@ -3,8 +3,9 @@
 use super::{
     Input, Layout, OnRecord,
     cells::{Cell, Cells, Quoting, Splitter},
-    fields::{field_of, is_exported_time},
+    fields::{field_of, is_exported_time, time_field},
 };
+use crate::infer::is_named_like_a_time;
 use anyhow::{Context, bail, ensure};
 use baton_decode::is_meant_as_json;
 use baton_types::{
@@ -92,13 +93,18 @@ impl Csv {
     }
 
     /// Reads the records after the header. A blank line is one only in a file of one column, where it is a null.
+    /// Without a table, the time is taken to be in the first column that is named like one.
     pub fn read(
         &self,
         text: &mut dyn BufRead,
+        spec: Option<&TableSpec>,
         mut each: impl FnMut(&Cells) -> anyhow::Result<ControlFlow<()>>,
     ) -> anyhow::Result<()> {
         let (mut splitter, mut record) = (Splitter::new(text, self.delimiter, self.quoting), Cells::default());
         splitter.header()?;
+        let time = spec.map_or(Some(TIME.into()), time_field);
+        let guess = || self.names.iter().position(|name| spec.is_none() && is_named_like_a_time(name));
+        splitter.time_place = self.names.iter().position(|name| Some(name) == time.as_ref()).or_else(guess);
         while let Some(line) = splitter.next(&mut record)? {
             let (cells, names) = (record.len(), self.names.len());
             if record.is_blank() && names > 1 {
@@ -153,7 +159,7 @@ impl Csv {
         let keys: Vec<_> = self.names.iter().map(|name| serde_json::json!(name).to_string() + ":").collect();
         // Where the only column has the time, a blank line cannot be a row.
         let skips_blank_lines = spec.columns.find(TIME).is_some_and(|time| time.sql.is_none());
-        self.read(text, |record| {
+        self.read(text, Some(spec), |record| {
             if skips_blank_lines && record.is_blank() {
                 return Ok(ControlFlow::Continue(()));
             }
@@ -256,7 +262,7 @@ impl NullMarkers {
                 Ok(if records < SEARCHED_RECORDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
             };
             // A damaged file is reported when it is read in earnest.
-            _ = input.with_text(|text| csv.read(text, search));
+            _ = input.with_text(|text| csv.read(text, Some(spec), search));
         }
         let column = |marker, used| found.iter().find(|it| (it.0, it.1) == (marker, used)).map(|it| it.2);
         let note = |marker| match (

@@ -82,13 +82,29 @@ pub fn field_of(spec: &TableSpec, column: &DeclaredColumn) -> Option<String> {
     }
 }
 
+/// The top-level field of a file that the time is read from, if there is one.
+pub fn time_field(spec: &TableSpec) -> Option<String> {
+    field_of(spec, spec.columns.find(TIME)?)
+}
+
 /// An export may be older than a rename or a drop. A stored column has the name that its column had first.
 fn is_or_was_column(spec: &TableSpec, name: &str) -> bool {
     let mut names = spec.columns.queryable().flat_map(|it| [&it.name].into_iter().chain(&it.was));
     names.any(|it| it == name) || spec.columns.iter().any(|stored| stored.name == name)
 }
 
+/// Whether a column is read from anywhere else than the field of its name.
+pub(crate) fn is_moved(spec: &TableSpec, column: &DeclaredColumn) -> bool {
+    matches!(spec.origin_of(column), Ok(Origin::Value(it)) if it != [PathStep::Member(column.name.clone())])
+}
+
 impl Fields {
+    /// Whether the file has only the table's columns, and each that the table computes or moves.
+    pub(crate) fn are_those_of_rows(&self, spec: &TableSpec) -> bool {
+        let mut shaped = spec.columns.queryable().filter(|column| column.sql.is_some() || is_moved(spec, column));
+        self.names.iter().all(|name| is_or_was_column(spec, name)) && shaped.all(|it| self.names.contains(&it.name))
+    }
+
     /// A reason to think that the file has the table's rows, if reading it as events would change them.
     pub fn doubt(&self, spec: &TableSpec) -> Option<String> {
         let is_export = self.is_like_an_export && self.names.iter().all(|name| is_or_was_column(spec, name));
@@ -102,15 +118,13 @@ impl Fields {
         }
         let doubt = |column: &DeclaredColumn| {
             let DeclaredColumn { name, sql, .. } = column;
-            let is_moved =
-                matches!(spec.origin_of(column), Ok(Origin::Value(it)) if it != [PathStep::Member(name.clone())]);
             let lacked = if sql.is_some() { lacking_helper.clone() } else { lacking(column) };
             let is_read = |other| field_of(spec, other).as_ref() == Some(name);
             match lacked {
                 Some(field) if !spec.columns.declared().iter().any(is_read) => {
                     Some(format!("it has {name:?}, but not {field:?}, which the table reads for that column"))
                 }
-                _ if is_export && (is_moved || sql.is_some()) => {
+                _ if is_export && (is_moved(spec, column) || sql.is_some()) => {
                     Some(format!("it looks like an export, but the table would not store its {name:?} as it is"))
                 }
                 _ => None,

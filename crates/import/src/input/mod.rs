@@ -10,7 +10,8 @@ mod source;
 
 pub use self::csv::NullMarkers;
 pub use cells::Quoting;
-pub use fields::field_of;
+pub(crate) use fields::is_moved;
+pub use fields::{Fields, field_of, time_field};
 pub use json::OnRecord;
 pub use source::Source;
 

@@ -1,0 +1,157 @@
+//! Whether a file's first values could be meant otherwise than the table would read them. A load then asks.
+
+use crate::{
+    input::{Fields, Format, Input, NullMarkers, field_of, is_moved},
+    sample::Sample,
+};
+use arrow_array::{
+    ArrayRef, RecordBatch,
+    cast::AsArray,
+    types::{Int64Type, TimestampMillisecondType},
+};
+use baton_types::{
+    ColumnType, Millis, TableSpec, Value,
+    scan::{Expr, Operator},
+    shaping::DeclaredColumn,
+};
+use std::ops::Range;
+
+/// As seconds, the years 2008 to 2039. As milliseconds, twelve days of January 1970.
+const LIKELY_SECONDS: Range<Millis> = 1_200_000_000..2_200_000_000;
+
+/// The functions of one string of which any combination changes nothing the second time.
+const NORMALISING: [&str; 5] = ["lower", "upper", "btrim", "ltrim", "rtrim"];
+/// Further functions that change nothing if they are applied to their own result, with the same other arguments.
+const IDEMPOTENT: [&str; 11] =
+    ["abs", "ceil", "coalesce", "floor", "greatest", "least", "left", "nullif", "right", "round", "time_floor"];
+
+/// What `spec` would store of the file's first records. `None` if it cannot read one of them.
+fn first_rows(input: &Input, spec: &TableSpec, nulls: &NullMarkers) -> Option<RecordBatch> {
+    let sample = Sample::File { input: input.clone(), is_whole: true, nulls: nulls.clone() };
+    sample.stored_rows(spec, None).ok().filter(|it| it.tally.rejections.is_empty()).map(|it| it.rows)
+}
+
+/// The values of a column of longs or strings, without its nulls.
+fn values(column: &ArrayRef) -> Vec<Value> {
+    let longs = column.as_primitive_opt::<Int64Type>().into_iter().flatten().flatten().map(Value::Long);
+    let strings = column.as_string_opt::<i32>().into_iter().flatten().flatten();
+    longs.chain(strings.map(|text| Value::String(text.into()))).collect()
+}
+
+/// A reason to think that the file has the table's rows, if reading it as events would change them. Another tool may have
+/// rewritten an export, so a file with the fields of rows counts as events only if it has a value that no row can have.
+pub fn of_rows(input: &Input, fields: &Fields, spec: &TableSpec, nulls: &NullMarkers) -> Option<String> {
+    if let Some(doubt) = fields.doubt(spec) {
+        return Some(doubt);
+    }
+    let formula = |name: &str| spec.formulas.iter().find(|it| it.column.as_deref() == Some(name)).map(|it| &it.value);
+    let changes_again = |column: &&DeclaredColumn| {
+        is_moved(spec, column) || formula(&column.name).is_some_and(|it| !is_idempotent(it, &column.name))
+    };
+    let changed = spec.columns.queryable().find(changes_again).filter(|_| fields.are_those_of_rows(spec))?;
+    let rows = first_rows(input, &spec.for_own_rows(), nulls).filter(|rows| rows.num_rows() > 0)?;
+    let shows_events = |column: &DeclaredColumn| {
+        let is_searched = is_moved(spec, column) && column.kind == ColumnType::String;
+        let is_of_an_event = |value: &Value| match value {
+            Value::String(text) if is_searched && text.starts_with(['{', '[']) => true,
+            _ => formula(&column.name).is_some_and(|it| !column.kind.is_nested() && !can_give(it, value)),
+        };
+        rows.column_by_name(&column.name).is_some_and(|it| values(it).iter().any(is_of_an_event))
+    };
+    (!spec.columns.queryable().any(shows_events)).then(|| {
+        format!(
+            "it could hold the table's rows as well as its events, and the table would not store its {:?} as it is",
+            changed.name
+        )
+    })
+}
+
+/// Whether the formula of the column `own` surely changes nothing if it is applied to its own result.
+fn is_idempotent(formula: &Expr, own: &str) -> bool {
+    let is_own = |expr: &Expr| expr.as_column().is_some_and(|column| column.name == own);
+    let reads_own = |expr: &Expr| {
+        let mut reads = false;
+        expr.for_each_input(&mut |input| reads |= is_own(input));
+        reads
+    };
+    let mut normalised = formula;
+    while let Expr::Call(call) = normalised
+        && let ([text], true) = (&call.arguments[..], NORMALISING.contains(&&*call.name))
+    {
+        normalised = text;
+    }
+    match formula {
+        _ if is_own(normalised) || !reads_own(formula) => true,
+        Expr::Call(call) if IDEMPOTENT.contains(&&*call.name) => {
+            call.arguments.split_first().is_some_and(|(first, rest)| is_own(first) && !rest.iter().any(reads_own))
+        }
+        // It gives either the value or one replacement, and so gives that replacement for the replacement.
+        Expr::Case(branches, otherwise) => {
+            let mut others = branches.iter().map(|(_, value)| value).chain([&**otherwise]).filter(|it| !is_own(it));
+            others.next().is_none_or(|first| !reads_own(first) && others.all(|other| other == first))
+        }
+        _ => false,
+    }
+}
+
+/// False only if the expression never has this value.
+fn can_give(expr: &Expr, value: &Value) -> bool {
+    match (expr, value) {
+        (Expr::Literal(Value::Null, _), _) => false,
+        (Expr::Literal(literal @ Value::Long(_), _), Value::Long(_))
+        | (Expr::Literal(literal @ Value::String(_), _), Value::String(_)) => literal == value,
+        (Expr::Case(branches, otherwise), _) => {
+            branches.iter().any(|(_, branch)| can_give(branch, value)) || can_give(otherwise, value)
+        }
+        (Expr::Arithmetic(left, Operator::Multiply, right), Value::Long(product)) => [left, right].iter().all(|it| {
+            !matches!(***it, Expr::Literal(Value::Long(factor), _) if product.checked_rem(factor).is_some_and(|rest| rest != 0))
+        }),
+        (Expr::Call(call), Value::String(text)) => match (&*call.name, &call.arguments[..]) {
+            ("lower", _) => text.to_lowercase() == *text,
+            ("upper", _) => text.to_uppercase() == *text,
+            ("split_part", [_, delimiter, _]) => literal(delimiter).is_none_or(|it| it.is_empty() || !text.contains(it)),
+            ("concat", [first, .., last]) => {
+                literal(first).is_none_or(|it| text.starts_with(it)) && literal(last).is_none_or(|it| text.ends_with(it))
+            }
+            _ => true,
+        },
+        _ => true,
+    }
+}
+
+fn literal(expr: &Expr) -> Option<&str> {
+    if let Expr::Literal(Value::String(text), _) = expr { Some(text) } else { None }
+}
+
+/// A column of times that would take the file's numbers for milliseconds, although they all look like seconds.
+pub fn of_seconds<'a>(input: &Input, spec: &'a TableSpec, nulls: &NullMarkers) -> Option<&'a str> {
+    // Parquet's times have a unit, and its rows are costly to read.
+    let footer = (input.format() == Format::Parquet).then(|| input.parquet_footer().ok()).flatten();
+    let has_unit = |field: String| {
+        footer
+            .as_ref()
+            .is_some_and(|it| it.schema().field_with_name(&field).is_ok_and(|it| it.data_type().is_temporal()))
+    };
+    let lacks_unit = |column: &&DeclaredColumn| {
+        column.kind == ColumnType::Timestamp
+            && column.format.is_none()
+            && field_of(spec, column).is_some_and(|it| !has_unit(it))
+    };
+    let columns: Vec<_> = spec.columns.queryable().filter(lacks_unit).collect();
+    let rows = first_rows(input, columns.first().and(Some(spec))?, nulls)?;
+    let has_seconds = |column: &&DeclaredColumn| {
+        let times = rows.column_by_name(&column.name).and_then(|it| it.as_primitive_opt::<TimestampMillisecondType>());
+        let times: Vec<_> = times.into_iter().flatten().flatten().collect();
+        // Text that names a day of January 1970 means it, and cannot be read in this format.
+        let in_seconds = |it: &DeclaredColumn| DeclaredColumn {
+            format: if it == *column { Some("epoch_s".into()) } else { it.format.clone() },
+            ..it.clone()
+        };
+        let are_numbers = || {
+            let columns = spec.columns.declared().iter().map(in_seconds).collect();
+            first_rows(input, &TableSpec { columns, ..spec.clone() }, nulls).is_some_and(|other| other != rows)
+        };
+        !times.is_empty() && times.iter().all(|time| LIKELY_SECONDS.contains(time)) && are_numbers()
+    };
+    columns.into_iter().find(has_seconds).map(|column| &*column.name)
+}
