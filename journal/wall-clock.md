@@ -11,7 +11,8 @@ commits. **A new use belongs here, and must not decide a deletion.**
 | Rejected events | Measured time, which ticks add to each file's age. Before format 8, the slow hand |
 | Results of long queries | Measured time, which is committed every ten minutes |
 | The query log, and the files of brokers that are gone | The wall clock and the broker's measured time must agree. A broker that starts under a wrong clock can still drop the log, which holds no rows |
-| Replaced rows, abandoned loads, garbage, leases, the built-in log's events, servers' caches and extra copies | The monotonic clock |
+| The built-in log's events | The ingesters' monotonic clocks, and seconds that the log counts and saves |
+| Replaced rows, abandoned loads, garbage, leases, servers' caches and extra copies | The monotonic clock |
 | Temporary files of a folder (`storage/src/store/dir.rs`) | Their time of modification. None has been acknowledged, and its write fails if it is swept early |
 
 ## The other readers

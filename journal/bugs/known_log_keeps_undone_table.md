@@ -1,12 +1,12 @@
-# The built-in log keeps the events of a table that a restore has undone
+# The built-in log kept the events of a table that a restore had undone
 
 **How it showed.** They were still on its disk long after `--release-after`.
 
-**Cause.** Only a table's ingesters or its drop release its events, and the restored catalog knows nothing of the table.
+**Cause.** Only a table's ingesters or its drop released its events, and the restored catalog knows nothing of the table.
 
-**Fix.** None: the bug is open. The log must not delete them by itself, since a later backup may yet be restored, and they may
-be the only copy. It needs a command by which an operator gives them up, and that has not been written.
+**Fix.** The coordinator lists the log's partitions, and then reads the catalog's head. It asks for [a delayed release](known_restarts_put_off_release.md)
+of those whose table the head lacks, up to the listed ends. A later backup that is restored within `--release-after` finds them all.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, and `log/tests/logs/builtin.rs`.
 
-**Cost.** None.
+**Cost.** A new request, `ListLog`, every 15 s. A later backup that is restored after that time stops at events that are gone, and says so.

@@ -35,7 +35,7 @@ impl Age {
     }
 
     /// Adds the time since the last report. The first report only starts the timing, since its time began earlier.
-    pub(crate) fn add(&mut self, elapsed: Millis) {
+    pub fn add(&mut self, elapsed: Millis) {
         self.0 = Some(self.0.map_or(0, |age| age.saturating_add(elapsed.max(0))));
     }
 }

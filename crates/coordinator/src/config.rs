@@ -24,6 +24,8 @@ pub struct Config {
     /// How long deep storage keeps a file that is no longer used, and how long a writer may take to commit a new one.
     /// Keep it above the longest query deadline.
     pub garbage_grace: Duration,
+    /// How long the built-in log keeps the events of a table that a restore has undone.
+    pub release_after: Duration,
     /// How long a replacement can be undone.
     pub rollback_window: Duration,
     /// How long, in measured time, the rows that expiry has hidden can be brought back.
@@ -54,6 +56,7 @@ impl Config {
             pace: Pace::default(),
             release_delay: Duration::from_secs(5),
             garbage_grace: Duration::from_secs(600),
+            release_after: Duration::from_secs(120),
             rollback_window: Duration::from_secs(3_600),
             expiry_undo: Duration::from_secs(24 * 3_600),
             cold_scrub_period: Duration::from_secs(90 * 24 * 3_600),

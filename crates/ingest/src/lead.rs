@@ -20,6 +20,7 @@ use crate::{
 use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
 use baton_log::{LogError, Stream};
 use baton_types::{Epoch, FileId, Format, Millis, Offset};
+use baton_wire::ReleaseLogLater;
 use metrics::counter;
 use serde::Serialize;
 use std::{sync::Arc, time::Duration};
@@ -192,6 +193,11 @@ impl PartitionLeader {
             if offset > Offset::default() && is_safe && tail.former_log_at(cut).is_none() {
                 let release = self.source.log.release(&stream, state.partition, offset, expected);
                 _ = timeout(LONGEST_RELEASE_PAUSE, release).await;
+            }
+            // This node knows the age of a handoff only since it started, so the log measures it too.
+            if let (Stream::Builtin(table), Some(expected), None) = (stream, expected, tail.former_log_at(tail.cut)) {
+                let (partition, before) = (state.partition, tail.log_offset(tail.cut));
+                _ = self.source.log.release_later(ReleaseLogLater { table, partition, before, expected, delay }).await;
             }
         }
     }

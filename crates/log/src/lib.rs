@@ -14,6 +14,7 @@ pub use logs::Logs;
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity, LogPartition, Tail};
 use baton_types::{Credentials, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope};
+use baton_wire::{LogContents, ReleaseLogLater};
 use bytes::Bytes;
 use divergence::Evidence;
 
@@ -202,6 +203,16 @@ pub trait Log: Send + Sync + 'static {
         offset: Offset,
         expected: Option<LogIdentity>,
     ) -> Result<(), LogError>;
+
+    /// As [`Self::release`], but after a delay that the built-in log measures, so that it outlasts restarts. It needs format 8.
+    async fn release_later(&self, _release: ReleaseLogLater) -> Result<(), LogError> {
+        Ok(())
+    }
+
+    /// The partitions that the built-in log has records of. It needs format 8.
+    async fn builtin_contents(&self) -> Result<LogContents, LogError> {
+        Err(LogError::Invalid("there is no built-in log".into()))
+    }
 }
 
 /// Reads one partition in order.

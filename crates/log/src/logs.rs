@@ -4,7 +4,7 @@ use crate::{AppendOptions, Log, LogError, Place, Reader, Stream, builtin::client
 use async_trait::async_trait;
 use baton_catalog::{Digest, LogIdentity};
 use baton_types::{Budget, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
-use baton_wire::Transport;
+use baton_wire::{LogContents, ReleaseLogLater, Transport};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -103,6 +103,14 @@ impl Log for Logs {
             Stream::Builtin(table) => self.builtin.release(*table, partition, offset, expected).await,
             Stream::Kafka(_) => Ok(()),
         }
+    }
+
+    async fn release_later(&self, release: ReleaseLogLater) -> Result<(), LogError> {
+        self.builtin.release_later(release).await
+    }
+
+    async fn builtin_contents(&self) -> Result<LogContents, LogError> {
+        self.builtin.contents().await
     }
 }
 

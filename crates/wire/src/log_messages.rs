@@ -4,6 +4,7 @@ use baton_catalog::LogIdentity;
 use baton_types::{Offset, Partition, TableId, format::Since0_3_1};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Appends records to a partition. The reply comes once they are durable, or gives the reason why they never will be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,3 +71,27 @@ pub struct ReleaseLog {
 /// Asks the log for the identity that it gives with its offsets now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IdentifyLog;
+
+/// Tells the log that nothing needs the records before `before`, but for a restore. It is repeated, and the log deletes them
+/// once it has been told so for `delay`. A lower offset takes that back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseLogLater {
+    pub table: TableId,
+    pub partition: Partition,
+    pub before: Offset,
+    /// The identity that came with the offset `before`. Any other log ignores the request.
+    pub expected: LogIdentity,
+    pub delay: Duration,
+}
+
+/// Asks the log which partitions it has records of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLog;
+
+/// The reply to [`ListLog`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogContents {
+    pub log: LogIdentity,
+    /// Where each of those partitions ends.
+    pub ends: Vec<(TableId, Partition, Offset)>,
+}

@@ -2,8 +2,8 @@
 
 use crate::{
     AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, CopyUnsaved, FetchLog, FetchRuns,
-    FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce,
-    ReleaseLog, SharedFilters, Striping, Usage,
+    FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin,
+    Produced, Reduce, ReleaseLog, ReleaseLogLater, SharedFilters, Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -91,6 +91,9 @@ requests! {
     IsInUse -> bool;
     // To servers and ingesters
     GetUptime -> std::time::Duration;
+    // To the built-in log
+    ReleaseLogLater -> ();
+    ListLog -> LogContents;
 }
 
 impl Request {

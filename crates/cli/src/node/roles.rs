@@ -102,6 +102,7 @@ pub async fn start(
         }
         Role::Coordinator => {
             let mut config = settings.coordinator.apply(baton_coordinator::Config::new(node, coordinators), memory);
+            config.release_after = plan.ingester(crate::settings::Ingester::defaults()).release_after;
             if args.storage.has_catalog_in_bucket() {
                 config.commit_linger = BUCKET_COMMIT_LINGER;
             }

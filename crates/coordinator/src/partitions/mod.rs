@@ -14,8 +14,8 @@ use crate::{
 use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::{LogError, Stream};
-use baton_types::{NodeId, Offset, Partition, Start, TableId};
-use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, WatchTails};
+use baton_types::{Format, NodeId, Offset, Partition, Start, TableId};
+use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, LogContents, ReleaseLogLater, WatchTails};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::{
@@ -33,6 +33,10 @@ const DISCOVER_EVERY: Duration = Duration::from_secs(1);
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often the log of a dropped table is released again.
 const RELEASE_EVERY: Duration = Duration::from_secs(60);
+/// The built-in log is searched for unknown tables this many times in each `release_after`.
+const LISTINGS_PER_DELAY: u32 = 8;
+/// The longest pause between two of those searches. Each term begins with such a pause.
+const LONGEST_LISTING_PAUSE: Duration = Duration::from_secs(15);
 /// How long an ingester's request for its assignments is kept if nothing changes. It is well below the request's timeout.
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// The most assignments in one commit, which keeps the commit small. The rest follow at once.
@@ -124,6 +128,29 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
             }
         }
         sleep(DISCOVER_EVERY).await;
+    }
+}
+
+/// Has the built-in log delete the events of tables that the catalog does not know, as after a restore. They stay for
+/// `release_after`, like all events that only another backup could need.
+pub(crate) async fn release_unknown(term: Arc<Term>) {
+    let delay = term.config.release_after;
+    loop {
+        sleep((delay / LISTINGS_PER_DELAY).clamp(DISCOVER_EVERY, LONGEST_LISTING_PAUSE)).await;
+        if term.catalog().format < Format::V0_3_1 {
+            continue;
+        }
+        let Ok(LogContents { log: expected, mut ends }) = term.log.builtin_contents().await else { continue };
+        let catalog = term.catalog();
+        ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
+        if ends.is_empty() {
+            continue;
+        }
+        // Another leader may have created a table. A head that is read after the listing has each one that took an append.
+        let Ok(head) = term.replica.head().await else { continue };
+        ends.retain(|(table, ..)| !head.tables.contains_key(table));
+        let release = |(table, partition, before)| ReleaseLogLater { table, partition, before, expected, delay };
+        join_all(ends.into_iter().map(|end| term.log.release_later(release(end)))).await;
     }
 }
 

@@ -8,7 +8,10 @@ use crate::{
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
-use baton_wire::{AppendLog, Call, FetchLog, IdentifyLog, LogReply, ReleaseLog, Transport, TransportExt};
+use baton_wire::{
+    AppendLog, Call, FetchLog, IdentifyLog, ListLog, LogContents, LogReply, ReleaseLog, ReleaseLogLater, Transport,
+    TransportExt,
+};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 
@@ -56,6 +59,14 @@ impl Client {
         expected: Option<LogIdentity>,
     ) -> Result<(), LogError> {
         self.call(ReleaseLog { table, partition, before, expected }, TIMEOUT).await
+    }
+
+    pub async fn release_later(&self, release: ReleaseLogLater) -> Result<(), LogError> {
+        self.call(release, TIMEOUT).await
+    }
+
+    pub async fn contents(&self) -> Result<LogContents, LogError> {
+        self.call(ListLog, TIMEOUT).await
     }
 
     pub async fn identity(&self) -> Result<LogIdentity, LogError> {

@@ -5,7 +5,7 @@
 
 use super::{
     disk::{Disk, RESERVE_SLACK_BYTES},
-    index::{BatchMeta, Group, StoredBatch, TablePartition},
+    index::{BatchMeta, StoredBatch, TablePartition},
 };
 use baton_storage::StoreError;
 use bytes::Bytes;
@@ -124,7 +124,5 @@ async fn copy(disk: &Disk, mut batches: Batches) -> Result<(), StoreError> {
 
 async fn write(disk: &Disk, group: Vec<((TablePartition, BatchMeta), Bytes)>) -> Result<(), StoreError> {
     let (moved, batches): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-    let _writing = disk.writing.lock().await;
-    let run = disk.index.lock().run;
-    disk.write(Group { run, entries: Vec::new(), moved }, &batches).await
+    disk.write_moved(moved, &batches).await
 }

@@ -13,7 +13,7 @@
 
 use super::{
     format,
-    index::{Group, Index, StoredBatch, TablePartition},
+    index::{BatchMeta, Group, Index, StoredBatch, TablePartition},
 };
 use baton_storage::{Store, StoreError};
 use baton_types::Env;
@@ -162,6 +162,17 @@ impl Disk {
             Err(_) => {}
         }
         created
+    }
+
+    /// Durably writes a group without appends, which has only the copies of these batches.
+    pub async fn write_moved(
+        &self,
+        moved: Vec<(TablePartition, BatchMeta)>,
+        batches: &[Bytes],
+    ) -> Result<(), StoreError> {
+        let _writing = self.writing.lock().await;
+        let run = self.index.lock().run;
+        self.write(Group { run, entries: Vec::new(), moved }, batches).await
     }
 
     /// Reads one batch, even if compaction has moved it since. Returns `None` if it is damaged or its file is gone.

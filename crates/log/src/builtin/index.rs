@@ -6,8 +6,8 @@
 //! offsets may now name other records. The reader's bookmarks then tell from which offset on (see `bookmarks.rs`).
 
 use super::receipts::{AppendId, Receipts};
-use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition, TableId, format::Since0_3_1};
+use baton_catalog::{Age, LogIdentity};
+use baton_types::{Millis, Offset, Partition, TableId, format::Since0_3_1};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -19,6 +19,8 @@ const RUN_BITS: u32 = 48;
 /// Each run's identity is the last one's plus a random number up to this, so that two starts from copies of one disk
 /// differ. A lineage has room for about two million runs.
 const MAX_RANDOM_STEP: u64 = 1 << 28;
+/// A partition keeps about this many delayed releases, so one may come later by its delay divided by this.
+const DELAYED_RELEASES_KEPT: Millis = 64;
 
 /// One partition of one table.
 pub type TablePartition = (TableId, Partition);
@@ -95,6 +97,9 @@ pub struct Index {
     /// The files of which some batch has been released since compaction last took this set.
     #[serde(skip)]
     pub released_from: BTreeSet<u64>,
+    /// Whether somebody has asked for a release that is not due yet, since the node last saved the ages of those.
+    #[serde(skip)]
+    pub has_ages_to_save: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -104,6 +109,9 @@ struct PartitionIndex {
     end: Offset,
     /// The runs that have appended here, and where each began.
     runs: VecDeque<(LogIdentity, Offset)>,
+    /// The releases that wait for their delay, with the time since each was first asked for. The offsets ascend.
+    #[serde(with = "Since0_3_1")]
+    delayed: VecDeque<(Offset, Age)>,
     /// The highest offset that a reader has asked for in this run, if its identity was accepted.
     #[serde(skip)]
     asked: Offset,
@@ -259,6 +267,38 @@ impl Index {
         let before = if expected.is_some() || before.0 == u64::MAX { before } else { before.min(partition.asked) };
         let released = partition.batches.partition_point(|stored| stored.batch.end() <= before);
         self.released_from.extend(partition.batches.drain(..released).map(|stored| stored.file));
+        partition.delayed.retain(|(offset, _)| *offset > before);
+    }
+
+    /// Notes that the records before `before` may go after `delay`, and releases those for which that has passed. Time alone
+    /// releases nothing, since a restore may have made the catalog need them again.
+    pub fn release_later(&mut self, id: TablePartition, before: Offset, expected: LogIdentity, delay: Millis) {
+        if self.divergence(id, expected, before).is_some() {
+            return;
+        }
+        let Some(partition) = self.partitions.get_mut(&id) else { return };
+        partition.delayed.retain(|(offset, _)| *offset <= before);
+        let is_next = |(last, age): &(Offset, Age)| *last < before && age.millis() >= delay / DELAYED_RELEASES_KEPT;
+        let frees_a_batch = partition.batches.front().is_some_and(|first| first.batch.end() <= before);
+        if frees_a_batch && partition.delayed.back().is_none_or(is_next) {
+            partition.delayed.push_back((before, Age::default()));
+        }
+        self.has_ages_to_save |= !partition.delayed.is_empty();
+        if let Some(&(due, _)) = partition.delayed.iter().rfind(|(_, age)| age.millis() >= delay) {
+            self.release(id, due, Some(expected));
+        }
+    }
+
+    /// Adds time that the node has measured to the releases that wait.
+    pub fn pass_time(&mut self, elapsed: Millis) {
+        let delayed = self.partitions.values_mut().flat_map(|partition| &mut partition.delayed);
+        delayed.for_each(|(_, age)| age.add(elapsed));
+    }
+
+    /// Where the partitions end that have records.
+    pub fn ends(&self) -> Vec<(TableId, Partition, Offset)> {
+        let with_records = self.partitions.iter().filter(|(_, partition)| !partition.batches.is_empty());
+        with_records.map(|((table, number), partition)| (*table, *number, partition.end)).collect()
     }
 
     /// The end of the batch `lost`, and of those right after it whose files do not exist either.

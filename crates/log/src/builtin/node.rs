@@ -10,8 +10,11 @@ use super::{
 use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
 use baton_storage::{Store, StoreError};
-use baton_types::{Budget, Env, EnvExt, Format, Offsets};
-use baton_wire::{AppendLog, CallError, FetchLog, Handler, IdentifyLog, LogReply, Ping, ReleaseLog, Request, answer};
+use baton_types::{Budget, Env, EnvExt, Format, Millis, Offsets};
+use baton_wire::{
+    AppendLog, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents, LogReply, Ping, ReleaseLog,
+    ReleaseLogLater, Request, answer,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -43,6 +46,8 @@ const LONG_POLL: Duration = Duration::from_millis(100);
 const FETCH_DURATION: Duration = Duration::from_millis(500);
 /// How often unneeded files are deleted and a snapshot is written. This also bounds how much a restart must read.
 const TIDY_EVERY: Duration = Duration::from_secs(10);
+/// The step in which delayed releases age. Steps are counted, so a clock that leaps hastens nothing.
+const AGE_EVERY: Duration = Duration::from_secs(1);
 
 /// A failed append is reported for this long, unless a later one succeeds.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
@@ -96,6 +101,7 @@ impl LogNode {
         });
         env.start(node.clone().commit_groups(queued));
         env.start(node.clone().tidy());
+        env.start(node.clone().age_releases());
         Ok(node)
     }
 
@@ -253,16 +259,26 @@ impl LogNode {
         })
     }
 
+    async fn age_releases(self: Arc<Self>) {
+        loop {
+            sleep(AGE_EVERY).await;
+            self.disk.index.lock().pass_time(AGE_EVERY.as_millis() as Millis);
+        }
+    }
+
     async fn tidy(self: Arc<Self>) {
         let mut compactor = Compactor::default();
         loop {
             sleep(TIDY_EVERY).await;
+            // A snapshot saves the ages of delayed releases, and there is at most one for each group.
+            let has_ages_to_save = std::mem::take(&mut self.disk.index.lock().has_ages_to_save);
+            let advanced = if has_ages_to_save { self.disk.write_moved(Vec::new(), &[]).await } else { Ok(()) };
             let tidied = match self.disk.sweep().await {
                 Ok(true) => self.disk.snapshot().await,
                 swept => swept.map(drop),
             };
             let compacted = if self.has_format(Format::V0_3_1) { compactor.run(&self.disk).await } else { Ok(()) };
-            if let Err(error) = tidied.and(compacted) {
+            if let Err(error) = advanced.and(tidied).and(compacted) {
                 tracing::warn!(%error, "cannot tidy the log's disk");
             }
         }
@@ -337,6 +353,15 @@ impl Handler for LogNode {
             Request::ReleaseLog(ReleaseLog { table, partition, before, expected }) => {
                 self.disk.index.lock().release((table, partition), before, expected);
                 answer::<ReleaseLog>(())
+            }
+            Request::ReleaseLogLater(ReleaseLogLater { table, partition, before, expected, delay }) => {
+                let delay = delay.as_millis().try_into().unwrap_or(Millis::MAX);
+                self.disk.index.lock().release_later((table, partition), before, expected, delay);
+                answer::<ReleaseLogLater>(())
+            }
+            Request::ListLog(_) => {
+                let index = self.disk.index.lock();
+                answer::<ListLog>(LogContents { log: index.durable_run(), ends: index.ends() })
             }
             Request::IdentifyLog(_) => answer::<IdentifyLog>(self.disk.index.lock().durable_run()),
             Request::Ping(_) => answer::<Ping>(()),

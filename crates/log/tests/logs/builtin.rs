@@ -4,7 +4,7 @@ use super::*;
 use baton_log::{AppendOptions, LogNode, Logs};
 use baton_storage::{DirStore, MemoryStore, Store, StoreError};
 use baton_types::{Env, Format, Millis, Offsets, SystemEnv, TableId};
-use baton_wire::{CallError, Handler, Transport};
+use baton_wire::{CallError, Handler, ReleaseLogLater, Transport};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use std::{
@@ -302,13 +302,23 @@ impl Store for FailingDisk {
 
 #[tokio::test(start_paused = true)]
 async fn producers_that_retry_through_crashes_and_disk_failures_append_exactly_once() {
+    retry_through_crashes_and_disk_failures(Format::NEWEST, Some("user")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn producers_without_a_user_append_exactly_once_before_the_upgrade_is_finished() {
+    retry_through_crashes_and_disk_failures(Format::V0_3, None).await;
+}
+
+async fn retry_through_crashes_and_disk_failures(format: Format, user: Option<&str>) {
     let mut log = Builtin::on(Arc::new(FailingDisk::default())).await;
+    *log.format.lock() = format;
     let (client, mut reader) = (Logs::new(log.machine.clone(), Some("log".into())), log.reader(0, 0, None));
     let producer = async |name: u64| {
         let mut sent = Vec::new();
         for sequence in 0..2_000 {
             let (once, records) = (
-                once_as(Some("user"), &name.to_string(), sequence),
+                once_as(user, &name.to_string(), sequence),
                 events(name * 10_000 + sequence..name * 10_000 + sequence + 2),
             );
             let offsets = loop {
@@ -599,4 +609,63 @@ async fn a_backlog_of_small_appends_on_a_slow_disk_is_read_also_while_it_is_move
     while log.has_on_disk("secret").await {
         assert!(read(&mut *log.reader(1, 0, None), 0..1_000).await.0 == sent);
     }
+}
+
+const DELAY: Duration = Duration::from_secs(120);
+
+impl Builtin {
+    /// Asks every 5 s for `length` that partition 0 be released after [`DELAY`].
+    async fn keep_releasing(&self, before: u64, expected: LogIdentity, length: Duration) {
+        for _ in 0..length.as_secs() / 5 {
+            let release = ReleaseLogLater {
+                table: TABLE,
+                partition: Partition(0),
+                before: Offset(before),
+                expected,
+                delay: DELAY,
+            };
+            self.logs.release_later(release).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+        }
+    }
+
+    async fn has(&self, offset: u64) -> bool {
+        self.reader(0, offset, None).fetch().await.is_ok()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_delay_of_a_release_goes_on_after_a_restart_and_counts_no_downtime() {
+    let mut log = Builtin::start().await;
+    log.produce(0, events(0..10)).await;
+    let identity = log.logs.builtin_identity().await.unwrap();
+    for run in 0..7 {
+        log.keep_releasing(10, identity, Duration::from_secs(25)).await;
+        assert!(run >= 4 || log.has(0).await, "it was released in run {run}");
+        log.machine.tasks.lock().abort_all();
+        sleep(10 * DELAY).await;
+        log.crash_and_restart().await;
+    }
+    log.keep_releasing(10, identity, Duration::from_secs(5)).await;
+    assert!(!log.has(0).await);
+    assert!(log.logs.builtin_contents().await.unwrap().ends.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_release_waits_anew_after_a_restore_and_spares_another_disk() {
+    let mut log = Builtin::start().await;
+    log.produce(0, events(0..10)).await;
+    log.produce(0, events(10..20)).await;
+    let identity = log.logs.builtin_identity().await.unwrap();
+    log.keep_releasing(20, identity, DELAY / 2).await;
+    sleep(10 * DELAY).await;
+    log.keep_releasing(10, identity, DELAY / 2).await;
+    assert!(log.has(0).await);
+    log.keep_releasing(20, identity, DELAY * 3 / 4).await;
+    assert!(!log.has(0).await && log.has(10).await);
+
+    log.start_over().await;
+    log.produce(0, events(0..20)).await;
+    log.keep_releasing(20, identity, 2 * DELAY).await;
+    assert!(log.has(0).await);
 }
