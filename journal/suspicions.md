@@ -13,3 +13,8 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **Tails from before a new column cannot be read while deep storage is down** (K16): no longer so. They are rebuilt by the definition that made them, which a test in `ingest/tests/one_partition.rs` now shows for a new column and time field. failures.md was out of date, and is corrected.
 - **etcd's memory did not level off** (K51): not shown to be a bug, and not measured again. Each trim deletes old commits and compacts etcd's history. etcd 3.4 keeps its last 100,000 writes in memory (`--snapshot-count`), and the run had only 34,000 commits, which would explain the growth.
 - **Saves were fenced in three bursts of the long run** (K54): not looked into. A fenced save commits nothing, and the partition's new leader reads those events again. The failed listings are in [sweep_fails_silently](bugs/sweep_fails_silently.md).
+- **A load with a misspelt name creates a table** (K17): that is the documented way to create one. It says so, loses no row, and with `--replace` it refuses.
+- **Namibia's `NA` becomes null** (K19): no longer. Among strings it is kept unless `--null` names it, or the file quotes all its other text.
+- **Parquet's decimals become doubles** (K38): only in a column that is declared `double`, which gets the nearest one. Inference says so if a decimal has more than 15 digits, and a `string` column keeps all. Epoch seconds were [a bug](bugs/input_epoch_seconds_land_in_1970.md).
+- **A sampled load's bounds can be too narrow** (K39): by reading, no fix can exist. The rows do not say how they were picked, nor how large the dropped ones were. `--sampled-one-in` is the user's statement that each had its own chance, and the guide says what follows.
+- **Timing shows whether a rolled-up day has rows in a declared summary with a filter**: it does, by 5.5 against 4.5 ms at the median of 300 queries on a busy machine, since an empty summary needs no request. The replies are equal, and only an admin chooses the condition. SECURITY.md lists it under timing, and it stays.

@@ -1,16 +1,19 @@
-# A row filter does not hide when the other rows are, nor how many (open)
+# A row filter did not hide when the other rows are, nor how many
 
-**How it showed.** Two tables that differ only in hidden rows give a user other intervals in `missing`, and other `as_of.offsets`.
+**How it showed.** Two tables that differ only in hidden rows gave a user other intervals in `missing`, and other `as_of.offsets`.
 
 **Cause.** Files and logs are shared by all tenants. The catalog knows the time that a file covers, but not whose rows it has.
 
-**Why it stays.** A file that cannot be read may hold the user's rows, and nothing else can say whether it does. So `missing` must name at
-least its time. Naming the query's whole window would hide which time that is, but not that there is such a file, and would leave
-a partial answer without any rows. Offsets say which of a writer's appends an answer counts, and they are those of the shared log.
+**Fix.** A user with a row filter cannot write, so it needs no offsets, and gets none. Its scans are refused for all the time that would
+be gone if every rolled-up hour had rows (`Table::possibly_gone`), so narrow windows find nothing either. If a file cannot be read,
+the scan's whole window is named.
 
-How rows are divided among files also follows from all of them, and for a dense day from the values of the first sort column. Within a
-file [that no longer shows](secure_sorted_hidden_values_show.md). Hiding all of it takes files and a log for each tenant, which is a table of its own.
+**What is left.** A file that cannot be read may hold the user's rows, so the windows that touch it must fail, and narrower ones find its
+time while it is away. Failing every query of the table instead would let one lost file end all tenants' service. `rows_gone` begins with a
+table's first leaf, since queries without a window would otherwise fail from its first day. How rows are divided among files
+[follows from all of them](secure_files_are_cut_at_hidden_values.md). [SECURITY.md](../../SECURITY.md) lists these.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, `catalog/tests/erasure.rs` and `commands/secured.rs`.
 
-**Cost.** None.
+**Cost.** Under a row filter, `/offsets` gives a 403, and rolled-up time without rows gives `rows_gone`. A partial answer has no rows of
+a window with an unreadable file.

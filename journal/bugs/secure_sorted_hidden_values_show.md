@@ -13,4 +13,4 @@ divide a file among them under a row filter, since hidden rows would decide wher
 **Cost.** Under a row filter, a scan uses no more threads than it has files. For a tenant with 540,000 of 900,000 rows, on four threads
 of a busy machine, that made the slowest of twelve queries take 0.8 to 2.1 s in place of 0.4 s. The newest 100 rows took 5 to 15 ms in place of 50.
 Where files themselves are cut
-[still depends on all rows](secure_hidden_rows_show_their_times.md).
+[still depends on all rows](secure_files_are_cut_at_hidden_values.md).

@@ -15,7 +15,7 @@ use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
-    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    EstimateBasis, Format, Intervals, Millis, Missing, QueryError, Snapshot, Summary, TableScan, TableSpec,
     sample::{Need, Sampling},
     scan::{Filter, Scan},
 };
@@ -53,6 +53,16 @@ impl RestrictedSnapshot {
         let filter = if is_known { filter } else { Filter::All(filter.conjuncts().into_iter().cloned().collect()) };
         Ok(Cow::Owned(TableScan { scan: Arc::new(Scan { filter, ..Scan::clone(&asked.scan) }), ..asked.clone() }))
     }
+
+    /// Under a row filter all of a scan's time is named as missing, since the time of a file tells of everybody's rows.
+    fn conceal(&self, scan: &TableScan, error: QueryError) -> QueryError {
+        if !matches!(error, QueryError::Missing(_)) || self.caller.reads_whole(&scan.table) {
+            return error;
+        }
+        let reason = "a part of it cannot be read now, and under a row filter that part is not named";
+        let missing = |interval| Missing { table: scan.table.clone(), interval, reason: reason.into() };
+        QueryError::Missing(scan.intervals.iter().map(missing).collect())
+    }
 }
 
 #[async_trait]
@@ -79,11 +89,11 @@ impl Snapshot for RestrictedSnapshot {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
-        self.pinned.scan(&*self.restrict(scan)?).await
+        self.pinned.scan(&*self.restrict(scan)?).await.map_err(|error| self.conceal(scan, error))
     }
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
-        self.pinned.scan_in_shares(&*self.restrict(scan)?, to).await
+        self.pinned.scan_in_shares(&*self.restrict(scan)?, to).await.map_err(|error| self.conceal(scan, error))
     }
 
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {

@@ -101,7 +101,9 @@ impl Pinned {
     /// A reader for the scan, and the intervals to read. Those that a partial answer leaves out are not among them.
     fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         let (reader, intervals) = self.reader_of_all(scan)?;
-        Ok((reader, intervals.subtract(&self.without)))
+        let intervals = intervals.subtract(&self.without);
+        reader.refuse_possibly_gone(&intervals)?;
+        Ok((reader, intervals))
     }
 
     /// As [`Self::reader`], but with the intervals of the complete answer, even if this answer is to be partial.

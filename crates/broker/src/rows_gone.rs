@@ -1,9 +1,9 @@
 //! What to tell a client whose query needs raw rows that `keep.raw` has deleted, or that were never loaded.
 
-use baton_catalog::{Closing, Table, has_buckets_made_of};
+use baton_catalog::{Closing, KeptSummary, Table, has_buckets_made_of};
 use baton_scan::summary;
 use baton_types::{
-    DRAW, Interval, Intervals, Level, Missing, QueryError, Summary,
+    DRAW, Interval, Intervals, Level, Millis, Missing, QueryError, Summary,
     scan::{Filter, Scan},
     time,
 };
@@ -30,10 +30,11 @@ fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
             sampled.whole_sample().level
         );
     }
-    let Some(leaf) = table.leaves(gone).next() else { return "its raw rows have been rolled up".into() };
-    let (samples, kept): (Vec<_>, Vec<_>) = table.kept_in(leaf).iter().partition(|it| it.definition.is_sample());
+    let Some((list, leaves_end)) = list_and_end(table, scan, gone) else {
+        return "its raw rows have been rolled up".into();
+    };
+    let (samples, kept): (Vec<_>, Vec<_>) = list.iter().partition(|it| it.definition.is_sample());
     let finest = Closing::LEVELS[0];
-    let leaves_end = table.leaves(Interval::ALL).map(|leaf| leaf.file.spans.hull().to).max().unwrap_or(gone.to);
     let raw_from = time::format(Level::Day.grain().bucket(leaves_end - 1).to);
     let hours = Intervals::from(gone).widen(&finest.grain()).hull();
 
@@ -59,6 +60,16 @@ fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
     format!(
         "only summaries are left: {way_out}{or_estimate}; or start the window at {raw_from}, from which on all rows are raw"
     )
+}
+
+/// What the leaves in `gone` keep, and where all leaves end. Under a row filter, neither goes by the days that have rows.
+fn list_and_end<'a>(table: &'a Table, scan: &Scan, gone: Interval) -> Option<(&'a [KeptSummary], Millis)> {
+    if scan.filter.as_restricted().is_some() {
+        let periods = table.rolled_up_periods();
+        return Some((periods.iter().find(|(period, _)| period.overlaps(gone))?.1, periods.last()?.0.to));
+    }
+    let end = table.leaves(Interval::ALL).map(|leaf| leaf.file.spans.hull().to).max()?;
+    Some((table.kept_in(table.leaves(gone).next()?), end))
 }
 
 fn described(summary: &Summary) -> String {

@@ -74,6 +74,48 @@ impl Table {
         !summary.is_revealing_to(scan) || self.declares(summary)
     }
 
+    /// The rolled-up time in one period for each list that leaves have, oldest first. A period ends with its list's last leaf,
+    /// and the last one no sooner than the days that are due. So they do not tell which of the other days have rows.
+    pub fn rolled_up_periods(&self) -> Vec<(Interval, &[KeptSummary])> {
+        let end_of = |days: Interval| self.leaves(days).map(|leaf| leaf.file.spans.hull().to).max();
+        let mut ends: Vec<_> = (self.closing.closed.iter())
+            .filter_map(|it| {
+                Some((Level::Day.grain().bucket(it.days.iter().filter_map(end_of).max()? - 1).to, &it.summaries[..]))
+            })
+            .collect();
+        ends.sort_by_key(|(end, _)| *end);
+        if let Some((last, _)) = ends.last_mut() {
+            *last = self.closing.due_before.max(*last);
+        }
+        let mut start = Interval::ALL.from;
+        ends.into_iter().map(|(end, list)| (Interval::new(std::mem::replace(&mut start, end), end), list)).collect()
+    }
+
+    /// The time within `wanted` that would be gone for the scan if all rolled-up hours had rows. A user with a row filter is
+    /// refused this time, since what is really gone would tell when the hidden rows are.
+    pub fn possibly_gone(&self, scan: &Scan, wanted: &Intervals, answers: impl Fn(&Summary) -> bool) -> Intervals {
+        let mut gone = Intervals::default();
+        if !wanted.overlaps(Interval::new(Interval::ALL.from, self.closing.end())) {
+            return gone;
+        }
+        let unwanted = Intervals::from(self.retained()).subtract(wanted);
+        for (period, list) in self.rolled_up_periods() {
+            let time = wanted.intersect(&period.into());
+            if time.is_empty() || sample_to_read(list, scan, &answers).is_some() {
+                continue;
+            }
+            let is_answered = list.iter().any(|it| self.answers_in_leaves(it, scan, &answers));
+            let fits = |level: &Level| is_answered && has_buckets_made_of(scan, *level, time.hull());
+            let finest = Closing::LEVELS.into_iter().find(fits);
+            gone = gone.union(&finest.map_or(time.clone(), |level| time.intersect(&unwanted.widen(&level.grain()))));
+        }
+        gone
+    }
+
+    fn answers_in_leaves(&self, kept: &KeptSummary, scan: &Scan, answers: impl Fn(&Summary) -> bool) -> bool {
+        !kept.definition.is_sample() && answers(&kept.definition) && !self.closing.miscounts(&kept.definition, scan)
+    }
+
     /// Adds the pieces of a leaf to the plan, and the time that it cannot answer for to the plan's `gone`.
     pub(crate) fn plan_leaf<'a>(
         &self,
@@ -94,13 +136,8 @@ impl Table {
         }
         let SegmentPiece { file, intervals, hidden, .. } = piece;
         let spans = &leaf.file.spans;
-        let answering: Vec<_> = self
-            .kept_in(leaf)
-            .iter()
-            .filter(|it| {
-                !it.definition.is_sample() && answers(&it.definition) && !self.closing.miscounts(&it.definition, scan)
-            })
-            .collect();
+        let answering: Vec<_> =
+            self.kept_in(leaf).iter().filter(|it| self.answers_in_leaves(it, scan, &answers)).collect();
         let has_no_rows = |it: &KeptSummary| !it.definition.filter.is_true() && !self.timeline.has_section(leaf, it.id);
         let is_empty = answering.iter().any(|it| has_no_rows(it));
         // Under a row filter, what is gone must not tell whether a hidden row passes a summary's filter.

@@ -242,3 +242,39 @@ fn a_summary_that_tuning_chose_does_not_keep_an_erased_value_in_its_filter() {
     fixture.change(TableOp::Delete { interval: Interval::ALL, filter: is("user", 7), probe: None }).unwrap();
     assert_eq!(fixture.table().physical.choices.summaries, others);
 }
+
+#[test]
+fn the_time_that_is_possibly_gone_does_not_depend_on_which_days_have_rows() {
+    let (half_hour, due_before) = (30 * MINUTE, NOW - 2 * DAY);
+    for other_day in [OLD_DAY.from - 3 * DAY, OLD_DAY.from + 3 * DAY] {
+        let mut it = Fixture::new(&["shop"], Some(Span(2 * DAY)));
+        it.load(2, Interval::new(other_day, other_day + MINUTE));
+        it.tick_until_due();
+        let gone = |it: &Fixture, window: Interval, is_answered: bool| {
+            it.table().possibly_gone(&Scan::count(Filter::TRUE), &window.into(), |_| is_answered)
+        };
+        assert!(gone(&it, Interval::ALL, false).is_empty(), "nothing has been rolled up yet");
+        it.change(it.roll_up(RAW, 3, it.0.version)).unwrap();
+        it.change(it.roll_up(2, 4, it.0.version)).unwrap();
+
+        assert_eq!(gone(&it, Interval::ALL, false), Interval::new(Interval::ALL.from, due_before).into());
+        assert!(gone(&it, Interval::ALL, true).is_empty());
+        assert!(gone(&it, Interval::new(due_before + 1, NOW), false).is_empty());
+        let from = OLD_DAY.from - 3 * DAY + half_hour;
+        assert_eq!(gone(&it, Interval::new(from, NOW + 1), true), Interval::new(from, from + half_hour).into());
+    }
+}
+
+#[test]
+fn a_summary_that_came_later_is_possibly_gone_until_the_last_leaf_without_it() {
+    let mut it = Fixture::new(&["shop"], Some(Span(2 * DAY)));
+    it.tick_until_due();
+    it.change(it.roll_up(RAW, 2, it.0.version)).unwrap();
+    it.change(TableOp::Update(spec(&["shop", "user"], Some(Span(2 * DAY))))).unwrap();
+    it.load(3, Interval::new(OLD_DAY.to + DAY, OLD_DAY.to + 2 * DAY));
+    it.tick_until_due();
+    it.change(it.roll_up(3, 4, it.0.version)).unwrap();
+    let by_user = |summary: &Summary| summary.to_string().contains("user");
+    let gone = it.table().possibly_gone(&Scan::count(Filter::TRUE), &Interval::ALL.into(), by_user);
+    assert_eq!(gone, Interval::new(Interval::ALL.from, OLD_DAY.to).into());
+}

@@ -167,6 +167,15 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Under a row filter, fails for all time that may have been rolled up beyond what the scan needs, with rows or without.
+    pub fn refuse_possibly_gone(&self, intervals: &Intervals) -> Result<(), QueryError> {
+        if self.scan.filter.as_restricted().is_none() {
+            return Ok(());
+        }
+        let gone = self.table.possibly_gone(self.scan, intervals, |summary| self.answers(summary));
+        if gone.is_empty() { Ok(()) } else { Err(rows_gone::error(self.table, self.scan, &gone)) }
+    }
+
     /// The scan's result, without any cache.
     pub async fn answer(&self, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
         let mut strategy = Strategy::first(self.scan);
