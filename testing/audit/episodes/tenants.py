@@ -63,6 +63,7 @@ class Tenant:
         sql, via, ends = rng.choice(QUERIES).format(t=self.table.name), rng.choice(PROTOCOLS), list(self.ends)
         # A reader with a row filter is told no offsets, but every later answer counts what its writer is told has been saved.
         status, offsets = web.call(rng.choice(self.table.cluster.brokers), f"{self.table.path}/offsets", timeout=4, headers=self.writer.headers)
+        require(status not in (401, 403), "rights", f"{self.name}'s writer asked for the offsets, and got {offsets}")
         if (reply := answer_in_a_storm(self.reader.send(rng, via, sql))) is not None:
             self.judge(sql, reply, ends, offsets["0"]["saved"] if status == 200 else 0)
 
