@@ -174,17 +174,21 @@ class Run(Cluster):
         need(not self.crashes, self.crashes and self.crashes[0][-380:])
         [self.drain(table, format) for table, formats in TABLES.items() for format in formats]
 
-    def census(self, source, below):
-        rows = [row for row in self.sent[source][:below] if isinstance(row, dict)]
-        rest = lambda v: abs(v) % 1000003 * (1 if v > 0 else -1)
-        total = lambda name, of=lambda it: it: sum(of(row.get(name) or 0) for row in rows)
-        return rows and [*source, len(rows), total("n"), total("v", rest), total("deep"), total("colour", bool), rows[-1]["n"]]
+    def censuses(self, source):
+        """The source's row in an answer, at each offset."""
+        census, rest = None, lambda v: abs(v) % 1000003 * (1 if v > 0 else -1)
+        yield census
+        for row in self.sent[source]:
+            if isinstance(row, dict):
+                added = [1, row["n"], rest(row.get("v") or 0), row.get("deep", 0), int("colour" in row)]
+                census = [*source, *map(sum, zip(added, census[2:] if census else [0] * 5)), row["n"]]
+            yield census
 
     def judge(self):
-        reached, wrong = collections.Counter(), []
+        reached, wrong, censuses = collections.Counter(), [], {source: list(self.censuses(source)) for source in self.sent}
         for table, reply in self.answers:
             offsets = {self.numbers[table, number]: offset for number, offset in reply["as_of"]["offsets"][table].items()}
-            expected = sorted(filter(None, (self.census(*it) for it in offsets.items())))
+            expected = sorted(filter(None, (censuses[source][offset] for source, offset in offsets.items())))
             if sorted(reply["rows"], key=str) != sorted(expected, key=str):
                 wrong.append(f"A1 B1: at {offsets}, {table} gave {sorted(reply['rows'], key=str)} for {expected}")
             if any(offsets.get(source, 0) < offset for (name, source), offset in reached.items() if name == table):
