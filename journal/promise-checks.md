@@ -127,6 +127,60 @@ Among the broken are B1, B3 and B5 of the brief: all three by the clocks' bug, a
 Not run: a long run on a quiet machine, 30,000 seeds of the simulation, the whole deck of drills, `--no-conditional-writes`, `--bulk`, loss of
 power, `known_many_tables_memory`, and a trial of the exceptions X2 and X8.
 
+## 8ba2b61
+
+Bare names are runs of `scripts/check-promises 120000`, and *faults* is `promise_under_faults.py`. The load was up to 640. No answer was wrong in any of these runs.
+
+| Run | Seed | Faults | Answers | Outcome |
+|---|--:|--:|--:|---|
+| `audit-services` | 120001 | 43 | 11,845 | Passed |
+| `audit-ageing` | 120002 | 88 | 10,945 | Passed |
+| `audit-edges` | 120003 | 86 | 12,856 | Passed |
+| `audit-s3` | 120004 | 46 | 11,359 | Passed |
+| `audit-disks` | 120005 | 69 | 6,353 | Passed |
+| `faults-tls` | 120006 | 72 | 2,958 | Passed |
+| `faults-etcd` | 120007 | 32 | 4,554 | **Failed** F1, where the check was wrong. `baton up` had resumed on other ports, as it may, and the check waited for a broker at its former one |
+| The same, with the mended check | 120007 | 56 | 2,347 | Passed |
+| `audit-drills` | 120008 | 6 | 2,233 | Passed |
+| `audit-hostile` | 120009 | | 375 | Passed |
+| `life-1`, `life-2`, `direct-1` to `direct-3`, `second-reading` | 120010, 120011 | | | Passed |
+| `queries` | 120012 | | | Passed: 2,902 as in DuckDB, 82 refused, 16 skipped |
+| audit `--drills --etcd --s3 --kafka`, the whole deck | 120021 | 75 | 16,110 | **Failed** `restored`: three damaged files were still in deep storage after 60 s. They were later deleted and never restored, so they seem to have been garbage. In that minute the leader's checks of the storage's owner timed out, which led to `durable_slow_listings_stop_deletions` |
+| audit `--bulk 4500000 --etcd --s3 --no-conditional-writes --intruders 2 --roll-ups 1` | 120022 | 47 | 6,860 | Passed |
+| faults `--tls --upgrade-from` 665e1bf | 120031 | 173 | 5,792 | **Failed** E11, where the check was wrong: it did not confirm the replay of events from before the upgrade |
+| The same with `--etcd` | 120032 | 139 | 4,961 | **Failed** A12, where the check was wrong: it sent that confirmation to an old broker too |
+| The same without `--etcd` | 120014 | 121 | 7,295 | **Failed** F1 before the finish, by the same mistake about ports as above |
+| faults, with the users' offsets taken out of their answers | 120033 | 41 | 1,485 | Passed. 164 more answers could not be compared |
+| `promise_topics_under_faults.py`, three times | 120041, 120013, 120042 | 85 | 4,386 | Passed, with 296 changes of topics and formats, and 241,176 rows compared value by value |
+
+That makes 1,179 faults and 112,714 answers. The upgrades had users and TLS, and each of their storms changed some nodes' release, forwards or back.
+
+### Clauses that were tried for the first time
+
+`promise_clauses.py` has them. They held, but for the two that are marked.
+
+| Promise | What was tried |
+|---|---|
+| Q6 | 27 expressions around the changes of eleven zones, and conditions on 57 in nine zones. **Broken:** `sql_day_without_midnight` |
+| Q8 | 60 groups over six loads: a standard error of 0.93%, and a rank error of at most 0.44%. Differences, ranks and histograms |
+| Q9 | 250 random filters under four types of native query, against a model and not against Druid |
+| E3 | Eight shutdowns of an ext4 that held every node's disk, without a flush |
+| E8 | A record that is too costly for its pattern |
+| K5 | Protobuf and Avro with changing schemas, and by hand 68 kinds of value in 8 types of column. **Broken:** `input_protobuf_timestamp_changes_unit` |
+| K10 | Compaction, with restarts of Kafka and of the ingesters |
+| K12, X2 | 11 lost runs, and 40 with `--at-most-once` |
+| C7 | An object that is overwritten before each request of its load. `baton-testkit`'s S3 gave a load a mix of both versions, so the check has a store of its own |
+| D7, T7, R9 | A drop clears the query log. The clock only goes forward, and its rows can be brought back. The scrubs mend a leaf |
+| F12, F13 | Giving up two of five checkpoints, beside a deletion. Files that cannot be deleted |
+| G4, N8 | Replacing each member of etcd. The finish beside an old, a dead and a paused node, and each role's old binary after it |
+| L6, M5, M8 | The cluster's 64 queries, `--spill-disk`, and a stalled reader |
+
+M7 was tried too, and is broken by `cluster_hedges_spread_deadly_query`. Damaged and cut files in seven forms found `input_parquet_checksums_ignored`.
+By hand, 1,238 random scalar expressions gave the same in a scan, at the broker and on constants, and 69,525 hostile exchanges of
+PostgreSQL's protocol caused no panic and no internal error.
+
+Still not tried: E10's 7 days and 1 GiB, L3's 24 hours, F6's timings, M7's jobs and seals, P18 in a browser, X8, a long run on a quiet machine, and the simulation.
+
 ## Checks that changed with the system
 
 - `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be
@@ -134,3 +188,5 @@ power, `known_many_tables_memory`, and a trial of the exceptions X2 and X8.
 - The model of shaped records let a replay bring back rows that a deletion had covered. It now requires them to stay out.
 - The upgrade's audit required shaping to be refused until the finish, which is true only of an upgrade from format 6. From format 7 it must be accepted.
 - `promise_second_reading.py` tries C20 with `\N`. Other markers are no longer taken for null in a string column, since that lost Namibia's `NA`.
+- `promise_under_faults.py` judged a user's answer by its offsets, which a row filter may hide. Half of such queries now ask only about events that are
+  known to be saved. The others are judged by the offsets that others were told for that version, and are counted if nobody was.
