@@ -7,7 +7,7 @@ use baton_types::{
     time::{DAY, HOUR, MINUTE, Period, SECOND},
     time_text::{instant, read_offset},
 };
-use chrono::{DateTime, Datelike, Months, TimeDelta};
+use chrono::{DateTime, Datelike, Months, NaiveDateTime, Offset, TimeDelta};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::compute::kernels::cast_utils::parse_interval_month_day_nano,
@@ -52,9 +52,17 @@ pub fn interval(text: &str, zone: Option<Tz>) -> Result<Interval> {
         Some((year, _)) if year.len() > 4 && year.parse::<u32>().is_ok() => Ok(Interval::ALL.to),
         _ => round_time(text, zone, |time| time + 1),
     };
+    // A period is counted from the time as it is written, even if the zone's clocks skip that time.
+    let moved = |text: &str, period: &str, times| {
+        let [in_utc, elsewhere] = [None, Some(Tz::Etc__GMTPlus1)].map(|zone| parse_time(text, zone));
+        let (length, time) = (Length::parse(period)?, time(text)?);
+        let has_offset = in_utc == elsewhere;
+        let wall = if has_offset { local(time, zone)? } else { local(round_time(text, None, |it| it + 1)?, None)? };
+        length.add_to_wall(time, wall.naive_local(), times, zone)
+    };
     let (from, to) = match (start.starts_with(['P', 'p']), end.starts_with(['P', 'p'])) {
-        (true, _) => (Length::parse(start)?.add_to(time(end)?, -1, zone)?, time(end)?),
-        (_, true) => (time(start)?, Length::parse(end)?.add_to(time(start)?, 1, zone)?),
+        (true, _) => (moved(end, start, -1)?, time(end)?),
+        (_, true) => (time(start)?, moved(start, end, 1)?),
         _ => (time(start)?, time(end)?),
     };
     if from <= to { Ok(Interval::new(from, to)) } else { Err(wrong()) }
@@ -75,6 +83,15 @@ pub fn parse_grain(period: &str, origin: Option<Millis>, zone: Option<Tz>) -> Re
 
 pub fn local(time: Millis, zone: Option<Tz>) -> Result<DateTime<Tz>> {
     Ok(DateTime::from_timestamp_millis(time).ok_or_else(out_of_range)?.with_timezone(&zone.unwrap_or(Tz::UTC)))
+}
+
+/// Whether the zone has moved west across the date line, and so lacks a whole day, as Samoa does.
+pub fn has_skipped_a_day(zone: Tz) -> bool {
+    // No zone has crossed the line twice in ten years, nor before 1800.
+    let offset = |decade: i64| {
+        local(decade * 3_652 * DAY, Some(zone)).map_or(0, |it| i64::from(it.offset().fix().local_minus_utc()) * SECOND)
+    };
+    (-17..10).any(|decade| offset(decade + 1) - offset(decade) > DAY / 2)
 }
 
 fn unaligned_months() -> DataFusionError {
@@ -199,7 +216,11 @@ impl Length {
 
     /// Adds this length to `time`, `times` times over, on the calendar of `zone`.
     pub fn add_to(self, time: Millis, times: i64, zone: Option<Tz>) -> Result<Millis> {
-        let mut wall = local(time, zone)?.naive_local();
+        self.add_to_wall(time, local(time, zone)?.naive_local(), times, zone)
+    }
+
+    /// As [`Self::add_to`], where `wall` is `time` on the wall clock.
+    fn add_to_wall(self, time: Millis, mut wall: NaiveDateTime, times: i64, zone: Option<Tz>) -> Result<Millis> {
         let mut add = || {
             let (months, days) = (self.months.checked_mul(times)?, self.days.checked_mul(times)?);
             let step = Months::new(months.unsigned_abs().try_into().ok()?);

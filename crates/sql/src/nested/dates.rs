@@ -7,14 +7,24 @@ use crate::{
 };
 use baton_types::ColumnType;
 use chrono_tz::Tz;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit, utils::grouping_set_to_exprlist};
+use datafusion::logical_expr::{Case, Expr, LogicalPlan, cast, lit, utils::grouping_set_to_exprlist};
 
 /// The aggregates that return one of the values of their first argument, and so return a date for a date.
 const PICKING_AGGREGATES: [&str; 4] = ["min", "max", "first_value", "last_value"];
 
 /// Converts a day's midnight in the zone `from` to the same day's midnight in the zone `to`.
 pub fn move_midnight(midnight: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
-    functions::call("time_parse", to, vec![functions::call("time_format", from, vec![midnight, lit("yyyy-MM-dd")])])
+    let day = |midnight, zone| functions::call("time_format", zone, vec![midnight, lit("yyyy-MM-dd")]);
+    let written = day(midnight, from);
+    let moved = functions::call("time_parse", to, vec![written.clone()]);
+    if !to.is_some_and(functions::calendar::has_skipped_a_day) {
+        return moved;
+    }
+    // Such a day would become the next. It is cast with a remark instead, which fails and shows that remark.
+    let remark = functions::call("concat", None, vec![written.clone(), lit(", which the query's zone has skipped,")]);
+    let refusal = cast(remark, ColumnType::Timestamp.arrow());
+    let is_skipped = day(moved.clone(), to).not_eq(written);
+    Expr::Case(Case::new(None, vec![(is_skipped.into(), refusal.into())], Some(moved.into())))
 }
 
 /// Whether a column of the plan only passes on the values of a table's column of dates. It is then shown as a date, and

@@ -84,6 +84,9 @@ impl Detached {
                 let condition = input.inline(&it.predicate, it.input.schema())?;
                 input.filter(condition)
             }
+            LogicalPlan::Limit(it) if matches!(it.get_fetch_type()?, FetchType::Literal(Some(0))) => {
+                of(&it.input, if need == Need::All { need } else { Need::Set })?.filter(lit(false))
+            }
             LogicalPlan::Limit(it) => {
                 let input = of(&it.input, need)?;
                 let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || input.total.is_some());
