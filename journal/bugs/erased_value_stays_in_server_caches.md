@@ -7,6 +7,6 @@ the strings that scans grouped by, dropped entries only for lack of room. No que
 
 **Fix.** A server empties the three each hour, and the guide lists them.
 
-**Test.** `server/tests/disk.rs`, for ranges and whole files. Nothing outside the process shows the strings.
+**Test.** `server/tests/disk/main.rs`, for ranges and whole files. Nothing outside the process shows the strings.
 
 **Cost.** These caches start cold once an hour; not measured.

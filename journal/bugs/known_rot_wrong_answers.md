@@ -8,7 +8,7 @@
 servers and brokers. The new test also found that rot in the lengths of a dictionary's symbols made the decoder write outside its
 buffer. Those lengths are now kept in memory.
 
-**Test.** The script; `scan/tests/generated/rot.rs`, in which random bytes rot under generated scans; `server/tests/disk.rs`.
+**Test.** The script; `scan/tests/generated/rot.rs`, in which random bytes rot under generated scans; `server/tests/disk/main.rs`.
 
 **Cost.** [Measured](../rot.md). A server keeps 0.05% of the bytes of its open columns in memory, which no budget counts. No format changes.
 During an upgrade, servers of earlier releases are asked to check whole columns for each scan.

@@ -8,7 +8,7 @@
 restores it only then. That also holds for a server that was cut off and not restarted.
 
 **Test.** `testing/bugs/repro/promise_erased_file_is_uploaded_again.py`, and
-`the_scrub_does_not_put_garbage_back_into_deep_storage` in `crates/server/tests/disk.rs`.
+`the_scrub_does_not_put_garbage_back_into_deep_storage` in `crates/server/tests/disk/main.rs`.
 
 **Cost.** A new request in format 8: until an upgrade is finished, the scrub behaves as before. While no coordinator leads, the
 scrub restores nothing.

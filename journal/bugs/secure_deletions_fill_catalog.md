@@ -1,5 +1,16 @@
-# The admin of one table grows the catalog by 20 MB a second with small deletions, until no coordinator can start any more
+# A table's admin filled the catalog with deletions
 
-**Open.** No fix has been tried yet.
+**How it showed.** 100 KB of requests took the coordinator past its memory, and again after each restart.
 
-**Test.** `testing/bugs/repro/secure_deletions_fill_catalog.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** One change had a limit, but nothing limited what many changes left in the catalog.
+
+**Fix.** `catalog/src/size.rs` measures the parts of a table that clients can grow: tombstones, definitions and open loads. Each has 64 MiB, and
+8 MiB once the catalog has 256 MiB. Tables and grants stop at 384 MiB. Only an op that adds to a full part is refused, and drops have room of their own.
+That also bounds `earlier_definitions`, staged files and row filters. Users, skips, receipts and long queries had limits already.
+
+A catalog that an earlier release has let grow beyond a node's memory still needs a node with more, until the table has been dropped.
+Nothing limits the number of segments.
+
+**Test.** The script; `catalog/tests/size.rs`; `testing/audit/run --hostile`.
+
+**Cost.** New refusals. The leader walks over the part that an op adds to, and over all parts for a new table, a grant, or a part of over 8 MiB. Not measured.

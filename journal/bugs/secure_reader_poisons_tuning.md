@@ -1,5 +1,13 @@
-# A reader's few queries make tuning commit their costly expression as a summary, whose jobs then block other tables' upkeep
+# A reader made tuning choose a costly summary
 
-**Open.** No fix has been tried yet.
+**How it showed.** After a few queries by a user with a row filter, other tables' deletions were no longer purged.
 
-**Test.** `testing/bugs/repro/secure_reader_poisons_tuning.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** Tuning measured the summary's key on recent rows, for which the reader had made it cheap.
+
+**Fix.** Tuning chooses no summary or copy whose functions could take over 0.2 ms for a row with strings of 100 bytes, in any branch. What
+is costly on longer strings meets [the limits on jobs](secure_summary_blocks_all_jobs.md).
+
+**Test.** `the_worst_cost_of_a_row_includes_the_branches_that_few_rows_take`. The script cannot tell yet, and so stays listed as open: under a row filter
+its queries time out, since each step copies one row and binds the expressions anew.
+
+**Cost.** Such a summary has to be declared in the table file.

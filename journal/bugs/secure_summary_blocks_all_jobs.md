@@ -1,5 +1,18 @@
-# One table's summary with a costly key stops compaction and erasure for all tables, and its job goes on after the table is dropped
+# One table's costly summary stopped the jobs of all tables
 
-**Open.** No fix has been tried yet.
+**How it showed.** A deletion of one row from another table was not purged in two minutes, and the server stayed busy after the drop.
 
-**Test.** `testing/bugs/repro/secure_summary_blocks_all_jobs.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** A step of a job held the server's memory for jobs until it ended, and nothing could end it. Long jobs also held all of a
+server's slots, and the coordinator waited for them even when their table had gone.
+
+**Fix.** Every step that evaluates expressions runs under `work_budget`, with a CPU time that follows from its inputs: summaries, roll-ups,
+purges, copies and samples. One that needs more starts again in a slow lane, outside of that memory (`server/src/slow_lane.rs`). There a summary
+is given up after ten times as long. The rest must be done, and goes on. A job of over 10 s keeps its slot from no table that has no
+job, and the coordinator cancels a job whose table or segments have gone.
+
+Declared summaries are not refused for their cost: the only bound that is known beforehand is far too high for ordinary chains of `REPLACE`.
+
+**Test.** The script; `server/tests/disk/slow_lane.rs`; `endless_jobs_hold_up_no_other_table_and_end_with_their_own`; `testing/audit/run --hostile`.
+
+**Cost.** A step of over 5 µs a row loses its first attempt, and waits for other such steps, of any table, for up to an hour each. A
+summary of over 50 µs a row is not built. A server can exceed `job-memory` by one step. Not measured.

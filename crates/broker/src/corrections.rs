@@ -7,7 +7,7 @@ use crate::{
 use baton_catalog::{PlannedSegment, ScanPlan, Table};
 use baton_scan::{Input, Limits, Partial, run_here};
 use baton_segment::{Compression, Rows, Segment, Split};
-use baton_types::{FileId, Intervals, QueryError, SummaryId, TableId, TableSpec, Version, scan::Scan};
+use baton_types::{FileId, Intervals, QueryError, SummaryId, TableId, TableSpec, Version, scan::Scan, work_budget};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use quick_cache::{Weighter, sync::Cache};
@@ -17,6 +17,10 @@ use std::sync::Arc;
 const CACHE_BYTES: u64 = 32 << 20;
 /// Joining or scanning a byte of erased rows takes about as long as merging this many bytes of partials.
 const EFFORT_PER_BYTE: usize = 4;
+/// The [`work_budget`] for scanning erased rows, and what is added for each row. Nothing else can stop that scan, which
+/// evaluates the query's expressions in the broker itself.
+const SCAN_STEPS: u64 = 8 << 20;
+const STEPS_PER_ROW: u64 = 2_000;
 
 /// The tombstones of so many versions are joined in one segment, for the cached partials that are behind all of them.
 const BLOCK_VERSIONS: u64 = 64;
@@ -142,11 +146,13 @@ impl ErasedRows {
         EFFORT_PER_BYTE * files.map(Bytes::len).sum::<usize>()
     }
 
-    /// Scans the erased rows and subtracts the result from `total`. `None` if that cannot be done exactly.
+    /// Scans the erased rows and subtracts the result from `total`. `None` if that cannot be done exactly, or cheaply.
     pub fn subtract_from(self, total: Partial, scan: &Scan) -> Option<Partial> {
         let inputs: Result<Vec<_>, _> = self.batches.into_iter().map(|it| self.cache.join(it, &self.spec)).collect();
-        let (erased, _) =
-            run_here(&Scan { top: None, sieve: None, ..scan.clone() }, &inputs.ok()?, self.limits).ok()?;
+        let (inputs, scan) = (inputs.ok()?, Scan { top: None, sieve: None, ..scan.clone() });
+        let rows: usize = inputs.iter().map(|input| input.segment.sections()[0].rows()).sum();
+        let steps = SCAN_STEPS + STEPS_PER_ROW * rows as u64;
+        let (erased, _) = work_budget::within(steps, || run_here(&scan, &inputs, self.limits)).ok()?.ok()?;
         total.subtract(&erased)
     }
 }
@@ -247,6 +253,27 @@ mod tests {
         let probe = Probe { read_at, times, spared: Vec::new(), no_new_match_until: read_at, corrections };
         let filter = Filter::In(Expr::Column(table.spec.column("user").unwrap().clone()), vec![Value::Long(user)]);
         TableOp::Delete { interval: Interval::ALL, filter, probe: Some(probe) }
+    }
+
+    #[test]
+    fn a_costly_scan_of_erased_rows_is_left_to_the_servers() {
+        let spec = spec(&[]);
+        let mut rows = Rows::new(&spec);
+        for n in 0..10_000 {
+            let event = format!(r#"{{"__time": 0, "user": {n}, "shop": {}}}"#, n % 100);
+            baton_decode::push_json(&mut rows, &spec, event.as_bytes(), Offset(0)).unwrap();
+        }
+        let (segment, limits) = (write_one(rows).unwrap(), Limits::default());
+        let is_subtracted = |conditions| {
+            let [user, shop] = ["user", "shop"].map(|name| Expr::Column(spec.column(name).unwrap().clone()));
+            let scan = Scan::count(Filter::Any(vec![Filter::Less(user, shop); conditions]));
+            let (total, _) = run_here(&scan, &[Input::whole(segment.clone(), 0)], limits).unwrap();
+            let key = ErasedRowsKey::InSummary(FileId::default(), SummaryId(0), Version(0));
+            let batch = ErasedBatch { key, intervals: Intervals::all(), joined: Some(segment.clone()), files: vec![] };
+            let erased = ErasedRows { batches: vec![batch], cache: ErasedRowsCache::new(), spec: spec.clone(), limits };
+            erased.subtract_from(total, &scan).is_some()
+        };
+        assert_eq!([10, 2_000].map(is_subtracted), [true, false]);
     }
 
     #[test]

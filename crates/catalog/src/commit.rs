@@ -489,6 +489,7 @@ impl Draft {
         for op in &ops {
             crate::rules::check(&next, op)?;
             next.perform(op.clone(), self.commit.nonce, &mut retired)?;
+            crate::size::check(&self.next, &next, op)?;
         }
         self.next = next;
         self.commit.ops.extend(ops);

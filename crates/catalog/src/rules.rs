@@ -5,11 +5,23 @@
 
 use crate::{Catalog, Grant, Op, Refusal, Table, TableOp, UserOp, commit::require, decode, encode};
 use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
+use bytes::Bytes;
+use serde::Serialize;
 
 /// Users are limited, since all of them are in every snapshot and in every node's memory.
 const MOST_USERS: usize = 100_000;
 /// So are a table's open loads, each of which keeps an offset for every partition.
 const MOST_OPEN_LOADS: usize = 1_000;
+/// The largest single change. A commit must stay below what etcd takes in one request.
+const MAX_CHANGE_BYTES: usize = 1 << 20;
+
+/// Encodes a change or a part of one, unless that is too large to be committed.
+pub fn encode_change(change: &impl Serialize) -> Result<Bytes, Refusal> {
+    let encoded = encode(change);
+    let bytes = encoded.len();
+    require!(bytes <= MAX_CHANGE_BYTES, Invalid, "a change of {bytes} bytes is too large; send it in parts");
+    Ok(encoded)
+}
 
 pub(crate) fn invalid(error: SpecError) -> Refusal {
     Refusal::Invalid(error.0)
@@ -104,7 +116,7 @@ fn check_choices(declared: &TableSpec, choices: &Choices) -> Result<(), Refusal>
 /// Checks a filter that is to be stored, and so applied to queries that did not ask for it: a deletion's or a grant's.
 pub fn check_stored_filter(filter: &Filter) -> Result<(), Refusal> {
     // A filter that could be committed but not read back would stop every replica.
-    require!(decode::<Filter>(&encode(filter)).is_ok(), Invalid, "the filter is nested too deeply");
+    require!(decode::<Filter>(&encode_change(filter)?).is_ok(), Invalid, "the filter is nested too deeply");
     // A filter that fails on a single row would fail every query that reads the row, and the job that purges it.
     require!(
         !filter.can_fail(),

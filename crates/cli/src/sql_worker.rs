@@ -33,7 +33,7 @@ pub fn run() -> ExitCode {
 }
 
 fn serve(limit_memory: fn(usize)) -> ExitCode {
-    match baton_sql::process::serve(limit_memory, baton_api::http::read_file_in_worker) {
+    match baton_sql::process::serve(limit_memory, baton_api::http::perform_in_worker) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: a SQL worker cannot start: {error}");

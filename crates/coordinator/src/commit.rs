@@ -17,10 +17,8 @@ use tokio::{
 
 /// How many changes may be queued. Callers that find the queue full wait.
 const MAX_QUEUED_CHANGES: usize = 4_096;
-/// A commit takes no more changes once it has this many bytes.
+/// A commit takes no more changes once it has this many bytes. With the largest change, it stays below what etcd takes at once.
 const FULL_BYTES: usize = 256 << 10;
-/// The largest single change. Together with `FULL_BYTES`, it stays below what etcd takes in one request.
-const MAX_CHANGE_BYTES: usize = 1 << 20;
 /// A leader whose commit takes longer than this, and much longer than usual, lets the nodes look for another.
 const STALLED_AFTER: Duration = Duration::from_millis(1_500);
 /// The pause between two attempts to read the head.
@@ -79,10 +77,7 @@ impl Committer {
     /// Commits `ops`, all or none, and returns the version that has them. If the call is dropped or the term ends, the
     /// outcome is unknown.
     pub async fn commit(&self, ops: Vec<Op>) -> Result<Arc<Catalog>, CallError> {
-        let bytes = baton_catalog::encode(&ops).len();
-        if bytes > MAX_CHANGE_BYTES {
-            return Err(Refusal::Invalid(format!("a change of {bytes} bytes is too large; send it in parts")).into());
-        }
+        let bytes = baton_catalog::encode_change(&ops)?.len();
         let (outcome, known) = oneshot::channel();
         _ = self.queue.send(Change { ops, bytes, outcome }).await;
         Ok(known.await.map_err(|_| CallError::NotLeader)??)

@@ -7,7 +7,7 @@ use crate::{
     members::{Liveness, Member},
     placer::Placer,
     suspects::Suspects,
-    term::TICK,
+    term::{TICK, Term},
     upkeep::{self, UpkeepPolicy, UpkeepTask},
 };
 use baton_catalog::{Refusal, Role, SegmentEntry, Table};
@@ -39,6 +39,12 @@ const SET_ASIDE: [Duration; 4] =
 const THREADS_PER_JOB: usize = 4;
 /// Even a small server runs this many jobs at a time, so that a long job does not hold up all others.
 const MIN_SLOTS: usize = 2;
+/// A job that has run for this long keeps its slot from no table that has none, so that no table can hold up another.
+const LONG_JOB: Duration = Duration::from_secs(10);
+/// With those that are started beside long ones, a server has at most this many jobs for each of its slots.
+const MAX_JOBS_PER_SLOT: usize = 4;
+/// How often a running job looks whether its table and its segments are still there.
+const CANCEL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How many jobs that have ended are kept for operators to see.
 const ENDED_KEPT: usize = 100;
 /// Time alone makes work due, so all of a table is planned this often. Each `SMALL_TABLE` segments add as much again.
@@ -122,6 +128,7 @@ struct Running {
     is_paced: bool,
     /// Whether it got less memory than usual, because servers have died under it.
     is_shrunk: bool,
+    started: Instant,
     status: JobStatus,
 }
 
@@ -262,16 +269,28 @@ impl Jobs {
         if others_have_slots { room } else { room.saturating_sub(1).max(usize::from(!has_paced)) }
     }
 
-    /// The servers that have free slots for jobs, each with how many. None has more than `most` slots in all.
-    fn vacancies<'a>(&self, servers: &'a [Member], most: usize) -> BTreeMap<NodeId, (usize, &'a Member)> {
+    /// The servers that have free slots for a table's jobs, each with how many. None has more than `most` slots in all.
+    /// A table that `is_idle`, with no job running, also gets one on each server where a [`LONG_JOB`] is in its way.
+    fn vacancies<'a>(
+        &self,
+        servers: &'a [Member],
+        most: usize,
+        is_idle: bool,
+    ) -> BTreeMap<NodeId, (usize, &'a Member)> {
         let available = servers.iter().filter(|it| it.is_available());
         let slots = |server: &Member| (server.threads as usize / THREADS_PER_JOB).max(MIN_SLOTS).min(most);
-        let mut vacancies: BTreeMap<_, _> = available.map(|it| (it.id, (slots(it), it))).collect();
+        let (mut counts, now) = (BTreeMap::<NodeId, (usize, usize)>::new(), Instant::now());
         for job in self.running.values() {
-            vacancies.entry(job.server).and_modify(|(free, _)| *free = free.saturating_sub(1));
+            let (all, recent) = counts.entry(job.server).or_default();
+            *all += 1;
+            *recent += usize::from(now - job.started < LONG_JOB);
         }
-        vacancies.retain(|_, (free, _)| *free > 0);
-        vacancies
+        let free = |server: &Member| {
+            let (slots, (all, recent)) = (slots(server), counts.get(&server.id).copied().unwrap_or_default());
+            let may_overtake = is_idle && recent < slots && all < MAX_JOBS_PER_SLOT * slots;
+            slots.saturating_sub(all).max(may_overtake.into())
+        };
+        available.map(|it| (it.id, (free(it), it))).filter(|(_, (free, _))| *free > 0).collect()
     }
 }
 
@@ -311,9 +330,10 @@ pub(crate) async fn run(scheduler: Arc<Scheduler>) {
 async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
     let term = &scheduler.placer.term;
     let servers = term.members(Role::Server);
+    let is_idle = scheduler.jobs.lock().running.keys().all(|(table, _)| *table != id);
     let (table, version, windows, busy, failures, vacant, room, paced_room) = {
         let mut jobs = scheduler.jobs.lock();
-        let vacancies = jobs.vacancies(&servers, term.config.job_slots);
+        let vacancies = jobs.vacancies(&servers, term.config.job_slots, is_idle);
         let room: usize = vacancies.values().map(|(free, _)| free).sum();
         let vacant: BTreeSet<_> = vacancies.into_keys().collect();
         let paced_room = jobs.room_for_paced(&servers, room, &term.config);
@@ -372,7 +392,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let failures = jobs.tables[&id].failures.get(&task.locks[0]).cloned().unwrap_or_default();
         let reads: BTreeSet<_> = job.iter().flat_map(|it| it.inputs()).map(|piece| piece.file.id).collect();
         let held = bytes_held(&table, &reads);
-        let vacancies = jobs.vacancies(&servers, term.config.job_slots).into_values();
+        let vacancies = jobs.vacancies(&servers, term.config.job_slots, is_idle).into_values();
         let last_failure = |server: NodeId| failures.servers.iter().position(|it| *it == server);
         let fitness =
             |(free, it): &(usize, &Member)| (Reverse(last_failure(it.id)), held.get(&it.id), *free, Reverse(it.id));
@@ -395,7 +415,15 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         };
         jobs.running.insert(
             (id, task.locks[0]),
-            Running { server: server.id, read_at: version, reads, is_paced: task.is_paced, is_shrunk, status },
+            Running {
+                server: server.id,
+                read_at: version,
+                reads,
+                is_paced: task.is_paced,
+                is_shrunk,
+                started: Instant::now(),
+                status,
+            },
         );
         jobs.tables.get_mut(&id)?.busy.extend(&task.locks);
         term.spawn(perform(scheduler.clone(), id, server.id, task, job));
@@ -420,6 +448,15 @@ fn bytes_held(table: &Table, inputs: &BTreeSet<FileId>) -> BTreeMap<NodeId, u64>
     held
 }
 
+/// Returns once the table or all these segments have gone, so that the result of a job on them cannot be committed.
+async fn until_gone(term: &Term, table: TableId, segments: &[FileId]) -> CallError {
+    let has_any = |table: &Arc<Table>| segments.iter().any(|segment| table.timeline.get(*segment).is_some());
+    while term.catalog().tables.get(&table).is_some_and(has_any) {
+        sleep(CANCEL_CHECK_INTERVAL).await;
+    }
+    Refusal::NotFound("its segments have gone".into()).into()
+}
+
 /// Runs a job on a server, commits its result, and unlocks its segments. The files of a job that fails or is refused are
 /// left for the sweep for garbage.
 async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task: UpkeepTask, job: Option<RunJob>) {
@@ -434,9 +471,12 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
             // A server counts as up for a moment after its death, and a job that never reached it has not killed it.
             term.call(server, Ping, PING_TIMEOUT).await?;
             // A silence is waited out for as long as the job has run, which is what starting again elsewhere would cost.
-            let done = term
-                .call_tolerating_silence(server, job.sharing_filters(term.catalog().format), TIMEOUT, |worked| worked)
-                .await;
+            let job = job.sharing_filters(term.catalog().format);
+            let done = tokio::select! {
+                biased;
+                done = term.call_tolerating_silence(server, job, TIMEOUT, |worked| worked) => done,
+                gone = until_gone(term, table, &task.locks) => Err(gone),
+            };
             server_died = matches!(done, Err(CallError::Unreachable(_)));
             // A job that failed does not report its CPU time, so it counts as one busy thread.
             let cpu = done.as_ref().map_or(started.elapsed(), |done| done.cpu);

@@ -1,6 +1,6 @@
 //! The errors of a scan, and how they map to the errors of a query.
 
-use baton_types::QueryError;
+use baton_types::{QueryError, work_budget::Exhausted};
 
 /// Why a scan has no result, sorted by what the caller does next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +49,12 @@ impl ScanError {
 impl From<baton_segment::Error> for ScanError {
     fn from(error: baton_segment::Error) -> Self {
         Self::Corrupt { input: 0, reason: error.to_string() }
+    }
+}
+
+impl From<Exhausted> for ScanError {
+    fn from(error: Exhausted) -> Self {
+        QueryError::from(error).into()
     }
 }
 

@@ -78,7 +78,7 @@ impl Server {
                 };
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }
-            let selection = self.step(run, selecting, move || Selection::of(&inputs)).await?.0.map_err(failed)?;
+            let selection = self.scan_step(run, selecting, &inputs, Selection::of).await?.map_err(failed)?;
             files.extend(self.write_slices(run, spec, Arc::new(selection), cut, |_| ()).await?);
         }
         Ok(files)

@@ -5,6 +5,7 @@
 
 use crate::{
     Server,
+    slow_lane::{Allowance, Need, cpu_allowance},
     source::OpenSegment,
     summarise::{self, Candidate, Failure, MemoryGrant},
 };
@@ -26,6 +27,7 @@ use std::{
     },
     time::Duration,
 };
+use tokio::time::Instant;
 
 /// A summary job gets a thread for each this many rows, so that a large one does not take much longer than a small one.
 const ROWS_A_THREAD: u64 = 8_000_000;
@@ -66,6 +68,7 @@ pub struct JobContext {
     pub limits: FileLimits,
     /// The most memory that one step may reserve, in bytes.
     pub memory: u64,
+    pub started: Instant,
     /// The CPU time that the job's steps have taken so far.
     cpu: Mutex<Duration>,
 }
@@ -77,7 +80,8 @@ impl Server {
         let opened = self.open_for_job(request.inputs()).await?;
         let RunJob { limits, memory_bytes, read_at, spec, mut job, mut samples, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
-        let run = JobContext { read_at, spec, opened, limits: limits.within(memory), memory, cpu: Mutex::default() };
+        let (limits, started) = (limits.within(memory), Instant::now());
+        let run = JobContext { read_at, spec, opened, limits, memory, started, cpu: Mutex::default() };
         let narrowed = self.keep_to_first_days(&run, &mut job, &mut samples).await;
         let mut outputs = match &job {
             _ if narrowed.is_err() => narrowed.map(|()| Vec::new()),
@@ -189,8 +193,8 @@ impl Server {
         self.step(run, COPIES * bytes, repack).await?.0.map_err(failed)
     }
 
-    /// Builds summaries into one segment. Each has a step of its own, so that a cancelled job ends soon. Summaries that
-    /// no longer fit the file are left out.
+    /// Builds summaries into one segment. Each has a step of its own. Summaries that are too slow, or no longer fit the
+    /// file, are left out.
     async fn summarise(
         &self,
         run: &JobContext,
@@ -223,9 +227,15 @@ impl Server {
             |it: &SectionSource| Candidate { level: it.level, rows: it.rows, inputs: run.opened.inputs(&it.inputs) };
         let candidates: Vec<_> = sources.iter().map(candidate).collect();
         let largest_input = largest_bytes(candidates.iter().flat_map(|candidate| &candidate.inputs));
+        let cpu = candidates.iter().map(|candidate| cpu_allowance(&candidate.inputs)).max().unwrap_or_default();
         let (definition, spans) = (sources[0].summary.clone(), spans.clone());
         let build = move |grant| summarise::sections(&definition, candidates, &spans, grant);
-        self.build_summary(run, MemoryGrant::first(run.memory), largest_input, build).await
+        let built = self.build_summary(run, Need::Optional, MemoryGrant::first(run.memory), largest_input, cpu, build);
+        Ok(built.await?.unwrap_or_else(|| {
+            let (table, summary) = (&run.spec.name, sources[0].summary.id());
+            tracing::warn!(table, %summary, "a summary takes too long to build, so queries will read the rows below it");
+            SummaryWriter::default()
+        }))
     }
 
     /// Builds the leaf that replaces some raw rows. Nothing is stored unless every one of its summaries can be built.
@@ -238,10 +248,11 @@ impl Server {
     ) -> Result<Vec<SegmentMeta>, CallError> {
         let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
-            let largest_input = largest_bytes(&inputs);
+            let (largest_input, cpu) = (largest_bytes(&inputs), cpu_allowance(&inputs));
             let build = move |grant| summarise::leaf_sections(&definition, inputs, &spans, grant);
-            let built = self.build_summary(run, MemoryGrant::first_for_leaf(run.memory), largest_input, build);
-            built.map_ok(move |sections| (nth, sections))
+            let grant = MemoryGrant::first_for_leaf(run.memory);
+            let built = self.build_summary(run, Need::Required, grant, largest_input, cpu, build);
+            built.map_ok(move |sections| (nth, sections.expect("a required step is never given up")))
         };
         let rows = sources.iter().map(|source| total_rows(&run.opened.inputs(&source.inputs))).max().unwrap_or(0);
         let steps: Vec<_> = sources.iter().enumerate().map(step).collect();
@@ -281,22 +292,26 @@ impl Server {
     }
 
     /// Runs `build`, with more memory each time that it asks for more. Most summaries are small, so each first gets
-    /// little memory, which lets many be built at once.
+    /// little memory, which lets many be built at once. `None` if it is optional, and too slow.
     async fn build_summary<T: Send + 'static>(
         &self,
         run: &JobContext,
+        need: Need,
         mut grant: MemoryGrant,
         largest_input_bytes: u64,
+        cpu: Duration,
         build: impl FnOnce(MemoryGrant) -> Result<T, Failure> + Clone + Send + 'static,
-    ) -> Result<T, CallError> {
+    ) -> Result<Option<T>, CallError> {
         loop {
-            let (memory, build) = (grant.memory(largest_input_bytes), build.clone());
-            let turn = self.summarisers.clone().acquire_owned().await;
-            let build = move || {
-                let _until_built = turn;
-                build(grant)
-            };
-            match self.step(run, memory, build).await?.0 {
+            let (allowance, build) = (Allowance { memory: grant.memory(largest_input_bytes), cpu }, build.clone());
+            let build = move || build(grant);
+            let turn = self.summarisers.acquire().await;
+            let mut built = self.step_within(run, allowance, build.clone()).await?;
+            drop(turn);
+            if built.is_none() {
+                built = self.slow_step(run, need, allowance, build).await?;
+            }
+            match built.transpose() {
                 Ok(sections) => return Ok(sections),
                 Err(Failure::NeedsMore(more)) => grant = more,
                 Err(Failure::Scan(error)) => return Err(failed(error)),

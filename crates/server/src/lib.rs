@@ -14,6 +14,7 @@ mod roll_up;
 mod sample;
 mod scrub;
 mod segment_cache;
+mod slow_lane;
 mod source;
 mod summarise;
 
@@ -115,7 +116,9 @@ pub struct Server {
     scanned_metadata: Budget,
     job_memory: Budget,
     /// Limits how many summaries are built at once.
-    summarisers: Arc<Semaphore>,
+    summarisers: Semaphore,
+    /// Has one permit. See [`slow_lane`].
+    slow_lane: Arc<Semaphore>,
     /// The highest epoch that a coordinator's request has carried.
     epoch: AtomicU64,
 }
@@ -158,7 +161,8 @@ impl Server {
             read_through_cache,
             scanned_metadata: Budget::new(config.open_file_bytes / 2),
             job_memory: Budget::new(config.job_bytes),
-            summarisers: Arc::new(Semaphore::new((config.threads / 2).max(2))),
+            summarisers: Semaphore::new((config.threads / 2).max(2)),
+            slow_lane: Arc::new(Semaphore::new(1)),
             epoch: AtomicU64::default(),
             env,
             deep,

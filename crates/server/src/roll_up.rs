@@ -33,7 +33,7 @@ impl Server {
         }
         let rows = inputs.iter().map(|input| input.segment.sections()[input.section].rows()).max().unwrap_or(0);
         let memory = largest_bytes(&inputs) + (rows * size_of::<u32>()) as u64;
-        let days = self.step(run, memory, move || days_with_rows(&inputs)).await?.0.map_err(failed)?;
+        let days = self.scan_step(run, memory, &inputs, days_with_rows).await?.map_err(failed)?;
         let Some(first) = days.iter().next().map(Intervals::from) else { return Ok(()) };
 
         let within =

@@ -23,8 +23,9 @@ impl Server {
         let (mut inputs, mut files) = (run.opened.inputs(&source.inputs), Vec::new());
         if inputs.iter().flat_map(|input| &input.hidden).any(|hidden| !hidden.blank.is_empty()) {
             let spec = run.spec.clone();
-            let blank = move || inputs.into_iter().map(|input| blanked(&spec, input)).collect::<Result<Vec<_>, _>>();
-            inputs = self.step(run, run.memory, blank).await?.0.map_err(failed)?.concat();
+            let blank =
+                move |inputs: &[Input]| inputs.iter().map(|it| blanked(&spec, it)).collect::<Result<Vec<_>, _>>();
+            inputs = self.scan_step(run, run.memory, &inputs, blank).await?.map_err(failed)?.concat();
         }
         for sample in &source.samples {
             let SummaryShape::Sample { layout, .. } = &sample.shape else {
@@ -33,7 +34,7 @@ impl Server {
             inputs.iter_mut().for_each(|input| input.hidden.push(all_but(&sample.filter)));
             // Finding the rows takes a copy of one input at a time, and a number for each row that is kept.
             let selecting = largest_bytes(&inputs) + run.limits.rows * size_of::<u32>() as u64;
-            let selection = self.step(run, selecting, move || Selection::of(&inputs)).await?.0.map_err(failed)?;
+            let selection = self.scan_step(run, selecting, &inputs, Selection::of).await?.map_err(failed)?;
 
             inputs = Vec::new();
             let spec = Arc::new(run.spec.with_layout(layout.clone()));
@@ -57,9 +58,9 @@ fn all_but(filter: &Filter) -> HiddenRows {
 
 /// Inputs with the same rows, in which the values that are to be forgotten are null. The rows that have such values are
 /// written anew, without those columns.
-fn blanked(spec: &TableSpec, input: Input) -> Result<Vec<Input>, ScanError> {
+fn blanked(spec: &TableSpec, input: &Input) -> Result<Vec<Input>, ScanError> {
     let (blanking, hidden): (Vec<_>, Vec<_>) = input.hidden.iter().cloned().partition(|it| !it.blank.is_empty());
-    let mut inputs = vec![Input { hidden, ..input }];
+    let mut inputs = vec![Input { hidden, ..input.clone() }];
     for forgotten in blanking {
         let columns = spec.columns.iter().filter(|it| !forgotten.blank.contains(&it.name)).cloned().collect();
         let mut rewritten = Rows::new(&TableSpec { columns, ..spec.with_layout(Default::default()) });

@@ -2,11 +2,14 @@
 
 use crate::Engine;
 use baton_types::{
-    Column, ColumnType, QueryError, TIME, TableSpec,
+    Column, ColumnType, QueryError, TIME, TableSpec, format,
     scan::Expr,
     shaping::{DeclaredColumn, Formula},
 };
 use std::{collections::BTreeSet, sync::Arc};
+
+/// The limit on a table's compiled formulas together, when they are encoded. A short text can be folded to a long constant.
+pub const MAX_FORMULA_BYTES: usize = 1 << 20;
 
 impl Engine {
     /// Returns `spec` with its [`TableSpec::formulas`] compiled from the SQL of its computed columns and its filter.
@@ -14,11 +17,21 @@ impl Engine {
         let declared = spec.columns.declared();
         let columns = declared.iter().map(DeclaredColumn::column).collect();
         let table = Arc::new(TableSpec { columns, ..spec.clone() });
-        let mut computed = Vec::new();
+        let (mut computed, mut bytes) = (Vec::new(), 0);
+        let mut count = |value: &Expr, place: &str| {
+            bytes += format::encode(value).len();
+            if bytes > MAX_FORMULA_BYTES {
+                return Err(QueryError::Invalid(format!(
+                    "{place}: with this, the table's compiled SQL has over {MAX_FORMULA_BYTES} bytes; use shorter constants"
+                )));
+            }
+            Ok(())
+        };
         for (i, column) in declared.iter().enumerate() {
             let Some(text) = &column.sql else { continue };
             let place = format!("columns[{i}].as");
             let value = self.compile_formula(text, column.kind, &table, &place).await?;
+            count(&value, &place)?;
             let needed = columns_in(&value);
             if let Some(later) = declared[i + 1..].iter().find(|it| it.sql.is_some() && needed.contains(&it.name)) {
                 let name = &later.name;
@@ -29,7 +42,9 @@ impl Engine {
         spec.formulas = match &spec.source.condition {
             Some(text) => {
                 let filter = self.untrusted_filter(text, &table).await.map_err(|it| located(it, "source.where"))?;
-                in_order(computed, Expr::condition(filter))
+                let condition = Expr::condition(filter);
+                count(&condition, "source.where")?;
+                in_order(computed, condition)
             }
             None => computed,
         };

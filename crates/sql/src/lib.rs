@@ -58,6 +58,7 @@ mod workers;
 
 pub use engine::Engine;
 pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
+pub use formulas::MAX_FORMULA_BYTES;
 pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
     kernel::{install_functions, scan_function_names},

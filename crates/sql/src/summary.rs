@@ -74,6 +74,8 @@ impl Engine {
                         }
                         other => other,
                     })?;
+                // Each is checked at once, since a short text can be folded to a long constant.
+                compiled.validate(&table).map_err(|why| QueryError::Invalid(format!("summaries[{i}]: {why}")))?;
                 declared.compiled = Some(Arc::new(compiled));
             }
         }

@@ -7,7 +7,7 @@ use crate::workload::{
     FilterColumn, Workload, by_frequency, filter_columns, group_by, is_time_bucket, picked_column, scan_columns,
 };
 use baton_types::{
-    Column, Summary, TIME,
+    Column, Level, Summary, TIME, functions,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 
@@ -22,6 +22,9 @@ const MAX_AGGREGATES: usize = 24;
 /// A summary for busy keys holds the values with at least this share of the rows, and at most so many of them.
 const BUSY_SHARE: f64 = 0.001;
 const MAX_BUSY_VALUES: usize = 100;
+/// A summary is not chosen if its functions could take longer than this for a row whose strings have the usual length.
+const MAX_ROW_NANOS: usize = 200_000;
+const USUAL_STRING_BYTES: usize = 100;
 
 /// A family's filter, split by whether its literals vary.
 struct Conditions<'a> {
@@ -130,6 +133,16 @@ pub(crate) fn summary_for(family: &[&Scan], columns: &[FilterColumn]) -> Option<
         key.for_each_input(&mut |input| has_time_key |= input.as_column().is_some_and(|it| it.name == TIME));
     }
     (!has_time_key).then_some(summary)
+}
+
+/// Whether the summary is cheap to build from any rows. Measuring cannot tell: whoever wrote the query may have made it
+/// cheap on the rows that are measured, while the summary is built from all time and from all tenants' rows.
+pub(crate) fn is_cheap(summary: &Summary) -> bool {
+    let scan = match summary.is_copy() {
+        true => Scan::count(summary.filter.clone()),
+        false => baton_scan::summary::scan(summary, Level::Day),
+    };
+    functions::worst_row_nanos(&scan, USUAL_STRING_BYTES) <= MAX_ROW_NANOS
 }
 
 fn aggregates_of(scan: &Scan) -> &[Aggregate] {

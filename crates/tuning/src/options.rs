@@ -131,12 +131,16 @@ impl Pricing<'_> {
             let total: f64 = members.iter().map(|(demand, cost)| demand.weight * penalty(**cost)).sum();
             totals.push((&families[members[0].0.family][..], total));
         }
+        // A family that can get no summary must not crowd out the others.
+        totals
+            .retain(|(family, _)| candidates::summary_for(family, columns).is_none_or(|it| candidates::is_cheap(&it)));
         let all: f64 = totals.iter().map(|(_, total)| total).sum();
         totals.retain(|(_, total)| *total >= min_share * all);
         totals.sort_by(|a, b| b.1.total_cmp(&a.1));
         let costliest: Vec<_> = totals.into_iter().take(MAX_FAMILIES).map(|(family, _)| family).collect();
 
-        let is_valid = |summary: &Summary| summary.validate(&self.inputs.table.spec).is_ok();
+        let is_valid =
+            |summary: &Summary| summary.validate(&self.inputs.table.spec).is_ok() && candidates::is_cheap(summary);
         let mut wanted = Vec::new();
         for summary in costliest.iter().filter_map(|family| candidates::summary_for(family, columns)).filter(is_valid) {
             if self.levels(&summary).is_some_and(|levels| !levels.is_fine()) {

@@ -3,7 +3,10 @@
 //! The functions belong to the SQL engine, which [`install`]s them when a process starts. So a data node runs the very
 //! code that a broker would, and the crates that scan do not depend on DataFusion.
 
-use crate::{QueryError, scan::Call};
+use crate::{
+    ColumnType, QueryError, Value,
+    scan::{Call, Expr, Scan},
+};
 use arrow_array::ArrayRef;
 use std::sync::OnceLock;
 
@@ -70,4 +73,35 @@ pub fn install(library: Library) {
 pub fn kernel(call: &Call) -> Result<Box<dyn Kernel>, QueryError> {
     let library = LIBRARY.get().ok_or_else(|| QueryError::Internal("this process has no scalar functions".into()))?;
     library(call)
+}
+
+/// The most nanoseconds that the functions of a scan can take for one row, if no string in it has over `string_bytes`.
+pub fn worst_row_nanos(scan: &Scan, string_bytes: usize) -> usize {
+    let mut nanos = 0usize;
+    scan.walk(&mut |part| {
+        if let Expr::Call(call) = part {
+            nanos = nanos.saturating_add(worst_case(call, string_bytes).nanos);
+        }
+    });
+    nanos
+}
+
+/// A call without a kernel costs nothing, since it fails.
+fn worst_case(call: &Call, string_bytes: usize) -> WorstCase {
+    let columns = call.arguments.iter().filter(|argument| !matches!(argument, Expr::Literal(..)));
+    let lengths: Vec<_> = columns.map(|column| longest(column, string_bytes)).collect();
+    kernel(call).map_or(WorstCase { nanos: 0, longest: 0 }, |kernel| kernel.worst_case(&lengths))
+}
+
+fn longest(value: &Expr, string_bytes: usize) -> usize {
+    match value {
+        Expr::Column(column) if column.kind.stored() == ColumnType::String => string_bytes,
+        Expr::Literal(Value::String(text), _) => text.len(),
+        Expr::Call(call) => worst_case(call, string_bytes).longest,
+        Expr::Case(branches, otherwise) => {
+            let of_branches = branches.iter().map(|(_, then)| longest(then, string_bytes));
+            of_branches.fold(longest(otherwise, string_bytes), usize::max)
+        }
+        _ => 0,
+    }
 }

@@ -595,20 +595,7 @@ impl Scan {
 
     /// About how much memory the scan itself takes. A list of values can make that megabytes.
     pub fn estimated_bytes(&self) -> usize {
-        /// Hashing visits every field, so this counts them without a second walk to maintain.
-        struct Counter(usize);
-        impl std::hash::Hasher for Counter {
-            fn write(&mut self, bytes: &[u8]) {
-                self.0 += bytes.len() + size_of::<usize>();
-            }
-
-            fn finish(&self) -> u64 {
-                self.0 as u64
-            }
-        }
-        let mut counter = Counter(0);
-        std::hash::Hash::hash(self, &mut counter);
-        counter.0
+        crate::format::memory_bytes(self)
     }
 
     /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.

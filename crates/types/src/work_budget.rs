@@ -3,7 +3,7 @@
 //! Work is counted in *steps*. A step is one byte that is read or made, or about a nanosecond, so a budget bounds both
 //! time and memory. Code whose cost a user controls calls [`spend`] before it does the work. Outside of [`within`] there
 //! is no bound, but within [`watched`] spending fails soon after nobody waits for the result, or once the work has
-//! kept its thread from all other queries for too long.
+//! kept its thread from all other queries for too long. Background work sets its own condition, with [`as_long_as`].
 
 use crate::{QueryError, ThreadUsage};
 use std::{cell::Cell, time::Duration};
@@ -60,7 +60,19 @@ pub fn watched<T>(is_wanted: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> T {
         longest_gap.set(longest_gap.get().max(gap));
         now - first - longest_gap.get() < MAX_WATCHED_CPU && is_wanted()
     };
-    let is_wanted: &dyn Fn() -> bool = &may_go_on;
+    watched_by(&may_go_on, work)
+}
+
+/// Runs `work`, in which [`spend`] fails soon after `may_go_on` has stopped holding. Its result is then dropped, as in
+/// [`within`].
+pub fn as_long_as<T>(may_go_on: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> Result<T, Exhausted> {
+    watched_by(may_go_on, || {
+        let result = work();
+        spend(0).map(|()| result)
+    })
+}
+
+fn watched_by<T>(is_wanted: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> T {
     // SAFETY: this only forgets the lifetime. `Restore` takes the pointer out of the budget before the borrow ends.
     let is_wanted = unsafe { std::mem::transmute::<&dyn Fn() -> bool, *const dyn Fn() -> bool>(is_wanted) };
     let _outer = Restore(BUDGET.replace(Budget::Watched { until_check: STEPS_BETWEEN_CHECKS, is_wanted }));
@@ -87,7 +99,7 @@ pub fn spend(steps: usize) -> Result<(), Exhausted> {
             BUDGET.set(Budget::Watched { until_check: until_check - steps as u64, is_wanted });
             Ok(())
         }
-        // SAFETY: the pointer is in the budget only while `watched`, which borrows what it points to, runs on this thread.
+        // SAFETY: the pointer is in the budget only while `watched_by`, which borrows what it points to, runs here.
         Budget::Watched { is_wanted, .. } if unsafe { (*is_wanted)() } => {
             BUDGET.set(Budget::Watched { until_check: STEPS_BETWEEN_CHECKS, is_wanted });
             Ok(())
@@ -116,6 +128,8 @@ mod tests {
     fn a_swallowed_error_still_fails_the_work_and_the_budget_ends_with_it() {
         assert_eq!(within(10, || spend(10).is_ok()), Ok(true));
         assert_eq!(within(10, || spend(11).is_ok()), Err(Exhausted));
+        assert_eq!(as_long_as(&|| true, || spend(usize::MAX).is_ok()), Ok(true));
+        assert_eq!(as_long_as(&|| false, || spend(usize::MAX).is_ok()), Err(Exhausted));
         assert_eq!(spend(usize::MAX), Ok(()));
     }
 

@@ -2,6 +2,7 @@
 
 A round fills a new table with hostile events while hostile queries run, and checks that the events are stored. It then drops the
 table, and tries hostile queries one at a time on an idle cluster, to see their work stop. Honest clients are served throughout.
+Before the first round come hostile table files and deletions, and during it another table has a summary that cannot be built in time.
 """
 
 import collections
@@ -20,7 +21,7 @@ from .. import questions, web
 from ..data import MINUTE, SECOND
 from ..table import Table, now_ms
 from ..waiting import wait
-from . import attacks, events, honest
+from . import attacks, events, honest, stored
 from .meter import KILL_FACTOR, Meter
 
 MEMORY_BYTES = 2**30
@@ -277,13 +278,23 @@ class Campaign:
             for thread in threads:
                 thread.join()
         del self.tables[table.name]
-        wait("the table is dropped", lambda: web.call(self.cluster.brokers[0], f"/v1/tables/{table.name}", method="DELETE")[0] in (200, 404))
+        stored.drop(self.cluster, table.name)
         self.filling = None
+
+    def store_hostile_work(self):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            loaded = pool.submit(honest.load_big, self.cluster, stored.COSTLY, summaries=[stored.COSTLY_SUMMARY])
+            for problems in pool.map(lambda door: list(door(self.cluster)), [stored.send_table_files, stored.fill_catalog]):
+                for problem in problems:
+                    self.broken("stored-work", problem)
+            loaded.result()
 
     def rounds(self):
         end = time.monotonic() + self.options.seconds
+        self.store_hostile_work()
         for number in itertools.count():
             self.flood(number)
+            stored.drop(self.cluster, stored.COSTLY)
             self.await_idle()
             for _ in range(self.options.trials):
                 self.trial(self.next_attack())

@@ -12,13 +12,13 @@ from .events import COUNTRIES, base_event, table_file
 ROWS = 200_000
 
 
-def load_big(cluster):
-    wait("the table is made", lambda: web.call(cluster.brokers[0], "/v1/tables", table_file("big", {}))[0] in (200, 201, 409))
+def load_big(cluster, table="big", **options):
+    wait("the table is made", lambda: web.call(cluster.brokers[0], "/v1/tables", table_file(table, {}, **options))[0] in (200, 201, 409))
     start, file = now_ms() - HOUR, cluster.dir / "disks/big.ndjson"
     with open(file, "w") as lines:
         for n in range(ROWS):
             print(json.dumps(base_event(n, start + n * 10) | dict(txt="a" * (n % 100) + str(n))), file=lines)
-    subprocess.run([cluster.options.baton, "load", "big", file, "--url", f"http://{cluster.brokers[0]}:{web.HTTP}"],
+    subprocess.run([cluster.options.baton, "load", table, file, "--url", f"http://{cluster.brokers[0]}:{web.HTTP}"],
                    check=True, capture_output=True, env=cluster.env)
     file.unlink()
 

@@ -101,6 +101,9 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
         Some(text) => access.service.engine.untrusted_filter(text, &access.table.spec).await?,
         None => Filter::TRUE,
     };
+    // The commit makes the final checks. Checking here too lets a dry run report the refusal, and saves probing for a
+    // deletion that would be refused.
+    check_stored_filter(&filter).map_err(CallError::from)?;
     if let Some(names) = what.forget {
         let mut columns = Vec::new();
         for name in names {
@@ -117,11 +120,8 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
         )
         .await;
     }
-    // The commit makes the final check. Checking here too lets a dry run report the refusal, and saves probing for a
-    // deletion that would be refused.
     access.table.require_applicable(interval, &filter).map_err(CallError::from)?;
     if mode.dry_run {
-        check_stored_filter(&filter).map_err(CallError::from)?;
         return Ok(json!({"rows": unless_missing(count(&access, interval, filter).await)?}).into());
     }
     let probe = access.service.broker.probe(access.table.id, interval, &filter).await;
@@ -149,7 +149,6 @@ async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filt
     };
     let mut reply = describe(&judge(&access.table)?);
     if mode.dry_run {
-        check_stored_filter(&filter).map_err(CallError::from)?;
         let rolled_up = access.table.rolled_up_days(interval);
         reply["rows"] = unless_missing(count(&access, Intervals::from(interval).subtract(&rolled_up), filter).await)?;
         return Ok(reply.into());

@@ -1,9 +1,12 @@
 //! Infers a table from a topic or from the start of a file, and shows what a table would store of them.
 
-use super::{guard::Admin, message, sample, table_file};
+use super::{
+    guard::Admin,
+    message, sample, table_file,
+    worker::{Done, Task, bad_input, contained},
+};
 use crate::{
     ApiError, Code, Service,
-    buffer::off_network_thread,
     encode::{self, Layout, Shape},
 };
 use axum::{body::Body, response::Response};
@@ -14,19 +17,15 @@ use baton_import::{
     sample::{Preview, Sample, Tally},
 };
 use baton_sql::Rows;
-use baton_types::{ColumnType, EnvExt, QueryError, Source, SystemEnv, TableSpec, panics};
+use baton_types::{ColumnType, EnvExt, QueryError, Source, SystemEnv, TableSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::time::timeout;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The size limit of a request, which is enough for 16 MiB of a file in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
 /// The body, its base64 text, the file, and the copies of that on their way to a worker.
 const BODY_COPIES: u64 = 4;
-/// For each of the two passes over a file, with the wait for a worker. An ordinary file of the largest size takes a second.
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
-const DAMAGED: &str = "the input is damaged";
 const SHOWN_REASONS: usize = 5;
 
 #[derive(Deserialize)]
@@ -52,7 +51,7 @@ struct File {
 
 /// An uploaded file. A crafted file could take any amount of memory, time or stack, so a worker process reads it.
 #[derive(Serialize, Deserialize)]
-struct Upload {
+pub(super) struct Upload {
     name: String,
     bytes: Vec<u8>,
     cut: bool,
@@ -60,7 +59,7 @@ struct Upload {
 
 /// What to do with a sample of records: propose a table for them, or preview a given one.
 #[derive(Serialize, Deserialize)]
-enum Question {
+pub(super) enum Question {
     Propose { name: String, hints: Hints },
     Preview(Box<TableSpec>),
 }
@@ -86,21 +85,11 @@ impl Question {
     }
 }
 
-/// Runs `work`, and reports a panic as damaged input. Files and schemas are read by third-party libraries, which may
-/// panic on such input.
-fn contained<T>(work: impl FnOnce() -> anyhow::Result<T>) -> Result<T, QueryError> {
-    let done = panics::contain(work).map_err(|_| QueryError::Invalid(DAMAGED.into()))?;
-    done.map_err(|error| QueryError::Invalid(format!("{error:#}")))
-}
-
-/// The [`baton_sql::process::Handler`] of a broker's workers.
-pub fn read_file_in_worker(request: &[u8]) -> Result<(Vec<u8>, Option<Rows>), QueryError> {
-    contained(|| {
-        let (Upload { name, bytes, cut }, question): (Upload, Question) = postcard::from_bytes(request)?;
-        let input = Input::open(name, input::Source::memory(bytes.into()), None)?;
-        let (answer, rows) = question.answer(&Sample::of_file(input, cut, NullMarkers::new(&[]))?)?;
-        Ok((serde_json::to_vec(&answer)?, rows))
-    })
+/// [`Task::ReadFile`].
+pub(super) fn read_file((Upload { name, bytes, cut }, question): (Upload, Question)) -> anyhow::Result<Done> {
+    let input = Input::open(name, input::Source::memory(bytes.into()), None)?;
+    let (answer, rows) = question.answer(&Sample::of_file(input, cut, NullMarkers::new(&[]))?)?;
+    Ok((serde_json::to_vec(&answer)?, rows))
 }
 
 impl Records {
@@ -112,27 +101,14 @@ impl Records {
                 SystemEnv.compute(move || contained(|| question.answer(&sample))).await
             }
         };
-        answered.map_err(|error| match error {
-            QueryError::Invalid(why) => Code::BadRequest.because(why),
-            other => other.into(),
-        })
+        answered.map_err(bad_input)
     }
 }
 
 impl Upload {
     async fn ask(&self, service: &Service, question: &Question) -> Result<(Value, Option<Rows>), QueryError> {
-        let internal = |error: &dyn std::error::Error| QueryError::Internal(error.to_string());
-        let request = off_network_thread(self.bytes.len(), || postcard::to_extend(&(self, question), Vec::new()));
-        let request = request.map_err(|error| internal(&error))?;
-        match timeout(READ_TIMEOUT, service.engine.handle_in_worker(&request)).await {
-            Ok(Ok((answer, rows))) => Ok((serde_json::from_slice(&answer).map_err(|error| internal(&error))?, rows)),
-            Err(_) | Ok(Err(QueryError::TooLarge(_))) => Err(QueryError::TooLarge(
-                "reading the file takes more memory or time than a broker allows; run `baton infer` on it".into(),
-            )),
-            // The worker has died, as it does when a file's nesting overflows its stack.
-            Ok(Err(QueryError::Internal(why))) => Err(QueryError::Invalid(format!("{DAMAGED} ({why})"))),
-            Ok(Err(other)) => Err(other),
-        }
+        let (answer, rows) = Task::ReadFile.run(service, &(self, question), self.bytes.len()).await?;
+        Ok((serde_json::from_slice(&answer).map_err(|error| QueryError::Internal(error.to_string()))?, rows))
     }
 }
 

@@ -23,14 +23,15 @@ mod tables;
 mod takeover;
 mod timeline;
 mod users;
+mod worker;
 
 pub use cluster::gauges;
 pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
-pub use infer::read_file_in_worker;
 pub use listen::{Site, serve};
 pub(crate) use message::UploadShares;
 pub use takeover::keep_taking_over;
+pub use worker::perform_in_worker;
 
 use crate::{ApiError, Code, Service};
 use axum::{

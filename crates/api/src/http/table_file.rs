@@ -1,9 +1,17 @@
 //! Validates and compiles a table file on the broker before it is committed, so that no other node has to.
 
-use super::guard::Known;
+use super::{
+    guard::Known,
+    worker::{Done, Task, bad_input},
+};
 use crate::{ApiError, Code, Service};
 use baton_log::Stream;
-use baton_types::{Credentials, Env, EnvExt, Format, Start, SystemEnv, TableSpec};
+use baton_types::{
+    Credentials, Env, Format, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
+};
+
+/// Compiling a table file holds up to this many copies of it.
+const COMPILING_COPIES: usize = 4;
 
 /// Checks the file and its schema, compiles its SQL, and fills in the credentials that it leaves as they are in `current`.
 pub async fn compile(
@@ -11,11 +19,14 @@ pub async fn compile(
     mut spec: TableSpec,
     current: Option<&TableSpec>,
 ) -> Result<TableSpec, ApiError> {
+    let bytes = memory_bytes(&spec);
+    let _held = Reservation::new(COMPILING_COPIES * bytes + baton_sql::MAX_FORMULA_BYTES)?;
     spec.source.credentials.fill_from(current.map_or(&Credentials::default(), |it| &it.source.credentials))?;
     spec.validate()?;
     let spec = spec.succeeding(current)?;
-    let source = spec.source.clone();
-    SystemEnv.compute(move || baton_decode::validate_schema(&source)).await?;
+    if spec.source.schema.is_some() && current.is_none_or(|it| !has_same_schema(&it.source, &spec.source)) {
+        Task::CheckSchema.run(service, &spec, bytes).await.map_err(bad_input)?;
+    }
     let spec = service.engine.compile_formulas(spec).await?;
     let mut spec = service.engine.compile_summaries(spec).await?;
     if let Some(current) = current {
@@ -23,6 +34,16 @@ pub async fn compile(
         service.engine.keep_earlier_definitions(&mut spec, current, service.broker.head().await?.format).await;
     }
     Ok(spec)
+}
+
+fn has_same_schema(a: &Source, b: &Source) -> bool {
+    (a.format, &a.schema, &a.imports, &a.message) == (b.format, &b.schema, &b.imports, &b.message)
+}
+
+/// [`Task::CheckSchema`].
+pub(super) fn check_schema(spec: &TableSpec) -> anyhow::Result<Done> {
+    baton_decode::validate_schema(&spec.source)?;
+    Ok(Done::default())
 }
 
 /// Whether nodes would connect to another address, with other credentials, or to a further topic. Only an admin may have

@@ -5,7 +5,8 @@ use super::{
     message::{Json, Name, Reply},
 };
 use crate::{Code, access};
-use baton_catalog::{Grant, Op, Right, UserLimits, UserOp};
+use baton_catalog::{Grant, Op, Right, UserLimits, UserOp, check_stored_filter};
+use baton_wire::CallError;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::num::NonZero;
@@ -108,7 +109,9 @@ pub async fn grant(Admin(by): Admin, Name(name): Name, Json(new): Json<NewGrant>
     let rows = match (new.condition, &table, &new.rights[..]) {
         (None, ..) => None,
         (Some(text), Some(table), [Right::Read]) => {
-            Some((text.clone(), by.service.engine.untrusted_filter(&text, &table.spec).await?))
+            let filter = by.service.engine.untrusted_filter(&text, &table.spec).await?;
+            check_stored_filter(&filter).map_err(CallError::from)?;
+            Some((text, filter))
         }
         _ => return Err(Code::BadRequest.because("a condition goes with one table, and with the right to read alone")),
     };

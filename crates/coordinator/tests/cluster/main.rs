@@ -5,11 +5,11 @@ mod rig;
 use baton_catalog::{Op, QueryOp, QueryOwner, QueryState, Refusal, TableOp};
 use baton_storage::Store;
 use baton_types::{
-    Interval, Keep, LoadId, NodeId, QueryId, Span, TableSpec,
+    Interval, Keep, LoadId, NodeId, QueryId, SegmentMeta, Span, TableSpec,
     time::{DAY, HOUR},
 };
 use baton_wire::{CallError, NodeState, Propose, TransportExt};
-use rig::{Rig, START, TABLE, seconds};
+use rig::{ENDLESS, Rig, START, TABLE, seconds};
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 use tokio::time::{Instant, sleep};
 
@@ -328,6 +328,32 @@ async fn a_job_under_which_two_servers_died_is_set_aside_and_status_says_so() {
     assert_eq!(status.jobs.len(), 2);
     rig.settle().await;
     assert_eq!((rig.table().await.timeline.len(), &rig.status().await.tables[0].problem), (1, &None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn endless_jobs_hold_up_no_other_table_and_end_with_their_own() {
+    let rig = Rig::new(|config| config.job_slots = 1).await;
+    let spec = TableSpec { name: ENDLESS.into(), retention: None, ..TableSpec::clone(&rig.table().await.spec) };
+    rig.propose(Op::CreateTable(spec.into())).await.unwrap();
+    let (endless, load, mut files) = (rig.catalog().await.table(ENDLESS).unwrap().id, LoadId(1), Vec::new());
+    for n in 0..200 {
+        let time = START - (1 + n % 5) * 40 * DAY;
+        files.push(SegmentMeta { spans: Interval::new(time, time + 1).into(), ..rig.file().await });
+    }
+    let (begin, finish) = (TableOp::BeginLoad { load, replace: None }, TableOp::FinishLoad { load, files: 200 });
+    for op in [begin, TableOp::Stage { load, files }, finish] {
+        rig.propose(Op::Table(endless, op)).await.unwrap();
+    }
+    let running = async || rig.status().await.jobs.iter().filter(|job| job.ended.is_none()).count();
+    sleep(seconds(30)).await;
+    assert_eq!(running().await, 3);
+
+    rig.load(40).await;
+    sleep(seconds(30)).await;
+    assert_eq!((rig.table().await.timeline.len(), running().await), (1, 3));
+    rig.propose(Op::DropTable(endless)).await.unwrap();
+    sleep(seconds(2)).await;
+    assert_eq!(running().await, 0);
 }
 
 #[tokio::test(start_paused = true)]

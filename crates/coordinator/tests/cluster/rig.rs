@@ -26,6 +26,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 pub const TABLE: TableId = TableId(1);
+/// The jobs of a table with this name never end.
+pub const ENDLESS: &str = "endless";
 /// Noon on the 15th of a month.
 pub const START: Millis = 1_800_014_400_000;
 
@@ -144,6 +146,7 @@ impl Handler for Server {
                 answer::<Release>(())
             }
             Request::Inventory(_) => answer::<Inventory>(self.disk.files.lock().iter().copied().collect()),
+            Request::RunJob(job) if job.spec.name == ENDLESS => std::future::pending().await,
             Request::RunJob(RunJob { read_at, job: Job::Compact { inputs, .. }, .. }) => {
                 let held = || inputs.iter().filter(|it| self.disk.files.lock().contains(&it.file.id)).count();
                 let before = held();

@@ -452,7 +452,7 @@ impl Threads {
     }
 }
 
-/// Runs a scan on this thread, however long it takes: for work that is already in the background.
+/// Runs a scan on this thread, for as long as the thread's [`work_budget`] lasts.
 pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats)> {
     check(scan)?;
     check_grouping(scan, limits)?;
@@ -467,7 +467,9 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     for mut claim in Claim::all(inputs, 0, backwards) {
         let mut bound_scan = aggregator.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
         while !claim.rows.is_empty() {
+            let before = aggregator.worst_nanos;
             claim.step(&mut aggregator, &mut bound_scan, backwards)?;
+            work_budget::spend(aggregator.worst_nanos - before)?;
             limits.check(aggregator.partial_bytes())?;
         }
         aggregator.close(bound_scan).map_err(|error| error.at(claim.input))?;

@@ -26,6 +26,7 @@ use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
 use baton_types::{
     DRAW, HiddenRows, Interval, Intervals, OFFSET, Offset, Offsets, TIME,
     scan::{Filter, Scan},
+    work_budget,
 };
 use columns_read::ColumnsRead;
 use cost::{RowCost, StepBudget};
@@ -80,7 +81,8 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     let (mut visible, mut batch) = (Vec::new(), Batch::default());
     let (rows, step) = (selector.section.rows(), selector.step());
     for start in (0..rows).step_by(step) {
-        selector.select(start..rows.min(start + step), &mut batch)?;
+        let examined = selector.select(start..rows.min(start + step), &mut batch)?;
+        work_budget::spend(examined.rows as usize * selector.cost.nanos)?;
         batch.list(&mut visible);
     }
     Ok((visible.len() < selector.section.rows()).then_some(visible))

@@ -18,7 +18,7 @@ use crate::{
 };
 use baton_segment::{BLOCK, Column, Mask, vectorized};
 use baton_types::{
-    QueryError, Value,
+    Value,
     scan::{Expr, Filter},
     work_budget,
 };
@@ -380,7 +380,7 @@ impl<'a> Predicate<'a> {
 /// Fails if the searches of dictionaries so far have used up the thread's budget, or if nobody waits for the scan.
 fn keep_binding() -> Result<()> {
     const STEPS_PER_CONDITION: usize = 100;
-    Ok(work_budget::spend(STEPS_PER_CONDITION).map_err(QueryError::from)?)
+    Ok(work_budget::spend(STEPS_PER_CONDITION)?)
 }
 
 /// Whether searching a column's dictionary for all `values` takes less time than a step may. The search happens while

@@ -3,7 +3,11 @@
 use crate::fixture::ENGINE;
 use baton_decode::{Outcome, Record, Shaper};
 use baton_segment::Rows;
-use baton_types::{TableSpec, Value};
+use baton_types::{
+    TableSpec, Value,
+    functions::worst_row_nanos,
+    scan::{Filter, Scan},
+};
 use serde_json::json;
 
 /// It has `a` and `b`, which are longs, the string `s`, and then the `computed` columns.
@@ -22,6 +26,25 @@ fn shape(spec: &TableSpec, events: &[String]) -> (Vec<String>, Vec<Outcome>) {
     Shaper::for_files(spec, &rows).unwrap().push_all(&mut rows, &records, |_, outcome| outcomes.push(outcome));
     let text = |row: Vec<Value>| row.iter().map(Value::to_string).collect::<Vec<_>>().join(" ");
     (rows.read_back(&spec.columns).unwrap().into_iter().map(text).collect(), outcomes)
+}
+
+#[tokio::test]
+async fn folded_constants_are_limited_together() {
+    let computed = ["c", "d", "e"].map(|name| (name, "string", "REPEAT('x', 400000)"));
+    assert!(table(&computed[..2], None).await.is_ok());
+    assert!(table(&computed, None).await.unwrap_err().contains("compiled SQL has over"));
+    let error = table(&computed[..2], Some("s < REPEAT('x', 400000)")).await.unwrap_err();
+    assert!(error.contains("source.where: with this"), "{error}");
+}
+
+#[tokio::test]
+async fn the_worst_cost_of_a_row_includes_the_branches_that_few_rows_take() {
+    let nanos = async |sql| {
+        let value = table(&[("c", "long", sql)], None).await.unwrap().formulas.remove(0).value;
+        worst_row_nanos(&Scan::count(Filter::IsNull(value)), 100)
+    };
+    assert!(nanos("LENGTH(LOWER(REGEXP_EXTRACT(s, '^https?://([^/]+)', 1)))").await < 200_000);
+    assert!(nanos("CASE WHEN a = 0 THEN b ELSE LENGTH(UPPER(REPEAT(s, 30000))) END").await > 1_000_000);
 }
 
 #[tokio::test]

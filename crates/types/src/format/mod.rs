@@ -109,6 +109,31 @@ pub fn decode_body<T: DeserializeOwned>(format: Format, body: &[u8]) -> Result<T
     within(format.readable()?, || postcard::from_bytes(body).map_err(FormatError::Malformed))
 }
 
+/// About the memory that `value` takes, counting what it shares with others. Its encoding can be ten times smaller.
+pub fn memory_bytes(value: &impl Serialize) -> usize {
+    /// Postcard writes each number, length and variant as one slice, and each takes a word or two in memory.
+    const SLICE_BYTES: usize = 16;
+    struct Count(usize);
+    impl postcard::ser_flavors::Flavor for Count {
+        type Output = usize;
+
+        fn try_extend(&mut self, slice: &[u8]) -> postcard::Result<()> {
+            self.0 += slice.len().max(SLICE_BYTES);
+            Ok(())
+        }
+
+        fn try_push(&mut self, _: u8) -> postcard::Result<()> {
+            self.0 += 1;
+            Ok(())
+        }
+
+        fn finalize(self) -> postcard::Result<usize> {
+            Ok(self.0)
+        }
+    }
+    postcard::serialize_with_flavor(value, Count(0)).expect("the newest format has every field")
+}
+
 /// An id that is the same for equal values in every release.
 pub fn stable_hash(value: &impl Serialize) -> u64 {
     let encoded = encode(value);

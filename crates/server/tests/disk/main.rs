@@ -21,6 +21,8 @@ use std::{fs, ops::Bound, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time:
 use tempfile::TempDir;
 use tokio::sync::SetOnce;
 
+mod slow_lane;
+
 const ROWS: i64 = 5_000;
 const LARGE_ROWS: i64 = 200_000;
 const TIMEOUT: Duration = Duration::from_secs(60);
