@@ -1,5 +1,14 @@
-# On an idle cluster, an aggregate above a group-by of millions of groups often gets 429 "other queries hold a node's memory"
+# An idle cluster said that other queries held its memory
 
-**Open.** No fix has been tried yet.
+**How it showed.** An aggregate above a group-by of 6 million groups often got 429 with nothing else running.
 
-**Test.** `testing/bugs/repro/broker_idle_cluster_says_overloaded.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** A reduction was refused as overload whenever the pool was an eighth over its budget, also if its own lanes filled it.
+
+**Fix.** A reduction counts its own bytes, including what lanes that have left have made, which nobody counted. It is overloaded
+only if others hold over an eighth of the pool. One that keeps all its groups is too large beyond the budget, and the broker reads
+it in shares. Any other may go on up to twice the budget, which the node's plan allows for.
+
+**Test.** The script, and `a_reduction_that_is_alone_is_never_told_to_try_again`.
+
+**Cost.** While such a reduction is a quarter over the budget, dashboards' larger scans are refused on that node, as they are beside
+a scan. Not measured.

@@ -7,6 +7,7 @@
 use crate::{
     gather::{Reader, Replies},
     peers::Peer,
+    route::stable_hash,
     strategy::Strategy,
 };
 use arrow_array::RecordBatch;
@@ -29,6 +30,8 @@ const MAX_ATTEMPTS: usize = 3;
 /// A node that takes part in a group-by is given up once it has been silent for this long. Starting again is expensive,
 /// so this is longer than the wait before a hedge.
 const PARTICIPANT_TIMEOUT: Duration = Duration::from_millis(600);
+/// The partitions that a node fails to merge, as when its disk is full, are offered to this many others in turn.
+const MAX_SUBSTITUTES: usize = 3;
 /// A node merges no partitions if another has this many times its runs, since fetching those would cost more than it helps.
 const MAX_SIZE_RATIO: u64 = 4;
 /// A result that is sent a share at a time is made from about this many bytes of runs for each share.
@@ -237,14 +240,14 @@ impl GroupBy<'_> {
         }
         if runs.is_empty() {
             // An aggregation without keys has one group even if there are no rows, so some node must still run it.
-            let (node, peer) = self.any_data_node()?;
+            let (node, peer) = self.data_nodes().into_iter().next().ok_or_else(|| lost("no server is running"))?;
             bytes.insert(node, 1);
             involved.insert(node, peer);
         }
-        let ask = |(node, partitions): (NodeId, Range<usize>)| {
+        let ask = |node: NodeId, peer: Arc<Peer>, partitions: Range<usize>| async move {
             let address = |kept: &KeptRuns| (kept.node != node).then(|| kept.peer.address.clone());
             let mut span = Span::request(reader.options.trace, "merge partitions");
-            span.set("baton.peer", || involved[&node].name.clone());
+            span.set("baton.peer", || peer.name.clone());
             let request = Reduce {
                 origin: reader.options.origin(&span),
                 query: reader.query(),
@@ -256,38 +259,61 @@ impl GroupBy<'_> {
                 memory_bytes: broker.node_bytes as u64,
                 priority: Priority::Continued,
             };
-            let peer = &involved[&node];
-            async move {
-                let reply = reader.call(peer, request).await;
-                span.end(&reply);
-                match reply {
-                    Ok(produced) => Ok(reader.accept(node, peer, produced, grouping)?),
-                    Err(CallError::Query(error)) => Err(Failure::Query(error)),
-                    Err(error) => Err(Failure::Lost(format!("{}: {error}", peer.name))),
-                }
-            }
+            let reply = reader.call(&peer, request).await;
+            span.end(&reply);
+            Ok(reader.accept(node, &peer, reply?, grouping)?)
         };
-        let silence = |peer| {
+        let silence = |peer: Arc<Peer>| {
             Box::pin(async move {
-                broker.peers.until_silent(peer, PARTICIPANT_TIMEOUT).await;
+                broker.peers.until_silent(&peer, PARTICIPANT_TIMEOUT).await;
                 Failure::Lost(format!("{}: it does not answer", peer.name))
             })
         };
+        let (involved, ask, silence) = (&involved, &ask, &silence);
+        let merge = |(node, partitions): (NodeId, Range<usize>)| async move {
+            let peer = &involved[&node];
+            let error = match ask(node, peer.clone(), partitions.clone()).await {
+                Ok(replies) => return Ok(replies),
+                Err(CallError::Query(error)) => return Err(Failure::Query(error)),
+                Err(error) => error,
+            };
+            // A node that has gone has taken its runs with it, but one that replied may only lack a disk.
+            let others = if matches!(error, CallError::Failed(_)) { self.data_nodes() } else { Vec::new() };
+            for (other, peer) in others.into_iter().filter(|(other, _)| *other != node).take(MAX_SUBSTITUTES) {
+                tokio::select! {
+                    biased;
+                    reply = ask(other, peer.clone(), partitions.clone()) => match reply {
+                        Ok(replies) => return Ok(replies),
+                        Err(CallError::Query(error)) => return Err(Failure::Query(error)),
+                        Err(_) => {}
+                    },
+                    _ = silence(peer.clone()) => {}
+                }
+            }
+            Err(Failure::Lost(format!("{}: {error}", peer.name)))
+        };
         tokio::select! {
             biased;
-            replies = try_join_all(assign(&bytes, partitions).into_iter().map(ask)) => {
+            replies = try_join_all(assign(&bytes, partitions).into_iter().map(merge)) => {
                 Ok(replies?.into_iter().fold(Replies::default(), Replies::with))
             }
-            (silent, ..) = select_all(involved.values().map(silence)) => Err(silent),
+            (silent, ..) = select_all(involved.values().cloned().map(silence)) => Err(silent),
         }
     }
 
-    /// The healthiest server or ingester.
-    fn any_data_node(&self) -> Result<(NodeId, Arc<Peer>), QueryError> {
+    /// The servers and ingesters, the healthiest first. Among those, servers come first, in an order of the query's own.
+    fn data_nodes(&self) -> Vec<(NodeId, Arc<Peer>)> {
         let (catalog, peers, now) = (self.reader.catalog, &self.reader.broker.peers, Instant::now());
         let nodes = catalog.nodes.iter().filter(|(_, node)| matches!(node.role, Role::Server | Role::Ingester));
-        let known = nodes.filter_map(|(&id, _)| Some((id, peers.get(catalog, id)?)));
-        known.min_by_key(|(_, peer)| peers.health_penalty(peer, now)).ok_or_else(|| lost("no server is running"))
+        let mut known: Vec<_> = nodes.filter_map(|(&id, _)| Some((id, peers.get(catalog, id)?))).collect();
+        known.sort_by_cached_key(|(id, peer)| {
+            (
+                peers.health_penalty(peer, now),
+                catalog.nodes[id].role != Role::Server,
+                stable_hash((self.reader.query(), id)),
+            )
+        });
+        known
     }
 }
 

@@ -87,13 +87,13 @@ pub fn rows_read(Stats { raw, summarised, indexed, selected, cpu, .. }: Stats) -
     RowsRead { raw, summarised, indexed, selected, cpu_us: cpu.as_micros() as u64 }
 }
 
-/// Converts a scan's error for the broker. Damaged data is this node's own problem, so the broker tries another holder.
-/// Any other error is the query's, and fails it.
+/// Converts a scan's error for the broker. Damaged data and a bad disk are this node's own problems, so the broker tries
+/// another node. Any other error is the query's, and fails it.
 ///
 /// Use this only for a scan whose inputs are known not to have changed under it.
 pub fn refusal(error: ScanError) -> CallError {
     match error {
-        ScanError::Corrupt { .. } => CallError::Failed(error.to_string()),
+        ScanError::Corrupt { .. } | ScanError::Disk(_) => CallError::Failed(error.to_string()),
         ScanError::Panicked(message) => panic!("a scan {message}"),
         other => CallError::Query(other.into()),
     }

@@ -82,6 +82,13 @@ impl Writer {
 pub(crate) struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
+    /// A reader of bytes that end with their checksum, if that is right.
+    pub fn checked(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let (bytes, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
+        Malformed::unless(xxhash_rust::xxh3::xxh3_64(bytes) == u64::from_le_bytes(*checksum))?;
+        Ok(Self(bytes))
+    }
+
     pub fn take(&mut self, count: u64) -> Result<&'a [u8], Malformed> {
         self.0.split_off(..usize::try_from(count).map_err(|_| Malformed)?).ok_or(Malformed)
     }

@@ -27,6 +27,9 @@ pub enum ScanError {
     /// This node is too busy. The caller should ask another node, or try again later.
     #[error("{0}")]
     Overloaded(String),
+    /// This node's disk is full or failing, so it cannot keep the scan's groups. The caller should ask another node.
+    #[error("it cannot keep the query's groups on its disk: {0}")]
+    Disk(String),
     /// The scan panicked, and the panic has not been reported yet. It is a bug, unless an input's bytes changed during
     /// the scan. See [`baton_types::panics`].
     #[error("{0}")]
@@ -76,6 +79,7 @@ impl From<ScanError> for QueryError {
             ScanError::TooLarge(message) | ScanError::Refused(message) => Self::TooLarge(message),
             ScanError::TooCostly | ScanError::NeedsPartitions => Self::TooLarge(error.to_string()),
             ScanError::Overloaded(message) => Self::Overloaded(message),
+            ScanError::Disk(_) => Self::Unavailable(error.to_string()),
             ScanError::Corrupt { reason: message, .. }
             | ScanError::Panicked(message)
             | ScanError::Internal(message) => Self::Internal(message),

@@ -26,7 +26,6 @@ use keys::Keys;
 use state::AggregateState;
 use std::sync::Arc;
 use totals::Counts;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A callback that is asked before a result takes so many bytes more, and that may refuse. A partial keeps each string
 /// once, but its result repeats the string for every group that has it, and so can be far larger.
@@ -190,9 +189,7 @@ impl Partial {
 
     /// Decodes what [`Self::encode`] wrote for the same scan.
     pub fn decode(scan: &Scan, bytes: Bytes) -> Result<Self, Malformed> {
-        let (bytes, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
-        Malformed::unless(xxh3_64(bytes) == u64::from_le_bytes(*checksum))?;
-        let mut from = Reader(bytes);
+        let mut from = Reader::checked(&bytes)?;
         let body = match &scan.output {
             Output::Groups { keys, aggregates } => {
                 let keys = Keys::read(keys, &mut from)?;

@@ -2,7 +2,7 @@
 
 use super::{RunWriter, Runs, Storage, keys};
 use crate::{
-    Partial, ScanError,
+    Partial,
     error::Result,
     fold::Aggregator,
     frame::Frame,
@@ -72,8 +72,7 @@ impl<'a> Reducer<'a> {
             if chunk.is_empty() {
                 continue;
             }
-            let damaged = |_| ScanError::Overloaded("some of the query's groups were damaged on a node's disk".into());
-            table.merge(&self.packed, &Partial::decode(&self.packed, chunk).map_err(damaged)?);
+            table.merge(&self.packed, &Partial::decode(&self.packed, chunk).map_err(|_| runs.damaged(run))?);
             let bytes = table.heap_bytes();
             if bytes > self.table_bytes.max(reserved) && table.len() > 1 && *depth < RunWriter::MAX_DEPTH {
                 let finer = finer.get_or_insert_with(|| RunWriter::new(self.storage.clone(), depth + 1));

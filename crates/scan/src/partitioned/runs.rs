@@ -7,7 +7,13 @@ use super::{
     PARTITION_BITS, PARTITIONS, keys,
     storage::{SpillFile, Storage, Stored},
 };
-use crate::{ScanError, codec::Writer, error::Result, partial::Groups, vector::Vector};
+use crate::{
+    ScanError,
+    codec::{Reader, Writer},
+    error::Result,
+    partial::Groups,
+    vector::Vector,
+};
 use bytes::Bytes;
 use std::{fmt, ops::Range, sync::Arc};
 
@@ -67,12 +73,22 @@ impl Runs {
         self.0[run].stored.read(self.0[run].range(&(partition..partition + 1)))
     }
 
-    /// Reads some partitions of one run. This may read from disk.
+    /// The error for a chunk of one run that fails its checksum.
+    pub(crate) fn damaged(&self, run: usize) -> ScanError {
+        self.0[run].stored.damaged()
+    }
+
+    /// Reads some partitions of one run. What comes from disk is checked here, so that damage is blamed on this node.
     pub fn slice(&self, run: usize, partitions: &Range<usize>) -> Result<Slice> {
         let run = &self.0[run];
         let starts = &run.starts[partitions.start..=partitions.end];
-        let chunk_bytes = starts.windows(2).map(|pair| pair[1] - pair[0]).collect();
-        Ok(Slice { chunk_bytes, chunks: run.stored.read(run.range(partitions))? })
+        let chunks = run.stored.read(run.range(partitions))?;
+        let chunk = |pair: &[u32]| &chunks[(pair[0] - starts[0]) as usize..(pair[1] - starts[0]) as usize];
+        let is_damaged = |chunk: &[u8]| !chunk.is_empty() && Reader::checked(chunk).is_err();
+        if run.stored.is_on_disk() && starts.windows(2).map(chunk).any(is_damaged) {
+            return Err(run.stored.damaged());
+        }
+        Ok(Slice { chunk_bytes: starts.windows(2).map(|pair| pair[1] - pair[0]).collect(), chunks })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::{ScanError, error::Result};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use std::{
     fs::File,
     io,
@@ -12,10 +13,13 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 /// Runs leave this much of the disk free, so that the node can still take new files.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
+/// A disk that has lost a run takes no others for this long, so that a group-by which starts again goes to another node.
+const DISTRUST_PERIOD: Duration = Duration::from_secs(60);
 
 /// A directory for the runs that do not fit in memory. Its files have no names, so none outlives its query or its
 /// process.
@@ -29,7 +33,20 @@ pub struct Spill {
 /// A node's memory and disk space for runs.
 pub(crate) struct Storage {
     memory: Arc<Allowance>,
-    disk: Option<(PathBuf, Arc<Allowance>)>,
+    disk: Option<Arc<Disk>>,
+}
+
+struct Disk {
+    folder: PathBuf,
+    space: Arc<Allowance>,
+    lost_a_run_at: Mutex<Option<Instant>>,
+}
+
+impl Disk {
+    fn note_loss(&self, why: impl ToString) -> ScanError {
+        *self.lost_a_run_at.lock() = Some(Instant::now());
+        ScanError::Disk(why.to_string())
+    }
 }
 
 struct Allowance {
@@ -65,7 +82,7 @@ pub(super) struct Stored {
 
 enum Place {
     Memory(Bytes),
-    Disk { file: Arc<File>, start: u64 },
+    Disk { disk: Arc<Disk>, file: Arc<File>, start: u64 },
 }
 
 /// The file that one writer appends its runs to, and how long it is.
@@ -73,7 +90,7 @@ enum Place {
 pub(super) struct SpillFile(Option<(Arc<File>, u64)>);
 
 fn disk_failed(error: io::Error) -> ScanError {
-    ScanError::Overloaded(format!("a node cannot keep the query's groups on its disk: {error}"))
+    ScanError::Disk(error.to_string())
 }
 
 fn free_bytes(file: &File) -> io::Result<u64> {
@@ -90,7 +107,9 @@ fn free_bytes(file: &File) -> io::Result<u64> {
 
 impl Storage {
     pub fn new(memory_bytes: u64, spill: Option<Spill>) -> Arc<Self> {
-        let disk = spill.map(|spill| (spill.folder, Allowance::new(spill.bytes)));
+        let disk = spill.map(|Spill { folder, bytes }| {
+            Arc::new(Disk { folder, space: Allowance::new(bytes), lost_a_run_at: Mutex::default() })
+        });
         Arc::new(Self { memory: Allowance::new(memory_bytes), disk })
     }
 
@@ -104,19 +123,22 @@ impl Storage {
             let advice = "filter, group by less, or use APPROX_COUNT_DISTINCT";
             ScanError::TooLarge(format!("the query's groups fill a node's memory and its --spill-disk; {advice}"))
         };
-        let (folder, disk) = self.disk.as_ref().ok_or_else(full)?;
-        let _taken = disk.take(length).ok_or_else(full)?;
+        let disk = self.disk.clone().ok_or_else(full)?;
+        let _taken = disk.space.take(length).ok_or_else(full)?;
+        if disk.lost_a_run_at.lock().is_some_and(|at| at.elapsed() < DISTRUST_PERIOD) {
+            return Err(ScanError::Disk("it has just lost some".into()));
+        }
         let (file, end) = match &mut file.0 {
             Some(open) => open,
-            none => none.insert((Arc::new(tempfile::tempfile_in(folder).map_err(disk_failed)?), 0)),
+            none => none.insert((Arc::new(tempfile::tempfile_in(&disk.folder).map_err(disk_failed)?), 0)),
         };
         if free_bytes(file).map_err(disk_failed)? < DISK_RESERVE_BYTES + length {
-            return Err(full());
+            return Err(ScanError::Disk(format!("less than {} GiB would be left free", DISK_RESERVE_BYTES >> 30)));
         }
         let start = *end;
         file.write_all_at(&bytes, start).map_err(disk_failed)?;
         *end += length;
-        Ok(Stored { place: Place::Disk { file: file.clone(), start }, _taken })
+        Ok(Stored { place: Place::Disk { disk, file: file.clone(), start }, _taken })
     }
 }
 
@@ -125,14 +147,45 @@ impl Stored {
         matches!(self.place, Place::Disk { .. })
     }
 
+    /// The error for a chunk of this run that fails its checksum.
+    pub fn damaged(&self) -> ScanError {
+        let why = "some of them were damaged";
+        match &self.place {
+            Place::Memory(_) => ScanError::Disk(why.into()),
+            Place::Disk { disk, .. } => disk.note_loss(why),
+        }
+    }
+
     pub fn read(&self, range: Range<usize>) -> Result<Bytes> {
         match &self.place {
             Place::Memory(bytes) => Ok(bytes.slice(range)),
-            Place::Disk { file, start } => {
+            Place::Disk { disk, file, start } => {
                 let mut bytes = vec![0; range.len()];
-                file.read_exact_at(&mut bytes, start + range.start as u64).map_err(disk_failed)?;
+                file.read_exact_at(&mut bytes, start + range.start as u64).map_err(|error| disk.note_loss(error))?;
                 Ok(bytes.into())
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn on_disk(folder: PathBuf) -> Arc<Storage> {
+        Storage::new(0, Some(Spill { folder, bytes: 1 << 20 }))
+    }
+
+    #[test]
+    fn a_disk_that_fails_is_the_nodes_fault_and_one_that_has_lost_a_run_takes_no_more() {
+        let (folder, run) = (tempfile::tempdir().unwrap(), Bytes::from_static(b"groups"));
+        let lost = on_disk(folder.path().join("gone"));
+        assert!(matches!(lost.store(run.clone(), &mut SpillFile::default()), Err(ScanError::Disk(_))));
+
+        let (storage, mut file) = (on_disk(folder.path().into()), SpillFile::default());
+        let stored = storage.store(run.clone(), &mut file).unwrap();
+        file.0.unwrap().0.set_len(0).unwrap();
+        assert!(matches!(stored.read(0..run.len()), Err(ScanError::Disk(_))));
+        assert!(matches!(storage.store(run, &mut SpillFile::default()), Err(ScanError::Disk(_))));
     }
 }

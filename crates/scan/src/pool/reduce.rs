@@ -8,7 +8,7 @@ use crate::{
     partitioned::{Runs, Storage, reduce::Reducer},
     select::cost::StepBudget,
 };
-use baton_types::scan::Scan;
+use baton_types::scan::{Output, Scan};
 use parking_lot::Mutex;
 use std::{
     ops::Range,
@@ -35,6 +35,8 @@ pub(super) struct ReduceJob {
     storage: Arc<Storage>,
     /// `None` if the job runs on its caller, without a clock.
     memory: Option<Arc<Memory>>,
+    /// The part of that memory which the lanes and [`Shared::done`] hold.
+    bytes: Mutex<usize>,
     shared: Mutex<Shared>,
 }
 
@@ -44,7 +46,8 @@ struct Shared {
     working: usize,
     /// Of those lanes, the ones that will ask for another partition.
     claiming: usize,
-    done: Option<Partial>,
+    /// What the lanes that have left have made, with the bytes that it counts for.
+    done: Option<(Partial, usize)>,
     /// Taken when the job ends.
     reply: Option<oneshot::Sender<Result<Partial>>>,
 }
@@ -58,18 +61,26 @@ pub(crate) struct LaneMonitor<'a> {
 }
 
 impl LaneMonitor<'_> {
+    /// Records that this lane now holds `bytes`, in the accounts of both the job and the pool.
+    fn hold(&mut self, bytes: usize) {
+        let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        if let Some(memory) = &self.job.memory {
+            // The lock keeps another lane from seeing the change in only one account, and taking it for another query's.
+            let mut own = self.job.bytes.lock();
+            *own = own.wrapping_add(change);
+            memory.used.fetch_add(change, Relaxed);
+        }
+    }
+
     /// Ends a step, after which the lane holds `bytes` in all.
     pub async fn step(&mut self, bytes: usize) -> Result<()> {
-        let (Some(memory), Some(slice)) = (&self.job.memory, &mut self.slice) else { return Ok(()) };
+        let Some(memory) = &self.job.memory else { return Ok(()) };
         if bytes > self.bytes {
-            let used = memory.used.fetch_add(bytes - self.bytes, Relaxed) + bytes - self.bytes;
-            self.bytes = bytes;
-            // Lanes leave between partitions when the pool is full, so this is seldom reached. It is below the point
-            // at which dashboards' scans are refused.
-            if used > memory.budget + memory.budget / 8 {
-                return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
-            }
+            self.hold(bytes);
+            let own = self.job.bytes.lock();
+            check_memory(*own, memory.used.load(Relaxed), memory.budget, self.job.keeps_all_groups())?;
         }
+        let Some(slice) = &mut self.slice else { return Ok(()) };
         if slice.over().is_some() {
             if !self.job.is_wanted() {
                 return Err(ScanError::Internal("nobody is waiting".into()));
@@ -82,10 +93,34 @@ impl LaneMonitor<'_> {
 
 impl Drop for LaneMonitor<'_> {
     fn drop(&mut self) {
-        if let Some(memory) = &self.job.memory {
-            memory.used.fetch_sub(self.bytes, Relaxed);
+        self.hold(0);
+    }
+}
+
+impl Drop for ReduceJob {
+    fn drop(&mut self) {
+        if let Some(memory) = &self.memory {
+            memory.used.fetch_sub(*self.bytes.get_mut(), Relaxed);
         }
     }
+}
+
+/// Whether a reduction that holds `own` of the `used` bytes of a pool may go on. It is told to try again only if others are
+/// in its way. `keeps_all_groups` says that what it holds can only grow, whichever lanes leave.
+fn check_memory(own: usize, used: usize, budget: usize, keeps_all_groups: bool) -> Result<()> {
+    // Lanes leave between partitions when the pool is full, so it seldom gets this far over its budget. That is below the
+    // point at which dashboards' scans are refused.
+    let slack = budget / 8;
+    if keeps_all_groups && own > budget || own > 2 * budget {
+        let advice = "narrow it, or group by less";
+        return Err(ScanError::TooLarge(format!(
+            "the query needs more than --scan-memory allows on one node; {advice}"
+        )));
+    }
+    if used > budget + slack && used.saturating_sub(own) > slack {
+        return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
+    }
+    Ok(())
 }
 
 impl ReduceJob {
@@ -99,7 +134,24 @@ impl ReduceJob {
         let (reply, outcome) = oneshot::channel();
         let shared =
             Shared { unclaimed: reduction.partitions.clone(), working: 0, claiming: 0, done: None, reply: Some(reply) };
-        (Arc::new(Self { reduction, limits, step, table_bytes, storage, memory, shared: Mutex::new(shared) }), outcome)
+        (
+            Arc::new(Self {
+                reduction,
+                limits,
+                step,
+                table_bytes,
+                storage,
+                memory,
+                bytes: Mutex::new(0),
+                shared: Mutex::new(shared),
+            }),
+            outcome,
+        )
+    }
+
+    fn keeps_all_groups(&self) -> bool {
+        let Scan { output, top, .. } = &*self.reduction.next;
+        matches!(output, Output::Rows(_)) && top.as_ref().is_none_or(|top| top.limit.is_none())
     }
 
     fn is_wanted(&self) -> bool {
@@ -157,17 +209,36 @@ impl ReduceJob {
         let (mut mine, _) = conclude(next, reducer.next.end()?, self.limits)?;
         loop {
             let mut shared = self.shared.lock();
-            let Some(other) = shared.done.take() else {
+            let Some((other, its_bytes)) = shared.done.take() else {
                 shared.working -= 1;
                 if shared.working == 0 && shared.unclaimed.is_empty() {
                     return Ok(Some(mine));
                 }
-                shared.done = Some(mine);
+                monitor.hold(mine.heap_bytes());
+                shared.done = Some((mine, std::mem::take(&mut monitor.bytes)));
                 return Ok(None);
             };
             drop(shared);
+            monitor.bytes += its_bytes;
             mine.absorb(next, other);
             (mine, _) = conclude(next, (mine, Stats::default()), self.limits)?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reduction_that_is_alone_is_never_told_to_try_again() {
+        for own in 0..300 {
+            for keeps_all_groups in [false, true] {
+                assert!(!matches!(check_memory(own, own + 5, 100, keeps_all_groups), Err(ScanError::Overloaded(_))));
+            }
+        }
+        assert!(matches!(check_memory(101, 101, 100, true), Err(ScanError::TooLarge(_))));
+        assert!(matches!(check_memory(201, 201, 100, false), Err(ScanError::TooLarge(_))));
+        assert!(matches!(check_memory(60, 120, 100, true), Err(ScanError::Overloaded(_))));
     }
 }
