@@ -116,7 +116,7 @@ impl Caller {
 
     /// The caller's resource limits. An admin of the cluster has none.
     pub fn quota(&self) -> Option<Quota> {
-        self.user.as_ref().and_then(|(name, user)| Quota::of(name, user.limits))
+        self.user.as_ref().map(|(name, user)| Quota::of(name, user.limits))
     }
 
     /// A hash of the caller's user record without its limits, which changes whenever the caller's rights do.

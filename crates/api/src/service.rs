@@ -209,13 +209,12 @@ impl Service {
         span.set("db.system.name", || "baton");
         span.set("db.query.text", || text.clone());
         span.set("baton.query_id", || id.to_string());
-        // A quota only decides whether the query is admitted, not what it sees, so a slightly stale one is harmless.
-        let quota = query.by.name().and_then(|_| identify(self.broker.newest()).ok()?.quota());
+        let quota_in = |catalog| identify(catalog).ok()?.quota();
         let is_admin = identify(self.broker.newest()).is_ok_and(|caller| caller.is_admin());
-        let options =
-            QueryOptions { user: query.by.log_tag(), is_admin, quota, trace: span.context(), ..query.options };
+        let options = QueryOptions { user: query.by.log_tag(), is_admin, trace: span.context(), ..query.options };
         let answer =
-            Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), work), cancelled).await;
+            Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), quota_in, work), cancelled)
+                .await;
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
             QueryError::Forbidden(_) => identify(self.broker.newest()).err().unwrap_or_else(|| error.into()),
             other => query.advise(other),

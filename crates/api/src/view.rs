@@ -75,6 +75,10 @@ impl Snapshot for RestrictedSnapshot {
         self.pinned.format()
     }
 
+    fn is_long(&self) -> bool {
+        self.pinned.is_long()
+    }
+
     fn tables(&self) -> Vec<Arc<TableSpec>> {
         self.pinned.tables().into_iter().filter(|table| self.may_read(&table.name)).collect()
     }

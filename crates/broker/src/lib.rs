@@ -38,8 +38,8 @@ use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
-    Budget, Env, EnvExt, FileId, Intervals, LoadId, Millis, Missing, QueryError, QueryId, SegmentMeta, Snapshot,
-    TableId, TableSpec, Version, cpu_usage,
+    AccountId, Budget, Env, EnvExt, FileId, Intervals, LoadId, Millis, Missing, QueryError, QueryId, SegmentMeta,
+    Snapshot, TableId, TableSpec, Version, cpu_usage,
     sample::DrawGenerator,
     scan::{Filter, Scan},
 };
@@ -142,8 +142,8 @@ pub struct QueryOptions {
     pub is_admin: bool,
     /// Whether it has a [`Lease`]. The broker sets this.
     pub is_long: bool,
-    /// Its user's limits, if it has any.
-    pub quota: Option<Quota>,
+    /// The account that its CPU time is charged to, unless its user is an admin. The broker sets this.
+    pub account: Option<AccountId>,
     /// The span that its work belongs to, if it is traced.
     pub trace: Option<TraceContext>,
     /// Whether it asks what the table stores: see [`Table::plan_stored_rows`]. It then uses no cache.
@@ -170,20 +170,15 @@ impl QueryOptions {
             user: 0,
             is_admin: true,
             is_long: false,
-            quota: None,
+            account: None,
             trace: None,
             is_of_stored_rows: false,
         }
     }
 
-    /// The account that its CPU time is charged to, if any.
-    fn cpu_account(&self) -> Option<baton_types::AccountId> {
-        self.quota?.cpu_account()
-    }
-
     /// What a request for this query tells its receiver. `span` is the wait for the reply.
     fn origin(&self, span: &Span) -> Origin {
-        Origin { account: self.cpu_account(), trace: span.context() }
+        Origin { account: self.account, trace: span.context() }
     }
 }
 
@@ -371,15 +366,17 @@ impl Broker {
     where
         F: Future<Output = Result<T, QueryError>>,
     {
-        self.query_with_catalog(options, None, move |snapshot, _| query(snapshot)).await
+        self.query_with_catalog(options, None, |_| None, move |snapshot, _| query(snapshot)).await
     }
 
     /// As [`Self::query`], but `query` also gets the version of the catalog that the snapshot pins.
     /// With a lease it reads the lease's version, in rounds and never partially, and fails once the lease has ended.
+    /// `quota_in` gives the quota that the query's user has in a version.
     pub async fn query_with_catalog<T, F>(
         self: &Arc<Self>,
         options: QueryOptions,
         lease: Option<&Arc<Lease>>,
+        quota_in: impl FnOnce(Arc<Catalog>) -> Option<Quota>,
         query: impl Fn(Arc<dyn Snapshot>, Arc<Catalog>) -> F,
     ) -> Result<Answer<T>, QueryError>
     where
@@ -388,22 +385,25 @@ impl Broker {
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
         let _admitted = self.running.try_acquire().map_err(overloaded)?;
         let is_long = lease.is_some();
-        let _within_quota = options.quota.filter(|_| !is_long).map(|quota| self.quotas.admit(quota)).transpose()?;
-        let options = QueryOptions { is_long, allow_partial: options.allow_partial && !is_long, ..options };
         let longest = if is_long { QueryOptions::LONGEST_LEASED } else { QueryOptions::LONGEST };
         let arrived = Instant::now();
         let deadline = arrived + options.timeout.min(longest);
+        let catalog = match lease {
+            Some(lease) => lease.catalog.clone(),
+            None => {
+                let span = Span::step(options.trace, "pin version");
+                let head = timeout_at(deadline, self.head()).await.unwrap_or(Err(QueryError::Deadline));
+                span.end(&head);
+                head?
+            }
+        };
+        self.pin_seconds.record(arrived.elapsed());
+        // The head has every limit that was confirmed before the query arrived.
+        let quota = quota_in(catalog.clone());
+        let _within_quota = quota.filter(|_| !is_long).map(|quota| self.quotas.admit(quota)).transpose()?;
+        let account = quota.map(|quota| quota.account);
+        let options = QueryOptions { is_long, account, allow_partial: options.allow_partial && !is_long, ..options };
         let run = async {
-            let catalog = match lease {
-                Some(lease) => lease.catalog.clone(),
-                None => {
-                    let span = Span::step(options.trace, "pin version");
-                    let head = self.head().await;
-                    span.end(&head);
-                    head?
-                }
-            };
-            self.pin_seconds.record(arrived.elapsed());
             let now = lease.and_then(|lease| lease.began_at).unwrap_or_else(|| self.env.now());
             let mut missing: Vec<Missing> = Vec::new();
             let pilots = pinned::Pilots::default();
@@ -437,7 +437,7 @@ impl Broker {
         };
         let run = std::pin::pin!(run);
         let must_stop = async {
-            match (lease, options.cpu_account()) {
+            match (lease, options.account) {
                 (Some(lease), _) => Box::pin(lease.keep_renewing(self)).await,
                 (None, Some(account)) => Box::pin(self.quotas.far_overdrawn(account)).await,
                 (None, None) => std::future::pending().await,
@@ -445,7 +445,7 @@ impl Broker {
         };
         tokio::select! {
             biased;
-            outcome = timeout_at(deadline, cpu_usage::charged_to(options.cpu_account(), run)) => {
+            outcome = timeout_at(deadline, cpu_usage::charged_to(options.account, run)) => {
                 outcome.unwrap_or(Err(QueryError::Deadline))
             }
             error = must_stop => Err(error),

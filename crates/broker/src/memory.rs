@@ -1,9 +1,13 @@
 //! The broker's memory for the partials that queries are merging, and for the results that are made from them.
 
 use baton_types::QueryError;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 /// The last quarter of the memory is kept for scans that hold at most this much, and for dashboards' scans of any size,
@@ -14,15 +18,80 @@ const SMALL_BYTES: u64 = 4 << 20;
 pub(crate) struct MergeMemory {
     limit: u64,
     used: AtomicU64,
+    /// The long scans that wait for memory, each with the bytes that it needs in all.
+    waiting: Mutex<BTreeMap<Waiter, u64>>,
+    waiters_so_far: AtomicU64,
+}
+
+/// A long scan that waits for memory: the bytes that it holds meanwhile, and a number of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Waiter {
+    holds: u64,
+    number: u64,
 }
 
 impl MergeMemory {
     pub fn new(limit: u64) -> Arc<Self> {
-        Arc::new(Self { limit, used: AtomicU64::new(0) })
+        let (used, waiting, waiters_so_far) = Default::default();
+        Arc::new(Self { limit, used, waiting, waiters_so_far })
     }
 
     pub fn limit(&self) -> u64 {
         self.limit
+    }
+
+    /// What all large scans may hold together.
+    fn for_large_scans(&self) -> u64 {
+        self.limit - self.limit / 4
+    }
+
+    pub fn is_waiting(&self, waiter: Waiter) -> bool {
+        self.waiting.lock().contains_key(&waiter)
+    }
+}
+
+fn too_large(limit: u64) -> QueryError {
+    QueryError::TooLarge(format!("merging needs over {} MiB; group by less, filter, or approximate", limit >> 20))
+}
+
+/// One step of a long scan, which holds its total so far while it waits for the step's memory. Such scans must not wait
+/// for each other, so the one that holds most keeps its total, and those that are in its way give theirs up.
+pub(crate) struct Wait<'a> {
+    total: &'a Reservation,
+    waiter: Waiter,
+}
+
+impl<'a> Wait<'a> {
+    pub fn new(total: &'a Reservation) -> Self {
+        let number = total.memory.waiters_so_far.fetch_add(1, Relaxed);
+        Self { total, waiter: Waiter { holds: total.bytes.load(Relaxed), number } }
+    }
+
+    /// Takes note of a try that was refused as overload, in which either the total grew or `step` did. Returns the scan
+    /// for which this one must give up its total, if any. It fails if no wait could help.
+    pub fn after_refusal(&self, step: &Reservation) -> Result<Option<Waiter>, QueryError> {
+        let memory = &self.total.memory;
+        let mut waiting = memory.waiting.lock();
+        let needs = match (self.total.refused.swap(0, Relaxed), step.refused.load(Relaxed)) {
+            // A node refused, and giving up memory here would not help that.
+            (0, 0) => return Ok(None),
+            (whole, 0) => whole,
+            (_, for_step) => self.waiter.holds + for_step,
+        };
+        if needs > memory.for_large_scans() {
+            return Err(too_large(memory.for_large_scans()));
+        }
+        waiting.insert(self.waiter, needs);
+        let (&first, &first_needs) = waiting.last_key_value().expect("this one waits");
+        let others_hold: u64 = waiting.range(..first).map(|(other, _)| other.holds).sum();
+        let is_in_the_way = self.waiter.holds > 0 && first_needs + others_hold > memory.for_large_scans();
+        Ok((first != self.waiter && is_in_the_way).then_some(first))
+    }
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        self.total.memory.waiting.lock().remove(&self.waiter);
     }
 }
 
@@ -30,6 +99,8 @@ impl MergeMemory {
 pub(crate) struct Reservation {
     memory: Arc<MergeMemory>,
     bytes: AtomicU64,
+    /// The largest size to which it could not grow because the memory was taken, or zero.
+    refused: AtomicU64,
     is_cancelled: AtomicBool,
     is_protected: AtomicBool,
 }
@@ -52,13 +123,13 @@ impl Reservation {
         let limit = self.memory.limit;
         let mine = self.bytes.load(Relaxed).saturating_add(bytes);
         if mine > limit / 2 {
-            let mib = (limit / 2) >> 20;
-            let advice = "group by less, filter, or approximate";
-            return Err(QueryError::TooLarge(format!("merging needs over {mib} MiB; {advice}")));
+            return Err(too_large(limit / 2));
         }
-        let available = if mine <= SMALL_BYTES || self.is_protected.load(Relaxed) { limit } else { limit - limit / 4 };
+        let may_use_all = mine <= SMALL_BYTES || self.is_protected.load(Relaxed);
+        let available = if may_use_all { limit } else { self.memory.for_large_scans() };
         let take = |used: u64| Some(used + bytes).filter(|used| *used <= available);
         if self.memory.used.fetch_update(Relaxed, Relaxed, take).is_err() {
+            self.refused.fetch_max(mine, Relaxed);
             return Err(QueryError::Overloaded("other large queries have this broker's memory; try again".into()));
         }
         self.bytes.fetch_add(bytes, Relaxed);
@@ -105,8 +176,8 @@ pub(crate) struct OwnedReservation(pub Arc<Reservation>);
 
 impl OwnedReservation {
     pub fn new(memory: &Arc<MergeMemory>) -> Self {
-        let (bytes, is_cancelled, is_protected) = Default::default();
-        Self(Arc::new(Reservation { memory: memory.clone(), bytes, is_cancelled, is_protected }))
+        let (bytes, refused, is_cancelled, is_protected) = Default::default();
+        Self(Arc::new(Reservation { memory: memory.clone(), bytes, refused, is_cancelled, is_protected }))
     }
 }
 
@@ -154,5 +225,31 @@ mod tests {
         drop((first, second));
         assert_eq!(memory.used.load(Relaxed), 0);
         scan.0.grow(50 * MIB).unwrap();
+    }
+
+    #[test]
+    fn long_scans_wait_neither_for_themselves_nor_for_each_other() {
+        let memory = MergeMemory::new(100 << 20);
+        let holding = |mib| {
+            let total = OwnedReservation::new(&memory);
+            total.0.grow(mib * MIB).map(|()| total).unwrap()
+        };
+        let refuse = |wait: &Wait, mib| {
+            let step = OwnedReservation::new(&memory);
+            assert!(matches!(step.0.grow(mib * MIB), Err(QueryError::Overloaded(_))));
+            wait.after_refusal(&step.0)
+        };
+        let (large, small, passing) = (holding(40), holding(20), holding(10));
+        assert!(matches!(refuse(&Wait::new(&large.0), 40), Err(QueryError::TooLarge(_))));
+
+        // Both keep their totals while the end of another query would be enough.
+        let (first, second) = (Wait::new(&large.0), Wait::new(&small.0));
+        assert_eq!([refuse(&first, 10), refuse(&second, 10)], [Ok(None), Ok(None)]);
+        drop(passing);
+        assert_eq!([refuse(&first, 20), refuse(&second, 20)], [Ok(None), Ok(Some(first.waiter))]);
+        assert_eq!(second.after_refusal(&holding(0).0), Ok(None), "a node's overload costs no total");
+        let waiter = first.waiter;
+        drop(first);
+        assert!(!memory.is_waiting(waiter));
     }
 }

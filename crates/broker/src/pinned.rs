@@ -162,13 +162,15 @@ impl Pinned {
         let (reader, intervals) = self.reader(scan)?;
         let mut rounds = Rounds::new(&reader, &intervals, self.options, lease);
         let rows = match rounds.answer().await {
-            Ok(rows) => run_stages(&reader, rows, &scan.stages).await,
+            // Each try has a new reader, which holds none of the memory that the last one reserved.
+            Ok(rows) => {
+                with_retries(|| async { run_stages(&self.reader(scan)?.0, rows.clone(), &scan.stages).await }).await
+            }
             failed => failed,
         };
         let (rows, trace) = match rows {
             Err(error @ QueryError::TooLarge(_)) => {
-                drop(reader);
-                let (reader, plan) = (self.reader(scan)?.0, ExchangePlan::new(&scan.scan, &scan.stages).ok_or(error)?);
+                let plan = ExchangePlan::new(&scan.scan, &scan.stages).ok_or(error)?;
                 let group_by = GroupBy { reader: &reader, intervals: &intervals, plan };
                 (with_retries(|| group_by.answer()).await?, reader.trace.into_inner())
             }
@@ -206,6 +208,10 @@ impl Snapshot for Pinned {
 
     fn format(&self) -> Format {
         self.catalog.format
+    }
+
+    fn is_long(&self) -> bool {
+        self.lease.is_some()
     }
 
     fn tables(&self) -> Vec<Arc<TableSpec>> {

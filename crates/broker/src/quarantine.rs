@@ -5,7 +5,7 @@
 //! while. The second node must have answered a ping after the first had gone: nodes that fail together prove nothing.
 //! Nor does a connection that broke, so the quarantine is lifted if that node turns out to have survived.
 
-use baton_types::{NodeId, QueryError};
+use baton_types::{NodeId, QueryError, TableId};
 use parking_lot::RwLock;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
@@ -23,9 +23,12 @@ pub(crate) struct Casualty {
     pub asked_at: Instant,
 }
 
-/// For the hash of each quarantined scan: when its latest quarantine ends, that quarantine's length, and its reason.
+/// A scan's table, and its hash, which leaves the table out.
+type ScanKey = (TableId, u64);
+
+/// For each quarantined scan: when its latest quarantine ends, that quarantine's length, and its reason.
 #[derive(Default)]
-pub(crate) struct Quarantine(RwLock<BTreeMap<u64, (Instant, Duration, Casualty)>>);
+pub(crate) struct Quarantine(RwLock<BTreeMap<ScanKey, (Instant, Duration, Casualty)>>);
 
 fn refusal(left: Duration) -> QueryError {
     let seconds = left.as_secs() + 1;
@@ -38,28 +41,29 @@ impl Quarantine {
     /// Fails if the scan with this hash is in quarantine, unless its casualty `has_survived`.
     pub async fn check<F: Future<Output = bool>>(
         &self,
+        table: TableId,
         scan: u64,
         has_survived: impl FnOnce(Casualty) -> F,
     ) -> Result<(), QueryError> {
-        let Some((until, _, casualty)) = self.0.read().get(&scan).copied() else { return Ok(()) };
+        let Some((until, _, casualty)) = self.0.read().get(&(table, scan)).copied() else { return Ok(()) };
         let Some(left) = until.checked_duration_since(Instant::now()) else { return Ok(()) };
         if !Box::pin(has_survived(casualty)).await {
             return Err(refusal(left));
         }
-        self.0.write().remove(&scan);
+        self.0.write().remove(&(table, scan));
         Ok(())
     }
 
     /// Quarantines the scan with this hash. Returns the error for the query that saw the nodes fail.
-    pub fn add(&self, scan: u64, casualty: Casualty) -> QueryError {
+    pub fn add(&self, table: TableId, scan: u64, casualty: Casualty) -> QueryError {
         let (mut scans, now) = (self.0.write(), Instant::now());
         scans.retain(|_, (until, ..)| now < *until + MAX_QUARANTINE);
-        let term = match scans.get(&scan) {
+        let term = match scans.get(&(table, scan)) {
             Some((until, ..)) if now < *until => return refusal(*until - now),
             Some((_, last, _)) => MAX_QUARANTINE.min(2 * *last),
             None => FIRST_QUARANTINE,
         };
-        scans.insert(scan, (now + term, term, casualty));
+        scans.insert((table, scan), (now + term, term, casualty));
         metrics::counter!("baton_broker_quarantined_scans_total").increment(1);
         refusal(term)
     }
@@ -74,12 +78,14 @@ mod tests {
     async fn only_the_scan_itself_is_refused_and_for_longer_each_time() {
         let quarantine = Quarantine::default();
         let casualty = Casualty { node: NodeId(1), asked_at: Instant::now() };
-        let check = |scan| quarantine.check(scan, |_| async { false });
+        let (table, other_table) = (TableId(1), TableId(2));
+        let check = |scan| quarantine.check(table, scan, |_| async { false });
         for term in [FIRST_QUARANTINE, 2 * FIRST_QUARANTINE, 4 * FIRST_QUARANTINE] {
             // Several queries may find out together.
-            _ = [quarantine.add(1, casualty), quarantine.add(1, casualty)];
+            _ = [quarantine.add(table, 1, casualty), quarantine.add(table, 1, casualty)];
             sleep(term - Duration::from_secs(1)).await;
             assert!(check(1).await.is_err() && check(2).await.is_ok());
+            assert!(quarantine.check(other_table, 1, |_| async { false }).await.is_ok());
             sleep(Duration::from_secs(2)).await;
             assert!(check(1).await.is_ok());
         }

@@ -2,12 +2,12 @@
 //!
 //! The rounds together hold each row of the plan once. A round counts only when it has been answered whole, and one that
 //! fails is asked again, so the loss of a server or a spell of overload costs one round. Each round is a new read, which
-//! nodes refuse before they refuse any other.
+//! nodes refuse before they refuse any other. Only a scan whose total keeps a larger one from its memory starts again.
 
 use crate::{
     Broker, Lease, QueryOptions,
     gather::Reader,
-    memory::{OwnedReservation, Reservation},
+    memory::{OwnedReservation, Reservation, Wait, Waiter},
     strategy::Strategy,
     trace::Trace,
 };
@@ -127,6 +127,19 @@ fn take_round<'a>(pending: &mut Vec<Slice<'a>>, max_rows: u64, max_pieces: usize
     round
 }
 
+/// Why a scan's total was dropped before it was whole.
+enum Interruption {
+    /// Its memory is needed by this other scan, which has more to lose.
+    GaveWay(Waiter),
+    Failed(QueryError),
+}
+
+impl From<QueryError> for Interruption {
+    fn from(error: QueryError) -> Self {
+        Self::Failed(error)
+    }
+}
+
 /// One scan of a long query.
 pub(crate) struct Rounds<'a> {
     broker: &'a Broker,
@@ -154,6 +167,24 @@ impl<'a> Rounds<'a> {
 
     /// The scan's whole result.
     pub async fn answer(&mut self) -> Result<RecordBatch, QueryError> {
+        let all = self.pending.clone();
+        loop {
+            match self.add_up().await {
+                Ok(rows) => return Ok(rows),
+                Err(Interruption::Failed(error)) => return Err(error),
+                Err(Interruption::GaveWay(to)) => {
+                    self.lease.note_planned(rows(&all) - rows(&self.pending));
+                    self.pending = all.clone();
+                    while self.broker.merging.is_waiting(to) {
+                        sleep(FIRST_BACKOFF).await;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Reads the pending slices, and merges them into one total.
+    async fn add_up(&mut self) -> Result<RecordBatch, Interruption> {
         let (mut total, mut held_bytes) = (None::<Partial>, 0);
         let held = OwnedReservation::new(&self.broker.merging);
         loop {
@@ -161,7 +192,7 @@ impl<'a> Rounds<'a> {
             let servers = self.broker.newest().nodes.values().filter(|node| node.role == Role::Server).count().max(1);
             let max_rows = self.broker.round_rows.saturating_mul(servers as u64);
             let round = take_round(&mut self.pending, max_rows, MAX_ROUND_PIECES * servers, false);
-            let (partial, its_memory) = with_retries(|| self.read(&round)).await?;
+            let (partial, its_memory) = self.step(&held, |memory| self.read(&round, memory)).await?;
             let (scan, bytes) = (self.scan.clone(), held_bytes + partial.heap_bytes());
             let absorb = move || match total {
                 Some(mut total) => {
@@ -173,14 +204,40 @@ impl<'a> Rounds<'a> {
             let merged = self.broker.work(bytes, absorb).await;
             let growth = merged.heap_bytes().saturating_sub(held_bytes);
             drop(its_memory);
-            with_retries(|| async { held.0.grow(growth) }).await?;
+            self.step(&held, |_| async { held.0.grow(growth) }).await?;
             held_bytes += growth;
             self.lease.note_read(rows(&round));
             if self.pending.is_empty() {
-                return self.finish(merged, held.0.clone()).await;
+                let (this, merged) = (&*self, &Arc::new(merged));
+                let finish =
+                    |memory: OwnedReservation| async move { this.finish(merged.clone(), memory.0.clone()).await };
+                return this.step(&held, finish).await;
             }
             total = Some(merged);
         }
+    }
+
+    /// As [`with_retries`], for a scan that holds its `total` meanwhile. Each attempt gets an empty reservation.
+    async fn step<T, F>(
+        &self,
+        total: &OwnedReservation,
+        attempt: impl Fn(OwnedReservation) -> F,
+    ) -> Result<T, Interruption>
+    where
+        F: Future<Output = Result<T, QueryError>>,
+    {
+        let wait = Wait::new(&total.0);
+        with_retries(|| async {
+            let memory = OwnedReservation::new(&self.broker.merging);
+            let reserved = memory.0.clone();
+            match attempt(memory).await {
+                Err(refusal @ QueryError::Overloaded(_)) => {
+                    wait.after_refusal(&reserved)?.map(|to| Err(Interruption::GaveWay(to))).ok_or(refusal)
+                }
+                outcome => outcome.map(Ok),
+            }
+        })
+        .await?
     }
 
     /// Sends the result of a scan of rows without a top, until all is sent or the receiver has gone.
@@ -189,8 +246,8 @@ impl<'a> Rounds<'a> {
         loop {
             let mut round = take_round(&mut self.pending, max_rows, MAX_ROUND_PIECES, true);
             let read = with_retries(|| async {
-                let (partial, memory) = self.read(&round).await?;
-                self.finish(partial, memory.0.clone()).await.map(|batch| (batch, memory))
+                let (partial, memory) = self.read(&round, OwnedReservation::new(&self.broker.merging)).await?;
+                self.finish(Arc::new(partial), memory.0.clone()).await.map(|batch| (batch, memory))
             });
             match read.await {
                 Ok((batch, _its_memory)) => {
@@ -218,8 +275,12 @@ impl<'a> Rounds<'a> {
         }
     }
 
-    /// The partial of one round, and the memory that was reserved for it.
-    async fn read(&self, round: &[Slice<'a>]) -> Result<(Partial, OwnedReservation), QueryError> {
+    /// The partial of one round, and `memory` with what was reserved for it.
+    async fn read(
+        &self,
+        round: &[Slice<'a>],
+        memory: OwnedReservation,
+    ) -> Result<(Partial, OwnedReservation), QueryError> {
         let mut plan = self.empty_plan.clone();
         for slice in round {
             match slice.source.clone() {
@@ -229,7 +290,7 @@ impl<'a> Rounds<'a> {
         }
         // The rows are those of the pinned version, but the nodes to ask may have joined or moved since.
         let nodes = self.broker.newest();
-        let reader = Reader::new(self.broker, &nodes, self.table, self.scan, self.options);
+        let reader = Reader::new(self.broker, &nodes, self.table, self.scan, self.options).with_reservation(memory);
         *reader.trace.lock() = std::mem::take(&mut *self.trace.lock());
         let replies = reader.read(plan, &Strategy::whole(self.scan)).await;
         *self.trace.lock() = std::mem::take(&mut *reader.trace.lock());
@@ -238,7 +299,7 @@ impl<'a> Rounds<'a> {
         Ok((partial, reader.into_reservation()))
     }
 
-    async fn finish(&self, partial: Partial, reserved: Arc<Reservation>) -> Result<RecordBatch, QueryError> {
+    async fn finish(&self, partial: Arc<Partial>, reserved: Arc<Reservation>) -> Result<RecordBatch, QueryError> {
         let (scan, bytes) = (self.scan.clone(), partial.heap_bytes());
         self.broker.work(bytes, move || partial.finish_within(&scan, &|bytes| reserved.grow(bytes))).await
     }

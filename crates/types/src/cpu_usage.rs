@@ -1,4 +1,4 @@
-//! Counts the CPU time that this process spends for each user who has a limit on it.
+//! Counts the CPU time that this process spends for each user who can be given a limit on it.
 //!
 //! A future that is run by [`charged_to`] has an *account* while it is polled. Code that hands work to another thread
 //! passes the account on with [`inherited`] or [`inherited_call`]. So work is counted where it is done and as it goes,

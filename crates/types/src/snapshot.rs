@@ -59,6 +59,11 @@ pub trait Snapshot: Send + Sync {
         Format::NEWEST
     }
 
+    /// Whether this is an asynchronous query or an export, which may take hours.
+    fn is_long(&self) -> bool {
+        false
+    }
+
     fn tables(&self) -> Vec<Arc<TableSpec>>;
 
     /// The definition of a table. It is the same `Arc` for as long as the definition is unchanged.

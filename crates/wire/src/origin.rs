@@ -15,7 +15,7 @@ use std::{
 /// For whom a request's work is done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
-    /// Set if the query's user has a limit on CPU. See [`baton_types::cpu_usage`].
+    /// Set unless the query's user is an admin, or there is none. See [`baton_types::cpu_usage`].
     pub account: Option<AccountId>,
     /// Set if the query is traced: the span that the receiver's work belongs to.
     pub trace: Option<TraceContext>,

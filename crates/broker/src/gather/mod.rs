@@ -66,7 +66,7 @@ pub(crate) struct Reader<'a> {
     pub table: &'a Arc<Table>,
     pub scan: &'a Arc<Scan>,
     pub options: QueryOptions,
-    /// A hash of the scan. Equal scans prefer the same nodes, and the quarantine knows a scan by it.
+    /// A hash of the scan. Equal scans prefer the same nodes.
     pub affinity: u64,
     /// The priority of the next read.
     pub priority: Mutex<Priority>,
@@ -136,6 +136,10 @@ impl<'a> Reader<'a> {
 
     pub fn reservation(&self) -> Arc<Reservation> {
         self.reserved.0.clone()
+    }
+
+    pub fn with_reservation(self, reserved: OwnedReservation) -> Self {
+        Self { reserved, ..self }
     }
 
     pub fn into_reservation(self) -> OwnedReservation {
@@ -232,8 +236,8 @@ impl<'a> Reader<'a> {
         if plan.is_empty() {
             return Ok(Replies::default());
         }
-        self.broker.quarantine.check(self.affinity, |casualty| self.has_survived(casualty)).await?;
-        if let Some(account) = self.options.cpu_account().filter(|_| self.options.is_long) {
+        self.broker.quarantine.check(self.table.id, self.affinity, |casualty| self.has_survived(casualty)).await?;
+        if let Some(account) = self.options.account.filter(|_| self.options.is_long) {
             Box::pin(self.broker.quotas.repaid(account)).await;
         }
         let may_read_below = !plan.needs_correction;

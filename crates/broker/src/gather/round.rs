@@ -313,7 +313,7 @@ impl<'a> Round<'_, 'a> {
         }
         span.end(&reply);
         if is_suspect && matches!(reply, Err(CallError::Unreachable(_))) {
-            return Err(self.reader.broker.quarantine.add(self.reader.affinity, casualty).into());
+            return Err(self.reader.broker.quarantine.add(self.reader.table.id, self.reader.affinity, casualty).into());
         }
         let mut scanned = reply?;
         scanned.declined.sort();

@@ -28,7 +28,7 @@ pub(crate) enum Debt {
     FarOverdrawn,
 }
 
-/// The usage of every user who has limits, as this broker knows it.
+/// The usage of every user who has limits or running queries, as this broker knows it.
 #[derive(Default)]
 pub(super) struct Accounts {
     accounts: BTreeMap<AccountId, Account>,
@@ -178,5 +178,16 @@ mod tests {
         accounts.set_limits(&BTreeMap::new(), after(36));
         assert_eq!(accounts.debt(ANN, after(36)), Debt::WithinBurst);
         accounts.release(ANN);
+    }
+
+    #[test]
+    fn a_new_limit_counts_the_queries_that_are_running_but_not_the_cpu_that_they_have_used() {
+        let (mut accounts, now) = (Accounts::default(), Instant::now());
+        let limits = UserLimits { queries: NonZero::new(2), millicores: NonZero::new(1_000) };
+        (0..2).for_each(|_| accounts.admit(ANN, UserLimits::default(), now).unwrap());
+        accounts.set_limits(&BTreeMap::new(), now);
+        accounts.record(NodeId(1), usage(1_000, 0), now);
+        assert_eq!(accounts.admit(ANN, limits, now), Err(OverLimit::Queries(2)));
+        assert_eq!(accounts.debt(ANN, now), Debt::WithinBurst);
     }
 }

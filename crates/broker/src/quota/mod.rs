@@ -1,6 +1,6 @@
 //! Keeps each user within its limits on running queries and on CPU, across the cluster. See docs/guides/sharing.md.
 //!
-//! Every node counts the CPU time that it spends for each such user, and every broker collects those counts and decides
+//! Every node counts the CPU time that it spends for each user, and every broker collects those counts and decides
 //! for itself. So no query waits for another node, and a node that fails can only make a limit more lenient.
 
 mod accounts;
@@ -8,7 +8,7 @@ mod accounts;
 use crate::Broker;
 use accounts::{Accounts, Debt, OverLimit};
 use baton_catalog::{Catalog, Role, UserLimits};
-use baton_types::{AccountId, NodeId, QueryError};
+use baton_types::{AccountId, NodeId, QueryError, Version};
 use baton_wire::{GetUsage, TransportExt, Usage};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -20,23 +20,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a running query looks whether it must stop, and a paused one whether it may go on.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The limits of a query's user.
+/// The account of a query's user, and its limits. A user without limits has an account too, so that limits which are set
+/// later hold for the queries that are running by then.
 #[derive(Clone, Copy, Debug)]
 pub struct Quota {
-    account: AccountId,
+    pub(crate) account: AccountId,
     limits: UserLimits,
 }
 
 impl Quota {
-    /// `None` for a user without limits.
-    pub fn of(user: &str, limits: UserLimits) -> Option<Self> {
-        let account = || AccountId(xxhash_rust::xxh3::xxh3_64(user.as_bytes()));
-        (limits != UserLimits::default()).then(|| Self { account: account(), limits })
-    }
-
-    /// The account that nodes charge, unless the user's CPU is unlimited.
-    pub(crate) fn cpu_account(&self) -> Option<AccountId> {
-        self.limits.millicores.map(|_| self.account)
+    pub fn of(user: &str, limits: UserLimits) -> Self {
+        Self { account: AccountId(xxhash_rust::xxh3::xxh3_64(user.as_bytes())), limits }
     }
 }
 
@@ -89,13 +83,14 @@ impl Quotas {
 }
 
 fn limits(catalog: &Catalog) -> BTreeMap<AccountId, UserLimits> {
-    let quotas = catalog.users.iter().filter_map(|(name, user)| Quota::of(name, user.limits));
-    quotas.map(|quota| (quota.account, quota.limits)).collect()
+    let quotas = catalog.users.iter().filter(|(_, user)| user.limits != UserLimits::default());
+    quotas.map(|(name, user)| Quota::of(name, user.limits)).map(|quota| (quota.account, quota.limits)).collect()
 }
 
 /// Collects what users have used, for as long as any has limits.
 pub(crate) async fn keep_collecting(broker: Arc<Broker>) {
     let mut cursors = BTreeMap::<NodeId, u64>::new();
+    let mut nobody_had_limits = false;
     loop {
         sleep(POLL_INTERVAL).await;
         let (catalog, accounts) = (broker.newest(), &broker.quotas.0);
@@ -112,11 +107,15 @@ pub(crate) async fn keep_collecting(broker: Arc<Broker>) {
                     broker.transport.call(&node.address, request, POLL_INTERVAL).await.ok()
                 };
                 let cursor = usage.as_ref().map(|usage| (id, usage.cursor));
+                // Nodes count while nobody asks, and what was used before there was any limit is not owed.
+                let usage =
+                    usage.map(|usage| if nobody_had_limits { Usage { cpu: Vec::new(), ..usage } } else { usage });
                 accounts.lock().record(id, usage, Instant::now());
                 cursor
             }
         });
         let advanced = join_all(replies).await;
+        nobody_had_limits = limits.is_empty() && catalog.version > Version::default();
         cursors.extend(advanced.into_iter().flatten());
         cursors.retain(|id, _| catalog.nodes.contains_key(id));
         accounts.lock().retain_nodes(|id| !limits.is_empty() && catalog.nodes.contains_key(&id));

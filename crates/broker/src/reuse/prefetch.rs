@@ -94,7 +94,7 @@ pub(crate) async fn keep_prefetching(broker: Arc<Broker>) {
     let run = |prefetch: Prefetch| async move {
         // After the slide the query does the read itself, and must not wait for this one's lock.
         let time_left = prefetch.slides_at.saturating_duration_since(Instant::now());
-        let read = cpu_usage::charged_to(prefetch.options.cpu_account(), prefetch.read(broker, time_left));
+        let read = cpu_usage::charged_to(prefetch.options.account, prefetch.read(broker, time_left));
         let is_done = !time_left.is_zero() && matches!(timeout(time_left, read).await, Ok(Ok(())));
         let outcome = if is_done { "done" } else { "missed" };
         metrics::counter!("baton_broker_prefetches_total", "outcome" => outcome).increment(1);

@@ -88,6 +88,22 @@ fn a_user_who_has_used_up_its_cpu_is_stopped_on_every_broker_and_others_are_not(
     });
 }
 
+#[test]
+fn a_new_limit_on_cpu_stops_a_query_that_is_running() {
+    let it = two_brokers();
+    let ann = it.user("ann", &["t", "read"]);
+    let endless =
+        json!({"query": "SELECT COUNT(*) FROM t a, t b, t c WHERE a.n + b.n + c.n = 7", "timeout_ms": 100_000});
+    let running = "SELECT COUNT(*) FROM sys.queries WHERE user_name = 'ann' AND state = 'running'";
+    thread::scope(|scope| {
+        let query = scope.spawn(|| call(&it, &ann, "broker-0", "POST /v1/sql", endless));
+        wait_for("the query", || (ask(&it, &it.admin, "broker-1", running).1["rows"] == json!([[1]])).then_some(()));
+        it.rule(&["user", "limit", "ann", "--cores", "0.01"]);
+        let (status, refusal) = query.join().unwrap();
+        assert_eq!(status, 429, "{refusal}");
+    });
+}
+
 /// The spans that a collector has received, each with its service's name.
 type Spans = Arc<Mutex<Vec<(String, Span)>>>;
 
