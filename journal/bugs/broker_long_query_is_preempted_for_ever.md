@@ -1,5 +1,16 @@
-# An asynchronous query that needs over 10 s in a worker process for many rows never ends while one dashboard runs a large window function every few seconds
+# An asynchronous query was killed and started again for ever beside a dashboard
 
-**Open.** No fix has been tried yet.
+**How it showed.** A join that takes 20 s in a worker never ended while a large window function ran every 4 s.
 
-**Test.** `testing/bugs/repro/broker_long_query_is_preempted_for_ever.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** A preempted job was killed, and its guaranteed turn stopped growing at 10 s.
+
+**Fix.** In the heavy lane, a long query's job is paused with `SIGSTOP`, and lends its slot with the memory that it does not use, so
+the workers' budget still holds. It resumes when the borrower leaves, for at least a quarter of the pause. If an ordinary query does
+not fit in the rest, the job is still killed, but its runs then double without a maximum. Long jobs never kill one that has a slot
+of its own. A paused worker is woken if its broker dies, so that it exits.
+
+**Test.** The script, `long_jobs_keep_their_progress_and_do_not_delay_a_dashboard` and
+`a_long_job_ends_beside_a_dashboard_that_needs_its_memory`.
+
+**Cost.** A query that does not fit beside a long job runs twice, and can wait for that job's doubled run, even past its own
+deadline. Not measured.

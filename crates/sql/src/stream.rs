@@ -137,6 +137,10 @@ impl Snapshot for OneShare {
         self.whole.format()
     }
 
+    fn is_long(&self) -> bool {
+        self.whole.is_long()
+    }
+
     fn tables(&self) -> Vec<Arc<TableSpec>> {
         self.whole.tables()
     }

@@ -86,6 +86,30 @@ fn process_cpu_time(_: u32) -> Option<Duration> {
     None
 }
 
+/// Keeps a process from running until this is dropped. It must not outlive the [`Child`], whose id could be reused.
+pub struct Paused(Option<u32>);
+
+impl Paused {
+    pub fn new(pid: Option<u32>) -> Self {
+        let paused = Self(pid);
+        paused.signal(libc::SIGSTOP);
+        paused
+    }
+
+    fn signal(&self, signal: libc::c_int) {
+        if let Some(pid) = self.0 {
+            // SAFETY: takes plain integers.
+            unsafe { libc::kill(pid as libc::pid_t, signal) };
+        }
+    }
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        self.signal(libc::SIGCONT);
+    }
+}
+
 impl Child {
     pub fn start(config: &Config) -> io::Result<Self> {
         let mut command = Command::new(&config.program);
@@ -103,6 +127,10 @@ impl Child {
     pub fn cpu_meter(&self) -> Option<CpuMeter> {
         let (account, pid) = (cpu_usage::current_account()?, self.process.id()?);
         Some(CpuMeter { account, pid, charged: process_cpu_time(pid)? })
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.process.id()
     }
 
     pub fn is_alive(&mut self) -> bool {

@@ -4,12 +4,13 @@
 //! A lane has a fixed number of slots. A job that has run far longer than a waiting one is *preempted*: its process is
 //! killed, and the job starts again later. It is then guaranteed a run twice as long, up to the lane's maximum. Jobs of
 //! similar length do not preempt each other.
+//!
+//! A long query's job may need more than that maximum, so it is paused instead. It *lends* its slot, with the memory that
+//! it does not use, and has it back when the borrower leaves. It is killed only for an ordinary query's job that needs the
+//! whole slot, and its runs then double without a maximum.
 
 use parking_lot::Mutex;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
@@ -22,55 +23,116 @@ const MIN_RUN: Duration = Duration::from_millis(100);
 const PREEMPTION_RATIO: u32 = 4;
 /// How often a waiting job looks whether a running one has become due for preemption.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A job that has been paused is guaranteed a turn of the pause's length divided by this, so borrowers cannot starve it.
+const PAUSE_PER_TURN: u32 = 4;
 
 pub struct Lane {
     slots: usize,
-    /// The longest run that a job can be guaranteed. It bounds how long a new job waits for a slot.
+    /// The longest turn that a job can be guaranteed. It bounds how long a new job waits for a slot.
     max_guarantee: Duration,
     state: Mutex<State>,
     changed: Notify,
 }
 
+/// What a lane knows of a job.
+#[derive(Clone, Copy, Default)]
+pub struct Applicant {
+    /// Its longest run so far.
+    pub ran_before: Duration,
+    /// Whether it belongs to a long query.
+    pub is_long: bool,
+    /// Whether a borrowed slot will not do for it.
+    pub needs_whole_slot: bool,
+}
+
 /// A job's longest run so far, and its number in the order of arrival.
-type Waiter = (Duration, u64);
+type Key = (Duration, u64);
+
+/// How the lane tells a job to make way.
+#[derive(Default)]
+struct Orders {
+    stop: CancellationToken,
+    pause: Notify,
+}
 
 #[derive(Default)]
 struct State {
     arrivals: u64,
-    waiting: BTreeSet<Waiter>,
-    running: BTreeMap<u64, Running>,
+    waiting: BTreeMap<Key, (Applicant, Arc<Orders>)>,
+    running: BTreeMap<Key, Running>,
     /// Among equals, the oldest and the newest take turns. In a flood of slow jobs, a quick one that has just arrived
     /// then need not wait for all of them, and still none waits for ever.
     newest_goes_next: bool,
 }
 
 struct Running {
+    job: Applicant,
+    orders: Arc<Orders>,
     since: Instant,
-    ran_before: Duration,
-    /// The job is not preempted before it has run for this long.
-    guarantee: Duration,
-    preempted: CancellationToken,
+    /// The job is not preempted before this time.
+    turn_ends: Instant,
+    /// Whether it has been told to make way.
+    is_leaving: bool,
+    lender: Option<Box<Lender>>,
+}
+
+/// A paused job, whose slot another is using.
+struct Lender {
+    key: Key,
+    job: Running,
+    /// The memory that it holds meanwhile.
+    bytes: usize,
+}
+
+impl Running {
+    fn attained(&self) -> Duration {
+        self.since.elapsed().max(self.job.ran_before)
+    }
+
+    fn can_lend(&self) -> bool {
+        self.job.is_long && self.lender.is_none()
+    }
+
+    /// Whether preempting this job after its turn is allowed, and would give `waiting` a slot that it can use.
+    fn makes_way_for(&self, waiting: &Applicant) -> bool {
+        match self {
+            _ if !waiting.needs_whole_slot => true,
+            Self { lender: Some(_), .. } => false,
+            Self { job, since, .. } if job.is_long => !waiting.is_long && since.elapsed() >= job.ran_before * 2,
+            _ => true,
+        }
+    }
 }
 
 impl State {
-    fn next(&self) -> Option<Waiter> {
-        let oldest = *self.waiting.first()?;
+    /// The next to start among the waiting jobs that are `eligible`.
+    fn next(&self, eligible: impl Fn(&Applicant) -> bool) -> Option<Key> {
+        let key_if_eligible = |(key, (job, _)): (&Key, &(Applicant, _))| eligible(job).then_some(*key);
+        let oldest = self.waiting.iter().find_map(key_if_eligible)?;
         if self.newest_goes_next {
-            self.waiting.range(..=(oldest.0, u64::MAX)).next_back().copied()
+            self.waiting.range(..=(oldest.0, u64::MAX)).rev().find_map(key_if_eligible)
         } else {
             Some(oldest)
         }
     }
 
-    /// Preempts the job that has run longest, if it must give way to one that has run for `ran`.
-    fn preempt_for(&self, ran: Duration) {
-        let leaving = self.running.values().filter(|job| job.preempted.is_cancelled()).count();
-        let attained = |job: &&Running| job.since.elapsed().max(job.ran_before);
-        let may_go = |job: &&Running| job.since.elapsed() >= job.guarantee && attained(job) > ran * PREEMPTION_RATIO;
-        if let Some(job) = self.running.values().filter(may_go).max_by_key(attained)
-            && leaving == 0
-        {
-            job.preempted.cancel();
+    /// Preempts the job that has run longest, if it must give way to `waiting`.
+    fn preempt_for(&mut self, waiting: &Applicant) {
+        if self.running.values().any(|running| running.is_leaving) {
+            return;
+        }
+        let may_go = |running: &&mut Running| {
+            Instant::now() >= running.turn_ends
+                && running.attained() > waiting.ran_before * PREEMPTION_RATIO
+                && running.makes_way_for(waiting)
+        };
+        if let Some(running) = self.running.values_mut().filter(may_go).max_by_key(|running| running.attained()) {
+            running.is_leaving = true;
+            if running.can_lend() && !waiting.needs_whole_slot {
+                running.orders.pause.notify_one();
+            } else {
+                running.orders.stop.cancel();
+            }
         }
     }
 }
@@ -78,8 +140,10 @@ impl State {
 /// A job's place, in the queue and then in a slot, until it is dropped.
 pub struct Slot<'a> {
     lane: &'a Lane,
-    waiter: Waiter,
-    pub preempted: CancellationToken,
+    key: Key,
+    orders: Arc<Orders>,
+    /// If the slot is borrowed, the part of its memory that the paused job holds.
+    pub lenders_bytes: Option<usize>,
 }
 
 impl Lane {
@@ -87,51 +151,91 @@ impl Lane {
         Self { slots, max_guarantee, state: Mutex::default(), changed: Notify::new() }
     }
 
-    /// Waits for a slot. `ran_before` is the job's longest run so far.
-    pub async fn enter(&self, ran_before: Duration) -> Slot<'_> {
-        let waiter = {
+    /// Waits for a slot.
+    pub async fn enter(&self, job: Applicant) -> Slot<'_> {
+        let orders = Arc::<Orders>::default();
+        let key = {
             let mut state = self.state.lock();
             state.arrivals += 1;
-            let waiter = (ran_before, state.arrivals);
-            state.waiting.insert(waiter);
-            waiter
+            let key = (job.ran_before, state.arrivals);
+            state.waiting.insert(key, (job, orders.clone()));
+            key
         };
-        let slot = Slot { lane: self, waiter, preempted: CancellationToken::new() };
+        let mut slot = Slot { lane: self, key, orders, lenders_bytes: None };
         loop {
             let changed = self.changed.notified();
-            if self.try_start(&slot) {
+            self.try_start(key, &job);
+            if let Some(running) = self.state.lock().running.get(&key) {
+                slot.lenders_bytes = running.lender.as_ref().map(|lender| lender.bytes);
                 return slot;
             }
             _ = timeout(RECHECK_INTERVAL, changed).await;
         }
     }
 
-    fn try_start(&self, slot: &Slot) -> bool {
-        let (mut state, (ran_before, number)) = (self.state.lock(), slot.waiter);
-        if state.next() != Some(slot.waiter) {
-            return false;
+    fn try_start(&self, key: Key, job: &Applicant) {
+        let mut state = self.state.lock();
+        let has_room = state.running.len() < self.slots;
+        // A job for which nobody makes way must not hold up those behind it.
+        if state.next(|it| has_room || state.running.values().any(|running| running.makes_way_for(it))) != Some(key) {
+            return;
         }
-        if state.running.len() >= self.slots {
-            state.preempt_for(ran_before);
-            return false;
-        }
-        state.waiting.remove(&slot.waiter);
-        let guarantee = (ran_before * 2).clamp(MIN_RUN, self.max_guarantee);
-        state.running.insert(
-            number,
-            Running { since: Instant::now(), ran_before, guarantee, preempted: slot.preempted.clone() },
-        );
+        if has_room { self.start(&mut state, key, None) } else { state.preempt_for(job) }
+    }
+
+    fn start(&self, state: &mut State, key: Key, lender: Option<Box<Lender>>) {
+        let (job, orders) = state.waiting.remove(&key).expect("only a waiting job is next");
+        let is_paused_at_no_loss = job.is_long && lender.is_none();
+        let turn_ends = self.end_of_turn(if is_paused_at_no_loss { MIN_RUN } else { job.ran_before * 2 });
+        state.running.insert(key, Running { job, orders, since: Instant::now(), turn_ends, is_leaving: false, lender });
         state.newest_goes_next = !state.newest_goes_next;
         self.changed.notify_waiters();
-        true
+    }
+
+    fn end_of_turn(&self, length: Duration) -> Instant {
+        Instant::now() + length.clamp(MIN_RUN, self.max_guarantee)
+    }
+}
+
+impl Slot<'_> {
+    /// Returns once the job must be killed. Meanwhile it pauses the job whenever the lane says so. `pause` returns a
+    /// guard that resumes the job when it is dropped, and the bytes that the job holds.
+    pub async fn until_preempted<Guard>(&self, pause: impl Fn() -> (Guard, usize)) {
+        while self.orders.stop.run_until_cancelled(self.orders.pause.notified()).await.is_some() {
+            let (_paused, bytes) = pause();
+            self.lend(bytes);
+            loop {
+                let changed = self.lane.changed.notified();
+                if self.lane.state.lock().running.contains_key(&self.key) {
+                    break;
+                }
+                changed.await;
+            }
+        }
+    }
+
+    /// Lends the slot to the next job that can use it, if one still waits.
+    fn lend(&self, bytes: usize) {
+        let mut state = self.lane.state.lock();
+        let job = Running { is_leaving: false, ..state.running.remove(&self.key).expect("only a running job pauses") };
+        match state.next(|waiting| !waiting.needs_whole_slot) {
+            Some(next) => self.lane.start(&mut state, next, Some(Box::new(Lender { key: self.key, job, bytes }))),
+            None => drop(state.running.insert(self.key, job)),
+        }
     }
 }
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
         let mut state = self.lane.state.lock();
-        state.waiting.remove(&self.waiter);
-        state.running.remove(&self.waiter.1);
+        state.waiting.remove(&self.key);
+        if let Some(Running { lender: Some(lender), since, .. }) = state.running.remove(&self.key) {
+            let turn_ends = self.lane.end_of_turn(since.elapsed() / PAUSE_PER_TURN);
+            state.running.insert(lender.key, Running { turn_ends, ..lender.job });
+        }
+        for borrower in state.running.values_mut() {
+            borrower.lender.take_if(|lender| lender.key == self.key);
+        }
         self.lane.changed.notify_waiters();
     }
 }
@@ -142,17 +246,67 @@ mod tests {
     use futures::future::join_all;
     use tokio::time::sleep;
 
-    /// Runs a job that needs `length` without a break, and returns how long that took in all.
-    async fn job(lane: &Lane, length: Duration) -> Duration {
-        let (arrived, mut ran) = (Instant::now(), Duration::ZERO);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Runs a job that needs `length` in one run, and returns how long that took in all.
+    async fn run(lane: &Lane, length: Duration, mut job: Applicant) -> Duration {
+        let arrived = Instant::now();
         loop {
-            let slot = lane.enter(ran).await;
-            let started = Instant::now();
-            if slot.preempted.run_until_cancelled(sleep(length)).await.is_some() {
-                return arrived.elapsed();
+            let slot = lane.enter(job).await;
+            // The job is paused while there is a second reference to this.
+            let (started, pauses) = (Instant::now(), Arc::new(()));
+            let work = async {
+                let (mut left, tick) = (length, length.min(RECHECK_INTERVAL));
+                while !left.is_zero() {
+                    sleep(tick).await;
+                    left = left.saturating_sub(tick * u32::from(Arc::strong_count(&pauses) == 1));
+                }
+            };
+            tokio::select! {
+                biased;
+                () = work => return arrived.elapsed(),
+                () = slot.until_preempted(|| (pauses.clone(), 0)) => {}
             }
-            ran = ran.max(started.elapsed());
+            job.ran_before = job.ran_before.max(started.elapsed());
+            job.needs_whole_slot |= job.is_long;
         }
+    }
+
+    async fn job(lane: &Lane, length: Duration) -> Duration {
+        run(lane, length, Applicant::default()).await
+    }
+
+    /// How long each of `count` long jobs of a minute takes beside a dashboard, and the longest that the dashboard takes.
+    async fn beside(count: usize, dashboard: Applicant, period: Duration) -> (Vec<Duration>, Duration) {
+        let (lane, mut slowest) = (Lane::new(1, 10 * SECOND), Duration::ZERO);
+        let long = Applicant { is_long: true, ..Applicant::default() };
+        let refresh = async {
+            for _ in 0..2_000 {
+                sleep(period).await;
+                slowest = slowest.max(run(&lane, SECOND, dashboard).await);
+            }
+        };
+        let took = tokio::select! {
+            biased;
+            took = join_all((0..count).map(|_| run(&lane, 60 * SECOND, long))) => took,
+            () = refresh => panic!("a long job starves"),
+        };
+        (took, slowest)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_jobs_keep_their_progress_and_do_not_delay_a_dashboard() {
+        for (count, period, most) in [(1, 4 * SECOND, 80), (3, 4 * SECOND, 250), (1, Duration::ZERO, 330)] {
+            let (took, slowest) = beside(count, Applicant::default(), period).await;
+            assert!(took.iter().all(|took| *took < most * SECOND), "{took:?}");
+            assert!(slowest < SECOND * 3 / 2, "{slowest:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_job_ends_beside_a_dashboard_that_needs_its_memory() {
+        let (took, _) = beside(1, Applicant { needs_whole_slot: true, ..Applicant::default() }, 4 * SECOND).await;
+        assert!(took[0] < 200 * SECOND, "{took:?}");
     }
 
     #[tokio::test(start_paused = true)]

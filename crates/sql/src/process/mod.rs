@@ -20,9 +20,9 @@ use baton_types::{
     ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage,
     scan::{Expr, Filter},
 };
-use child::{Child, CpuMeter, Failure, MemoryGauge, Pipes};
+use child::{Child, CpuMeter, Failure, MemoryGauge, Paused, Pipes};
 use datafusion::arrow::array::RecordBatch;
-use lane::Lane;
+use lane::{Applicant, Lane, Slot};
 use parking_lot::Mutex;
 use protocol::{Job, Outcome, Request, RowsAnswer, Task};
 use std::{borrow::Cow, path::PathBuf, sync::Arc, time::Duration};
@@ -195,7 +195,8 @@ impl Pool {
         }
     }
 
-    /// Runs a task to its end. The task starts again if it is preempted, or if it runs out of memory in the light lane.
+    /// Runs a task to its end. The task starts again if it is preempted, or if it runs out of memory in the light lane or
+    /// in a borrowed slot.
     /// Dropping the future kills the worker.
     async fn perform(
         &self,
@@ -205,21 +206,26 @@ impl Pool {
     ) -> Result<(Outcome, Option<Rows>), QueryError> {
         let input_bytes: usize = prefetched.iter().flat_map(|(_, rows)| rows).map(execute::bytes).sum();
         let mut is_heavy = input_bytes > self.light.memory_limit / 2;
-        let mut longest_run = Duration::ZERO;
+        let mut applicant = Applicant::default();
         loop {
             let JobClass { lane, memory_limit } = if is_heavy { &self.heavy } else { &self.light };
             let now = snapshot.map_or(0, |snapshot| snapshot.now());
-            let job = Job { task: task.clone(), now, memory_limit: *memory_limit, query_memory: self.query_memory };
-            let slot = lane.enter(longest_run).await;
+            applicant.is_long = is_heavy && snapshot.is_some_and(|snapshot| snapshot.is_long());
+            let slot = lane.enter(applicant).await;
+            let memory_limit = memory_limit.saturating_sub(slot.lenders_bytes.unwrap_or(0)).max(MIN_JOB_BYTES);
+            let job = Job { task: task.clone(), now, memory_limit, query_memory: self.query_memory };
             let started = Instant::now();
             let host = Host { snapshot, prefetched, shares: None };
-            match self.attempt(&job, host, slot.preempted.cancelled()).await? {
+            match self.attempt(&job, host, &slot).await? {
                 Attempt::Finished(outcome) => return outcome,
+                Attempt::OutOfMemory if slot.lenders_bytes.is_some() => applicant.needs_whole_slot = true,
                 Attempt::OutOfMemory if is_heavy => return Err(error::out_of_memory()),
                 Attempt::OutOfMemory => is_heavy = true,
                 Attempt::Preempted => {
-                    longest_run = longest_run.max(started.elapsed());
-                    is_heavy |= longest_run >= LIGHT_RUN;
+                    applicant.ran_before = applicant.ran_before.max(started.elapsed());
+                    // Only in a slot of its own can it keep its progress.
+                    applicant.needs_whole_slot |= applicant.is_long;
+                    is_heavy |= applicant.ran_before >= LIGHT_RUN;
                 }
             }
         }
@@ -227,19 +233,16 @@ impl Pool {
 
     /// Runs the job once, in one worker. The worker is kept for the next job only if it finished and holds little
     /// memory.
-    async fn attempt(
-        &self,
-        job: &Job<'_>,
-        host: Host<'_>,
-        preempted: impl Future<Output = ()>,
-    ) -> Result<Attempt, QueryError> {
+    async fn attempt(&self, job: &Job<'_>, host: Host<'_>, slot: &Slot<'_>) -> Result<Attempt, QueryError> {
         let mut child = self.idle_or_new()?;
         let mut cpu = child.cpu_meter();
+        let pid = child.pid();
+        let pause = || (Paused::new(pid), child.memory.private_bytes().unwrap_or(0));
         let ended = tokio::select! {
             biased;
             ended = host.serve_job(&mut child.pipes, job) => ended.map(Attempt::Finished),
             () = watch_memory(&child.memory, resident_limit(job.memory_limit), &mut cpu) => Ok(Attempt::OutOfMemory),
-            () = preempted => Ok(Attempt::Preempted),
+            () = slot.until_preempted(pause) => Ok(Attempt::Preempted),
         };
         drop(cpu);
         let is_small = || child.memory.private_bytes().is_none_or(|bytes| bytes <= MAX_IDLE_BYTES);

@@ -30,6 +30,12 @@ const PLAN_CACHE_BYTES: usize = 2 << 20;
 /// Runs jobs until the broker goes. `limit_memory` must make the process exit with [`protocol::OUT_OF_MEMORY`] rather
 /// than hold more than so many bytes.
 pub fn serve(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
+    // A worker that is paused when its broker dies must wake, or it would never notice.
+    // SAFETY: takes plain integers.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGCONT)
+    };
     // Arrow's panic over a column that is too large only refuses the query. It is not a bug, so it is not printed.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
