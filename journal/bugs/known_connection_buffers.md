@@ -5,7 +5,7 @@
 **Cause.** Any node took 30,000 connections with buffers of 128 KiB.
 
 **Fix.** Both follow `--memory`: 8 connections for each MiB, of which one for each 4 MiB has the long buffer, and the others 16
-KiB. They still have no share of the memory plan, so a broker whose budgets are all full can exceed it.
+KiB. [Later they were counted](connections_outside_memory_plan.md), and became fewer.
 
 **Test.** The script.
 

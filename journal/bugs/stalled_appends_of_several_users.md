@@ -6,7 +6,7 @@ without tokens all clients are one user.
 **Cause.** Only each user's share was limited, and a body that had arrived whole waited for that share too.
 
 **Fix.** All unfinished bodies together take nine tenths of that memory, and a body that arrives in its first read waits for no
-share. A longer one can still wait 20 s for each user that stalls ahead of it.
+share. [A longer one still waits](stalled_uploads_wait_in_line.md) for those that stall ahead of it.
 
 **Test.** `a_short_append_waits_for_no_stalled_ones_of_any_users`.
 

@@ -19,6 +19,8 @@ pub const INLINE_BYTES: usize = 256 << 10;
 const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
 /// A body or a message may take this long to arrive, and one second more for each `MIN_BYTES_PER_SECOND` that have arrived.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(20);
+/// Time that a body has waited unread counts against that timeout, but leaves this much of it.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BYTES_PER_SECOND: usize = 256 << 10;
 const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A body or a reply of fewer bytes is not counted against the broker's memory. A connection has only one at a time,
@@ -55,6 +57,12 @@ pub async fn wait_for_room(bytes: usize) -> Result<Reservation, QueryError> {
 /// When a client that began to send at `started` must have sent more than `arrived` bytes.
 pub fn arrival_deadline(started: Instant, arrived: usize) -> Instant {
     started + ARRIVAL_TIMEOUT + Duration::from_secs((arrived / MIN_BYTES_PER_SECOND) as u64)
+}
+
+/// The start that counts for a body which began at `started`, and is read from now on. A client that was kept waiting has
+/// its next bytes ready, so stalled bodies that wait in line need not have the whole timeout one after another.
+pub fn start_after_wait(started: Instant) -> Instant {
+    started + started.elapsed().saturating_sub(ARRIVAL_TIMEOUT - RESUMPTION_TIMEOUT)
 }
 
 /// Runs `work`, which takes time in proportion to `bytes`. If those are many, this thread's other connections move to
@@ -130,5 +138,19 @@ impl std::io::Write for ReplyBuffer {
 
     fn flush(&mut self) -> std::io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_bodies_that_wait_in_line_do_not_each_get_the_whole_timeout() {
+        let started = Instant::now();
+        for _ in 0..6 {
+            tokio::time::sleep_until(arrival_deadline(start_after_wait(started), 0)).await;
+        }
+        assert_eq!(started.elapsed(), ARRIVAL_TIMEOUT + 5 * RESUMPTION_TIMEOUT);
     }
 }

@@ -1,9 +1,11 @@
 //! The loop that accepts clients' TCP connections, shared by all protocols.
 
+use baton_types::in_flight::{self, Reservation};
+use futures::future::Either;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -12,18 +14,54 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A connection that is silent for this long is probed, so that a client which has lost its network frees what it holds.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
+/// About the most that a connection with short buffers takes, beside what its requests reserve.
+const CONNECTION_BYTES: usize = 40 << 10;
+/// One listener's connections may take a broker's memory for requests divided by this.
+const CONNECTIONS_IN_MEMORY: usize = 2;
+/// The pause after a connection could not be accepted, or got no memory.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Accepts connections until `stop`, and returns when all of them have ended. While `max_connections` are open, further
+/// How many connections a listener takes.
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    /// So many fit in the memory that no budget counts. Each further one reserves from a broker's memory for requests.
+    pub uncounted: usize,
+    pub most: usize,
+}
+
+impl Capacity {
+    fn within(self, request_bytes: Option<usize>) -> usize {
+        self.most.min(self.uncounted + request_bytes.unwrap_or(0) / CONNECTIONS_IN_MEMORY / CONNECTION_BYTES)
+    }
+}
+
+/// The memory for one more connection, once it is `uncounted` or there is room.
+async fn memory_for_one(uncounted: &Arc<Semaphore>) -> Either<OwnedSemaphorePermit, Reservation> {
+    loop {
+        if let Ok(permit) = uncounted.clone().try_acquire_owned() {
+            return Either::Left(permit);
+        }
+        // It asks as a large request would, so that connections never take what is kept for small ones.
+        if let Ok(mut memory) = Reservation::new(in_flight::SMALL_BYTES + 1) {
+            memory.shrink_to(CONNECTION_BYTES);
+            return Either::Right(memory);
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Accepts connections until `stop`, and returns when all of them have ended. While there is no room for more, further
 /// clients wait in the kernel's backlog.
 pub async fn accept<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
-    max_connections: u32,
+    capacity: Capacity,
     stop: CancellationToken,
     serve_connection: impl Fn(TcpStream, CancellationToken) -> F,
 ) {
-    let room = Arc::new(Semaphore::new(max_connections as usize));
-    let next = async || (room.clone().acquire_owned().await, listener.accept().await);
-    while let Some((permit, accepted)) = stop.run_until_cancelled(next()).await {
+    let max_connections = capacity.within(in_flight::limit());
+    let (room, uncounted) = (Arc::new(Semaphore::new(max_connections)), Arc::new(Semaphore::new(capacity.uncounted)));
+    let next = async || (room.clone().acquire_owned().await, memory_for_one(&uncounted).await, listener.accept().await);
+    while let Some((permit, memory, accepted)) = stop.run_until_cancelled(next()).await {
         match accepted {
             Ok((stream, _)) => {
                 _ = stream.set_nodelay(true);
@@ -35,14 +73,27 @@ pub async fn accept<F: Future<Output = ()> + Send + 'static>(
                 #[cfg(target_os = "linux")]
                 drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT)));
                 let connection = serve_connection(stream, stop.child_token());
-                tokio::spawn(async move { (connection.await, drop(permit)) });
+                tokio::spawn(async move { (connection.await, drop((memory, permit))) });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::time::sleep(RETRY_PAUSE).await;
             }
         }
     }
     drop(listener);
-    _ = room.acquire_many(max_connections).await;
+    _ = room.acquire_many(max_connections as u32).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn further_connections_take_at_most_half_of_a_brokers_memory_for_requests() {
+        let capacity = Capacity { uncounted: 256, most: 30_000 };
+        assert_eq!(capacity.within(None), 256);
+        assert_eq!(capacity.within(Some(2_000 * CONNECTION_BYTES)), 1_256);
+        assert_eq!(capacity.within(Some(1 << 40)), 30_000);
+    }
 }

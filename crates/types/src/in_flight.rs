@@ -6,14 +6,25 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// A reservation of more than this must leave an eighth of the limit free, so that large requests never get a dashboard
 /// refused.
-const SMALL_BYTES: usize = 256 << 10;
+pub const SMALL_BYTES: usize = 256 << 10;
 
 static LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
 static RESERVED: AtomicUsize = AtomicUsize::new(0);
+static REFUSALS: AtomicUsize = AtomicUsize::new(0);
 
 /// Sets the limit on all reservations together. Until this is called, nothing is refused.
 pub fn set_limit(bytes: usize) {
     LIMIT.store(bytes, Relaxed);
+}
+
+/// `None` on a node that is no broker.
+pub fn limit() -> Option<usize> {
+    Some(LIMIT.load(Relaxed)).filter(|limit| *limit != usize::MAX)
+}
+
+/// How often a reservation has been refused because of what others hold.
+pub fn refusals() -> usize {
+    REFUSALS.load(Relaxed)
 }
 
 /// Bytes that count towards the limit until this is dropped.
@@ -44,6 +55,7 @@ impl Reservation {
         }
         RESERVED
             .fetch_update(Relaxed, Relaxed, |reserved| reserved.checked_add(more).filter(|total| *total <= limit))
+            .inspect_err(|_| _ = REFUSALS.fetch_add(1, Relaxed))
             .map_err(|_| QueryError::Overloaded("other requests fill this broker's memory; try again".into()))?;
         self.bytes = bytes;
         Ok(())

@@ -3,7 +3,7 @@
 use super::guard;
 use crate::{
     Code,
-    connections::{self, HANDSHAKE_TIMEOUT},
+    connections::{self, Capacity, HANDSHAKE_TIMEOUT},
 };
 use axum::{
     Router,
@@ -23,9 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 const MAX_CONNECTIONS: usize = 30_000;
-/// A node takes one connection for this much of its memory. One with a short buffer uses at most about a third of that.
-const MEMORY_PER_CONNECTION: usize = 128 << 10;
-/// One connection for this much of a node's memory has a long buffer. Further ones have a short one.
+/// One connection for this much of a node's memory is uncounted, and has a long buffer. Further ones have a short one.
 const MEMORY_PER_LONG_BUFFER: usize = 4 << 20;
 /// A connection that sends no whole request head for this long is closed. Clients' pools keep idle ones for less.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
@@ -46,9 +44,9 @@ pub struct Site {
 /// Serves until `stop`, and returns when the requests then in flight have been answered. The node's `memory_bytes` limit
 /// the connections and their buffers.
 pub async fn serve(listener: TcpListener, site: Site, memory_bytes: usize, stop: CancellationToken) {
-    let max_connections = (memory_bytes / MEMORY_PER_CONNECTION).clamp(1, MAX_CONNECTIONS) as u32;
-    let long_buffers = Arc::new(Semaphore::new(memory_bytes / MEMORY_PER_LONG_BUFFER));
-    connections::accept(listener, max_connections, stop, |stream, stop| {
+    let uncounted = memory_bytes.div_ceil(MEMORY_PER_LONG_BUFFER);
+    let long_buffers = Arc::new(Semaphore::new(uncounted));
+    connections::accept(listener, Capacity { uncounted, most: MAX_CONNECTIONS }, stop, |stream, stop| {
         let long_buffer = long_buffers.clone().try_acquire_owned().ok();
         let buffer_bytes = if long_buffer.is_some() { LONG_BUFFER_BYTES } else { SHORT_BUFFER_BYTES };
         handshake_and_serve(stream, site.clone(), buffer_bytes, stop).map(move |()| drop(long_buffer))

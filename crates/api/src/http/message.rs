@@ -37,15 +37,15 @@ pub type Reply = Result<axum::Json<Value>, ApiError>;
 
 /// Reads a body of at most `limit` bytes, which counts against the broker's memory until it is dropped.
 pub async fn read(body: Body, limit: usize) -> Result<Bytes, ApiError> {
-    let announced = announced_bytes(&body, limit)?;
+    let (announced, started) = (announced_bytes(&body, limit)?, Instant::now());
     if announced.is_some_and(|bytes| bytes < buffer::UNCOUNTED_BYTES) {
-        return receive(None, body, limit, |_| Ok(())).await;
+        return receive(started, None, body, limit, |_| Ok(())).await;
     }
     let mut held = match announced.filter(|bytes| *bytes >= buffer::INLINE_BYTES) {
         Some(bytes) => buffer::wait_for_room(bytes).await?,
         None => Reservation::default(),
     };
-    let bytes = receive(None, body, limit, |total| held.grow(total.saturating_sub(held.bytes()))).await?;
+    let bytes = receive(started, None, body, limit, |total| held.grow(total.saturating_sub(held.bytes()))).await?;
     Ok(buffer::counted(bytes, held))
 }
 
@@ -65,15 +65,16 @@ async fn next_chunk(body: &mut Body, deadline: Instant) -> Result<Option<Bytes>,
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
-/// Collects a body, whose `first` chunk may have been taken already. Before it keeps each chunk, it calls `make_room` with
-/// the body's length including that chunk.
+/// Collects a body that began at `started`, and whose `first` chunk may have been taken already. Before it keeps each
+/// chunk, it calls `make_room` with the body's length including that chunk.
 async fn receive(
+    started: Instant,
     mut first: Option<Bytes>,
     mut body: Body,
     limit: usize,
     mut make_room: impl FnMut(usize) -> Result<(), QueryError>,
 ) -> Result<Bytes, ApiError> {
-    let (started, mut all) = (Instant::now(), Vec::new());
+    let (started, mut all) = (buffer::start_after_wait(started), Vec::new());
     loop {
         let chunk = match first.take() {
             None => next_chunk(&mut body, buffer::arrival_deadline(started, all.len())).await?,
@@ -138,7 +139,7 @@ pub async fn read_upload(
     let expected = needed(announced.unwrap_or(limit)).min(share.total());
     let arriving = (share.reserve(expected).await, together.reserve(expected).await);
     let mut memory = budget.reserve(expected).await;
-    let body = receive(Some(start), body, limit, |_| Ok(())).await?;
+    let body = receive(started, Some(start), body, limit, |_| Ok(())).await?;
     if needed(body.len()) > share.total() {
         // Its copies need more than a share. Whoever waits may hold nothing, so the share alone covers it meanwhile.
         drop(memory);

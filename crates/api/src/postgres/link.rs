@@ -19,6 +19,8 @@ const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 /// The output is flushed once this many bytes are buffered.
 const FLUSH_BYTES: usize = 64 << 10;
+/// An output buffer that has held more than this is given back, so that an idle session takes little.
+const KEPT_OUTPUT_BYTES: usize = 4 << 10;
 /// The memory reserved for a long message, as a multiple of its length. The message is in the input buffer, which may
 /// have doubled, in its decoded form, and in copies of that.
 const INPUT_COPIES: usize = 4;
@@ -109,7 +111,7 @@ impl Link {
         Ok(needs_more)
     }
 
-    async fn hang_up<T>(&mut self, why: &ApiError) -> io::Result<T> {
+    pub async fn hang_up<T>(&mut self, why: &ApiError) -> io::Result<T> {
         self.fail(why, "FATAL")?;
         self.flush().await?;
         // The remaining input is discarded first. Closing with input unread would reset the connection, and the client
@@ -243,7 +245,7 @@ impl Link {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        let has_grown = self.output.len() > 2 * FLUSH_BYTES;
+        let has_grown = self.output.len() > KEPT_OUTPUT_BYTES;
         self.stream.write_all_buf(&mut self.output).await?;
         if has_grown {
             self.output = BytesMut::new();

@@ -34,7 +34,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-const MAX_CONNECTIONS: u32 = 2_000;
+const CAPACITY: connections::Capacity = connections::Capacity { uncounted: 100, most: 2_000 };
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -42,7 +42,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 /// Serves PostgreSQL's clients. If `tls` is given, they must use it. Returns after `stop`, once the statements then
 /// running have been answered.
 pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<TlsAcceptor>, stop: CancellationToken) {
-    connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| {
+    connections::accept(listener, CAPACITY, stop, |stream, stop| {
         let (service, tls) = (service.clone(), tls.clone());
         async move {
             let opened = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, handshake(stream, service, tls)).await;

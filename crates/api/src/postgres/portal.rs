@@ -105,6 +105,10 @@ impl Portal {
         Ok(portal)
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.held.bytes()
+    }
+
     fn bytes_without_rows(&self) -> usize {
         self.statement.bytes + self.arguments.iter().map(Argument::bytes).sum::<usize>()
     }

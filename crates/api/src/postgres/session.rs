@@ -14,7 +14,7 @@ use super::{
 use crate::{ApiError, Code, buffer::off_network_thread};
 use baton_pg_catalog::Type;
 use baton_sql::{Description, Rows};
-use baton_types::Value;
+use baton_types::{Value, in_flight};
 use pgwire::messages::{
     PgWireFrontendMessage as Front,
     data::{NoData, ParameterDescription},
@@ -22,7 +22,8 @@ use pgwire::messages::{
     response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus},
     startup::ParameterStatus,
 };
-use std::{borrow::Cow, collections::BTreeMap, io};
+use std::{borrow::Cow, collections::BTreeMap, io, time::Duration};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 const MAX_STATEMENTS: usize = 1_000;
@@ -30,6 +31,10 @@ const MAX_STATEMENTS: usize = 1_000;
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
 /// The limit on a session's open portals. It is low because each portal may hold a whole result.
 const MAX_PORTALS: usize = 8;
+/// A session that holds much memory may be idle for this long, whoever else needs it. An export's client has as long.
+const IDLE_GRACE: Duration = Duration::from_secs(60);
+/// How often such a session then looks whether others are being refused.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The name of a statement or a portal. `None` is the protocol's unnamed one.
 type Name = Option<String>;
@@ -49,6 +54,19 @@ pub struct Session {
 
 fn unknown_statement(name: &Name) -> ApiError {
     Code::NotFound.because(format!("there is no prepared statement {:?}", name.as_deref().unwrap_or_default()))
+}
+
+/// Returns once a session that is idle from now on, and holds `bytes`, must give them up. `refusals` counts the requests
+/// that got no memory.
+async fn until_in_the_way(bytes: impl FnOnce() -> usize, refusals: impl Fn() -> usize) {
+    sleep(IDLE_GRACE).await;
+    if bytes() <= in_flight::SMALL_BYTES {
+        return std::future::pending().await;
+    }
+    let before = refusals();
+    while refusals() == before {
+        sleep(IDLE_CHECK_INTERVAL).await;
+    }
 }
 
 impl Session {
@@ -88,10 +106,29 @@ impl Session {
         self.runner.settings.end_transaction();
     }
 
+    /// About the memory of its prepared statements and its portals.
+    fn held_bytes(&self) -> usize {
+        let statements = self.statements.values().map(|statement| statement.bytes);
+        statements.chain(self.portals.values().map(Portal::held_bytes)).sum()
+    }
+
+    /// Waits for the next message, or ends the session if it has kept its memory from others for too long.
+    async fn receive(&mut self, link: &mut Link) -> io::Result<Front> {
+        tokio::select! {
+            biased;
+            message = link.receive() => return message,
+            () = until_in_the_way(|| self.held_bytes(), in_flight::refusals) => {}
+        }
+        (self.statements, self.portals) = Default::default();
+        let why =
+            "this session was idle for over a minute while its cursors or statements held memory that others needed";
+        link.hang_up(&Code::Overloaded.because(why)).await
+    }
+
     pub async fn serve_messages(mut self, mut link: Link, stop: CancellationToken) -> io::Result<()> {
         // After an error, messages are skipped up to the next `Sync`.
         let mut skipping = false;
-        while let Some(message) = stop.run_until_cancelled(link.receive()).await.transpose()? {
+        while let Some(message) = stop.run_until_cancelled(self.receive(&mut link)).await.transpose()? {
             let ends_turn = matches!(message, Front::Sync(_) | Front::Query(_));
             let flushes = ends_turn || matches!(message, Front::Flush(_));
             let outcome = match message {
@@ -435,5 +472,27 @@ impl Session {
             }
             Command::Nothing(tag) => (*tag).into(),
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::{Instant, timeout};
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_session_ends_only_if_it_holds_much_and_others_are_refused() {
+        let ends_after = async |bytes: usize, refused_from: u64, refused_until: u64| {
+            let idle = Instant::now();
+            let refusals = || idle.elapsed().as_secs().clamp(refused_from, refused_until) as usize;
+            timeout(100 * IDLE_GRACE, until_in_the_way(|| bytes, refusals))
+                .await
+                .ok()
+                .map(|()| idle.elapsed().as_secs())
+        };
+        assert_eq!(ends_after(1 << 20, 0, 1_000).await, Some(61));
+        assert_eq!(ends_after(1 << 20, 500, 501).await, Some(501));
+        assert_eq!(ends_after(1 << 20, 0, 30).await, None);
+        assert_eq!(ends_after(1 << 10, 0, 1_000).await, None);
     }
 }
