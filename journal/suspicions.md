@@ -18,3 +18,5 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **Parquet's decimals become doubles** (K38): only in a column that is declared `double`, which gets the nearest one. Inference says so if a decimal has more than 15 digits, and a `string` column keeps all. Epoch seconds were [a bug](bugs/input_epoch_seconds_land_in_1970.md).
 - **A sampled load's bounds can be too narrow** (K39): by reading, no fix can exist. The rows do not say how they were picked, nor how large the dropped ones were. `--sampled-one-in` is the user's statement that each had its own chance, and the guide says what follows.
 - **Timing shows whether a rolled-up day has rows in a declared summary with a filter**: it does, by 5.5 against 4.5 ms at the median of 300 queries on a busy machine, since an empty summary needs no request. The replies are equal, and only an admin chooses the condition. SECURITY.md lists it under timing, and it stays.
+- **Group-bys and scans pass their budgets** (K48): a table that doubles, and partitioned groups, go beyond the pool's budget, but the node's plan allows twice that budget for them (`Pool::peak_bytes`). What finished lanes of a reduction held was not counted, and [now is](bugs/broker_idle_cluster_says_overloaded.md).
+- **Dashboards are refused beside analysts when the disk is the limit, and in their first 16 answers** (K52): read, not run again. Both are 429s that end with the overload, and lose nothing. Page faults have no priority, and a new shape cannot be told from an analyst's ([scheduling](scheduling.md#when-the-disk-is-the-limit), [overload](overload.md)).
