@@ -6,9 +6,10 @@ leaves 85 MiB for all that no budget counts.
 **Cause.** Connections were limited by `--memory`, but counted nowhere. PostgreSQL's were 2,000 on any broker, and each kept its
 output buffer.
 
-**Fix.** One HTTP connection for each 4 MiB, and 100 of PostgreSQL's, are in that allowance. Each further one reserves 40 KiB of the
-broker's memory for requests, of which one protocol's may take half. Other nodes take no further ones. A session gives its output
-buffer back.
+**Fix.** One HTTP connection for each 4 MiB, and 100 of PostgreSQL's, are in that allowance. Each further one leaves large requests
+40 KiB less of the broker's memory for requests, of which one protocol's may take half. Connections never wait for that memory, or
+large requests would keep dashboards out. So if they come while it is full, it is overdrawn until those requests end. Other nodes
+take no further ones. A session gives its output buffer back.
 
 **Test.** `further_connections_take_at_most_half_of_a_brokers_memory_for_requests`, and `known_connection_buffers.py`.
 

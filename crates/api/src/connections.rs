@@ -1,11 +1,10 @@
 //! The loop that accepts clients' TCP connections, shared by all protocols.
 
-use baton_types::in_flight::{self, Reservation};
-use futures::future::Either;
+use baton_types::in_flight::{self, Overhead};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::Semaphore,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -18,13 +17,11 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
 const CONNECTION_BYTES: usize = 40 << 10;
 /// One listener's connections may take a broker's memory for requests divided by this.
 const CONNECTIONS_IN_MEMORY: usize = 2;
-/// The pause after a connection could not be accepted, or got no memory.
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// How many connections a listener takes.
 #[derive(Clone, Copy)]
 pub struct Capacity {
-    /// So many fit in the memory that no budget counts. Each further one reserves from a broker's memory for requests.
+    /// So many fit in the memory that no budget counts. Each further one counts in a broker's memory for requests.
     pub uncounted: usize,
     pub most: usize,
 }
@@ -32,21 +29,6 @@ pub struct Capacity {
 impl Capacity {
     fn within(self, request_bytes: Option<usize>) -> usize {
         self.most.min(self.uncounted + request_bytes.unwrap_or(0) / CONNECTIONS_IN_MEMORY / CONNECTION_BYTES)
-    }
-}
-
-/// The memory for one more connection, once it is `uncounted` or there is room.
-async fn memory_for_one(uncounted: &Arc<Semaphore>) -> Either<OwnedSemaphorePermit, Reservation> {
-    loop {
-        if let Ok(permit) = uncounted.clone().try_acquire_owned() {
-            return Either::Left(permit);
-        }
-        // It asks as a large request would, so that connections never take what is kept for small ones.
-        if let Ok(mut memory) = Reservation::new(in_flight::SMALL_BYTES + 1) {
-            memory.shrink_to(CONNECTION_BYTES);
-            return Either::Right(memory);
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -60,8 +42,8 @@ pub async fn accept<F: Future<Output = ()> + Send + 'static>(
 ) {
     let max_connections = capacity.within(in_flight::limit());
     let (room, uncounted) = (Arc::new(Semaphore::new(max_connections)), Arc::new(Semaphore::new(capacity.uncounted)));
-    let next = async || (room.clone().acquire_owned().await, memory_for_one(&uncounted).await, listener.accept().await);
-    while let Some((permit, memory, accepted)) = stop.run_until_cancelled(next()).await {
+    let next = async || (room.clone().acquire_owned().await, listener.accept().await);
+    while let Some((permit, accepted)) = stop.run_until_cancelled(next()).await {
         match accepted {
             Ok((stream, _)) => {
                 _ = stream.set_nodelay(true);
@@ -72,12 +54,13 @@ pub async fn accept<F: Future<Output = ()> + Send + 'static>(
                 );
                 #[cfg(target_os = "linux")]
                 drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT)));
+                let memory = uncounted.clone().try_acquire_owned().map_err(|_| Overhead::new(CONNECTION_BYTES));
                 let connection = serve_connection(stream, stop.child_token());
                 tokio::spawn(async move { (connection.await, drop((memory, permit))) });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(RETRY_PAUSE).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }
     }

@@ -31,6 +31,8 @@ const TARGET_ROUND_BYTES: u64 = 32 << 20;
 const FIRST_ROUND_SHARE: u64 = 256;
 /// How long data may be out of reach before the query fails. That is enough for servers to restart.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a scan that has given up its memory leaves it to the other, which may be pausing for its user's CPU limit.
+const GIVE_WAY_TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 
@@ -175,7 +177,8 @@ impl<'a> Rounds<'a> {
                 Err(Interruption::GaveWay(to)) => {
                     self.lease.note_planned(rows(&all) - rows(&self.pending));
                     self.pending = all.clone();
-                    while self.broker.merging.is_waiting(to) {
+                    let give_up = Instant::now() + GIVE_WAY_TIMEOUT;
+                    while self.broker.merging.is_waiting(to) && Instant::now() < give_up {
                         sleep(FIRST_BACKOFF).await;
                     }
                 }

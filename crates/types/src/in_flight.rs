@@ -10,6 +10,7 @@ pub const SMALL_BYTES: usize = 256 << 10;
 
 static LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
 static RESERVED: AtomicUsize = AtomicUsize::new(0);
+static OVERHEAD: AtomicUsize = AtomicUsize::new(0);
 static REFUSALS: AtomicUsize = AtomicUsize::new(0);
 
 /// Sets the limit on all reservations together. Until this is called, nothing is refused.
@@ -25,6 +26,23 @@ pub fn limit() -> Option<usize> {
 /// How often a reservation has been refused because of what others hold.
 pub fn refusals() -> usize {
     REFUSALS.load(Relaxed)
+}
+
+/// Bytes that leave large reservations so much less room, until this is dropped. They are for connections, which must
+/// neither be kept out by large requests nor get small ones refused. So they never wait, and their owner bounds them.
+pub struct Overhead(usize);
+
+impl Overhead {
+    pub fn new(bytes: usize) -> Self {
+        OVERHEAD.fetch_add(bytes, Relaxed);
+        Self(bytes)
+    }
+}
+
+impl Drop for Overhead {
+    fn drop(&mut self) {
+        OVERHEAD.fetch_sub(self.0, Relaxed);
+    }
 }
 
 /// Bytes that count towards the limit until this is dropped.
@@ -53,6 +71,7 @@ impl Reservation {
                 "the request or its result is too large for this broker's --memory; ask for less at once".into(),
             ));
         }
+        let limit = if bytes <= SMALL_BYTES { limit } else { limit.saturating_sub(OVERHEAD.load(Relaxed)) };
         RESERVED
             .fetch_update(Relaxed, Relaxed, |reserved| reserved.checked_add(more).filter(|total| *total <= limit))
             .inspect_err(|_| _ = REFUSALS.fetch_add(1, Relaxed))
