@@ -5,7 +5,7 @@
 **Cause.** A preempted job was killed, and its guaranteed turn stopped growing at 10 s.
 
 **Fix.** In the heavy lane, a long query's job is paused with `SIGSTOP`, and lends its slot with the memory that it does not use, so
-the workers' budget still holds. It resumes when the borrower leaves, for at least a quarter of the pause. If an ordinary query does
+the workers' budget still holds. It resumes when the borrower leaves, for at least a quarter of an ordinary borrower's run. If an ordinary query does
 not fit in the rest, the job is still killed, but its runs then double without a maximum. Long jobs never kill one that has a slot
 of its own. A paused worker is woken if its broker dies, so that it exits.
 

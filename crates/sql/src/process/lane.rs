@@ -229,8 +229,9 @@ impl Drop for Slot<'_> {
     fn drop(&mut self) {
         let mut state = self.lane.state.lock();
         state.waiting.remove(&self.key);
-        if let Some(Running { lender: Some(lender), since, .. }) = state.running.remove(&self.key) {
-            let turn_ends = self.lane.end_of_turn(since.elapsed() / PAUSE_PER_TURN);
+        if let Some(Running { lender: Some(lender), job, since, .. }) = state.running.remove(&self.key) {
+            // Ordinary queries do not wait for what another long one has taken.
+            let turn_ends = self.lane.end_of_turn(if job.is_long { MIN_RUN } else { since.elapsed() / PAUSE_PER_TURN });
             state.running.insert(lender.key, Running { turn_ends, ..lender.job });
         }
         for borrower in state.running.values_mut() {
