@@ -50,6 +50,9 @@ struct Shared {
     done: Option<(Partial, usize)>,
     /// Taken when the job ends.
     reply: Option<oneshot::Sender<Result<Partial>>>,
+    /// A refusal as too large is sent only once all lanes have given their memory back. The broker then asks for the
+    /// groups in shares, and that must not find the pool full of this job.
+    too_large: Option<(oneshot::Sender<Result<Partial>>, ScanError)>,
 }
 
 /// What a lane calls between its steps. It accounts for the lane's memory, yields to other work, and stops the lane
@@ -102,6 +105,9 @@ impl Drop for ReduceJob {
         if let Some(memory) = &self.memory {
             memory.used.fetch_sub(*self.bytes.get_mut(), Relaxed);
         }
+        if let Some((reply, error)) = self.shared.get_mut().too_large.take() {
+            _ = reply.send(Err(error));
+        }
     }
 }
 
@@ -132,8 +138,14 @@ impl ReduceJob {
         memory: Option<Arc<Memory>>,
     ) -> (Arc<Self>, oneshot::Receiver<Result<Partial>>) {
         let (reply, outcome) = oneshot::channel();
-        let shared =
-            Shared { unclaimed: reduction.partitions.clone(), working: 0, claiming: 0, done: None, reply: Some(reply) };
+        let shared = Shared {
+            unclaimed: reduction.partitions.clone(),
+            working: 0,
+            claiming: 0,
+            done: None,
+            reply: Some(reply),
+            too_large: None,
+        };
         (
             Arc::new(Self {
                 reduction,
@@ -168,8 +180,11 @@ impl ReduceJob {
     }
 
     fn end(&self, outcome: Result<Partial>) {
-        if let Some(reply) = self.shared.lock().reply.take() {
-            _ = reply.send(outcome);
+        let mut shared = self.shared.lock();
+        match (shared.reply.take(), outcome) {
+            (Some(reply), Err(error @ ScanError::TooLarge(_))) => shared.too_large = Some((reply, error)),
+            (Some(reply), outcome) => _ = reply.send(outcome),
+            (None, _) => {}
         }
     }
 
