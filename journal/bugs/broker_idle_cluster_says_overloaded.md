@@ -1,5 +1,7 @@
 # An idle cluster said that other queries held its memory
 
+**Open** until the script has been right twice with the last part of the fix.
+
 **How it showed.** An aggregate above a group-by of 6 million groups often got 429 with nothing else running.
 
 **Cause.** A reduction was refused as overload whenever the pool was an eighth over its budget, also if its own lanes filled it.
