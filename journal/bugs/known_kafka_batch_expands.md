@@ -4,12 +4,9 @@
 
 **Cause.** A fetch is limited in compressed bytes, and librdkafka inflates all of a reply at once.
 
-**Fix.** Shared clients ask for 8 KiB of a partition at a time. A partition's own client begins so too, measures its records
-against the bytes that it receives, and is replaced by one whose replies inflate to about 8 MiB (`log/src/kafka/expansion.rs`).
-This narrows the bug and does not close it: a topic whose records suddenly compress far better still gets one large reply, and
-many partitions of such records still add up. librdkafka has no limit on what it inflates.
+**Fix.** At first the size of replies followed from how far the topic's records had expanded. Now what a reply inflates to is bounded:
+see [known_kafka_suddenly_expands](known_kafka_suddenly_expands.md).
 
-**Test.** The script, and the test in `expansion.rs`.
+**Test.** The script.
 
-**Cost.** Speed, not measured: a shared client makes more requests for partitions of over 80 KiB/s, and the first 16 MiB of a
-topic are read in small replies, followed by one more connection.
+**Cost.** See there.

@@ -6,9 +6,9 @@ never counted.
 **Cause.** Only the digests of the last 4 MiB were compared.
 
 **Fix.** After each change of leader and each break in reading, the older digests are compared in the background, newest first
-(`Stopper::watch_history`). A change stops the partition, with all events since then in doubt. What stays open is a range whose
-number of records has changed by compaction or retention: a digest is a sum, so no part of it can be checked, and a hash for each
-record would be as large as an index of the topic.
+(`Stopper::watch_history`). A change stops the partition, with all events since then in doubt. For a range whose
+number of records has changed by compaction or retention, see
+[known_kafka_rewritten_behind_retention](known_kafka_rewritten_behind_retention.md).
 
 **Test.** The script.
 

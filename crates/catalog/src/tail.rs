@@ -5,7 +5,7 @@
 //! ```
 
 use crate::{
-    Bookmarks, KeptRejects, LogPartition, Origin, Refusal, RejectFile, SegmentEntry, Table,
+    Bookmarks, KeptRejects, Landmarks, LogPartition, Origin, Refusal, RejectFile, SegmentEntry, Table,
     commit::{Step, require},
 };
 use baton_types::{
@@ -52,6 +52,9 @@ pub struct Tail {
     /// The last few histories that skips have left, oldest first.
     #[serde(with = "Since0_3_1")]
     pub former_logs: Vec<FormerLog>,
+    /// Landmarks of Kafka's records before `saved`.
+    #[serde(with = "Since0_3_1")]
+    pub landmarks: Landmarks,
     #[serde(skip)]
     outline: Outline,
 }
@@ -154,6 +157,9 @@ pub struct Checkpoint {
     pub too_old: u64,
     pub accepted_from: Millis,
     pub digest: RowDigest,
+    /// All the tail's landmarks from now on, if they have changed.
+    #[serde(with = "Since0_3_1")]
+    pub landmarks: Option<Landmarks>,
 }
 
 impl Checkpoint {
@@ -436,6 +442,7 @@ impl Table {
             too_old,
             accepted_from,
             digest,
+            landmarks,
         } = checkpoint;
         // Promise 7: which events are too old is decided by the retention in force, not by one that has been replaced.
         let dropped_too_many = too_old > 0 && accepted_from > self.expiry.accepted_from;
@@ -460,6 +467,9 @@ impl Table {
         }
         for bookmark in bookmarks.as_slice() {
             tail.bookmarks.push(*bookmark);
+        }
+        if let Some(landmarks) = landmarks {
+            tail.landmarks = landmarks;
         }
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets.clone());
@@ -603,7 +613,10 @@ impl Table {
             let is_current = stop.log == log && [stop.resume, stop.resume_at_most_once()].contains(&resume);
             require!(is_current, Stale, "the log has changed again; see `baton status`, and repeat the skip");
             tail.bookmarks = stop.bookmarks.before(resume);
+            // Those in doubt go too, or they would stop the partition again.
+            tail.landmarks = tail.landmarks.before(stop.resume);
         }
+        tail.landmarks = tail.landmarks.before(if tail.log == Some(log) { resume } else { Offset(0) });
         let from = tail.log_offset(saved);
         // The built-in log's identity changes at each of its starts, so there only the bookmarks tell.
         let is_another_topic =

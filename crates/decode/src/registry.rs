@@ -1,8 +1,8 @@
 //! Fetches schemas from a registry with Confluent's API. A schema should never change once it has an id. But a registry can
 //! be mended, restored or set up anew, so each answer is checked again from time to time.
 //!
-//! A record is rejected only on the registry's own word: it has no such schema, or gives one that cannot be used. Any other
-//! failure is an error, on which the partition waits, since the records are most likely sound.
+//! A record is rejected only on the registry's own word: it has no such schema, gives one that cannot be used, or refuses it
+//! while it gives others. Any other failure is an error, on which the partition waits, since the records are most likely sound.
 
 use crate::{
     SchemaText, Schemas,
@@ -16,6 +16,7 @@ use serde::Deserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
     error::Error,
+    ops::RangeInclusive,
     time::Duration,
 };
 use tokio::time::{Instant, timeout};
@@ -26,13 +27,25 @@ const REQUESTS_AT_ONCE: usize = 16;
 const REPLICA_LAG: Duration = Duration::from_secs(1);
 /// A schema that is in use is asked for again this often.
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
-/// The `error_code` with which a registry says that it has no such schema. A proxy's or a wrong path's 404 lacks it.
-const SCHEMA_NOT_FOUND: u32 = 40403;
+/// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
+/// 404 lacks them.
+const NOT_FOUND_CODES: RangeInclusive<u32> = 40401..=40403;
+/// The API's ids are signed, so a registry takes a higher one for a wrong path.
+const MAX_ID: u32 = i32::MAX as u32;
+/// The statuses that may be meant for one schema alone, and that repeating the request does not change.
+const REFUSALS: [StatusCode; 5] = [
+    StatusCode::BAD_REQUEST,
+    StatusCode::FORBIDDEN,
+    StatusCode::NOT_FOUND,
+    StatusCode::GONE,
+    StatusCode::UNPROCESSABLE_ENTITY,
+];
 /// The size limit of a registry's reply. It exceeds a schema's, since the reply has the schema as an escaped JSON
 /// string.
 const MAX_REPLY_BYTES: usize = 4 * MAX_SCHEMA_BYTES;
-/// The cache is emptied when it holds this many schemas, which bounds its memory.
-const MAX_CACHED_SCHEMAS: usize = 1_000;
+/// The cache is emptied when it holds this many entries, which bounds its memory. A registry's schema takes two: one by its
+/// id, and one by its text.
+const MAX_CACHED_SCHEMAS: usize = 2_000;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("cannot get schema {id} from the registry at {url}: {why}")]
@@ -47,6 +60,8 @@ pub struct RegistryError {
 pub struct Registry {
     /// Each schema, and when it was last asked for.
     cache: Mutex<BTreeMap<CacheKey, (Compiled, Instant)>>,
+    /// Held while a schema is compiled, which can take hundreds of megabytes. All partitions meet a new one together.
+    compiling: tokio::sync::Mutex<()>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +97,41 @@ struct Refusal {
     error_code: u32,
 }
 
+/// Why a request gave no schema.
+enum Failure {
+    /// The registry answered with one of the [`REFUSALS`].
+    Refused(StatusCode),
+    Other(String),
+}
+
+impl From<String> for Failure {
+    fn from(why: String) -> Self {
+        Self::Other(why)
+    }
+}
+
+impl Failure {
+    fn of_status(status: StatusCode) -> Self {
+        if REFUSALS.contains(&status) { Self::Refused(status) } else { Self::Other(explain_status(status)) }
+    }
+
+    fn into_reason(self) -> String {
+        match self {
+            Self::Refused(status) => explain_status(status),
+            Self::Other(why) => why,
+        }
+    }
+}
+
+fn explain_status(status: StatusCode) -> String {
+    match status {
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
+            format!("it answers {status}; correct the table's source.credentials")
+        }
+        _ => format!("it answers {status}"),
+    }
+}
+
 impl Registry {
     /// Returns the compiled schemas that the records need, and fetches those that are not cached. JSON needs none.
     pub async fn schemas<'a>(
@@ -96,7 +146,7 @@ impl Registry {
         let Some(url) = &source.registry else { return Ok(schemas) };
         let key = |id| CacheKey::Registered { url: url.clone(), credentials: source.credentials.clone(), id };
         let mut ids = BTreeSet::new();
-        ids.extend(records.filter_map(schema_id));
+        ids.extend(records.filter_map(schema_id).filter(|id| *id <= MAX_ID));
         let due: Vec<_> = ids.iter().map(|id| (*id, key(*id))).filter(|(_, key)| self.take_due_check(key)).collect();
         if !due.is_empty()
             && let Ok(connection) = Connection::new(url, &source.credentials)
@@ -110,13 +160,33 @@ impl Registry {
             tokio::time::sleep(pause).await;
             let failed = |id, why| RegistryError { url: url.clone(), id, why };
             let connection = &Connection::new(url, &source.credentials).map_err(|why| failed(first, why))?;
-            let fetch = |id| async move { Ok((id, connection.schema(id).await.map_err(|why| failed(id, why))?)) };
-            let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
-            while let Some((id, schema)) = fetched.try_next().await? {
-                if let Some(schema) = &schema {
-                    self.remember(key(id), schema.clone());
+            let fetch = |id| async move {
+                match self.fetch(connection, id).await {
+                    Err(Failure::Other(why)) => Err(failed(id, why)),
+                    fetched => Ok((id, fetched)),
                 }
-                schemas.by_id.insert(id, schema);
+            };
+            let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
+            let mut refused = Vec::new();
+            while let Some((id, schema)) = fetched.try_next().await? {
+                match schema {
+                    Ok(None) => {}
+                    Ok(Some(schema)) => {
+                        self.remember(key(id), schema.clone());
+                        schemas.by_id.insert(id, Some(schema));
+                    }
+                    Err(refusal) => refused.push((id, refusal.into_reason())),
+                }
+            }
+            if let Some((id, why)) = refused.first()
+                && !self.gives_another(connection, key(0)..=key(MAX_ID)).await
+            {
+                return Err(failed(*id, why.clone()));
+            }
+            if pause == REPLICA_LAG {
+                let rejected =
+                    |(id, why)| (id, Some(Err(format!("the registry gives others, but for this one {why}"))));
+                schemas.by_id.extend(refused.into_iter().map(rejected));
             }
         }
         Ok(schemas)
@@ -127,9 +197,32 @@ impl Registry {
         if let Some(schema) = self.cached(&key) {
             return schema;
         }
-        let schema = compile(format, text).await;
+        let _turn = self.compiling.lock().await;
+        if let Some(schema) = self.cached(&key) {
+            return schema;
+        }
+        let schema = SystemEnv.compute(move || Schema::parse(format, &text)).await;
         self.remember(key, schema.clone());
         schema
+    }
+
+    /// Fetches and compiles a schema. Returns `None` if the registry has no such id.
+    async fn fetch(&self, connection: &Connection<'_>, id: u32) -> Result<Option<Compiled>, Failure> {
+        Ok(match connection.schema(id).await? {
+            Some(Ok((format, text))) => Some(self.compile_once(format, text).await),
+            Some(Err(why)) => Some(Err(why)),
+            None => None,
+        })
+    }
+
+    /// Whether the registry still gives the schema that it last gave of those with these `keys`. If so, it takes the
+    /// credentials, and a refusal is meant for its own id.
+    async fn gives_another(&self, connection: &Connection<'_>, keys: RangeInclusive<CacheKey>) -> bool {
+        let last = match self.cache.lock().range(keys).max_by_key(|(_, (_, asked))| *asked) {
+            Some((CacheKey::Registered { id, .. }, _)) => *id,
+            _ => return false,
+        };
+        matches!(connection.schema(last).await, Ok(Some(_)))
     }
 
     fn cached(&self, key: &CacheKey) -> Option<Compiled> {
@@ -147,7 +240,7 @@ impl Registry {
     /// is replaced only by another that can be used, and all this takes no longer than one request may.
     async fn check_again(&self, connection: &Connection<'_>, due: Vec<(u32, CacheKey)>) {
         let check = |(id, key)| async move {
-            if let Ok(Some(schema @ Ok(_))) = connection.schema(id).await {
+            if let Ok(Some(schema @ Ok(_))) = self.fetch(connection, id).await {
                 self.remember(key, schema);
             }
         };
@@ -163,9 +256,8 @@ impl Registry {
     }
 }
 
-async fn compile(format: RecordFormat, text: SchemaText) -> Compiled {
-    SystemEnv.compute(move || Schema::parse(format, &text)).await
-}
+/// A schema as the registry has it, or why records that name it are rejected.
+type Registered = Result<(RecordFormat, SchemaText), String>;
 
 struct Connection<'a> {
     client: Client,
@@ -192,9 +284,10 @@ impl<'a> Connection<'a> {
     }
 
     /// `None` if the registry says that it has no such schema.
-    async fn get(&self, path: &[&str]) -> Result<Option<Reply>, String> {
+    async fn get(&self, path: &[&str], query: Option<&str>) -> Result<Option<Reply>, Failure> {
         let mut url = self.url.clone();
-        url.path_segments_mut().map_err(|()| "that is not a URL")?.pop_if_empty().extend(path);
+        url.path_segments_mut().map_err(|()| "that is not a URL".to_owned())?.pop_if_empty().extend(path);
+        url.set_query(query.or(self.url.query()));
         let mut request = self.client.get(url);
         if let Some(user) = self.credentials.get(Credentials::REGISTRY_USERNAME) {
             request = request.basic_auth(user, self.credentials.get(Credentials::REGISTRY_PASSWORD));
@@ -205,23 +298,23 @@ impl<'a> Connection<'a> {
         while let Some(chunk) = response.chunk().await.map_err(explain)? {
             body.extend_from_slice(&chunk);
             if body.len() > MAX_REPLY_BYTES {
-                return Err(format!("its reply has over {MAX_REPLY_BYTES} bytes"));
+                return Err(format!("its reply has over {MAX_REPLY_BYTES} bytes").into());
             }
         }
-        let is_unknown = || serde_json::from_slice::<Refusal>(&body).is_ok_and(|it| it.error_code == SCHEMA_NOT_FOUND);
+        let is_unknown =
+            || serde_json::from_slice::<Refusal>(&body).is_ok_and(|it| NOT_FOUND_CODES.contains(&it.error_code));
         match response.status() {
-            StatusCode::OK => serde_json::from_slice(&body).map(Some).map_err(|_| "its reply is not a schema".into()),
-            StatusCode::NOT_FOUND if is_unknown() => Ok(None),
-            status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
-                Err(format!("it answers {status}; correct the table's source.credentials"))
+            StatusCode::OK => {
+                serde_json::from_slice(&body).map(Some).map_err(|_| Failure::Other("its reply is not a schema".into()))
             }
-            status => Err(format!("it answers {status}")),
+            StatusCode::NOT_FOUND if is_unknown() => Ok(None),
+            status => Err(Failure::of_status(status)),
         }
     }
 
-    /// Fetches and compiles a schema with all that it refers to. Returns `None` if the registry has no such id.
-    async fn schema(&self, id: u32) -> Result<Option<Compiled>, String> {
-        let Some(reply) = self.get(&["schemas", "ids", &id.to_string()]).await? else { return Ok(None) };
+    /// Fetches a schema with all that it refers to. Returns `None` if the registry has no such id.
+    async fn schema(&self, id: u32) -> Result<Option<Registered>, Failure> {
+        let Some(reply) = self.get(&["schemas", "ids", &id.to_string()], None).await? else { return Ok(None) };
         let format = match reply.schema_type.as_deref() {
             None | Some("AVRO") => RecordFormat::Avro,
             Some("PROTOBUF") => RecordFormat::Protobuf,
@@ -237,11 +330,18 @@ impl<'a> Connection<'a> {
             if text.imports.len() >= MAX_IMPORTS || bytes > MAX_SCHEMA_BYTES {
                 return Ok(Some(Err("it refers to too many other schemas".into())));
             }
-            let reply = self.get(&["subjects", &subject, "versions", &version.to_string()]).await?;
-            let reply = reply.ok_or_else(|| format!("it refers to {subject}, which the registry lacks"))?;
+            let path = ["subjects", &subject, "versions", &version.to_string()];
+            let mut reply = self.get(&path, None).await?;
+            if reply.is_none() {
+                // A registry keeps a deleted version until it is deleted for good.
+                reply = self.get(&path, Some("deleted=true")).await?;
+            }
+            let Some(reply) = reply else {
+                return Ok(Some(Err(format!("it refers to {subject}, which the registry lacks"))));
+            };
             wanted.extend(reply.references.into_iter().flatten());
             text.imports.insert(name, reply.schema);
         }
-        Ok(Some(compile(format, text).await))
+        Ok(Some(Ok((format, text))))
     }
 }

@@ -125,6 +125,7 @@ impl PartitionLeader {
             accepted_from,
             file,
             digest,
+            landmarks,
             unstored,
             charge: _until_saved,
         } = unsaved;
@@ -153,6 +154,7 @@ impl PartitionLeader {
                 too_old,
                 accepted_from,
                 digest,
+                landmarks: landmarks.filter(|_| self.saver.format() >= Format::V0_3_1),
             })
         };
         self.saver.save(state, WriteKind::Checkpoint, &offsets, files, checkpoint).await?;

@@ -21,6 +21,7 @@ mod config;
 mod context;
 mod follow;
 mod held;
+mod landmarks;
 mod lead;
 mod memory;
 mod merge;

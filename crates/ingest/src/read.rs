@@ -4,6 +4,7 @@ use crate::{
     config::RETRY_PAUSE,
     context::Context,
     held::WriteKind,
+    landmarks::LandmarkKeeper,
     memory::{Charge, Headroom},
     pack::Packer,
     partition::PartitionState,
@@ -11,7 +12,7 @@ use crate::{
     source::{Cursor, FETCH_TIMEOUT, LogSource},
     write::{self, Parser, UnstoredRecords},
 };
-use baton_catalog::{Bookmarks, Cutoff, LogIdentity, LogPartition, RowDigest, Tail};
+use baton_catalog::{Bookmarks, Cutoff, Landmarks, LogIdentity, LogPartition, RowDigest, Tail};
 use baton_decode::Schemas;
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
@@ -37,7 +38,7 @@ const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(500);
 /// A log that has not been heard from for this long may have been restored meanwhile, so its history is checked again.
 const UNWATCHED_AFTER: Duration = Duration::from_secs(5);
 /// Parsing and encoding events takes up to this many times the bytes that they are charged, beside the events themselves.
-const ENCODING_COPIES: u64 = 4;
+pub const ENCODING_COPIES: u64 = 4;
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
 /// with the fetch that takes it beyond that.
 const EXPECTED_GROWTH: usize = 2;
@@ -58,6 +59,7 @@ pub struct UnsavedCheckpoint<'a> {
     /// The rows, unless none of the events gave any.
     pub file: Option<(SegmentMeta, Segment)>,
     pub digest: RowDigest,
+    pub landmarks: Option<Landmarks>,
     pub unstored: UnstoredRecords,
     pub charge: Charge<'a>,
 }
@@ -85,18 +87,21 @@ impl Checkpointer {
         let spec = state.held.borrow().spec.clone();
         let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
         let log = tail.log_partition(&spec, state.partition);
+        let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
         loop {
             let mut fetches = VecDeque::new();
             let mut charge = self.context.memory.charge();
             let ready = || made.capacity() > 0;
             let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, ready).await;
+            landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
             let schemas = self.wait_for_schemas(state, &spec.source, &log, fetches.make_contiguous()).await;
             while !fetches.is_empty() {
                 let expected = self.packer.expect();
                 let encoded = self.checkpoint(state, &log, &schemas, &mut fetches, &mut charge).await;
                 drop(expected);
                 match encoded {
-                    Ok(unsaved) => {
+                    Ok(mut unsaved) => {
+                        unsaved.landmarks = landmarks.changed_before(unsaved.offsets.end);
                         let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
                         state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
                         _ = made.send(unsaved).await;
@@ -282,7 +287,18 @@ impl Checkpointer {
         charge.set(left_bytes);
         let mut charge = self.context.memory.charge();
         charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + unstored.memory());
-        Ok(UnsavedCheckpoint { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge })
+        Ok(UnsavedCheckpoint {
+            offsets,
+            log,
+            bookmarks,
+            columns,
+            accepted_from,
+            file,
+            digest,
+            landmarks: None,
+            unstored,
+            charge,
+        })
     }
 }
 

@@ -8,8 +8,10 @@
 use crate::{
     context::Context,
     held::WriteKind,
+    memory::Headroom,
     pack::UnwrittenFile,
     partition::PartitionState,
+    read::ENCODING_COPIES,
     save::Saver,
     source::LogSource,
     write::{self, Parser},
@@ -20,15 +22,15 @@ use baton_holder::{FetchError, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_storage::StoreError;
-use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, SegmentMeta, TableSpec};
+use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, Partition, SegmentMeta, TableSpec};
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{sync::Semaphore, time::Instant};
 
-/// The most tail entries that are read from the log again at once. Each has all its rows in memory, uncompressed.
+/// The most tail entries that are read from the log again at once. Each has a checkpoint's worth of rows in memory, uncompressed.
 const MAX_REREADS_AT_ONCE: u64 = 4;
 /// A node with little memory for work reads only one tail entry again for each this many bytes of it.
 const WORK_BYTES_PER_REREAD: u64 = 256 << 20;
-/// The time allowed for reading all the events of one tail entry again, which may be a whole seal.
+/// Reading a tail entry's events again fails if the log has given none of them for this long.
 const REREAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Why a file could not be repaired.
@@ -180,25 +182,20 @@ impl Repairer {
             return Ok(compare(written.await?, true));
         }
         let _turn = self.rereaders.acquire().await;
-        let reread = timeout(REREAD_TIMEOUT, async {
-            let definitions = state.held.borrow().definitions_of(state.partition, offsets);
-            let mut reread = Reread { rows: Rows::of_partition(&spec, state.partition), gap: None };
-            for (mut share, definition) in definitions {
-                let definition = Arc::new(definition.connected_as(&spec));
-                while !share.is_empty() {
-                    // A seal may span a skip after which the log's offsets are others.
-                    let end = tail.former_log_at(share.start).map_or(share.end, |former| former.saved.min(share.end));
-                    reread = self.reread(state, tail, share.start..end, &definition, reread).await?;
-                    share.start = end;
-                }
+        let definitions = state.held.borrow().definitions_of(state.partition, offsets);
+        let mut reread = Reread::new(spec.clone(), state.partition);
+        for (mut share, definition) in definitions {
+            let definition = Arc::new(definition.connected_as(&spec));
+            while !share.is_empty() {
+                // A seal may span a skip after which the log's offsets are others.
+                let end = tail.former_log_at(share.start).map_or(share.end, |former| former.saved.min(share.end));
+                reread = self.reread(state, tail, share.start..end, &definition, reread).await?;
+                share.start = end;
             }
-            Ok::<_, RepairError>(reread)
-        });
-        let Reread { rows, gap } = reread.await.map_err(|_| RepairError::LogTimeout)??;
-        let memory = FileLimits { rows: rows.len() as u64, bytes: rows.memory() as u64 }.writing_memory();
-        let written =
-            self.context.encode(memory, move || write::encode(&rows, kind).map(|it| (it, RowDigest(rows.digest()))));
-        let (segments, digest) = written.await?;
+        }
+        let gap = reread.gap.take();
+        let (segments, digest) =
+            self.context.encode(reread.size().writing_memory(), move || reread.encode(kind)).await?;
         match (compare(segments, digest == entry.digest), gap) {
             (Rebuilt::OtherRows, Some(gap)) => Err(gap),
             (rebuilt, _) => Ok(rebuilt),
@@ -212,32 +209,46 @@ impl Repairer {
         tail: &Tail,
         offsets: Offsets,
         definition: &Arc<TableSpec>,
-        Reread { mut rows, mut gap }: Reread,
+        mut reread: Reread,
     ) -> Result<Reread, RepairError> {
         let partition = state.partition;
         let mut cursor = self.source.cursor(state, tail, offsets.start, definition);
         let log = tail.log_partition(definition, partition);
+        let mut last_progress = Instant::now();
         while cursor.position < offsets.end {
+            if last_progress.elapsed() > REREAD_TIMEOUT {
+                return Err(RepairError::LogTimeout);
+            }
             if cursor.caught_up.is_some() {
-                gap.get_or_insert(RepairError::LogTooShort);
+                reread.gap.get_or_insert(RepairError::LogTooShort);
                 break;
             }
             match cursor.fetch().await {
+                Ok(fetched) if fetched.offsets.is_empty() => {}
                 // Each fetch is parsed at once, since events can be far larger than their rows.
                 Ok(fetched) => {
                     let schemas = self.source.schemas(&definition.source, &log, std::slice::from_ref(&fetched)).await?;
                     let cutoffs = tail.cutoffs_in(&offsets);
                     let (definition, log, offsets) = (definition.clone(), log.clone(), offsets.clone());
+                    let (budgets, piece_bytes) =
+                        (self.context.memory.budgets.clone(), self.context.config.checkpoint_bytes);
                     let parse = move || {
-                        let mut parser = Parser::new(&definition, &rows, &schemas, (partition, &log), cutoffs)?;
-                        parser.parse(&mut rows, &fetched, &offsets, None, |_, _| {});
-                        Ok::<_, baton_segment::Error>(rows)
+                        let mut headroom = Headroom::new(&budgets, 0);
+                        let mut parser = Parser::new(&definition, &reread.rows, &schemas, (partition, &log), cutoffs)?;
+                        parser.parse(&mut reread.rows, &fetched, &offsets, None, |rows, step_bytes| {
+                            headroom.cover(ENCODING_COPIES * rows.memory() as u64 + step_bytes as u64);
+                        });
+                        if reread.rows.memory() >= piece_bytes {
+                            reread.pack()?;
+                        }
+                        Ok::<_, baton_segment::Error>(reread)
                     };
-                    rows = self.context.env.compute(parse).await?;
+                    reread = self.context.env.compute(parse).await?;
+                    last_progress = Instant::now();
                 }
                 // A seal may begin with a skip, span one or end with one. If more events are gone, the digest differs.
                 Err(error @ LogError::Lost { resume, .. }) => {
-                    gap.get_or_insert(error.into());
+                    reread.gap.get_or_insert(error.into());
                     let resume = cursor.our_offset(resume);
                     if resume <= cursor.position || offsets.end <= resume {
                         break;
@@ -247,15 +258,58 @@ impl Repairer {
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(Reread { rows, gap })
+        Ok(reread)
     }
 }
 
-/// The rows that have been read from the log again.
+/// The rows that have been read from the log again. They are packed in pieces, as the checkpoints of a seal were, since
+/// only their packed size is bounded.
 struct Reread {
+    spec: Arc<TableSpec>,
+    partition: Partition,
+    pieces: Vec<Segment>,
+    /// The size and the digest of the pieces' rows.
+    packed: FileLimits,
+    digest: RowDigest,
+    /// The rows that are in no piece yet.
     rows: Rows,
     /// Why the log did not give some of the offsets. That matters only if they had rows.
     gap: Option<RepairError>,
+}
+
+impl Reread {
+    fn new(spec: Arc<TableSpec>, partition: Partition) -> Self {
+        let (rows, packed) = (Rows::of_partition(&spec, partition), FileLimits { rows: 0, bytes: 0 });
+        Self { spec, partition, pieces: Vec::new(), packed, digest: RowDigest::default(), rows, gap: None }
+    }
+
+    fn size(&self) -> FileLimits {
+        let FileLimits { rows, bytes } = self.packed;
+        FileLimits { rows: rows + self.rows.len() as u64, bytes: bytes + self.rows.memory() as u64 }
+    }
+
+    /// Makes a piece of the rows that are in none.
+    fn pack(&mut self) -> Result<(), baton_segment::Error> {
+        let rows = std::mem::replace(&mut self.rows, Rows::of_partition(&self.spec, self.partition));
+        self.digest = [self.digest, RowDigest(rows.digest())].into_iter().sum();
+        self.packed.rows += rows.len() as u64;
+        for piece in write::encode(&rows, WriteKind::Checkpoint)? {
+            self.packed.bytes += piece.describe_new(FileId::default())?.decoded_bytes;
+            self.pieces.push(piece);
+        }
+        Ok(())
+    }
+
+    /// The files of all the rows, and their digest.
+    fn encode(mut self, kind: WriteKind) -> Result<(Vec<Segment>, RowDigest), baton_segment::Error> {
+        if self.pieces.is_empty() {
+            return Ok((write::encode(&self.rows, kind)?, RowDigest(self.rows.digest())));
+        }
+        self.pack()?;
+        let mut rows = Rows::with_offsets(&self.spec);
+        self.pieces.iter().try_for_each(|piece| rows.push_section(piece, 0, None))?;
+        Ok((write::encode(&rows, kind)?, self.digest))
+    }
 }
 
 /// Whether the tail still has this very entry, with the same files.

@@ -8,7 +8,10 @@ use baton_decode::{Registry, RegistryError, Schemas};
 use baton_log::{Fetched, Log, LogError, Place, Reader, Stream};
 use baton_types::{Offset, Source, TableSpec};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 /// A fetch that takes longer than this counts as a log that is unavailable. An idle log answers far sooner.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -17,11 +20,13 @@ pub const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct LogSource {
     pub log: Arc<dyn Log>,
     registry: Registry,
+    /// Lets one partition at a time compare its landmarks in the background, so that this holds up no reader.
+    pub landmark_checks: Semaphore,
 }
 
 impl LogSource {
     pub fn new(log: Arc<dyn Log>) -> Self {
-        Self { log, registry: Registry::default() }
+        Self { log, registry: Registry::default(), landmark_checks: Semaphore::new(1) }
     }
 
     /// Starts to read a partition at the table's offset `from`.

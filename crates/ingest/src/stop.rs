@@ -10,11 +10,15 @@ use crate::{
 use baton_catalog::{FormerLog, Stop, TableOp, Tail};
 use baton_log::{
     LogError, Place, Stream,
-    divergence::{self, Evidence},
+    divergence::{self, Change, Evidence},
 };
-use baton_types::{Epoch, Format, Offsets, Partition};
+use baton_types::{Epoch, Format, Offset, Offsets, Partition};
+use futures::future::OptionFuture;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 /// How often a stopped partition looks at the log again, and the pause after a recheck has failed.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
@@ -42,7 +46,17 @@ impl Stopper<'_> {
     /// Stops the partition for a loss that its reader has met.
     pub async fn stop(&self, tail: &Tail, loss: Stop) {
         self.state.status.lock().cannot_read(loss.reason.clone());
+        let loss = self.traced_back(tail, loss).await;
         self.commit(tail, self.with_former_logs(tail, loss).await).await;
+    }
+
+    /// Lets a skip resume earlier, if the landmarks show that the log has diverged before where its reader could tell.
+    async fn traced_back(&self, tail: &Tail, loss: Stop) -> Stop {
+        if !has_diverged(tail, &loss) {
+            return loss;
+        }
+        let Some(change) = self.changed_landmark(tail, loss.resume, None).await else { return loss };
+        divergence::changed_far_back(Place { bookmarks: loss.bookmarks, ..self.saved(tail) }, &change)
     }
 
     /// Records in the catalog that the partition has stopped, and where a skip would resume.
@@ -106,8 +120,8 @@ impl Stopper<'_> {
         }
     }
 
-    /// Compares the digests that are too far back for the reader, after each break in reading, and stops the partition if one
-    /// has changed. Reading goes on meanwhile, since this can take hours.
+    /// Compares the landmarks, and the digests that are too far back for the reader, after each break in reading, and stops
+    /// the partition if one has changed. Reading goes on meanwhile, since this can take hours.
     pub async fn watch_history(&self) {
         let current = || self.state.held.borrow().tail.clone();
         let changed = loop {
@@ -125,8 +139,38 @@ impl Stopper<'_> {
         }
     }
 
+    /// A change in the log that its reader cannot see. The landmarks are compared first, since that is quick.
+    async fn changed_far_back(&self, tail: &Tail) -> Option<Change> {
+        let turns = Some(&self.source.landmark_checks);
+        if let Some(change) = self.changed_landmark(tail, tail.log_offset(tail.saved), turns).await {
+            return Some(change);
+        }
+        Some(Change { offsets: self.changed_digests(tail).await?, log_start: Offset(0) })
+    }
+
+    /// The first change that the landmarks before the log's offset `end` show. Each attempt takes one of the `turns`.
+    async fn changed_landmark(&self, tail: &Tail, end: Offset, turns: Option<&Semaphore>) -> Option<Change> {
+        let ((stream, partition), landmarks) = (self.stream(tail), tail.landmarks.before(end));
+        let places: Vec<_> = landmarks.as_slice().iter().map(|landmark| landmark.offset).collect();
+        if places.is_empty() {
+            return None;
+        }
+        let found = loop {
+            let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
+            if let Ok(found) = self.source.log.landmarks(&stream, partition, places.clone()).await {
+                break found;
+            }
+            drop(turn);
+            sleep(REVIEW_INTERVAL).await;
+        };
+        // The reader reports another topic, which says nothing about this one.
+        let offsets =
+            landmarks.first_change(&found.landmarks, found.log_start).filter(|_| tail.log == Some(found.log))?;
+        Some(Change { offsets, log_start: found.log_start })
+    }
+
     /// The newest run of offsets far back in the log whose records are not those that were read.
-    async fn changed_far_back(&self, tail: &Tail) -> Option<Offsets> {
+    async fn changed_digests(&self, tail: &Tail) -> Option<Offsets> {
         let ((stream, partition), place) = (self.stream(tail), self.saved(tail));
         let mut changed: Option<Offsets> = None;
         for (offsets, read) in place.bookmarks.far_back(place.start) {

@@ -99,10 +99,7 @@ pub fn verify(position: &ReadPosition, held: &Offsets, partition: &mut dyn Repla
         let first_new = first_of_later_epoch(bookmarks, held.start..start.min(held.end), partition)?;
         if let Some(end) = first_new.or((held.end < start).then_some(held.start)) {
             common = CommonPrefix { end, bookmarks: Bookmarks::default() };
-            let cause = format!(
-                "{DIVERGED}. It has gone back beyond offset {start}, where the table began, so a skip may also read \
-                 events from before `source.start`"
-            );
+            let cause = format!("{DIVERGED}. {}", beyond_start(start));
             return Err(common.into_loss(&cause, position));
         }
         let cause = format!(
@@ -117,6 +114,13 @@ const DIVERGED: &str =
     "Kafka's log has diverged, as after an unclean leader election or the loss of writes that were not synced";
 const IN_DOUBT: &str =
     "A skip reads them again, so they may count twice. With --at-most-once it passes over them, so they may be missed";
+
+fn beyond_start(start: Offset) -> String {
+    format!(
+        "It has gone back beyond offset {start}, where the table began, so a skip may also read events from before \
+         `source.start`"
+    )
+}
 
 /// The first record in `offsets`, which lie before all the `bookmarks`, that was written in a later leader epoch than the
 /// oldest of them. Epochs never decrease along a log, so a binary search finds it.
@@ -142,17 +146,31 @@ fn first_of_later_epoch(
     Ok(first)
 }
 
-/// The stop of a partition that has been read up to `place`, once [`crate::Log::recheck`] has found other records in `changed`.
-pub fn changed_far_back(place: Place, changed: &Offsets) -> Stop {
-    let Place { next, log, mut bookmarks, .. } = place;
+/// Where the digests or the landmarks show other records than there were.
+pub struct Change {
+    pub offsets: Offsets,
+    /// The first offset that the log still has, or 0 if it has all of `offsets` and of their bookmarks.
+    pub log_start: Offset,
+}
+
+/// The stop of a partition that has been read up to `place`, once a `change` has been found that its reader cannot see.
+pub fn changed_far_back(place: Place, change: &Change) -> Stop {
+    let (Place { next, start, log, mut bookmarks }, changed) = (place, &change.offsets);
     bookmarks.void(changed);
     // Reading must go on right after a bookmark, and the one before `changed` may have been dropped during the recheck.
-    let resume = bookmarks.before(changed.start).as_slice().last().map_or(changed.start, |last| last.offset.next());
-    let reason = format!(
-        "{DIVERGED}: some of its events from offset {} to {} are not those that were read, so all from {resume} to {next} \
-         are in doubt. {IN_DOUBT}",
+    let after_bookmark = bookmarks.before(changed.start).as_slice().last().map(|last| last.offset.next());
+    let resume = after_bookmark.filter(|after| *after >= change.log_start).unwrap_or(changed.start);
+    let mut reason = format!(
+        "{DIVERGED}: some of its events from offset {} to {} are not those that it had, so all from {resume} to {next} \
+         are in doubt",
         changed.start, changed.end
     );
+    if resume < start {
+        reason += &format!(". {}", beyond_start(start));
+    }
+    if resume < bookmarks.end() {
+        reason += &format!(". {IN_DOUBT}");
+    }
     Stop { reason, resume, log: log.unwrap_or_default(), bookmarks }
 }
 

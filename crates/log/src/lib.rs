@@ -12,7 +12,7 @@ pub use builtin::node::LogNode;
 pub use logs::Logs;
 
 use async_trait::async_trait;
-use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity, LogPartition, Tail};
+use baton_catalog::{Bookmark, Bookmarks, Digest, Landmarks, LogIdentity, LogPartition, Tail};
 use baton_types::{Credentials, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope};
 use baton_wire::{LogContents, ReleaseLogLater};
 use bytes::Bytes;
@@ -141,10 +141,21 @@ pub struct Fetched {
     pub valueless: Vec<Offset>,
     /// The bookmark that stands for the records, if there are any.
     pub bookmark: Option<Bookmark>,
+    /// The first offset that Kafka still has, as far as the reader knows.
+    pub log_start: Offset,
     /// How far the partition reaches, as far as the reader knows.
     pub end: Offset,
     /// On what evidence the reader holds that the log goes on from its place.
     pub evidence: Evidence,
+}
+
+/// What [`Log::landmarks`] has found, and in which log.
+#[derive(Debug, Default)]
+pub struct FoundLandmarks {
+    pub log: LogIdentity,
+    /// The first offset that the partition still has.
+    pub log_start: Offset,
+    pub landmarks: Landmarks,
 }
 
 /// The operations on a log. The simulation has an implementation of its own.
@@ -182,6 +193,16 @@ pub trait Log: Send + Sync + 'static {
         _read: Digest,
     ) -> Result<Option<Offsets>, LogError> {
         Ok(None)
+    }
+
+    /// The landmark of the first record from each of the ascending `places` on, if Kafka still has that offset.
+    async fn landmarks(
+        &self,
+        _stream: &Stream,
+        _partition: Partition,
+        _places: Vec<Offset>,
+    ) -> Result<FoundLandmarks, LogError> {
+        Ok(FoundLandmarks::default())
     }
 
     /// Durably appends to the built-in log.

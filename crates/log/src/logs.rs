@@ -1,6 +1,8 @@
 //! The real [`Log`], which passes each call to Kafka or to the built-in log.
 
-use crate::{AppendOptions, Log, LogError, Place, Reader, Stream, builtin::client::Client, kafka::Topics};
+use crate::{
+    AppendOptions, FoundLandmarks, Log, LogError, Place, Reader, Stream, builtin::client::Client, kafka::Topics,
+};
 use async_trait::async_trait;
 use baton_catalog::{Digest, LogIdentity};
 use baton_types::{Budget, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
@@ -79,6 +81,18 @@ impl Log for Logs {
         match stream {
             Stream::Builtin(_) => Ok(None),
             Stream::Kafka(topic) => self.kafka.recheck(topic, partition, known(log), offsets, read).await,
+        }
+    }
+
+    async fn landmarks(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        places: Vec<Offset>,
+    ) -> Result<FoundLandmarks, LogError> {
+        match stream {
+            Stream::Builtin(_) => Ok(FoundLandmarks::default()),
+            Stream::Kafka(topic) => self.kafka.landmarks(topic, partition, places).await,
         }
     }
 

@@ -13,6 +13,8 @@ struct State {
     /// Each with its subject, of which it is version 1. A schema's id is its position, from 1.
     schemas: Vec<(String, Value)>,
     failure: Option<u16>,
+    /// The paths that get a status of their own.
+    refusals: Vec<(String, u16)>,
     authorization: Option<String>,
     is_stopped: bool,
 }
@@ -51,6 +53,11 @@ impl SchemaRegistry {
         self.state.lock().unwrap().failure = status;
     }
 
+    /// Each request for this id gets this status.
+    pub fn refuse(&self, id: u32, status: u16) {
+        self.state.lock().unwrap().refusals.push((format!("/schemas/ids/{id}"), status));
+    }
+
     /// A request without this value in its `Authorization` header gets a 401.
     pub fn require(&self, authorization: &str) {
         self.state.lock().unwrap().authorization = Some(authorization.into());
@@ -66,7 +73,8 @@ fn answer(mut connection: TcpStream, state: &Mutex<State>) {
             .contains(&path.into())
     };
     let is_let_in = state.authorization.iter().all(|value| head.iter().any(|line| line.ends_with(value)));
-    let (status, body) = match (state.failure, state.schemas.iter().zip(1..).find(is_named)) {
+    let refusal = state.refusals.iter().find(|(refused, _)| refused == path).map(|(_, status)| *status);
+    let (status, body) = match (state.failure.or(refusal), state.schemas.iter().zip(1..).find(is_named)) {
         (Some(status), _) => (status, json!("failed")),
         _ if !is_let_in => (401, json!({"error_code": 401})),
         (_, Some(((_, schema), _))) => (200, schema.clone()),

@@ -43,6 +43,29 @@ async fn each_record_is_read_by_its_own_schema_and_only_an_unknown_id_rejects_it
 }
 
 #[tokio::test]
+async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_records_alone() {
+    let (registry, cache) = (SchemaRegistry::start(), Registry::default());
+    let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
+    let [good, orphan] = [&[][..], &["gone"]].map(|references| registry.add("s", "AVRO", schema, references));
+    let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
+    registry.refuse(77, 403);
+    registry.refuse(u32::MAX, 404);
+    let records = [good, orphan, u32::MAX, 77].map(|id| framed(id, &[2]));
+
+    assert!(read(&spec, &cache, &records[3..]).await.unwrap_err().contains("403"), "the credentials may be wrong");
+    let (_, outcomes) = read(&spec, &cache, &records).await.unwrap();
+    let reasons = [
+        "1",
+        "its schema 2 cannot be used: it refers to gone",
+        "the registry has no schema 4294967295",
+        "its schema 77 cannot be used: the registry gives others",
+    ];
+    assert_starts(&outcomes, &reasons);
+    registry.fail_with(Some(403));
+    assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"), "the credentials have been revoked");
+}
+
+#[tokio::test]
 async fn a_protobuf_record_names_its_message() {
     let registry = SchemaRegistry::start();
     registry.add("shop/base.proto", "PROTOBUF", r#"syntax = "proto3"; message Base { string s = 1; }"#, &[]);

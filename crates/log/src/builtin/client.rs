@@ -129,6 +129,7 @@ impl Reader for BuiltinReader {
             self.bookmarks.advance(bookmark);
         }
         Ok(Fetched {
+            log_start: Offset(0),
             log,
             offsets: from..next,
             records,

@@ -146,6 +146,8 @@ unsafe extern "C" fn on_reply(
     _error: RDKafkaRespErr,
     _: *mut c_void,
 ) -> RDKafkaRespErr {
+    #[cfg(target_os = "linux")]
+    super::inflation::begin_reply();
     if api == FETCH_API && bytes > EMPTY_FETCH_BYTES {
         // SAFETY: the client is one of ours.
         unsafe { connections(client) }.fetched_bytes.fetch_add(bytes as u64, SeqCst);

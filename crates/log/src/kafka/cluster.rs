@@ -1,12 +1,12 @@
 //! What all the topics of one Kafka cluster share in this process, so that threads and connections do not grow with them.
 //!
-//! There are three clients: one describes topics, one asks for offsets, and one fetches for all quiet partitions. They are
-//! apart because Kafka answers a connection's requests in order, so a question would wait behind a fetch's long poll.
+//! There are four clients: one describes topics, one asks for offsets, one fetches for all quiet partitions, and one probes
+//! them. They are apart because Kafka answers a connection's requests in order, so a question would wait
+//! behind a fetch's long poll.
 
 use super::{
     client::{self, Client, Connector},
     describer::Describer,
-    expansion::SMALLEST_REPLY_BYTES,
     native::PartitionConsumer,
 };
 use baton_types::{Offset, Offsets, Partition, Start};
@@ -32,9 +32,6 @@ const WAITING_THREADS: usize = 32;
 /// A broker's share of those threads is at least this, however many brokers there are.
 const MIN_THREADS_PER_BROKER: usize = 2;
 
-/// Kafka holds a fetch back until it has this many bytes for it, or as many as it may send, or `fetch.wait.max.ms` is over.
-const WORTHWHILE_REPLY_BYTES: u64 = 256 << 10;
-
 /// The properties of every client that fetches records. The operator cannot override them.
 const CONSUMER_SETTINGS: &[(&str, &str)] = &[
     ("isolation.level", "read_committed"),
@@ -45,13 +42,23 @@ const CONSUMER_SETTINGS: &[(&str, &str)] = &[
     ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
     ("fetch.wait.max.ms", "100"),
+    ("fetch.min.bytes", "262144"),
+    ("max.partition.fetch.bytes", "1048576"),
     ("fetch.queue.backoff.ms", "5"),
-    ("fetch.error.backoff.ms", "100"),
+    // This pause also follows each reply that was not inflated to its end.
+    ("fetch.error.backoff.ms", "20"),
     ("queued.max.messages.kbytes", "4096"),
     ("queued.min.messages", "40000"),
 ];
 /// The smaller buffers of a shared client, whose partitions reserve no memory for fetching ahead (see `prefetch.rs`).
-const SHARED_SETTINGS: &[(&str, &str)] = &[("fetch.max.bytes", "4194304"), ("queued.max.messages.kbytes", "512")];
+const SHARED_SETTINGS: &[(&str, &str)] = &[
+    ("fetch.max.bytes", "4194304"),
+    ("max.partition.fetch.bytes", "262144"),
+    ("queued.max.messages.kbytes", "512"),
+    ("fetch.error.backoff.ms", "100"),
+];
+/// A shared client for probes reads only records that are there already, so Kafka need not wait for more.
+const PROBING_SETTINGS: &[(&str, &str)] = &[("fetch.wait.max.ms", "1"), ("fetch.min.bytes", "1")];
 
 /// This process's clients of one Kafka cluster.
 pub struct Cluster {
@@ -59,11 +66,14 @@ pub struct Cluster {
     pub describer: Describer,
     /// The client that asks for offsets, and when it was made.
     offsets_client: Mutex<Option<(Arc<Client>, Instant)>>,
-    /// The shared clients. One reads a partition at only one position, so there are several if a partition has several readers.
-    shared: Mutex<Vec<Weak<SharedClient>>>,
+    shared: SharedClients,
+    probing: SharedClients,
     /// Each broker's share of the waiting threads, by its id.
     threads: Mutex<BTreeMap<i32, Arc<Semaphore>>>,
 }
+
+/// Shared clients of one kind. One reads a partition at only one position, so there are several if a partition has several readers.
+type SharedClients = Mutex<Vec<Weak<SharedClient>>>;
 
 struct SharedClient {
     client: Arc<Client>,
@@ -74,6 +84,14 @@ struct SharedClient {
 struct SharedUse {
     shared: Arc<SharedClient>,
     partition: (String, Partition),
+}
+
+impl SharedUse {
+    fn into_consumer(self) -> Result<Consumer, String> {
+        let (topic, partition) = &self.partition;
+        let native = PartitionConsumer::new(self.shared.client.clone(), topic, *partition, true)?;
+        Ok(Consumer { native, shared_use: Some(self), probed_by: None })
+    }
 }
 
 impl Drop for SharedUse {
@@ -87,13 +105,18 @@ pub struct Consumer {
     /// This field is dropped first, since the consumer must have stopped before another reader can take its place.
     native: PartitionConsumer,
     shared_use: Option<SharedUse>,
-    /// How many bytes of the partition it asks for at once.
-    pub reply_bytes: u64,
+    /// The client that last probed for this consumer, which is kept for as long as any such consumer.
+    probed_by: Option<Arc<SharedClient>>,
 }
 
 impl Consumer {
     pub fn is_shared(&self) -> bool {
         self.shared_use.is_some()
+    }
+
+    /// Keeps the client of `probing`, so that the next probe need not make another.
+    pub fn keep_client_of(&mut self, probing: &Self) {
+        self.probed_by = probing.shared_use.as_ref().map(|it| it.shared.clone());
     }
 
     /// See [`client::Connections::fetched_bytes`].
@@ -123,6 +146,7 @@ impl Cluster {
             connector,
             offsets_client: Mutex::default(),
             shared: Mutex::default(),
+            probing: Mutex::default(),
             threads: Mutex::default(),
         }
     }
@@ -135,36 +159,37 @@ impl Cluster {
         run_blocking(work).await
     }
 
-    /// Makes a client that fetches records, up to `reply_bytes` of a partition at once.
-    fn fetching_client(&self, settings: &[(&str, &str)], reply_bytes: u64) -> Result<Arc<Client>, String> {
-        let (most, least) = (reply_bytes.to_string(), reply_bytes.min(WORTHWHILE_REPLY_BYTES).to_string());
-        let sizes = [("max.partition.fetch.bytes", &*most), ("fetch.min.bytes", &*least)];
-        self.connector.connect(&[CONSUMER_SETTINGS, settings, &sizes].concat()).map(Arc::new)
-    }
-
-    pub fn own_consumer(&self, topic: &str, partition: Partition, reply_bytes: u64) -> Result<Consumer, String> {
-        let client = self.fetching_client(&[], reply_bytes)?;
-        Ok(Consumer { native: PartitionConsumer::new(client, topic, partition)?, shared_use: None, reply_bytes })
-    }
-
-    pub fn shared_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
-        let shared_use = self.shared_use((topic.into(), partition))?;
+    pub fn own_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
+        let client = Arc::new(self.connector.connect(CONSUMER_SETTINGS)?);
         Ok(Consumer {
-            native: PartitionConsumer::new(shared_use.shared.client.clone(), topic, partition)?,
-            shared_use: Some(shared_use),
-            reply_bytes: SMALLEST_REPLY_BYTES,
+            native: PartitionConsumer::new(client, topic, partition, false)?,
+            shared_use: None,
+            probed_by: None,
         })
     }
 
-    /// Finds a shared client that does not read this partition yet, or makes one.
-    fn shared_use(&self, partition: (String, Partition)) -> Result<SharedUse, String> {
-        let mut all = self.shared.lock();
+    pub fn shared_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
+        self.shared_use(&self.shared, &[], (topic.into(), partition))?.into_consumer()
+    }
+
+    pub fn probing_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
+        self.shared_use(&self.probing, PROBING_SETTINGS, (topic.into(), partition))?.into_consumer()
+    }
+
+    /// Finds one of the `clients` that does not read this partition yet, or makes one with these further `settings`.
+    fn shared_use(
+        &self,
+        clients: &SharedClients,
+        settings: &[(&str, &str)],
+        partition: (String, Partition),
+    ) -> Result<SharedUse, String> {
+        let mut all = clients.lock();
         all.retain(|shared| shared.strong_count() > 0);
         let free = all.iter().filter_map(Weak::upgrade).find(|it| it.partitions.lock().insert(partition.clone()));
         if let Some(shared) = free {
             return Ok(SharedUse { shared, partition });
         }
-        let client = self.fetching_client(SHARED_SETTINGS, SMALLEST_REPLY_BYTES)?;
+        let client = Arc::new(self.connector.connect(&[CONSUMER_SETTINGS, SHARED_SETTINGS, settings].concat())?);
         let shared = Arc::new(SharedClient { client, partitions: Mutex::new([partition.clone()].into()) });
         all.push(Arc::downgrade(&shared));
         Ok(SharedUse { shared, partition })

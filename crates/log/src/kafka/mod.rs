@@ -1,15 +1,19 @@
 //! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
 //!
 //! `reader` decides which records can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
-//! `recheck` compares what lies too far back for them.
-//! `cluster` and `describer` have what readers share, and `prefetch` and `expansion` bound their memory. `client` and
-//! `native` hold the unsafe calls.
+//! `recheck` compares what lies too far back for them, and `landmarks` what no digest covers.
+//! `cluster` and `describer` have what readers share, and `prefetch`, `inflation` and `oversized` bound their memory.
+//! `client`, `native` and `inflation` hold the unsafe calls.
 
 mod client;
 mod cluster;
 mod describer;
-mod expansion;
+#[cfg(target_os = "linux")]
+mod inflation;
+mod landmarks;
 mod native;
+#[cfg(target_os = "linux")]
+mod oversized;
 mod prefetch;
 mod probe;
 mod reader;
@@ -18,7 +22,7 @@ mod sample;
 mod session;
 mod topic;
 
-use crate::{KafkaTopic, LogError, Place, Reader};
+use crate::{FoundLandmarks, KafkaTopic, LogError, Place, Reader};
 use baton_catalog::{Digest, LogIdentity};
 use baton_types::{Budget, Credentials, Offset, Offsets, Partition, Start};
 use client::Connector;
@@ -103,6 +107,15 @@ impl Topics {
         let Place { next, start, log, bookmarks } = from;
         let at = Position { topic: self.get(topic), partition, next, start, bookmarks };
         Box::new(reader::start(at, log, topic.with_envelopes, self.buffers.clone()))
+    }
+
+    pub async fn landmarks(
+        &self,
+        topic: &KafkaTopic,
+        partition: Partition,
+        places: Vec<Offset>,
+    ) -> Result<FoundLandmarks, LogError> {
+        landmarks::read(self.get(topic), partition, places).await
     }
 
     pub async fn recheck(

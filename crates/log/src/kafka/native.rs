@@ -4,7 +4,7 @@
 use super::client::{self, Client};
 use crate::divergence::Record;
 use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition, shaping::Envelope};
+use baton_types::{Offset, Offsets, Partition, shaping::Envelope};
 use rdkafka::{bindings::*, types::RDKafkaRespErr};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -90,6 +90,10 @@ pub struct PartitionConsumer {
     topic: *mut rd_kafka_topic_t,
     partition: i32,
     is_started: bool,
+    /// Whether its client fetches for other partitions too.
+    is_shared: bool,
+    /// The offset of the batch that was last not inflated.
+    not_inflated: Option<i64>,
     /// The messages that have been taken from librdkafka, and not yet given to anybody.
     taken: VecDeque<*mut rd_kafka_message_t>,
 }
@@ -99,14 +103,15 @@ unsafe impl Send for PartitionConsumer {}
 
 impl PartitionConsumer {
     /// Makes a consumer, which fetches nothing before [`Self::seek`].
-    pub fn new(client: Arc<Client>, topic: &str, partition: Partition) -> Result<Self, String> {
+    pub fn new(client: Arc<Client>, topic: &str, partition: Partition, is_shared: bool) -> Result<Self, String> {
         let name = CString::new(topic).map_err(|error| error.to_string())?;
         // SAFETY: the client and the name are alive. `Self` destroys the topic before the client.
         let topic = unsafe { rd_kafka_topic_new(client.native_ptr(), name.as_ptr(), ptr::null_mut()) };
         if topic.is_null() {
             return Err(last_error());
         }
-        Ok(Self { client, topic, partition: partition.0 as i32, is_started: false, taken: VecDeque::new() })
+        let (partition, taken) = (partition.0 as i32, VecDeque::new());
+        Ok(Self { client, topic, partition, is_started: false, is_shared, not_inflated: None, taken })
     }
 
     /// Drops all that has arrived or is on its way, and fetches from `from` on.
@@ -117,7 +122,14 @@ impl PartitionConsumer {
         if self.is_started { Ok(()) } else { Err(last_error()) }
     }
 
+    /// Whether a batch that was not inflated may only have come too late in its reply (see `inflation.rs`). librdkafka fetches
+    /// it again, and then it comes first, unless the client is shared. There, damage shows as a partition that is stuck.
+    fn may_inflate_later(&mut self, offset: i64) -> bool {
+        self.not_inflated.replace(offset) != Some(offset) || self.is_shared
+    }
+
     fn stop(&mut self) {
+        self.not_inflated = None;
         for message in self.taken.drain(..) {
             // SAFETY: the message is ours, and is not used again.
             unsafe { rd_kafka_message_destroy(message) };
@@ -152,6 +164,10 @@ impl PartitionConsumer {
             // SAFETY: the message and its payload are ours until we destroy it, and `each` cannot keep the slice.
             unsafe {
                 let rd_kafka_message_t { err, offset, payload, len, .. } = *message;
+                if err == RDKafkaRespErr::RD_KAFKA_RESP_ERR__BAD_COMPRESSION && self.may_inflate_later(offset) {
+                    rd_kafka_message_destroy(message);
+                    continue;
+                }
                 wants_more = each(match (err, u64::try_from(offset).map(Offset)) {
                     (RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR, Ok(offset)) => Item::Record(
                         Record {
@@ -174,14 +190,14 @@ impl PartitionConsumer {
         may_have_more || !self.taken.is_empty()
     }
 
-    /// Where the partition ended at the last fetch.
-    pub fn end(&self) -> Offset {
+    /// The offsets that the partition had at the last fetch.
+    pub fn held(&self) -> Offsets {
         let (client, mut low, mut high) = (self.client.native_ptr(), 0, 0);
         // SAFETY: the client and the topic are alive.
         unsafe {
             rd_kafka_get_watermark_offsets(client, rd_kafka_topic_name(self.topic), self.partition, &mut low, &mut high)
         };
-        Offset(high.try_into().unwrap_or(0))
+        Offset(low.try_into().unwrap_or(0))..Offset(high.try_into().unwrap_or(0))
     }
 }
 

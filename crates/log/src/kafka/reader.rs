@@ -13,7 +13,6 @@
 
 use super::{
     cluster::{TIMEOUT, run_blocking},
-    expansion::SMALLEST_REPLY_BYTES,
     native::{Description, Failure, Item, NO_LEADER},
     prefetch::Prefetch,
     session::{Position, Session},
@@ -22,7 +21,7 @@ use super::{
 use crate::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, divergence::Evidence};
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Budget, Offset, shaping::Envelope};
+use baton_types::{Budget, Offset, Offsets, shaping::Envelope};
 use bytes::Bytes;
 use std::{
     sync::{Arc, LazyLock},
@@ -54,17 +53,10 @@ const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SHARED_BACKLOG: u64 = 2_000;
 /// A reader that gets a fetch of this size takes a client of its own too.
 const MAX_SHARED_FETCH_BYTES: usize = 192 << 10;
-/// So does one that has not reached the partition's end for this long, since its small replies may be what holds it back.
-const LAGGING_AFTER: Duration = Duration::from_secs(1);
-/// A smaller fetch than this did not end because its reply was full, but at an open transaction or the like.
-const FULL_REPLY_BYTES: usize = SMALLEST_REPLY_BYTES as usize / 4;
 /// A reader keeps its own client until its fetches have been smaller than this for [`OWN_CLIENT_LINGER`].
 const QUIET_FETCH_BYTES: usize = 16 << 10;
 /// It is long enough that a short lull does not cost a new client.
 const OWN_CLIENT_LINGER: Duration = Duration::from_secs(5);
-
-/// What a record counts for beside its payload when the expansion is measured, so that empty records count too.
-const BYTES_PER_RECORD: usize = 32;
 
 /// The handle of a reader's task. Cancelling a fetch loses nothing, since its result waits here for the next call.
 pub struct KafkaReader {
@@ -103,7 +95,6 @@ pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, 
         leader: NO_LEADER,
         session: None,
         own_client_until: Instant::now(),
-        behind_since: None,
         poll_interval: Duration::ZERO,
         prefetch: Prefetch::new(buffers),
         loss: None,
@@ -132,8 +123,6 @@ struct ReaderTask {
     session: Option<Session>,
     /// The reader does not use the shared client until this time.
     own_client_until: Instant,
-    /// Since when each fetch of records has ended before the partition did.
-    behind_since: Option<Instant>,
     /// The poll interval of the next fetch. It is zero while more records are waiting.
     poll_interval: Duration,
     prefetch: Prefetch,
@@ -245,37 +234,18 @@ impl ReaderTask {
         let bytes: usize = fetched.records.iter().map(|(_, record)| record.len()).sum();
         let is_busy = bytes >= BUSY_BYTES || fetched.records.len() >= FETCH_RECORDS;
         let own_client_bytes = if is_shared { MAX_SHARED_FETCH_BYTES } else { QUIET_FETCH_BYTES };
-        let inflated = bytes + fetched.records.len() * BYTES_PER_RECORD;
-        if self.is_lagging(fetched.end, inflated) || is_busy || bytes >= own_client_bytes {
+        if is_busy || bytes >= own_client_bytes {
             self.want_own_client();
         }
         let has_caught_up = self.at.next >= end;
         let is_misplaced = if is_shared { self.wants_own_client() } else { has_caught_up && !self.wants_own_client() };
-        if self.needs_other_replies(inflated) || is_misplaced {
+        if is_misplaced {
             self.close().await;
         } else if is_busy {
             self.close_unless_its_turn().await;
         } else if has_caught_up || self.prefetch.is_turn_over() {
             self.prefetch.end_turn();
         }
-    }
-
-    /// Notes whether a fetch of so many `bytes` has reached the partition's `end`. Returns whether none has for [`LAGGING_AFTER`].
-    fn is_lagging(&mut self, end: Offset, bytes: usize) -> bool {
-        if self.at.next >= end || (1..FULL_REPLY_BYTES).contains(&bytes) {
-            self.behind_since = None;
-            return false;
-        }
-        bytes > 0 && self.behind_since.get_or_insert_with(Instant::now).elapsed() >= LAGGING_AFTER
-    }
-
-    /// Notes how far the topic's records expand. Returns whether the consumer's replies are of the wrong size for that.
-    fn needs_other_replies(&mut self, inflated: usize) -> bool {
-        let Some(session) = self.session.as_mut().filter(|it| !it.consumer.is_shared()) else { return false };
-        let is_drained = !self.poll_interval.is_zero();
-        let fitting =
-            session.expansion.add(inflated as u64, session.consumer.fetched_bytes(), is_drained, Instant::now());
-        fitting.inspect(|fitting| *self.at.topic.reply_bytes.lock() = *fitting).is_some()
     }
 
     fn want_own_client(&mut self) {
@@ -340,7 +310,7 @@ impl ReaderTask {
                 let topic = self.confirm(Duration::ZERO).await?;
                 if self.at.partition.0 >= topic.partitions() && self.at.next == Offset(0) {
                     // The partition has no events until it is added to the topic.
-                    return Ok(self.hand_on(topic.identity, Arrived::default(), self.at.next, Evidence::None));
+                    return Ok(self.hand_on(topic.identity, Arrived::default(), Offsets::default(), Evidence::None));
                 }
                 self.open(topic.identity).await?
             }
@@ -373,7 +343,8 @@ impl ReaderTask {
             bookmark.follows_unverified = bookmark.leader_epoch != last_epoch;
         }
 
-        let fetched = self.hand_on(log, arrived, session.consumer.end().max(session.end), session.evidence);
+        let held = session.consumer.held();
+        let fetched = self.hand_on(log, arrived, held.start..held.end.max(session.end), session.evidence);
         // The leader had more at the last check, and none of it has come since.
         let is_stuck = is_check_due && self.at.next < session.end;
         if is_stuck || matches!(interruption, Some(Interruption::Failure(_))) {
@@ -389,8 +360,11 @@ impl ReaderTask {
                 return Ok(fetched);
             }
             Some(Interruption::LeaderEpoch(epoch)) => {
-                self.leader_epoch = epoch;
-                self.blocking(move |at| at.verify(session.consumer, log)).await
+                let verified = self.blocking(move |at| at.verify_for_epoch(session.consumer, log, epoch)).await;
+                if verified.is_ok() {
+                    self.leader_epoch = epoch;
+                }
+                verified
             }
             None if has_reconnected => self.blocking(move |at| at.verify(session.consumer, log)).await,
             None if is_check_due => self.blocking(move |at| at.check_idle(session, log)).await,
@@ -405,7 +379,7 @@ impl ReaderTask {
     }
 
     /// Moves the reader's position past what has arrived, and returns that as a fetch.
-    fn hand_on(&mut self, log: LogIdentity, arrived: Arrived, end: Offset, evidence: Evidence) -> Fetched {
+    fn hand_on(&mut self, log: LogIdentity, arrived: Arrived, held: Offsets, evidence: Evidence) -> Fetched {
         let mut payloads = Bytes::from(arrived.payloads);
         let mut records = Vec::with_capacity(arrived.ends.len());
         let mut payload_start = 0;
@@ -426,7 +400,8 @@ impl ReaderTask {
             envelopes: arrived.envelopes.unwrap_or_default(),
             valueless: arrived.valueless,
             bookmark,
-            end: end.max(self.at.next),
+            log_start: held.start,
+            end: held.end.max(self.at.next),
             evidence,
         }
     }

@@ -36,8 +36,7 @@ pub async fn run(
             // The retention has taken some of the records, so the others cannot be compared.
             return Ok(None);
         }
-        let reply_bytes = *topic.reply_bytes.lock();
-        let consumer = topic.cluster.own_consumer(&topic.name, partition, reply_bytes);
+        let consumer = topic.cluster.own_consumer(&topic.name, partition);
         let mut consumer = consumer.map_err(|why| topic.unavailable(why))?;
         let (began, mut found) = (Instant::now(), None);
         Probe { topic: &topic, consumer: &mut consumer }.replay(offsets.clone(), &mut |record| {

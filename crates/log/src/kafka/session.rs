@@ -2,18 +2,17 @@
 
 use super::{
     cluster::{self, Consumer},
-    expansion::Expansion,
     native::Failure,
     probe::Probe,
     topic::Topic,
 };
 use crate::{
     LogError,
-    divergence::{self, Evidence, ReadPosition},
+    divergence::{self, Evidence, ReadPosition, Replay},
 };
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition};
-use std::{sync::Arc, time::Instant};
+use std::{ops::ControlFlow, sync::Arc, time::Instant};
 
 /// A consumer that is positioned at its reader's next offset, in a log that has been verified.
 pub struct Session {
@@ -25,7 +24,6 @@ pub struct Session {
     /// When the partition's leader last gave records or answered.
     pub last_heard: Instant,
     pub evidence: Evidence,
-    pub expansion: Expansion,
 }
 
 impl Session {
@@ -54,14 +52,23 @@ impl Position {
         let consumer = if is_shared {
             cluster.shared_consumer(name, self.partition)
         } else {
-            let reply_bytes = *self.topic.reply_bytes.lock();
-            cluster.own_consumer(name, self.partition, reply_bytes)
+            cluster.own_consumer(name, self.partition)
         };
         self.verify(consumer.map_err(|why| self.topic.unavailable(why))?, log)
     }
 
     /// Checks that the log goes on from `next`, and puts the consumer there.
-    pub fn verify(&self, mut consumer: Consumer, log: LogIdentity) -> Result<Session, LogError> {
+    pub fn verify(&self, consumer: Consumer, log: LogIdentity) -> Result<Session, LogError> {
+        self.verify_for_epoch(consumer, log, None)
+    }
+
+    /// Like [`Self::verify`], for a consumer whose next record is of a `new_epoch`, if there is one.
+    pub fn verify_for_epoch(
+        &self,
+        mut consumer: Consumer,
+        log: LogIdentity,
+        new_epoch: Option<u32>,
+    ) -> Result<Session, LogError> {
         if !consumer.is_shared() {
             // Asking connects a new client to the partition's leader, so that the count below includes that connection.
             self.committed_by(&consumer)?;
@@ -69,11 +76,35 @@ impl Position {
         let connections = consumer.client.context().established();
         let held = self.held(&consumer)?;
         let position = ReadPosition { log, next: self.next, start: self.start, bookmarks: &self.bookmarks };
-        let evidence =
-            divergence::verify(&position, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
-        let expansion = Expansion::new(consumer.reply_bytes, consumer.fetched_bytes(), Instant::now());
+        let evidence = match self.probing_for(&mut consumer, &held, new_epoch) {
+            Some(mut probing) => divergence::verify(&position, &held, &mut self.probe(&mut probing)),
+            None => divergence::verify(&position, &held, &mut self.probe(&mut consumer)),
+        }?;
         consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
-        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence, expansion })
+        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence })
+    }
+
+    /// A consumer to verify the log with in place of a shared one, each of whose fetches would wait for a long poll. After
+    /// an election it must have the records of the `new_epoch` too, or it may be reading from the former leader.
+    fn probing_for(&self, consumer: &mut Consumer, held: &Offsets, new_epoch: Option<u32>) -> Option<Consumer> {
+        if !consumer.is_shared() || self.bookmarks.as_slice().is_empty() {
+            return None;
+        }
+        let mut probing = self.topic.cluster.probing_consumer(&self.topic.name, self.partition).ok()?;
+        let mut its_epoch = None;
+        if new_epoch.is_some() {
+            let first = self.probe(&mut probing).replay(self.next..held.end, &mut |record| {
+                its_epoch = record.leader_epoch;
+                ControlFlow::Break(())
+            });
+            first.ok()?;
+        }
+        consumer.keep_client_of(&probing);
+        (its_epoch == new_epoch).then_some(probing)
+    }
+
+    fn probe<'a>(&'a self, consumer: &'a mut Consumer) -> Probe<'a> {
+        Probe { topic: &self.topic, consumer }
     }
 
     /// The partition's offsets, up to its first open transaction.
@@ -116,7 +147,7 @@ impl Position {
             Ok(session) => session,
             Err(error) => return error,
         };
-        let mut probe = Probe { topic: &self.topic, consumer: &mut consumer };
+        let mut probe = self.probe(&mut consumer);
         if failure.is_damage()
             && let Ok(Some(resume)) = probe.end_of_damage(self.next..end)
         {

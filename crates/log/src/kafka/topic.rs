@@ -1,6 +1,6 @@
 //! One topic of a Kafka cluster.
 
-use super::{cluster::Cluster, expansion::SMALLEST_REPLY_BYTES, native::Description};
+use super::{cluster::Cluster, native::Description};
 use crate::LogError;
 use parking_lot::Mutex;
 use std::{
@@ -13,15 +13,13 @@ use std::{
 pub struct Topic {
     pub cluster: Arc<Cluster>,
     pub name: String,
-    /// How many bytes a new client of one of its partitions asks for at once: see `expansion.rs`.
-    pub reply_bytes: Mutex<u64>,
     /// When a description was last asked for with success, and the answer.
     last: Mutex<Option<(Instant, Description)>>,
 }
 
 impl Topic {
     pub fn new(cluster: Arc<Cluster>, name: &str) -> Self {
-        Self { cluster, name: name.into(), reply_bytes: SMALLEST_REPLY_BYTES.into(), last: Mutex::default() }
+        Self { cluster, name: name.into(), last: Mutex::default() }
     }
 
     /// Describes the topic, by a request that was sent after this call began or less than `age` before.

@@ -133,3 +133,16 @@ async fn a_fetch_is_bounded_in_bytes_however_well_its_records_compress() {
     }
     assert!(seen == sent);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_that_are_inflated_in_part_lose_nothing_and_an_oversized_record_is_cut() {
+    let broker = Broker::start("inflated");
+    for (codec, partition) in ["gzip", "lz4", "zstd"].into_iter().zip(0..) {
+        let producer = broker.kafka.producer(&[("compression.type", codec)]);
+        let mut sent = broker.send(&producer, partition, (0..60).map(|byte| vec![byte; 500_000].into()).collect());
+        let producer = broker.kafka.producer(&[("compression.type", codec), ("message.max.bytes", "1000000000")]);
+        sent.extend(broker.send(&producer, partition, vec![vec![b'x'; 110_000_000].into(), "last".into()]));
+        sent[60].1.truncate((1 << 20) + 1);
+        assert!(read(&mut *broker.reader(partition, 0, None), 0..62).await.0 == sent, "{codec}");
+    }
+}

@@ -166,6 +166,7 @@ impl Reader for KafkaReader {
         self.from = offsets.end;
         let records = read.iter().map(|record| (record.offset, Bytes::copy_from_slice(record.payload))).collect();
         Ok(Fetched {
+            log_start: Offset(0),
             log: IDENTITY,
             offsets,
             records,

@@ -1,0 +1,11 @@
+//! Has the linker put `src/kafka/inflation.rs` between librdkafka and its decompressors. A linker's arguments apply to one
+//! package only, so the package of the `baton` binary uses this script too.
+
+fn main() {
+    println!("cargo::rerun-if-changed=../log/build.rs");
+    if std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|system| system == "linux") {
+        for function in ["rd_gz_decompress", "rd_kafka_lz4_decompress", "rd_kafka_zstd_decompress"] {
+            println!("cargo::rustc-link-arg=-Wl,--wrap={function}");
+        }
+    }
+}

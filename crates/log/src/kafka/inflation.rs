@@ -1,0 +1,154 @@
+//! Bounds what librdkafka inflates. A fetch is limited in compressed bytes, and the library inflates all of a reply at once.
+//!
+//! It has no setting for this, so the linker sends its calls of the decompressors here (see `build.rs`). Once a reply has
+//! inflated to [`REPLY_BYTES`], its further batches are refused. librdkafka then reports a failed decompression, and fetches
+//! them again. Snappy needs no bound, since it expands only about twenty times.
+
+use super::oversized::{self, MAX_BATCH_BYTES};
+use rdkafka::{bindings::rd_kafka_mem_malloc, types::RDKafkaRespErr};
+use std::{
+    cell::Cell,
+    ffi::{c_int, c_void},
+    io::{self, Read},
+    ptr, slice,
+};
+
+/// What a reply may inflate to before its last batch, which is half of a turn's memory (see `prefetch.rs`).
+const REPLY_BYTES: usize = 8 << 20;
+/// How many times their size gzip and lz4 can expand to.
+const GZIP_EXPANSION: u64 = 1_032;
+const LZ4_EXPANSION: u64 = 255;
+
+thread_local! {
+    /// What the reply that this thread is parsing may still inflate to. Threads of other clients than ours have no bound.
+    static ALLOWANCE: Cell<usize> = const { Cell::new(usize::MAX) };
+}
+
+/// Says that this thread is about to parse a reply to a fetch.
+pub fn begin_reply() {
+    ALLOWANCE.set(REPLY_BYTES);
+}
+
+/// An inflated batch, in memory that librdkafka frees.
+struct Inflated {
+    bytes: *mut c_void,
+    len: usize,
+}
+
+impl Inflated {
+    fn copy_of(batch: &[u8]) -> Self {
+        // SAFETY: librdkafka's allocator does not return unless it has the memory.
+        unsafe {
+            let bytes = rd_kafka_mem_malloc(ptr::null_mut(), batch.len().max(1));
+            ptr::copy_nonoverlapping(batch.as_ptr(), bytes.cast(), batch.len());
+            Self { bytes, len: batch.len() }
+        }
+    }
+
+    /// Calls a decompressor that has this pair for its results.
+    fn by(decompress: impl FnOnce(*mut *mut c_void, *mut usize) -> RDKafkaRespErr) -> Option<Self> {
+        let mut inflated = Self { bytes: ptr::null_mut(), len: 0 };
+        let code = decompress(&raw mut inflated.bytes, &raw mut inflated.len);
+        (code == RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR).then_some(inflated)
+    }
+
+    /// Gives a decompressor's results.
+    ///
+    /// # Safety
+    /// Both pointers can be written to.
+    unsafe fn give(inflated: Option<Self>, bytes: *mut *mut c_void, len: *mut usize) -> RDKafkaRespErr {
+        let Some(inflated) = inflated else { return RDKafkaRespErr::RD_KAFKA_RESP_ERR__BAD_COMPRESSION };
+        // SAFETY: as above.
+        unsafe { (*bytes, *len) = (inflated.bytes, inflated.len) };
+        RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR
+    }
+}
+
+/// Inflates a batch if its reply has room: `whole` by librdkafka, and otherwise from a `stream` without its oversized values.
+/// It can inflate to `most_bytes`.
+fn inflate<R: Read>(
+    most_bytes: u64,
+    whole: impl FnOnce() -> Option<Inflated>,
+    stream: impl Fn() -> io::Result<R>,
+) -> Option<Inflated> {
+    if ALLOWANCE.get() == 0 {
+        return None;
+    }
+    let is_too_large = most_bytes > MAX_BATCH_BYTES && stream().is_ok_and(oversized::is_too_large);
+    let whole = if is_too_large { None } else { whole() };
+    let inflated = whole.or_else(|| Some(Inflated::copy_of(&stream().and_then(oversized::shortened).ok()?)))?;
+    ALLOWANCE.set(ALLOWANCE.get().saturating_sub(inflated.len));
+    Some(inflated)
+}
+
+unsafe extern "C" {
+    fn __real_rd_gz_decompress(batch: *const u8, len: c_int, inflated_len: *mut u64) -> *mut c_void;
+    fn __real_rd_kafka_lz4_decompress(
+        broker: *mut c_void,
+        has_proper_checksum: c_int,
+        offset: i64,
+        batch: *mut u8,
+        len: usize,
+        inflated: *mut *mut c_void,
+        inflated_len: *mut usize,
+    ) -> RDKafkaRespErr;
+    fn __real_rd_kafka_zstd_decompress(
+        broker: *mut c_void,
+        batch: *mut u8,
+        len: usize,
+        inflated: *mut *mut c_void,
+        inflated_len: *mut usize,
+    ) -> RDKafkaRespErr;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_gz_decompress(batch: *const u8, len: c_int, inflated_len: *mut u64) -> *mut c_void {
+    // SAFETY: the arguments are those that librdkafka has for its own function.
+    unsafe {
+        let whole = || {
+            let bytes = __real_rd_gz_decompress(batch, len, inflated_len);
+            (!bytes.is_null()).then(|| Inflated { bytes, len: *inflated_len as usize })
+        };
+        let stream = || Ok(flate2::bufread::GzDecoder::new(slice::from_raw_parts(batch, len as usize)));
+        let Some(inflated) = inflate(len as u64 * GZIP_EXPANSION, whole, stream) else { return ptr::null_mut() };
+        *inflated_len = inflated.len as u64;
+        inflated.bytes
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_lz4_decompress(
+    broker: *mut c_void,
+    has_proper_checksum: c_int,
+    offset: i64,
+    batch: *mut u8,
+    len: usize,
+    inflated: *mut *mut c_void,
+    inflated_len: *mut usize,
+) -> RDKafkaRespErr {
+    // SAFETY: the arguments are those that librdkafka has for its own function. It may write to the batch, but no stream
+    // is alive then.
+    unsafe {
+        let real =
+            |to, to_len| __real_rd_kafka_lz4_decompress(broker, has_proper_checksum, offset, batch, len, to, to_len);
+        let stream = || Ok(lz4_flex::frame::FrameDecoder::new(slice::from_raw_parts(batch, len)));
+        Inflated::give(inflate(len as u64 * LZ4_EXPANSION, || Inflated::by(real), stream), inflated, inflated_len)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_zstd_decompress(
+    broker: *mut c_void,
+    batch: *mut u8,
+    len: usize,
+    inflated: *mut *mut c_void,
+    inflated_len: *mut usize,
+) -> RDKafkaRespErr {
+    // SAFETY: the arguments are those that librdkafka has for its own function.
+    unsafe {
+        let real = |to, to_len| __real_rd_kafka_zstd_decompress(broker, batch, len, to, to_len);
+        let stream = || zstd::Decoder::with_buffer(slice::from_raw_parts(batch, len));
+        // This decompressor fails by itself beyond the limit.
+        Inflated::give(inflate(MAX_BATCH_BYTES, || Inflated::by(real), stream), inflated, inflated_len)
+    }
+}

@@ -1,0 +1,43 @@
+//! Reads single records of a partition, to take landmarks or to compare them.
+
+use super::{cluster::Consumer, native::NO_LEADER, probe::Probe, topic::Topic};
+use crate::{FoundLandmarks, LogError, divergence::Replay};
+use baton_catalog::{Landmark, Landmarks};
+use baton_types::{Offset, Offsets, Partition};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
+
+/// See [`crate::Log::landmarks`].
+pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) -> Result<FoundLandmarks, LogError> {
+    let before = topic.describe(Duration::ZERO).await?;
+    let leader = before.leaders.get(partition.0 as usize).copied().unwrap_or(NO_LEADER);
+    let its = topic.clone();
+    let read = move || {
+        let Topic { cluster, name, .. } = &*its;
+        let held = cluster.held(name, partition).map_err(|why| its.unavailable(why))?;
+        let with = |consumer: Result<Consumer, String>| {
+            let consumer = &mut consumer.map_err(|why| its.unavailable(why))?;
+            first_records(&mut Probe { topic: &its, consumer }, &places, &held)
+        };
+        // A shared client's knowledge can be out of date.
+        let found = with(cluster.probing_consumer(name, partition));
+        Ok::<_, LogError>((found.or_else(|_| with(cluster.own_consumer(name, partition)))?, held.start))
+    };
+    let (landmarks, log_start) = topic.cluster.blocking(leader, read).await?;
+    if topic.describe(Duration::ZERO).await?.identity != before.identity {
+        return Err(topic.unavailable("it has just been created again"));
+    }
+    Ok(FoundLandmarks { log: before.identity, log_start, landmarks })
+}
+
+fn first_records(probe: &mut Probe, places: &[Offset], held: &Offsets) -> Result<Landmarks, LogError> {
+    let mut found = Vec::<Landmark>::new();
+    for &place in places.iter().filter(|place| held.contains(place)) {
+        if found.last().is_none_or(|last| last.offset < place) {
+            probe.replay(place..held.end, &mut |record| {
+                found.push(Landmark::of(record.offset, record.payload));
+                ControlFlow::Break(())
+            })?;
+        }
+    }
+    Ok(found.into_iter().collect())
+}
