@@ -20,3 +20,9 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **Timing shows whether a rolled-up day has rows in a declared summary with a filter**: it does, by 5.5 against 4.5 ms at the median of 300 queries on a busy machine, since an empty summary needs no request. The replies are equal, and only an admin chooses the condition. SECURITY.md lists it under timing, and it stays.
 - **Group-bys and scans pass their budgets** (K48): a table that doubles, and partitioned groups, go beyond the pool's budget, but the node's plan allows twice that budget for them (`Pool::peak_bytes`). What finished lanes of a reduction held was not counted, and [now is](bugs/broker_idle_cluster_says_overloaded.md).
 - **Dashboards are refused beside analysts when the disk is the limit, and in their first 16 answers** (K52): read, not run again. Both are 429s that end with the overload, and lose nothing. Page faults have no priority, and a new shape cannot be told from an analyst's ([scheduling](scheduling.md#when-the-disk-is-the-limit), [overload](overload.md)).
+- **Ingesters compile a large schema once for each partition, all at once**: true by reading, and no crash was shown. Schemas are now compiled one at a time, and once for each text.
+- **One partition starves another of memory** (K23): not tried again. Kafka's turns are granted in order and end after 2 s, and the earlier six set-ups did not show it.
+- **Losses that Kafka hides before a read** (K29): no fix can exist. A log that lost or compacted records before any reader came is, byte for byte, one that never had them.
+- **A skip after an unclean election counts some events twice** (K30): by design. The same bytes can be a record that was read or a new one in a reused epoch, so the status gives the offsets in doubt, and the operator chooses.
+- **Protobuf's message indexes and map entries** (K43): Confluent's Python serialiser counts map entries among the nested types, and registers a schema that declares them. Baton counts them just when the registered text declares them. No real registry was run.
+- **Each busy Kafka partition has four threads** (K48): true, and documented. Only a partition of over 300 KB a second keeps such a client, so an ingester's throughput bounds their number. Not measured beyond the 1,200 quiet partitions.

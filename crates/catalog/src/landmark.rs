@@ -5,10 +5,10 @@
 
 use baton_types::{Offset, Offsets};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The most landmarks of records that were read. At least half as many are spread evenly over those that Kafka still has.
-const MAX_LANDMARKS: u64 = 64;
+const MAX_LANDMARKS: u64 = 256;
 /// Each landmark before a table's start lies this many times as far from it as the next.
 const STEP_BEFORE_START: u64 = 4;
 
@@ -17,18 +17,25 @@ pub struct Landmark {
     /// In the log's own offsets.
     pub offset: Offset,
     /// The hash of the record's payload. It is stored, so it must never change.
-    pub hash: u32,
+    pub hash: u16,
 }
 
 impl Landmark {
     pub fn of(offset: Offset, payload: &[u8]) -> Self {
-        Self { offset, hash: xxhash_rust::xxh3::xxh3_64(payload) as u32 }
+        Self { offset, hash: xxhash_rust::xxh3::xxh3_64(payload) as u16 }
     }
 }
 
-/// A partition's landmarks, in the order of their offsets. Each takes up to 10 bytes wherever the tail is stored or sent.
+/// A partition's landmarks, in the order of their offsets. Each takes about 7 bytes wherever the tail is stored or sent.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Landmarks(Arc<[Landmark]>);
+
+/// How a checkpoint changes its partition's landmarks. Most change none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LandmarkChange {
+    dropped: Vec<Offset>,
+    added: Vec<Landmark>,
+}
 
 impl FromIterator<Landmark> for Landmarks {
     fn from_iter<I: IntoIterator<Item = Landmark>>(landmarks: I) -> Self {
@@ -43,6 +50,29 @@ impl Landmarks {
 
     pub fn before(&self, offset: Offset) -> Self {
         self.0.iter().copied().take_while(|landmark| landmark.offset < offset).collect()
+    }
+
+    fn at(&self, offset: Offset) -> Option<&Landmark> {
+        self.0.binary_search_by_key(&offset, |landmark| landmark.offset).ok().map(|index| &self.0[index])
+    }
+
+    /// The change that makes these landmarks the `next` ones.
+    pub fn change_to(&self, next: &Self) -> LandmarkChange {
+        LandmarkChange {
+            dropped: self.0.iter().map(|it| it.offset).filter(|offset| next.at(*offset).is_none()).collect(),
+            added: next.0.iter().copied().filter(|it| self.at(it.offset).is_none()).collect(),
+        }
+    }
+
+    pub(crate) fn apply(&mut self, change: LandmarkChange) {
+        if change == LandmarkChange::default() {
+            return;
+        }
+        let mut all: BTreeMap<_, _> = self.0.iter().chain(&change.added).map(|it| (it.offset, *it)).collect();
+        for offset in &change.dropped {
+            all.remove(offset);
+        }
+        *self = all.into_values().collect();
     }
 
     /// Where to take landmarks among the `unread` offsets before a table's start, in ascending order.
@@ -81,7 +111,7 @@ impl Landmarks {
     pub fn first_change(&self, found: &Self, log_start: Offset) -> Option<Offsets> {
         let mut intact_until = log_start;
         for landmark in self.as_slice() {
-            match found.0.iter().find(|found| found.offset == landmark.offset) {
+            match found.at(landmark.offset) {
                 Some(found) if found == landmark => intact_until = landmark.offset.next(),
                 Some(_) => return Some(intact_until..landmark.offset.next()),
                 None => {}
@@ -102,12 +132,14 @@ mod tests {
             for next in (1..100u64).map(|round| 500 + round * step) {
                 let log_start = next.saturating_sub(retained);
                 let records = (next - step..next).map(|offset| (Offset(offset), &b""[..]));
-                landmarks = landmarks.followed_by(records, Offset(500), Offset(log_start));
+                let followed = landmarks.followed_by(records, Offset(500), Offset(log_start));
+                landmarks.apply(landmarks.change_to(&followed));
+                assert_eq!(landmarks, followed);
                 let first = log_start.max(500);
                 let offsets = landmarks.as_slice().iter().map(|landmark| landmark.offset.0);
                 let edges: Vec<_> = [first].into_iter().chain(offsets).chain([next]).collect();
                 assert!(landmarks.as_slice().len() as u64 <= MAX_LANDMARKS);
-                assert!(edges.windows(2).all(|pair| pair[1] - pair[0] <= 1 + (next - first) / 31), "{edges:?}");
+                assert!(edges.windows(2).all(|pair| pair[1] - pair[0] <= 1 + (next - first) / 127), "{edges:?}");
             }
         }
     }
@@ -123,6 +155,6 @@ mod tests {
         let change = |gone, kept| log(0, 100).first_change(&log(gone, kept), Offset(gone)).map(|it| it.start.0);
         assert_eq!([change(10, 100), change(100, 0)], [None, None]);
         assert_eq!([change(10, 90), change(10, 0), change(50, 70)], [Some(85), Some(10), Some(50)]);
-        assert_eq!(Landmark::of(Offset(0), b"").hash, 0x38d3_94c2);
+        assert_eq!(Landmark::of(Offset(0), b"").hash, 0x94c2);
     }
 }

@@ -54,7 +54,7 @@ pub use corrections::Corrections;
 pub use erasure::{Probe, Reach};
 pub use expiry::{Expiry, Tick};
 pub use forget::{Forget, ForgetOutcome, Forgetting};
-pub use landmark::{Landmark, Landmarks};
+pub use landmark::{Landmark, LandmarkChange, Landmarks};
 pub use leaves::has_buckets_made_of;
 pub use long_query::{LongQuery, QueryOp, QueryOwner, QueryState, StoredObject};
 pub use physical::{Coverage, KeptSummary, Physical};

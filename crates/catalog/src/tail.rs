@@ -5,7 +5,7 @@
 //! ```
 
 use crate::{
-    Bookmarks, KeptRejects, Landmarks, LogPartition, Origin, Refusal, RejectFile, SegmentEntry, Table,
+    Bookmarks, KeptRejects, LandmarkChange, Landmarks, LogPartition, Origin, Refusal, RejectFile, SegmentEntry, Table,
     commit::{Step, require},
 };
 use baton_types::{
@@ -157,9 +157,8 @@ pub struct Checkpoint {
     pub too_old: u64,
     pub accepted_from: Millis,
     pub digest: RowDigest,
-    /// All the tail's landmarks from now on, if they have changed.
     #[serde(with = "Since0_3_1")]
-    pub landmarks: Option<Landmarks>,
+    pub landmarks: LandmarkChange,
 }
 
 impl Checkpoint {
@@ -468,9 +467,7 @@ impl Table {
         for bookmark in bookmarks.as_slice() {
             tail.bookmarks.push(*bookmark);
         }
-        if let Some(landmarks) = landmarks {
-            tail.landmarks = landmarks;
-        }
+        tail.landmarks.apply(landmarks);
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets.clone());
         }

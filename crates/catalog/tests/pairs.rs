@@ -103,7 +103,7 @@ impl World {
             too_old: 0,
             accepted_from: self.table().expiry.accepted_from,
             digest: Default::default(),
-            landmarks: None,
+            landmarks: Default::default(),
         });
         self.change_at(checkpoint, wall).unwrap();
     }

@@ -168,7 +168,7 @@ impl World {
                     too_old,
                     accepted_from,
                     digest: Default::default(),
-                    landmarks: None,
+                    landmarks: Default::default(),
                 };
                 assert!(self.change(TableOp::Checkpoint(checkpoint.clone())));
                 assert!(!self.change(TableOp::Checkpoint(checkpoint)), "rule 1");

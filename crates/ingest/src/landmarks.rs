@@ -1,7 +1,7 @@
 //! Chooses the landmarks that a partition's checkpoints record. `stop` compares them with the log.
 
 use crate::{partition::PartitionState, source::FETCH_TIMEOUT};
-use baton_catalog::{Landmarks, Tail};
+use baton_catalog::{LandmarkChange, Landmarks, Tail};
 use baton_log::{Fetched, Log, Stream};
 use baton_types::{Offset, Partition, TableSpec};
 use tokio::time::timeout;
@@ -46,9 +46,9 @@ impl<'a> LandmarkKeeper<'a> {
         self.fetched = self.fetched.followed_by(records, self.start, last.log_start);
     }
 
-    /// The landmarks for a checkpoint that ends at the table's offset `end`, unless the one before it has recorded them.
-    pub fn changed_before(&mut self, end: Offset) -> Option<Landmarks> {
+    /// The change for the next checkpoint, which ends at the table's offset `end`.
+    pub fn change_before(&mut self, end: Offset) -> LandmarkChange {
         let landmarks = self.fetched.before(self.tail.log_offset(end));
-        (std::mem::replace(&mut self.recorded, landmarks.clone()) != landmarks).then_some(landmarks)
+        std::mem::replace(&mut self.recorded, landmarks).change_to(&self.recorded)
     }
 }

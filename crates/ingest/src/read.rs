@@ -12,7 +12,7 @@ use crate::{
     source::{Cursor, FETCH_TIMEOUT, LogSource},
     write::{self, Parser, UnstoredRecords},
 };
-use baton_catalog::{Bookmarks, Cutoff, Landmarks, LogIdentity, LogPartition, RowDigest, Tail};
+use baton_catalog::{Bookmarks, Cutoff, LandmarkChange, LogIdentity, LogPartition, RowDigest, Tail};
 use baton_decode::Schemas;
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
@@ -59,7 +59,7 @@ pub struct UnsavedCheckpoint<'a> {
     /// The rows, unless none of the events gave any.
     pub file: Option<(SegmentMeta, Segment)>,
     pub digest: RowDigest,
-    pub landmarks: Option<Landmarks>,
+    pub landmarks: LandmarkChange,
     pub unstored: UnstoredRecords,
     pub charge: Charge<'a>,
 }
@@ -101,7 +101,7 @@ impl Checkpointer {
                 drop(expected);
                 match encoded {
                     Ok(mut unsaved) => {
-                        unsaved.landmarks = landmarks.changed_before(unsaved.offsets.end);
+                        unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
                         let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
                         state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
                         _ = made.send(unsaved).await;
@@ -295,7 +295,7 @@ impl Checkpointer {
             accepted_from,
             file,
             digest,
-            landmarks: None,
+            landmarks: Default::default(),
             unstored,
             charge,
         })

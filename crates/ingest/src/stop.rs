@@ -17,7 +17,7 @@ use futures::future::OptionFuture;
 use std::time::Duration;
 use tokio::{
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 /// How often a stopped partition looks at the log again, and the pause after a recheck has failed.
@@ -27,6 +27,9 @@ const REVIEW_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How long a stopped partition waits before it reads a history again that it has found changed.
 const RECHECK_PAUSE: Duration = Duration::from_secs(600);
+
+/// After comparing a partition's landmarks in the background, a node rests this many times as long, to spare Kafka.
+const LANDMARK_REST: u32 = 3;
 
 /// Stops one partition for its leader in one epoch, and keeps what the stop says true.
 pub struct Stopper<'a> {
@@ -157,11 +160,16 @@ impl Stopper<'_> {
         }
         let found = loop {
             let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
-            if let Ok(found) = self.source.log.landmarks(&stream, partition, places.clone()).await {
-                break found;
+            let began = Instant::now();
+            let found = self.source.log.landmarks(&stream, partition, places.clone()).await;
+            if turn.is_some() {
+                sleep((began.elapsed() * LANDMARK_REST).min(REVIEW_INTERVAL)).await;
             }
             drop(turn);
-            sleep(REVIEW_INTERVAL).await;
+            match found {
+                Ok(found) => break found,
+                Err(_) => sleep(REVIEW_INTERVAL).await,
+            }
         };
         // The reader reports another topic, which says nothing about this one.
         let offsets =

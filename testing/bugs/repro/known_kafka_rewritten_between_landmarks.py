@@ -2,7 +2,7 @@
 """If Kafka's disk is restored and its retention then takes one old record, a single new event among identical ones is never counted.
 
 Promise: docs/guides/log.md, "The affected partition stops" when the log has lost something. Its "What cannot be seen" admits this.
-Cause: a digest proves nothing once a record of its range is gone, and a landmark stands for one record in each 32nd of the log
+Cause: a digest proves nothing once a record of its range is gone, and a landmark stands for one record in each 127th of the log
 (catalog/src/landmark.rs).
 Right: the partition stops, or counts the new event.
 """

@@ -6,6 +6,9 @@ use baton_catalog::{Landmark, Landmarks};
 use baton_types::{Offset, Offsets, Partition};
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
+/// A probe reads on through this many bytes of records to its next place, rather than fetch again. That is one reply.
+const READ_ON_BYTES: usize = 256 << 10;
+
 /// See [`crate::Log::landmarks`].
 pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) -> Result<FoundLandmarks, LogError> {
     let before = topic.describe(Duration::ZERO).await?;
@@ -30,14 +33,23 @@ pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) 
 }
 
 fn first_records(probe: &mut Probe, places: &[Offset], held: &Offsets) -> Result<Landmarks, LogError> {
-    let mut found = Vec::<Landmark>::new();
-    for &place in places.iter().filter(|place| held.contains(place)) {
-        if found.last().is_none_or(|last| last.offset < place) {
-            probe.replay(place..held.end, &mut |record| {
+    let mut found = Vec::new();
+    let mut places = places.iter().copied().filter(|place| held.contains(place)).peekable();
+    while let Some(first) = places.next() {
+        let (mut is_first, mut passed_bytes) = (true, 0);
+        probe.replay(first..held.end, &mut |record| {
+            let mut is_wanted = std::mem::take(&mut is_first);
+            while places.next_if(|place| *place <= record.offset).is_some() {
+                is_wanted = true;
+            }
+            passed_bytes += record.payload.len() + size_of_val(&record);
+            if is_wanted {
                 found.push(Landmark::of(record.offset, record.payload));
-                ControlFlow::Break(())
-            })?;
-        }
+                passed_bytes = 0;
+            }
+            let reads_on = places.peek().is_some() && passed_bytes < READ_ON_BYTES;
+            if reads_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
     }
     Ok(found.into_iter().collect())
 }

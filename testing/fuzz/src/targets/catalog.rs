@@ -39,7 +39,7 @@ fn ops() -> Result<Vec<Op>> {
             too_old: 1,
             accepted_from: Interval::ALL.from,
             digest: Default::default(),
-            landmarks: None,
+            landmarks: Default::default(),
         })
     };
     let load = |nonce, replace| {
