@@ -133,11 +133,18 @@ impl Stopper<'_> {
                 break changed;
             }
         };
+        let mut may_be_visible = true;
         // A checkpoint may come first. Any stop begins a new epoch, which ends this task.
         while let tail = current()
             && tail.stop.is_none()
         {
-            self.commit(&tail, divergence::changed_far_back(self.saved(&tail), &changed)).await;
+            // A divergence that a reader can see is left to its account, which says better where the new events begin.
+            if may_be_visible && let Some(Found::Loss(loss)) = self.look(&tail, self.saved(&tail)).await {
+                self.stop(&tail, loss).await;
+            } else {
+                may_be_visible = false;
+                self.commit(&tail, divergence::changed_far_back(self.saved(&tail), &changed)).await;
+            }
             sleep(RETRY_PAUSE).await;
         }
     }
