@@ -1,5 +1,12 @@
-# In a long column, a Protobuf Timestamp is in nanoseconds, but in microseconds before 1678 and after 2262, so 9999 sorts before 2023
+# In a long column, a Protobuf Timestamp changed its unit outside the years 1678 to 2261
 
-**Open.** No fix has been tried yet. It was found by a trial of each type of field in each type of column.
+**How it showed.** 9999-12-31 was stored in microseconds and 2023 in nanoseconds, so they sorted the wrong way round.
 
-**Test.** `testing/bugs/repro/input_protobuf_timestamp_changes_unit.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** A time that nanoseconds cannot hold is decoded in microseconds, and a long column took the count without its unit.
+
+**Fix.** A long column rejects such a time. A time beyond the years 1 to 9999 was written as a count of milliseconds in other columns,
+so they reject it unless that is its unit.
+
+**Test.** The script.
+
+**Cost.** New rejections. Streams change when the upgrade is finished.

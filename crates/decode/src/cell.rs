@@ -72,6 +72,18 @@ impl Input {
         {
             return Ok(cell);
         }
+        if self.decoding >= Decoding::V0_3_1 {
+            match self.kind {
+                ColumnType::Long if matches!(tokens[0], Value::FarTime(_)) => {
+                    return Err(Rejection::expected("a time from 1678 to 2261, whose nanoseconds fit a long"));
+                }
+                ColumnType::Long | ColumnType::Timestamp | ColumnType::Date => {}
+                _ if tokens.iter().any(|token| token.lacks_true_text()) => {
+                    return Err(Rejection::expected("a time in the years 1 to 9999"));
+                }
+                _ => {}
+            }
+        }
         if self.kind.is_nested() {
             let mut text = Vec::with_capacity(TYPICAL_JSON_BYTES);
             if self.kind.element().is_some() && self.decoding >= Decoding::V0_3_1 {
@@ -85,7 +97,7 @@ impl Input {
         let text = || text_of(value, record, scratch);
         let cell = match (self.kind, value) {
             (ColumnType::String, _) => self.string(value, record, scratch).map(Cell::Text),
-            (ColumnType::Long, Value::Time(count, _)) => Ok(Cell::Long(count)),
+            (ColumnType::Long, Value::Time(count, _) | Value::FarTime(count)) => Ok(Cell::Long(count)),
             (ColumnType::Long, Value::Date(number) | Value::Symbol(_, number)) => Ok(Cell::Long(number.into())),
             (ColumnType::Long, _) => convert::long(&text()).map(Cell::Long),
             (ColumnType::Double, _) => self.double(&text()).map(Cell::Double),
@@ -177,7 +189,7 @@ fn text_of<'a>(value: Value, record: &'a [u8], scratch: &'a [u8]) -> Cow<'a, str
         Value::Boolean(boolean) => boolean.to_string().into(),
         Value::Long(long) => itoa::Buffer::new().format(long).to_owned().into(),
         Value::Double(double) => convert::text_of_double(double).into(),
-        Value::Time(..) | Value::Date(_) => time_text(value).into(),
+        Value::Time(..) | Value::FarTime(_) | Value::Date(_) => time_text(value).into(),
         Value::Null | Value::Object { .. } | Value::Array { .. } | Value::Name(_) => "".into(),
     }
 }

@@ -3,7 +3,7 @@
 
 use crate::rejection::{Rejection, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use baton_types::{Millis, convert::TimeUnit, json, time};
+use baton_types::{Interval, Millis, convert::TimeUnit, json, time};
 use std::{fmt, io::Write, ops::Range};
 
 /// What one value counts for in an [`Allowance`], beside its text. It is about what the value takes in `Rows`.
@@ -123,6 +123,8 @@ pub enum Value {
     Symbol(Text, i32),
     /// A count since 1970 that the schema declares to be a time.
     Time(i64, TimeUnit),
+    /// Microseconds since 1970, of a time that the schema declares in nanoseconds, which cannot hold it.
+    FarTime(i64),
     /// Days since 1970.
     Date(i32),
     /// The start of an object. The next `tokens` tokens are its contents, at any depth. `Array` works alike.
@@ -141,9 +143,16 @@ impl Value {
     pub fn time(self) -> Option<Millis> {
         match self {
             Self::Time(count, unit) => Some(unit.millis(count)),
+            Self::FarTime(micros) => Some(TimeUnit::Micro.millis(micros)),
             Self::Date(days) => Some(Millis::from(days) * time::DAY),
             _ => None,
         }
+    }
+
+    /// Whether it is a time beyond the calendar, whose text is a count of milliseconds, and was declared in another unit.
+    pub fn lacks_true_text(self) -> bool {
+        let has_other_unit = matches!(self, Self::FarTime(_) | Self::Time(_, TimeUnit::Second | TimeUnit::Micro));
+        has_other_unit && self.time().is_some_and(|time| !Interval::ALL.contains(time))
     }
 
     /// How many tokens it takes, with all that is in it.
@@ -179,7 +188,7 @@ pub fn write_json(tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<
         Value::Decimal(text) => to.extend_from_slice(text.get(record, scratch)),
         Value::String(text) | Value::Symbol(text, _) | Value::Name(text) => quote(text.get(record, scratch), to),
         Value::Bytes(bytes) => quote(BASE64_STANDARD.encode(bytes.get(record, scratch)).as_bytes(), to),
-        Value::Time(..) | Value::Date(_) => quote(time_text(value).as_bytes(), to),
+        Value::Time(..) | Value::FarTime(_) | Value::Date(_) => quote(time_text(value).as_bytes(), to),
         Value::Object { .. } | Value::Array { .. } => {
             let [open, close] = if matches!(value, Value::Object { .. }) { *b"{}" } else { *b"[]" };
             to.push(open);
@@ -208,7 +217,9 @@ pub fn time_text(value: Value) -> String {
     let text = time::format(value.time().unwrap_or_default());
     match (value, text.strip_suffix('Z')) {
         (Value::Date(_), _) => text.split('T').next().unwrap_or_default().into(),
-        (Value::Time(count, TimeUnit::Micro), Some(millis)) => format!("{millis}{:03}Z", count.rem_euclid(1_000)),
+        (Value::Time(count, TimeUnit::Micro) | Value::FarTime(count), Some(millis)) => {
+            format!("{millis}{:03}Z", count.rem_euclid(1_000))
+        }
         (Value::Time(count, TimeUnit::Nano), Some(millis)) => format!("{millis}{:06}Z", count.rem_euclid(1_000_000)),
         _ => text,
     }

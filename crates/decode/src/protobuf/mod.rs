@@ -369,6 +369,6 @@ impl Walk<'_, '_> {
 fn timestamp(seconds: i64, nanos: i32) -> Value {
     match seconds.checked_mul(1_000_000_000).and_then(|whole| whole.checked_add(nanos.into())) {
         Some(nanos) => Value::Time(nanos, TimeUnit::Nano),
-        None => Value::Time(seconds.saturating_mul(1_000_000).saturating_add((nanos / 1_000).into()), TimeUnit::Micro),
+        None => Value::FarTime(seconds.saturating_mul(1_000_000).saturating_add((nanos / 1_000).into())),
     }
 }
