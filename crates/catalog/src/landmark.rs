@@ -31,7 +31,7 @@ impl Landmark {
 pub struct Landmarks(Arc<[Landmark]>);
 
 /// How a checkpoint changes its partition's landmarks. Most change none.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LandmarkChange {
     dropped: Vec<Offset>,
     added: Vec<Landmark>,
@@ -56,18 +56,15 @@ impl Landmarks {
         self.0.binary_search_by_key(&offset, |landmark| landmark.offset).ok().map(|index| &self.0[index])
     }
 
-    /// The change that makes these landmarks the `next` ones.
-    pub fn change_to(&self, next: &Self) -> LandmarkChange {
-        LandmarkChange {
-            dropped: self.0.iter().map(|it| it.offset).filter(|offset| next.at(*offset).is_none()).collect(),
-            added: next.0.iter().copied().filter(|it| self.at(it.offset).is_none()).collect(),
-        }
+    /// The change that makes these landmarks the `next` ones, unless they are the same.
+    pub fn change_to(&self, next: &Self) -> Option<Box<LandmarkChange>> {
+        let dropped = self.0.iter().map(|it| it.offset).filter(|offset| next.at(*offset).is_none());
+        let added = next.0.iter().copied().filter(|it| self.at(it.offset).is_none());
+        (self != next).then(|| Box::new(LandmarkChange { dropped: dropped.collect(), added: added.collect() }))
     }
 
-    pub(crate) fn apply(&mut self, change: LandmarkChange) {
-        if change == LandmarkChange::default() {
-            return;
-        }
+    pub(crate) fn apply(&mut self, change: Option<Box<LandmarkChange>>) {
+        let Some(change) = change else { return };
         let mut all: BTreeMap<_, _> = self.0.iter().chain(&change.added).map(|it| (it.offset, *it)).collect();
         for offset in &change.dropped {
             all.remove(offset);

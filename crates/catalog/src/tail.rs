@@ -158,7 +158,7 @@ pub struct Checkpoint {
     pub accepted_from: Millis,
     pub digest: RowDigest,
     #[serde(with = "Since0_3_1")]
-    pub landmarks: LandmarkChange,
+    pub landmarks: Option<Box<LandmarkChange>>,
 }
 
 impl Checkpoint {

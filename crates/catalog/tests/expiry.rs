@@ -93,7 +93,7 @@ impl Fixture {
             too_old: u64::from(time < accepted_from),
             accepted_from,
             digest: Default::default(),
-            landmarks: Default::default(),
+            landmarks: None,
         })
     }
 

@@ -38,7 +38,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         too_old: u64::MAX,
         accepted_from: Interval::ALL.from,
         digest: Default::default(),
-        landmarks: Default::default(),
+        landmarks: None,
     })
 }
 

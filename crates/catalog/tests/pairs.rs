@@ -103,7 +103,7 @@ impl World {
             too_old: 0,
             accepted_from: self.table().expiry.accepted_from,
             digest: Default::default(),
-            landmarks: Default::default(),
+            landmarks: None,
         });
         self.change_at(checkpoint, wall).unwrap();
     }

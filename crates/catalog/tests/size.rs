@@ -135,7 +135,7 @@ fn earlier_definitions_are_limited() {
             too_old: 0,
             accepted_from: 0,
             digest: Default::default(),
-            landmarks: Default::default(),
+            landmarks: None,
         };
         fixture.commit(Op::Table(table, TableOp::Checkpoint(checkpoint))).unwrap();
         Op::Table(table, TableOp::Update(with_schema(1 + n as usize).into()))

@@ -168,7 +168,7 @@ impl World {
                     too_old,
                     accepted_from,
                     digest: Default::default(),
-                    landmarks: Default::default(),
+                    landmarks: None,
                 };
                 assert!(self.change(TableOp::Checkpoint(checkpoint.clone())));
                 assert!(!self.change(TableOp::Checkpoint(checkpoint)), "rule 1");

@@ -130,7 +130,7 @@ impl World {
             too_old: 0,
             accepted_from: 0,
             digest: Default::default(),
-            landmarks: Default::default(),
+            landmarks: None,
         };
         let to = offsets.end;
         let seal = TableOp::Seal { partition, epoch, offsets, files: vec![sealed] };

@@ -47,7 +47,7 @@ impl<'a> LandmarkKeeper<'a> {
     }
 
     /// The change for the next checkpoint, which ends at the table's offset `end`.
-    pub fn change_before(&mut self, end: Offset) -> LandmarkChange {
+    pub fn change_before(&mut self, end: Offset) -> Option<Box<LandmarkChange>> {
         let landmarks = self.fetched.before(self.tail.log_offset(end));
         std::mem::replace(&mut self.recorded, landmarks).change_to(&self.recorded)
     }

@@ -154,7 +154,7 @@ impl PartitionLeader {
                 too_old,
                 accepted_from,
                 digest,
-                landmarks: if self.saver.format() >= Format::V0_3_1 { landmarks } else { Default::default() },
+                landmarks: landmarks.filter(|_| self.saver.format() >= Format::V0_3_1),
             })
         };
         self.saver.save(state, WriteKind::Checkpoint, &offsets, files, checkpoint).await?;

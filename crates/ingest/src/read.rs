@@ -59,7 +59,7 @@ pub struct UnsavedCheckpoint<'a> {
     /// The rows, unless none of the events gave any.
     pub file: Option<(SegmentMeta, Segment)>,
     pub digest: RowDigest,
-    pub landmarks: LandmarkChange,
+    pub landmarks: Option<Box<LandmarkChange>>,
     pub unstored: UnstoredRecords,
     pub charge: Charge<'a>,
 }
@@ -295,7 +295,7 @@ impl Checkpointer {
             accepted_from,
             file,
             digest,
-            landmarks: Default::default(),
+            landmarks: None,
             unstored,
             charge,
         })

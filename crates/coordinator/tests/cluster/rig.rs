@@ -341,7 +341,7 @@ impl Rig {
             too_old: 0,
             accepted_from: 0,
             digest: Default::default(),
-            landmarks: Default::default(),
+            landmarks: None,
         };
         self.leader.call(Save { table: TABLE, partition, op: TableOp::Checkpoint(checkpoint) }, seconds(10)).await
     }

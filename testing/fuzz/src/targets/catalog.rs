@@ -39,7 +39,7 @@ fn ops() -> Result<Vec<Op>> {
             too_old: 1,
             accepted_from: Interval::ALL.from,
             digest: Default::default(),
-            landmarks: Default::default(),
+            landmarks: None,
         })
     };
     let load = |nonce, replace| {
