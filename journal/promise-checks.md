@@ -150,10 +150,11 @@ Bare names are runs of `scripts/check-promises 120000`, and *faults* is `promise
 | faults `--tls --upgrade-from` 665e1bf | 120031 | 173 | 5,792 | **Failed** E11, where the check was wrong: it did not confirm the replay of events from before the upgrade |
 | The same with `--etcd` | 120032 | 139 | 4,961 | **Failed** A12, where the check was wrong: it sent that confirmation to an old broker too |
 | The same without `--etcd` | 120014 | 121 | 7,295 | **Failed** F1 before the finish, by the same mistake about ports as above |
+| The same, with the mended check | 120014 | 143 | 5,414 | Passed |
 | faults, with the users' offsets taken out of their answers | 120033 | 41 | 1,485 | Passed. 164 more answers could not be compared |
 | `promise_topics_under_faults.py`, three times | 120041, 120013, 120042 | 85 | 4,386 | Passed, with 296 changes of topics and formats, and 241,176 rows compared value by value |
 
-That makes 1,179 faults and 112,714 answers. The upgrades had users and TLS, and each of their storms changed some nodes' release, forwards or back.
+That makes 1,322 faults and 118,128 answers. The upgrades had users and TLS, and each of their storms changed some nodes' release, forwards or back.
 
 ### Clauses that were tried for the first time
 
