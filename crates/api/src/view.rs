@@ -15,7 +15,7 @@ use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
-    EstimateBasis, Format, Intervals, Millis, Missing, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    EstimateBasis, Format, Interval, Intervals, Millis, Missing, QueryError, Snapshot, Summary, TableScan, TableSpec,
     sample::{Need, Sampling},
     scan::{Filter, Scan},
 };
@@ -61,7 +61,9 @@ impl RestrictedSnapshot {
         }
         let reason = "a part of it cannot be read now, and under a row filter that part is not named";
         let missing = |interval| Missing { table: scan.table.clone(), interval, reason: reason.into() };
-        QueryError::Missing(scan.intervals.iter().map(missing).collect())
+        // An open window ends in the year 10000, which many clients cannot parse.
+        let named = scan.intervals.intersect(&Interval::new(Interval::ALL.from, Interval::ALL.to - 1).into());
+        QueryError::Missing(named.iter().map(missing).collect())
     }
 }
 
