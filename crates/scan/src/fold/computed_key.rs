@@ -7,7 +7,7 @@ use crate::{
     select::{
         Columns,
         batch::Batch,
-        bound_expr::{BoundExpr, same_kind},
+        bound_expr::{BoundExpr, Branch, same_kind},
         cost::RowCost,
         memo::{Inputs, Memo},
         predicate::Predicate,
@@ -22,7 +22,7 @@ pub(super) enum ComputedKey<'a> {
     Constant(Cell<'a>, Option<u32>),
     /// A `CASE` or `COALESCE` of several inputs. Each branch is a key of its own, so a column's codes lead straight to
     /// ids.
-    Branches { branches: Vec<(Predicate<'a>, Key<'a>)>, taken: Box<Batch>, taken_ids: Vec<u32> },
+    Branches { branches: Vec<Branch<'a, Key<'a>>>, taken: Box<Batch>, taken_ids: Vec<u32> },
     /// Any other expression. If it has a single input, the memo has the id for each value of that input.
     Values { bound_expr: BoundExpr<'a>, memo: Option<Box<Memo<'a>>>, recent: RecentWords },
 }
@@ -34,9 +34,9 @@ impl<'a> ComputedKey<'a> {
             let mut branches = Vec::with_capacity(cases.len() + 1);
             for (when, then) in cases {
                 same_kind(then, otherwise)?;
-                branches.push((Predicate::bind(when, columns)?, Key::bind(then, columns)?));
+                branches.push(Branch::new(Predicate::bind(when, columns)?, Key::bind(then, columns)?));
             }
-            branches.push((Predicate::Always(true), Key::bind(otherwise, columns)?));
+            branches.push(Branch::new(Predicate::Always(true), Key::bind(otherwise, columns)?));
             return Ok(Self::Branches { branches, taken: Box::default(), taken_ids: Vec::new() });
         }
         Ok(match BoundExpr::bind(expr, columns)? {
@@ -49,7 +49,7 @@ impl<'a> ComputedKey<'a> {
         match self {
             Self::Constant(Cell::Text(text), _) => text.len(),
             Self::Constant(..) => 0,
-            Self::Branches { branches, .. } => branches.iter().map(|(_, key)| key.longest()).max().unwrap_or(0),
+            Self::Branches { branches, .. } => branches.iter().map(|it| it.then.longest()).max().unwrap_or(0),
             Self::Values { bound_expr, .. } => bound_expr.longest(),
         }
     }
@@ -57,7 +57,7 @@ impl<'a> ComputedKey<'a> {
     pub fn forget_ids(&mut self) {
         match self {
             Self::Constant(_, id) => *id = None,
-            Self::Branches { branches, .. } => branches.iter_mut().for_each(|(_, key)| key.forget_ids()),
+            Self::Branches { branches, .. } => branches.iter_mut().for_each(|it| it.then.forget_ids()),
             Self::Values { memo, recent, .. } => {
                 memo.iter_mut().for_each(|memo| memo.forget());
                 *recent = RecentWords::default();
@@ -69,10 +69,7 @@ impl<'a> ComputedKey<'a> {
         match self {
             Self::Constant(..) => {}
             Self::Branches { branches, .. } => {
-                for (when, key) in branches {
-                    when.add_cost(cost);
-                    key.add_cost(cost);
-                }
+                branches.iter_mut().for_each(|branch| branch.add_cost(cost, Key::add_cost));
             }
             Self::Values { bound_expr, memo, .. } => {
                 cost.add_fixed(RecentWords::BYTES);
@@ -101,10 +98,8 @@ impl<'a> ComputedKey<'a> {
             Self::Branches { branches, taken, taken_ids } => {
                 let (mut rest, room) = (Mask::first(batch.len()), &mut [0; BLOCK]);
                 ids.resize(batch.len(), 0);
-                for (when, key) in branches {
-                    let passed = when.passing(batch, rest)?;
-                    rest = rest.without(&passed);
-                    match (passed.list(room), key) {
+                for branch in branches {
+                    match (branch.take(batch, &mut rest, room)?, &mut branch.then) {
                         ([], _) => {}
                         (positions, Key::Computed(Self::Constant(cell, known))) => {
                             let id = id_of(*cell, known, dictionary);

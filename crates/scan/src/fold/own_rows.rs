@@ -12,11 +12,19 @@ use super::{Aggregator, BoundScan, Stats, leading_column};
 use crate::{
     Input,
     error::Result,
-    select::{STEP_ROWS, Selector, columns_read::ColumnsRead},
+    select::{STEP_ROWS, Selector, columns_read::ColumnsRead, cost::with_spared_nanos},
 };
 use baton_segment::BLOCK;
-use baton_types::{TIME, scan::Filter};
+use baton_types::{
+    TIME,
+    scan::{Filter, Scan},
+};
 use std::ops::Range;
+
+/// A step adds further rows of its copy until it has taken its budget divided by this.
+const GO_ON_SHARE: usize = 4;
+/// About what it costs to add any rows, however few.
+const FOLD_NANOS: usize = 2_000;
 
 /// What the user wrote, and how far the scan of one input has come with it.
 pub(super) struct OwnRows<'a> {
@@ -115,14 +123,8 @@ impl<'a> Aggregator<'a> {
         let mut last = if backwards { taken.first() } else { taken.last() };
         if !passed.is_empty() {
             let (copied, copy) = own.copy(&passed, &own.output, self.budget.bytes, backwards)?;
-            let mut on_copy = self.bind(scan, Selector::of_all_rows(&copy, self.budget)?)?;
-            // A table must not hold the codes of a copy, which ends with this step.
-            let added = loop {
-                let added = leading(copied.len(), on_copy.step, backwards);
-                if self.fold_rows(&mut on_copy, added.clone(), |_, _, _| Ok(()))? {
-                    break &copied[added];
-                }
-            };
+            let added =
+                &copied[leading(copied.len(), self.fold_copy(scan, &copy, copied.len(), backwards)?, backwards)];
             if added.len() < passed.len() {
                 last = if backwards { added.first() } else { added.last() };
             }
@@ -138,5 +140,22 @@ impl<'a> Aggregator<'a> {
             (false, true) => rows.end - last as usize,
             (false, false) => last as usize + 1 - rows.start,
         })
+    }
+
+    /// Adds the first or last of a copy's `rows`, and returns how many. Copying and binding cost far more than a cheap
+    /// row. So if the worst case allows only a few rows at a time, it goes on for as long as they turn out to be cheap.
+    fn fold_copy(&mut self, scan: &'a Scan, copy: &Input, rows: usize, backwards: bool) -> Result<usize> {
+        let mut on_copy = self.bind(scan, Selector::of_all_rows(copy, self.budget)?)?;
+        let (mut done, mut nanos, most_bytes) = (0, 0, self.partial_bytes() + self.budget.bytes / GO_ON_SHARE);
+        while done == 0 || done < rows && nanos < self.budget.nanos / GO_ON_SHARE && self.partial_bytes() < most_bytes {
+            let next = leading(rows - done, on_copy.step, backwards);
+            let next = if backwards { next } else { done..done + next.end };
+            let before = self.worst_nanos;
+            // A table must not hold the codes of a copy, which ends with this step.
+            let (is_added, spared) = with_spared_nanos(|| self.fold_rows(&mut on_copy, next.clone(), |_, _, _| Ok(())));
+            done += if is_added? { next.len() } else { 0 };
+            nanos += FOLD_NANOS + (self.worst_nanos - before).saturating_sub(spared);
+        }
+        Ok(done)
     }
 }

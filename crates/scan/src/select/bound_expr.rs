@@ -5,7 +5,7 @@ use super::{
     arithmetic::{self, Linear},
     batch::Batch,
     call::BoundCall,
-    cost::RowCost,
+    cost::{self, RowCost},
     draw_column, find_column,
     memo::Memoized,
     predicate::Predicate,
@@ -49,7 +49,37 @@ pub(crate) enum BoundExpr<'a> {
         of_doubles: bool,
     },
     /// The last branch's predicate always holds.
-    Case(Vec<(Predicate<'a>, Self)>, ColumnType),
+    Case(Vec<Branch<'a, Self>>, ColumnType),
+}
+
+/// One branch of a `CASE`.
+pub(crate) struct Branch<'a, T> {
+    when: Predicate<'a>,
+    pub then: T,
+    /// The worst-case time of `then` for one row, once [`Self::add_cost`] has found it.
+    nanos: usize,
+}
+
+impl<'a, T> Branch<'a, T> {
+    pub fn new(when: Predicate<'a>, then: T) -> Self {
+        Self { when, then, nanos: 0 }
+    }
+
+    pub fn add_cost(&mut self, cost: &mut RowCost, add_then: impl FnOnce(&mut T, &mut RowCost)) {
+        self.when.add_cost(cost);
+        let before = cost.nanos;
+        add_then(&mut self.then, cost);
+        self.nanos = cost.nanos - before;
+    }
+
+    /// Takes the rows that come to this branch out of `rest`, and lists their positions in the batch.
+    pub fn take<'r>(&mut self, batch: &Batch, rest: &mut Mask, room: &'r mut [u16; BLOCK]) -> Result<&'r [u16]> {
+        let passed = self.when.passing(batch, *rest)?;
+        *rest = rest.without(&passed);
+        let positions = passed.list(room);
+        cost::spare(self.nanos.saturating_mul(batch.len() - positions.len()));
+        Ok(positions)
+    }
 }
 
 /// Whether evaluating `expr` can return an error.
@@ -112,9 +142,9 @@ impl<'a> BoundExpr<'a> {
                 let mut bound = Vec::with_capacity(branches.len() + 1);
                 for (when, then) in branches {
                     same_kind(then, otherwise)?;
-                    bound.push((Predicate::bind(when, columns)?, Self::bind(then, columns)?));
+                    bound.push(Branch::new(Predicate::bind(when, columns)?, Self::bind(then, columns)?));
                 }
-                bound.push((Predicate::Always(true), Self::bind(otherwise, columns)?));
+                bound.push(Branch::new(Predicate::Always(true), Self::bind(otherwise, columns)?));
                 Memoized::wrap(Self::Case(bound, expr.kind()), expr, columns)?
             }
         })
@@ -128,7 +158,7 @@ impl<'a> BoundExpr<'a> {
             Self::Earlier(frame, position) => frame.longest(*position),
             Self::Call(call) => call.longest(),
             Self::Memoized(memoized) => memoized.longest(),
-            Self::Case(branches, _) => branches.iter().map(|(_, then)| then.longest()).max().unwrap_or(0),
+            Self::Case(branches, _) => branches.iter().map(|it| it.then.longest()).max().unwrap_or(0),
             Self::Constant(..)
             | Self::TimeFloor(..)
             | Self::Sample(_)
@@ -153,10 +183,7 @@ impl<'a> BoundExpr<'a> {
             Self::ToDouble(inner) => inner.add_cost(cost),
             Self::Arithmetic { sides, .. } => sides.iter_mut().for_each(|side| side.add_cost(cost)),
             Self::Case(branches, _) => {
-                for (when, then) in branches {
-                    when.add_cost(cost);
-                    then.add_cost(cost);
-                }
+                branches.iter_mut().for_each(|branch| branch.add_cost(cost, Self::add_cost));
                 // The branches' values are put end to end, and then into the order of the rows.
                 cost.add_text(2 * self.longest());
             }
@@ -213,16 +240,14 @@ impl<'a> BoundExpr<'a> {
 }
 
 /// Evaluates a `CASE`. Each branch is evaluated only in the rows that take it, so it cannot fail on the others.
-fn choose(branches: &mut [(Predicate, BoundExpr)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
+fn choose(branches: &mut [Branch<BoundExpr>], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
     let mut rest = Mask::first(batch.len());
     let mut taken = Batch::default();
     let room = &mut [0; BLOCK];
     // The branches' values end to end, and where among them each row's is.
     let (mut all, mut places) = (Vector::new(kind), vec![0; batch.len()]);
-    for (when, then) in branches {
-        let passed = when.passing(batch, rest)?;
-        rest = rest.without(&passed);
-        let positions = passed.list(room);
+    for branch in branches {
+        let (positions, then) = (branch.take(batch, &mut rest, room)?, &mut branch.then);
         if positions.is_empty() {
             continue;
         }

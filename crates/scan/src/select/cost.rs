@@ -6,6 +6,7 @@
 
 use crate::{ScanError, error::Result};
 use baton_segment::{BLOCK, Column};
+use std::cell::Cell;
 
 /// Copying, hashing or searching text handles about this many bytes in a nanosecond, at worst.
 const TEXT_BYTES_PER_NANO: usize = 2;
@@ -13,6 +14,21 @@ const TEXT_BYTES_PER_NANO: usize = 2;
 const LONGEST_ROW_NANOS: usize = 250_000_000;
 /// The lookup tables that speed up the scan of one input may together take this many times a step's memory budget.
 const TABLE_STEPS: usize = 2;
+
+thread_local! {
+    static SPARED_NANOS: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Notes a part of the worst case that was not needed, since rows did not take a branch of a `CASE`.
+pub(crate) fn spare(nanos: usize) {
+    SPARED_NANOS.set(SPARED_NANOS.get().saturating_add(nanos));
+}
+
+/// Runs `work`, and also returns how much of its worst case it did not need.
+pub(crate) fn with_spared_nanos<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    SPARED_NANOS.set(0);
+    (work(), SPARED_NANOS.get())
+}
 
 /// The memory and time that one step may take.
 #[derive(Clone, Copy, Debug)]

@@ -1,0 +1,15 @@
+# A costly branch made a scan under a row filter time out
+
+**How it showed.** The queries of `secure_reader_poisons_tuning.py` got 504, though no row took their costly branch.
+
+**Cause.** A step has as many rows as its worst case allows, which was one. Under a row filter, each step also searches for the user's rows,
+copies them and binds the expressions anew.
+
+**Fix.** A step goes on with its copy for as long as the rows' worst case, less the branches of a `CASE` that they did not take, is within a
+quarter of its budget. That follows from the user's own rows alone. A costly branch in the user's conditions still makes every step short.
+
+Shorter searches were tried too. They made the number of steps depend on hidden rows, which showed at the limit on memory.
+
+**Test.** That script, which cannot tell without the fix.
+
+**Cost.** Such a step may take a quarter more than its budget.
