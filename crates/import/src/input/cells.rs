@@ -298,8 +298,8 @@ mod tests {
     fn the_time_column_tells_records_from_prose() {
         for (time_place, text, is_doubted) in [
             (1, "\"Hi Bob,\nthanks,\nAnn\",1704067200000\n", false),
-            (1, "\"Call Bob,4915112345\nor\nAnn\",1704067200000\n", false),
-            (0, "2027-01-04,\"Paid:\nOrder 12345678, twice\nthanks\"\n", false),
+            (1, "\"Call Bob,4915112345\nor\nelse\nAnn\",1704067200000\n", false),
+            (0, "2027-01-04,\"Paid:\nOrder 12345678, twice\nmany\nthanks\"\n", false),
             (0, "2027-01-04,\"x\n2027-01-05,y\nshort\n2027-01-06,a,b\nc,d,12\"\n", true),
             (0, "Jan 15 2027,\"x\n\n?\n?\nFeb 5 2027,12\"\n", true),
             (1, "\"x\n?\ny,1704067200001\n?\n12\",1704067200000\n", true),
