@@ -3,11 +3,12 @@
 //!
 //! Nobody measures while no coordinator leads, and afterwards an outage looks the same as a wall clock that has jumped.
 //! So the clock has two hands. The one for what can be undone catches up quickly, and the one for the rest very slowly.
+//! The fast hand is slow too about a leap that a coordinator has seen, and about more time than an outage is likely to take.
 //! The slow hand runs from the table's creation, when no row can be harmed, and only an operator can put it forward.
 
 use baton_types::{
     Interval, Millis,
-    time::{HOUR, SECOND},
+    time::{DAY, HOUR, SECOND},
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ const IRREVERSIBLE_SLEW_PERCENT: Millis = 1;
 /// The cluster's wall time comes with heartbeats, so it wavers. A step back that is shorter than this is ignored, lest
 /// expired rows come and go.
 const WALL_JITTER: Millis = 5 * SECOND;
+/// A wall clock that is further ahead of the fast hand than this is taken to have leapt while nobody was measuring.
+const LONGEST_OUTAGE: Millis = DAY;
 
 /// A start is taken to have been wrong once the wall clock has stayed behind it for this long, and for longer than it had
 /// agreed with it. Otherwise the next jump ahead would be believed at once.
@@ -85,20 +88,31 @@ impl PacedClock {
     /// The clock after `elapsed` more of measured time, at the end of which the wall clock reads `wall`.
     #[must_use]
     pub fn advanced(self, elapsed: Millis, wall: Millis) -> Self {
+        self.advanced_despite(0, elapsed, wall)
+    }
+
+    /// As [`Self::advanced`], for a coordinator that has seen the wall clock gain `leap` on its monotonic clock. That much
+    /// of the lag is no outage, so neither hand hurries to make it up.
+    #[must_use]
+    pub fn advanced_despite(self, leap: Millis, elapsed: Millis, wall: Millis) -> Self {
         let is_jitter = (0..WALL_JITTER).contains(&self.wall.saturating_sub(wall));
         let wall = if is_jitter { self.wall } else { wall };
-        let follow = |hand: Millis, slew_percent: Millis| {
+        let follow = |hand: Millis, target: Millis, slew_percent: Millis| {
             let unslewed = hand.saturating_add(elapsed);
             let slew = elapsed.saturating_mul(slew_percent) / 100;
-            wall.clamp(unslewed.saturating_sub(slew), unslewed.saturating_add(slew))
+            target.clamp(unslewed.saturating_sub(slew), unslewed.saturating_add(slew))
         };
         let measured = self.measured.saturating_add(elapsed);
-        let irreversible = follow(self.irreversible, IRREVERSIBLE_SLEW_PERCENT);
+        let irreversible = follow(self.irreversible, wall, IRREVERSIBLE_SLEW_PERCENT);
         let last_confirmed = if wall < irreversible.max(self.started_at) { self.last_confirmed } else { measured };
         if measured.saturating_sub(last_confirmed) > last_confirmed.max(WRONG_START_AFTER) {
             return Self { measured, wall, ..self }.turned_back();
         }
-        let reversible = follow(self.reversible, REVERSIBLE_SLEW_PERCENT);
+        let unhurried = follow(self.reversible, wall, IRREVERSIBLE_SLEW_PERCENT).min(wall);
+        let without_leap = if leap > WALL_JITTER { wall.saturating_sub(leap) } else { wall };
+        let is_outage = (0..=LONGEST_OUTAGE).contains(&without_leap.saturating_sub(unhurried));
+        let target = if is_outage { without_leap } else { unhurried };
+        let reversible = follow(self.reversible, target, REVERSIBLE_SLEW_PERCENT);
         Self { measured, wall, reversible, irreversible, last_confirmed, ..self }
     }
 
@@ -130,6 +144,11 @@ impl PacedClock {
         self.measured
     }
 
+    /// The latest time from which the clock may be restarted, after `elapsed` more of measured time.
+    pub fn latest_restart(self, elapsed: Millis) -> Millis {
+        self.reversible.saturating_add(elapsed)
+    }
+
     /// The time for a step that can be taken back, such as hiding rows.
     pub fn reversible_now(self) -> Millis {
         self.wall.min(self.reversible)
@@ -154,7 +173,6 @@ impl PacedClock {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use baton_types::time::DAY;
 
     const START: Millis = 20_000 * DAY;
 
@@ -184,6 +202,17 @@ mod tests {
         assert_eq!((clock.reversible_now(), clock.lag()), (START + 2 * HOUR, 0));
         assert_eq!(clock.irreversible_now(), START + HOUR + 36 * SECOND);
         assert_eq!(run(clock, 99 * HOUR, HOUR).irreversible_now(), START + 101 * HOUR);
+    }
+
+    #[test]
+    fn a_leap_that_was_seen_or_is_too_long_for_an_outage_is_not_made_up_for_in_hiding() {
+        for (seen, ahead, gained) in
+            [(2 * HOUR, 2 * HOUR, 36 * SECOND), (0, 2 * DAY, 36 * SECOND), (HOUR, 3 * HOUR, HOUR)]
+        {
+            let second = |clock: PacedClock, n| clock.advanced_despite(seen, SECOND, START + n * SECOND + ahead);
+            let clock = (1..=HOUR / SECOND).fold(PacedClock::starting_at(START), second);
+            assert_eq!(clock.reversible_now(), START + HOUR + gained);
+        }
     }
 
     #[test]

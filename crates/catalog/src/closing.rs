@@ -9,9 +9,12 @@
 //! closed for the undo period. A day that has a rolled-up leaf stays closed, with the same list, whatever the table
 //! file says later.
 
-use crate::{KeptSummary, PacedClock, Refusal, Table, commit::require};
+use crate::{
+    KeptSummary, PacedClock, Refusal, Table,
+    commit::{Step, require},
+};
 use baton_types::{
-    Interval, Intervals, Level, Millis, Summary, TIME, TableSpec, Version,
+    Format, Interval, Intervals, Level, Millis, Summary, TIME, TableSpec, Version,
     scan::{Expr, Filter},
     time::{self, DAY},
 };
@@ -69,6 +72,11 @@ pub(crate) fn midnight_before(time: Millis) -> Millis {
     time - time.rem_euclid(DAY)
 }
 
+/// The UTC day that contains `time`.
+pub(crate) fn day_of(time: Millis) -> Interval {
+    Interval::new(midnight_before(time), midnight_before(time).saturating_add(DAY))
+}
+
 /// Where raw rows start at the time `now`, by the table file alone. Whole UTC days lose their raw rows.
 pub fn raw_from(spec: &TableSpec, now: Millis) -> Millis {
     let Some(raw) = spec.keep.raw else { return Interval::ALL.from };
@@ -97,12 +105,11 @@ impl Closing {
         self.closed.iter().flat_map(|closed| &closed.summaries)
     }
 
-    fn reopen_all_but(&mut self, days: &Intervals, version: Version) {
+    fn reopen_all_but(&mut self, days: &Intervals) {
         for closed in &mut self.closed {
             closed.days = closed.days.intersect(days);
         }
         self.closed.retain(|closed| !closed.days.is_empty());
-        self.reopened_at = version;
     }
 
     /// Gives a list to days that have none.
@@ -162,10 +169,29 @@ impl Table {
     }
 
     /// With `keep.tuned`, the days that have no leaf yet follow tuning's choices. `earlier` is their list before those.
-    pub(crate) fn relist_after_tuning(&mut self, earlier: &[KeptSummary], version: Version) {
-        if self.spec.keep.tuned && self.summaries_to_keep() != earlier {
-            self.closing = Arc::new(self.closing_at(self.expiry.clock, true, version));
+    ///
+    /// From format 8 on, days whose rows are due keep their list. A job may be rolling them up, and none can be at work on
+    /// other days, so no job has to start again.
+    pub(crate) fn relist_after_tuning(&mut self, earlier: &[KeptSummary], step: &Step) {
+        let list = self.summaries_to_keep();
+        if !self.spec.keep.tuned || list == earlier {
+            return;
         }
+        if step.format < Format::V0_3_1 {
+            return self.relist(step.version);
+        }
+        let due = Interval::new(Interval::ALL.from, self.closing.due_before);
+        let with_rows: Intervals = self.timeline.children(None, due).flat_map(|it| it.file.spans.iter()).collect();
+        let fixed =
+            with_rows.intersect(&due.into()).widen(&Level::Day.grain()).union(&self.rolled_up_days(Interval::ALL));
+        let closing = Arc::make_mut(&mut self.closing);
+        closing.reopen_all_but(&fixed);
+        closing.close_before(closing.closed_before, list);
+    }
+
+    /// Gives the table's present list to every closed day without a leaf. Running roll-ups start again.
+    pub(crate) fn relist(&mut self, version: Version) {
+        self.closing = Arc::new(self.closing_at(self.expiry.clock, true, version));
     }
 
     /// The closing as this clock and the table file have it. If the list has changed, every day without a leaf gets
@@ -177,7 +203,8 @@ impl Table {
             return next;
         }
         if horizon < next.closed_before || has_new_list {
-            next.reopen_all_but(&self.rolled_up_days(Interval::ALL), version);
+            next.reopen_all_but(&self.rolled_up_days(Interval::ALL));
+            next.reopened_at = version;
         }
         next.close_before(horizon, self.summaries_to_keep());
         next

@@ -5,7 +5,10 @@
 //! is not rewritten, and summaries and cached partials stay in use outside it. A deletion without a probe reaches all of
 //! its interval. Either way it hides the same rows.
 
-use crate::{Cause, Corrections, Refusal, SegmentEntry, Table, TailPiece, table::Change, tombstone::fence_of};
+use crate::{
+    Cause, ClosedDays, Corrections, KeptSummary, Refusal, SegmentEntry, Table, TailPiece, table::Change,
+    tombstone::fence_of,
+};
 use baton_types::{
     Choices, FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Summary, Value, Version,
     scan::{Expr, Filter},
@@ -150,33 +153,18 @@ impl Table {
 
     /// Drops the summaries that tuning chose whose definitions list a value that the deletion's `filter` lists.
     pub(crate) fn drop_choices_that_list(&mut self, filter: &Filter, version: Version) {
-        let erased = lists_in(filter);
-        let lists_erased = |condition: &Filter| {
-            let has_erased = |(of, values): (&Expr, &[Value])| {
-                let mut alike = erased.iter().filter(|(erased_of, _)| *erased_of == of);
-                alike.any(|(_, erased)| values.iter().any(|value| erased.binary_search(value).is_ok()))
-            };
-            lists_in(condition).into_iter().any(has_erased)
-        };
-        let names_erased = |summary: &Arc<Summary>| {
-            let mut names =
-                lists_erased(&summary.filter) || summary.aggregates().iter().any(|it| lists_erased(&it.filter));
-            for value in
-                summary.keys().iter().chain(summary.aggregates().iter().filter_map(|it| it.function.argument()))
-            {
-                value.walk(&mut |part| {
-                    names |= matches!(part, Expr::Case(arms, _) if arms.iter().any(|arm| lists_erased(&arm.0)))
-                });
-            }
-            names
-        };
-        if self.physical.choices.summaries.iter().any(names_erased) {
-            let (mut choices, list) = (Choices::clone(&self.physical.choices), self.summaries_to_keep());
-            choices.summaries.retain(|summary| !names_erased(summary));
+        if self.physical.choices.summaries.iter().any(|summary| lists_value_of(summary, filter)) {
+            let mut choices = Choices::clone(&self.physical.choices);
+            choices.summaries.retain(|summary| !lists_value_of(summary, filter));
             if let Ok(physical) = self.physical.tuned(&self.spec, self.physical.revision, Arc::new(choices)) {
                 self.physical = Arc::new(physical);
-                self.relist_after_tuning(&list, version);
             }
+        }
+        let lists_erased = |closed: &&ClosedDays| closed.summaries.iter().any(|it| it.is_choice_that_lists(filter));
+        let has_days_without_leaf =
+            |closed: &ClosedDays| !closed.days.subtract(&self.rolled_up_days(Interval::ALL)).is_empty();
+        if self.closing.closed.iter().filter(lists_erased).any(has_days_without_leaf) {
+            self.relist(version);
         }
     }
 
@@ -214,6 +202,32 @@ pub(crate) fn join_lists(hidden: Vec<HiddenRows>) -> Vec<HiddenRows> {
         }
     }
     lists.into_iter().map(join).chain(others).chain(blanking.into_iter().map(join)).collect()
+}
+
+impl KeptSummary {
+    /// Whether tuning chose the summary, and its definition lists a value that a deletion's `filter` lists.
+    pub(crate) fn is_choice_that_lists(&self, filter: &Filter) -> bool {
+        !self.is_declared && !self.definition.is_sample() && lists_value_of(&self.definition, filter)
+    }
+}
+
+/// Whether the summary's definition lists a value that `filter` lists for the same expression.
+fn lists_value_of(summary: &Summary, filter: &Filter) -> bool {
+    let erased = lists_in(filter);
+    let lists_erased = |condition: &Filter| {
+        let has_erased = |(of, values): (&Expr, &[Value])| {
+            let mut alike = erased.iter().filter(|(erased_of, _)| *erased_of == of);
+            alike.any(|(_, erased)| values.iter().any(|value| erased.binary_search(value).is_ok()))
+        };
+        lists_in(condition).into_iter().any(has_erased)
+    };
+    let mut lists = lists_erased(&summary.filter) || summary.aggregates().iter().any(|it| lists_erased(&it.filter));
+    for value in summary.keys().iter().chain(summary.aggregates().iter().filter_map(|it| it.function.argument())) {
+        value.walk(&mut |part| {
+            lists |= matches!(part, Expr::Case(arms, _) if arms.iter().any(|arm| lists_erased(&arm.0)))
+        });
+    }
+    lists
 }
 
 /// The lists of values in a condition, each with the expression that is looked up in it.

@@ -10,11 +10,11 @@
 
 use crate::{
     Cause, PacedClock, Reach, Refusal, Table, Tombstone,
-    closing::midnight_before,
+    closing::{day_of, midnight_before},
     commit::{Step, require},
 };
 use baton_types::{
-    Format, Interval, Millis, SegmentMeta, Span, TableSpec, Version, format::Since0_3_1, scan::Filter, time,
+    Format, Interval, Intervals, Millis, SegmentMeta, Span, TableSpec, Version, format::Since0_3_1, scan::Filter, time,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -46,7 +46,7 @@ pub struct Expiry {
     /// Oldest first. Invariant: each `before` is above `kept_from`, and at most `accepted_from`.
     hidden: Vec<HiddenSince>,
     /// `accepted_from` and `visible_from` as of the last change of how they are rounded. No horizon is rounded down past
-    /// them, until their day is due to be rolled up.
+    /// them, unless their day has a leaf.
     #[serde(with = "Since0_3_1")]
     reached: Option<[Millis; 2]>,
 }
@@ -182,13 +182,20 @@ impl Table {
 
     fn expiry_rules(&self) -> Rules<'_> {
         // A leaf cannot lose a part of a day.
-        let for_leaves =
-            |border| if midnight_before(border) < self.closing.due_before { midnight_before(border) } else { border };
+        let for_leaves = |border| {
+            if self.rolled_up_days(day_of(border)).contains(border) { midnight_before(border) } else { border }
+        };
         Rules {
             spec: &self.spec,
             closed_end: self.closing.end(),
             reached: self.expiry.reached.map(|it| it.map(for_leaves)),
         }
+    }
+
+    /// The days in which a horizon has stopped since before the table had `keep.raw`. They stay raw until they have expired.
+    pub(crate) fn partly_expired_days(&self) -> Intervals {
+        let horizons = [self.expiry.kept_from, self.expiry.accepted_from, self.expiry.visible_from];
+        horizons.into_iter().filter(|it| *it > midnight_before(*it).max(Interval::ALL.from)).map(day_of).collect()
     }
 
     /// Where the retained time would start at the time `now`, if the table were declared as `spec`.
@@ -239,8 +246,8 @@ impl Table {
         has_new_list: bool,
         step: &mut Step,
     ) -> Result<(), Refusal> {
-        // When a table first gets a retention, its clock restarts from a wall time that the sender has confirmed. A
-        // clock that has been closing days runs on instead, since it is timing their undo period.
+        // When a table first gets a retention, its clock restarts from the time that the leader has run it on to, since an
+        // idle cluster commits none. A clock that has been closing days runs on instead, since it is timing their undo period.
         let was_closing = before.keep.raw.is_some() && self.spec.keep.raw.is_some();
         let begins_to_age = self.spec.needs_clock() && !before.needs_clock();
         let restarts_clock =

@@ -2,15 +2,20 @@
 //!
 //! Such a deletion names columns to *forget*. Raw rows are deleted as ever. Rolled-up rows go on counting, and those
 //! columns become null in the cells that match. Queries read them so from the commit on, and a job then rewrites the leaves.
+//!
+//! A deletion without such columns takes whole cells out of rolled-up days. It needs the same consent to drop a summary
+//! there, if tuning chose one whose definition lists an erased value.
 
 use crate::{
     ClosedDays, Closing, KeptSummary, Probe, Refusal, SegmentEntry, Table, Tombstone,
+    closing::day_of,
     commit::{Step, require},
 };
 use baton_types::{
-    Interval, Intervals, Level, Summary, SummaryId, TIME,
+    Interval, Intervals, Level, SegmentMeta, Summary, SummaryId, TIME,
     format::Since0_3_1,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    time::DAY,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -18,6 +23,7 @@ use std::sync::Arc;
 /// What a deletion is to do in rolled-up days.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forget {
+    /// From format 8 on there may be none, and the matching cells are then deleted.
     pub columns: Vec<String>,
     /// Whether those days may lose the summaries that hold values of `columns` and cannot forget them.
     pub may_drop_summaries: bool,
@@ -100,6 +106,18 @@ fn can_forget(summary: &Summary, filter: &Filter, columns: &[String]) -> bool {
         && summary.aggregates().iter().all(aggregate_can)
 }
 
+/// Some time in each day in which a leaf is known to have rows.
+///
+/// A file that has too many spans gets its narrowest gaps closed. If all the gaps that are left could hold a day, so could
+/// those, and only the ends of the spans are certain.
+fn time_with_rows(spans: &Intervals) -> Vec<Interval> {
+    let mut gaps = spans.as_slice().windows(2).map(|pair| pair[1].from - pair[0].to);
+    if gaps.len() + 1 < SegmentMeta::MAX_SPANS || gaps.any(|gap| gap < DAY) {
+        return spans.iter().collect();
+    }
+    spans.iter().flat_map(|span| [day_of(span.from), day_of(span.to - 1)]).collect()
+}
+
 impl Closing {
     /// Whether a summary that would answer the scan has forgotten too little for it. A sketch of distinct values also counts
     /// its values, and cannot tell how many of them were forgotten.
@@ -135,8 +153,8 @@ impl Table {
         hulls.widen(&Level::Day.grain())
     }
 
-    /// The days whose raw rows stay though they are due. A leaf reaches across them without rows there, and so has fixed
-    /// a list for them that lacks a summary which the table now declares.
+    /// The days whose raw rows stay though they are due. Either a part of them has expired, or a leaf reaches across them
+    /// without rows there, and so has fixed a list for them that lacks a summary which the table now declares.
     pub fn days_left_raw(&self) -> Intervals {
         let wanted = self.summaries_to_keep();
         let lacks_one = |closed: &&ClosedDays| {
@@ -144,10 +162,10 @@ impl Table {
         };
         let lacking = self.closing.closed.iter().filter(lacks_one).flat_map(|closed| closed.days.iter());
         let gaps = |days| {
-            let filled: Intervals = self.leaves(days).flat_map(|leaf| leaf.file.spans.iter()).collect();
+            let filled: Intervals = self.leaves(days).flat_map(|leaf| time_with_rows(&leaf.file.spans)).collect();
             self.rolled_up_days(days).subtract(&filled.widen(&Level::Day.grain()))
         };
-        lacking.fold(Intervals::default(), |all, days| all.union(&gaps(days)))
+        lacking.fold(self.partly_expired_days(), |all, days| all.union(&gaps(days)))
     }
 
     /// The closed days, with their lists of summaries, that have a leaf in `interval`.
@@ -164,7 +182,19 @@ impl Table {
         forget: &Forget,
     ) -> Result<ForgetOutcome, Refusal> {
         let Forget { columns, may_drop_summaries, .. } = forget;
-        require!(!filter.is_true() && !columns.is_empty(), Invalid, "say whose values to forget, and in which columns");
+        let deletes_cells = columns.is_empty() && *may_drop_summaries;
+        require!(
+            !filter.is_true() && (deletes_cells || !columns.is_empty()),
+            Invalid,
+            "say whose values to forget, and in which columns"
+        );
+        if deletes_cells {
+            self.require_applicable(interval, filter)?;
+            return Ok(ForgetOutcome {
+                still_counted_in: None,
+                dropped: self.choices_lost_to(interval, filter, true)?,
+            });
+        }
         for name in columns {
             require!(
                 name != TIME && self.spec.column(name).is_some(),
@@ -180,23 +210,52 @@ impl Table {
         };
         self.require_unaffected_by_forgetting(interval, filter, is_like_pending)?;
 
+        let is_lost = |summary: &KeptSummary| !can_forget(&summary.definition, filter, columns);
+        let lack_of_consent = (!may_drop_summaries).then_some("allow drop_summaries");
+        let dropped =
+            self.summaries_lost(interval, is_lost, "holds such values, and cannot forget them", lack_of_consent)?;
+        let rolled_up = self.rolled_up_days(interval).intersect(&interval.into());
+        Ok(ForgetOutcome { still_counted_in: (!rolled_up.is_empty()).then(|| rolled_up.hull()), dropped })
+    }
+
+    /// The summaries that rolled-up days lose if the cells that match `filter` are deleted, since tuning has put one of its
+    /// values into their definitions. Refuses if there are some, unless the deletion `may_drop` them.
+    pub fn choices_lost_to(
+        &self,
+        interval: Interval,
+        filter: &Filter,
+        may_drop: bool,
+    ) -> Result<Vec<KeptSummary>, Refusal> {
+        let lack_of_consent = (!may_drop).then_some(r#"add --drop-summaries ("forget": [], "drop_summaries": true)"#);
+        let is_lost = |summary: &KeptSummary| summary.is_choice_that_lists(filter);
+        self.summaries_lost(interval, is_lost, "has one of these values in its definition", lack_of_consent)
+    }
+
+    /// The summaries of the rolled-up days in `interval` that are lost, for a `reason`. `lack_of_consent` says how to allow
+    /// that, unless the sender has.
+    fn summaries_lost(
+        &self,
+        interval: Interval,
+        is_lost: impl Fn(&KeptSummary) -> bool,
+        reason: &str,
+        lack_of_consent: Option<&str>,
+    ) -> Result<Vec<KeptSummary>, Refusal> {
         let mut dropped = Vec::<KeptSummary>::new();
         for ClosedDays { summaries, .. } in self.lists_in(interval) {
-            let (kept, lost): (Vec<_>, Vec<_>) =
-                summaries.iter().partition(|it| can_forget(&it.definition, filter, columns));
+            let (lost, kept): (Vec<_>, Vec<_>) = summaries.iter().partition(|it| is_lost(it));
             let Some(KeptSummary { definition, .. }) = lost.first() else { continue };
-            let summary = self.summary_name(definition, false);
-            let why = format!("the {summary} of the rolled-up days holds such values, and cannot forget them");
+            let why = format!("the {} of the rolled-up days {reason}", self.summary_name(definition, false));
             require!(
                 kept.iter().any(|it| it.definition.filter.is_true()),
                 Invalid,
                 "{why}; nothing else counts all the rows of those days, so they can only be deleted whole"
             );
-            require!(*may_drop_summaries, Invalid, "{why}; allow drop_summaries, and those days lose it for good");
+            if let Some(advice) = lack_of_consent {
+                return Err(Refusal::Invalid(format!("{why}; {advice}, and those days lose it for good")));
+            }
             dropped.extend(lost.into_iter().filter(|it| !dropped.contains(it)).cloned().collect::<Vec<_>>());
         }
-        let rolled_up = self.rolled_up_days(interval).intersect(&interval.into());
-        Ok(ForgetOutcome { still_counted_in: (!rolled_up.is_empty()).then(|| rolled_up.hull()), dropped })
+        Ok(dropped)
     }
 
     /// Tombstones test the values that a leaf has stored. So a condition must not read a column that is still to be blanked
@@ -253,7 +312,8 @@ impl Table {
                 self.changes.rewritten(step.version, days);
             }
         }
-        self.add_deletion(interval, filter, probe, Some(Forgetting { columns, unaffected }), step);
+        let forgetting = (!columns.is_empty()).then_some(Forgetting { columns, unaffected });
+        self.add_deletion(interval, filter, probe, forgetting, step);
         Ok(())
     }
 }

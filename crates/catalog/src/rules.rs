@@ -4,7 +4,7 @@
 //! that replay makes (`perform` and `sound`) must never become stricter within a format. New limits go here.
 
 use crate::{Catalog, Grant, Op, Refusal, Table, TableOp, UserOp, commit::require, decode, encode};
-use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
+use baton_types::{Choices, ColumnType, Content, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
 use bytes::Bytes;
 use serde::Serialize;
 
@@ -66,7 +66,30 @@ fn check_further_timestamps(format: Format, spec: &TableSpec) -> Result<(), Refu
     Ok(())
 }
 
+/// The rules about what an op may do to days that are rolled up, or are about to be.
+fn check_rolled_up_days(format: Format, table: &Table, op: &TableOp) -> Result<(), Refusal> {
+    match op {
+        TableOp::Delete { interval, filter, .. } if format >= Format::V0_3_1 => {
+            table.choices_lost_to(*interval, filter, false)?;
+        }
+        TableOp::Forget { forget, .. } if format < Format::V0_3_1 => require!(
+            !forget.columns.is_empty(),
+            Invalid,
+            "name the columns to forget; drop_summaries cannot go without until `baton upgrade finish` has been run"
+        ),
+        TableOp::RollUp { inputs, outputs, .. } => {
+            let has_raw_rows = inputs.iter().filter_map(|id| table.timeline.get(*id)).any(|it| !it.is_rolled_up());
+            let mut leaves = outputs.iter().filter(|file| matches!(file.content, Content::Summaries(_)));
+            let days = table.partly_expired_days();
+            require!(!has_raw_rows || !leaves.any(|it| it.spans.meets(&days)), Stale, "a part of that day has expired");
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
 fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), Refusal> {
+    check_rolled_up_days(catalog.format, table, op)?;
     match op {
         // The new definition is based on one that has been replaced, so `perform` has the better reason to refuse it.
         TableOp::UpdateIfUnchanged { declared_at, .. } if *declared_at != table.declared_at => Ok(()),

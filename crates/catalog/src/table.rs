@@ -8,8 +8,8 @@ use crate::{
     removal::Removal,
 };
 use baton_types::{
-    Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta, TableId,
-    TableSpec, Version,
+    Content, FileId, FileRef, Format, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta,
+    TableId, TableSpec, Version,
     format::{Since0_3, Since0_3_1},
     sample::ValueRanges,
 };
@@ -217,7 +217,9 @@ impl Table {
                 self.grow(spec.source.builtin_partitions().unwrap_or(0));
                 self.spec = spec;
                 self.declared_at = step.version;
-                self.apply_ages(&before, self.summaries_to_keep() != list, step)
+                // Days that are due may still list what tuning has dropped since.
+                let ends_tuned = before.keep.tuned && !self.spec.keep.tuned && step.format >= Format::V0_3_1;
+                self.apply_ages(&before, ends_tuned || self.summaries_to_keep() != list, step)
             }
             TableOp::UpdateIfUnchanged { declared_at, spec } => {
                 require!(
@@ -276,7 +278,7 @@ impl Table {
             TableOp::Tune { revision, choices } => {
                 let list = self.summaries_to_keep();
                 self.physical = Arc::new(self.physical.tuned(&self.spec, revision, choices)?);
-                self.relist_after_tuning(&list, step.version);
+                self.relist_after_tuning(&list, step);
                 Ok(())
             }
             TableOp::Attach { read_at, host, tried, file } => self.attach(read_at, host, &tried, file, step),

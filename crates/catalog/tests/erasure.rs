@@ -278,3 +278,72 @@ fn a_summary_that_came_later_is_possibly_gone_until_the_last_leaf_without_it() {
     let gone = it.table().possibly_gone(&Scan::count(Filter::TRUE), &Interval::ALL.into(), by_user);
     assert_eq!(gone, Interval::new(Interval::ALL.from, OLD_DAY.to).into());
 }
+
+impl Fixture {
+    /// A table that keeps what tuning chose, and whose raw file is due.
+    fn keeping_choices() -> Self {
+        let mut fixture = Self::new(&["user"], Some(Span(DAY)));
+        let mut spec = TableSpec::clone(&fixture.table().spec);
+        spec.keep.tuned = true;
+        fixture.change(TableOp::Update(spec.into())).unwrap();
+        fixture.choose_summary_of(7);
+        fixture.tick_until_due();
+        fixture
+    }
+
+    fn choose_summary_of(&mut self, user: i64) {
+        let summary =
+            Summary::groups(is("user", user), self.table().physical.summaries[0].definition.keys().into(), []);
+        let choices = Choices { summaries: vec![summary.into()], ..Choices::default() }.into();
+        self.change(TableOp::Tune { revision: self.table().physical.revision, choices }).unwrap();
+    }
+
+    fn lists_user(&self, time: Millis, user: i64) -> bool {
+        self.table().closing.closed_days_at(time).unwrap().1.iter().any(|it| it.definition.filter == is("user", user))
+    }
+}
+
+#[test]
+fn tuning_leaves_the_list_of_a_day_that_is_being_rolled_up_alone() {
+    let mut fixture = Fixture::keeping_choices();
+    let job = fixture.roll_up(RAW, 2, fixture.0.version);
+    fixture.choose_summary_of(8);
+    fixture.change(job).unwrap();
+    assert!(fixture.lists_user(OLD_DAY.from, 7) && !fixture.lists_user(OLD_DAY.from, 8));
+    assert!(fixture.lists_user(OLD_DAY.from - 1, 8) && !fixture.lists_user(OLD_DAY.from - 1, 7));
+}
+
+#[test]
+fn a_deletion_takes_a_choice_that_lists_its_value_off_a_day_that_is_being_rolled_up() {
+    let mut fixture = Fixture::keeping_choices();
+    let job = fixture.roll_up(RAW, 2, fixture.0.version);
+    fixture.choose_summary_of(8);
+    fixture.change(TableOp::Delete { interval: Interval::ALL, filter: is("user", 7), probe: None }).unwrap();
+    assert!(matches!(fixture.change(job), Err(Refusal::Stale(_))) && !fixture.lists_user(OLD_DAY.from, 7));
+}
+
+#[test]
+fn a_rolled_up_day_loses_a_choice_that_lists_a_deleted_value_but_only_by_consent() {
+    let mut fixture = Fixture::keeping_choices();
+    fixture.change(fixture.roll_up(RAW, 2, fixture.0.version)).unwrap();
+    let delete = |user| TableOp::Delete { interval: Interval::ALL, filter: is("user", user), probe: None };
+    assert!(matches!(fixture.change(delete(7)), Err(Refusal::Invalid(_))));
+    fixture.change(delete(8)).unwrap();
+    let forget = Forget { columns: Vec::new(), may_drop_summaries: true, expected: None };
+    fixture.change(TableOp::Forget { interval: Interval::ALL, filter: is("user", 7), forget, probe: None }).unwrap();
+    assert!(fixture.table().closing.summaries().all(|it| it.definition.filter != is("user", 7)));
+    let leaf = fixture.table().timeline.get(id(2)).unwrap();
+    assert!(fixture.table().tombstones[1].over(leaf).unwrap().blank.is_empty());
+}
+
+#[test]
+fn a_day_stays_raw_that_may_have_been_empty_when_a_leaf_with_too_many_spans_came_to_reach_across_it() {
+    let mut fixture = Fixture::new(&["user"], Some(Span(DAY)));
+    fixture.tick_until_due();
+    let days: Intervals =
+        (0..20).map(|n| OLD_DAY.from - 2 * n * DAY).map(|from| Interval::new(from, from + DAY)).collect();
+    let leaf = SegmentMeta { spans: days.coarsen(SegmentMeta::MAX_SPANS), ..fixture.summaries(2, &Closing::LEVELS) };
+    fixture.change(TableOp::RollUp { read_at: fixture.0.version, inputs: vec![id(RAW)], outputs: vec![leaf] }).unwrap();
+    fixture.change(TableOp::Update(spec(&["user", "shop"], Some(Span(DAY))))).unwrap();
+    assert!(Intervals::from(days.hull()).subtract(&days).subtract(&fixture.table().days_left_raw()).is_empty());
+}

@@ -369,8 +369,8 @@ fn rejected_events_are_kept_for_seven_measured_days_whatever_the_wall_clock_says
 fn a_replay_holds_back_what_only_the_fast_hand_of_the_clock_has_expired() {
     let mut world = World::new();
     world.reject(NOW);
-    world.update(|spec| spec.retention = Some(Span(13 * DAY))).unwrap();
-    (0..3 * 24).for_each(|_| world.pass(HOUR, 365 * DAY).unwrap());
+    world.update(|spec| spec.retention = Some(Span(10 * DAY + 12 * HOUR))).unwrap();
+    (0..24).for_each(|_| world.pass(HOUR, 20 * HOUR).unwrap());
     assert_eq!(world.visible(), []);
     world.replay().and_then(|finish| finish(&mut world)).unwrap();
     world.pass(MINUTE, 0).unwrap();
@@ -390,14 +390,29 @@ fn a_longer_chunk_leaves_the_border_of_expiry_where_it_is_until_it_has_caught_up
 }
 
 #[test]
-fn a_first_keep_raw_leaves_the_border_of_expiry_where_it_is_until_its_day_is_due() {
+fn a_first_keep_raw_leaves_the_border_of_expiry_where_it_is_until_its_day_has_expired() {
     let mut world = World::new();
     world.update(|spec| (spec.keep.raw, spec.retention) = (None, Some(Span(2 * DAY + 12 * HOUR)))).unwrap();
     world.update(|spec| spec.keep.raw = Some(Span(DAY))).unwrap();
     world.pass(MINUTE / 2, 0).unwrap();
     assert_eq!(world.table().expiry.visible_from, NOW - 2 * DAY - 12 * HOUR);
     world.pass_undo_period().unwrap();
-    assert_eq!(world.table().expiry.visible_from, NOW - 3 * DAY);
+    assert_eq!(world.table().expiry.visible_from, NOW - 2 * DAY - 12 * HOUR);
+    assert_eq!(world.table().days_left_raw(), Interval::new(NOW - 3 * DAY, NOW - 2 * DAY).into());
     world.update(|spec| spec.keep.raw = Some(Span(2 * DAY + HOUR))).unwrap();
-    assert_eq!(world.table().expiry.visible_from, NOW - 3 * DAY);
+    assert_eq!(world.table().expiry.visible_from, NOW - 2 * DAY - 12 * HOUR);
+    world.pass(12 * HOUR, 0).unwrap();
+    assert_eq!(
+        (world.table().expiry.visible_from, world.table().days_left_raw()),
+        (NOW - 2 * DAY, Intervals::default())
+    );
+}
+
+#[test]
+fn a_day_of_which_a_part_has_expired_is_not_rolled_up() {
+    let mut world = World::new();
+    world.update(|spec| (spec.keep.raw, spec.retention) = (None, Some(Span(9 * DAY + 12 * HOUR)))).unwrap();
+    world.update(|spec| spec.keep.raw = Some(Span(DAY))).unwrap();
+    world.pass_undo_period().unwrap();
+    assert_eq!(world.roll_up()(&mut world), Err(Refusal::Stale("a part of that day has expired".into())));
 }

@@ -59,8 +59,8 @@ enum Command {
         /// Rolled-up rows go on counting, and these columns become null in those that match
         #[arg(long, value_name = "COLUMNS", value_delimiter = ',', requires = "condition")]
         forget: Option<Vec<String>>,
-        /// Rolled-up days lose the summaries that hold values of those columns and cannot forget them
-        #[arg(long, requires = "forget")]
+        /// Rolled-up days lose the summaries that would go on holding the erased values
+        #[arg(long, requires = "condition")]
         drop_summaries: bool,
     },
     /// Reads the rejected events again, by the table's present definition. None is stored twice
@@ -131,6 +131,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             (format!("dropped {table}"), destroy(client, request, yes, says).await?)
         }
         Command::Delete { table, interval, condition, forget, drop_summaries } => {
+            let forget = forget.or(drop_summaries.then(Vec::new));
             let what =
                 json!({"interval": interval, "where": condition, "forget": forget, "drop_summaries": drop_summaries});
             let request = post(&table, "delete", what);
@@ -268,10 +269,12 @@ async fn destroy(
 
 /// What the dry run of a deletion with columns to forget says of the rows that it cannot delete.
 fn in_rolled_up_days(dry_run: &Value) -> String {
-    let Some(days) = dry_run["still_counted_in"].as_str() else { return String::new() };
+    let counted = dry_run["still_counted_in"]
+        .as_str()
+        .map(|days| format!("\nThe rolled-up rows in {days} go on counting, without the forgotten values."));
     let lost = items(&dry_run["dropped_summaries"])
         .map(|it| format!("\nRolled-up days lose the {}, for good.", terminal::cell(it)));
-    format!("\nThe rolled-up rows in {days} go on counting, without the forgotten values.{}", lost.collect::<String>())
+    counted.into_iter().chain(lost).collect()
 }
 
 /// The table's file and its revision.

@@ -3,6 +3,7 @@
 use crate::{
     loads::{self, Loader},
     members::HEARTBEAT_FRESH_FOR,
+    retention,
     term::{TICK, Term},
     upgrade,
 };
@@ -62,7 +63,9 @@ pub(crate) async fn run(
             // This node's clock alone is not trusted. A node that sends a request sends heartbeats too, so the wait is brief.
             // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.
             let mut wall = term.during(agreed_time(term)).await?.min(clock);
-            if matches!(op, Op::CreateTable(_)) {
+            if let Op::Table(table, _) = op {
+                wall = wall.min(retention::latest_restart(term, table).unwrap_or(wall));
+            } else {
                 // A table's deletions go by measured time from this moment on, so every clock that can be asked is asked.
                 wall = wall.min(latest_by_deep_storage(term).await);
             }

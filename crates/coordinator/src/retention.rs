@@ -62,6 +62,8 @@ struct RunningClock {
     read_at: Instant,
     /// The catalog's version at that time.
     version: Version,
+    /// When this leader first read the wall clock for the table, and what it said.
+    first_reading: (Instant, Millis),
 }
 
 /// The clock, turned back if rows that have arrived since `version` show that its hands are ahead. Those rows are dated by
@@ -76,16 +78,18 @@ impl Timers {
     /// Advances the table's clock to `now`, and returns the tick that would commit it.
     fn tick(&mut self, table: &Table, version: Version, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
+        let first_reading = self.clock.map_or((now, wall), |running| running.first_reading);
+        let leap = wall.saturating_sub(first_reading.1).saturating_sub((now - first_reading.0).as_millis() as Millis);
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
             let elapsed = (now - running.read_at).min(MAX_MEASUREMENT);
             // The wall clock may have jumped since the last look, so both of its readings are held against the rows.
             let judged = |clock| judged_by_new_rows(clock, table, running.version);
-            let advanced = judged(judged(running.current).advanced(elapsed.as_millis() as Millis, wall));
+            let advanced = judged(judged(running.current).advanced_despite(leap, elapsed.as_millis() as Millis, wall));
             // The time during which our own last tick was being committed counts too.
             let is_ours = [running.committed, running.current].contains(&committed);
             if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
         });
-        self.clock = Some(RunningClock { committed, current, read_at: now, version });
+        self.clock = Some(RunningClock { committed, current, read_at: now, version, first_reading });
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
@@ -125,6 +129,15 @@ impl Timers {
             spec.name
         ))
     }
+}
+
+/// The latest time from which an update may restart the table's clock. A wall clock that is ahead of it may have leapt.
+pub(crate) fn latest_restart(term: &Term, table: TableId) -> Option<Millis> {
+    let committed = term.catalog().tables.get(&table)?.expiry.clock?.latest_restart(0);
+    let running = term.clocks.lock().get(&table).copied();
+    let running = running
+        .map(|(clock, read_at)| clock.latest_restart(read_at.elapsed().min(MAX_MEASUREMENT).as_millis() as Millis));
+    running.max(Some(committed))
 }
 
 /// Whether expiry or `keep.raw` has something to commit about stored rows that needs no more time to pass.
@@ -169,6 +182,8 @@ pub(crate) async fn expire(term: Arc<Term>) {
             }
             term.report(table.id, "expiry", timers.problem(&table.spec));
         }
+        let running = timers.iter().filter_map(|(table, it)| it.clock.map(|it| (*table, (it.current, it.read_at))));
+        *term.clocks.lock() = running.collect();
         // An idle cluster in which no rows age commits nothing. Time that is lost by that can only delay a later deletion.
         let is_idle = std::mem::replace(&mut last_version, catalog.version) == catalog.version;
         let has_ageing_rows =

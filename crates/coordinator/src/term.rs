@@ -6,7 +6,7 @@ use crate::{
     context::Context,
     members::{Liveness, Member},
 };
-use baton_catalog::{Catalog, Op, Role, TableOp};
+use baton_catalog::{Catalog, Op, PacedClock, Role, TableOp};
 use baton_types::{EnvExt, Epoch, Millis, NodeId, TableId, Version};
 use baton_wire::{Call, CallError, TransportExt};
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ pub(crate) struct Term {
     pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
     /// Why the last listing of deep storage failed, if it did.
     pub sweep_problem: Mutex<Option<String>>,
+    /// Each table's clock as it has run on from the catalog's, and when it was last read.
+    pub clocks: Mutex<BTreeMap<TableId, (PacedClock, Instant)>>,
 }
 
 impl Deref for Term {
@@ -41,8 +43,8 @@ impl Term {
     /// `committer` starts from the version of this coordinator's claim.
     pub fn new(context: Arc<Context>, committer: Committer) -> Self {
         let epoch = committer.catalog().epoch;
-        let (over, problems, sweep_problem) = Default::default();
-        Self { context, epoch, over, committer, problems, sweep_problem }
+        let (over, problems, sweep_problem, clocks) = Default::default();
+        Self { context, epoch, over, committer, problems, sweep_problem, clocks }
     }
 
     /// Ends the term, and cancels all its tasks.

@@ -121,6 +121,9 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
         .await;
     }
     access.table.require_applicable(interval, &filter).map_err(CallError::from)?;
+    if access.caller.catalog.format >= Format::V0_3_1 {
+        access.table.choices_lost_to(interval, &filter, false).map_err(CallError::from)?;
+    }
     if mode.dry_run {
         return Ok(json!({"rows": unless_missing(count(&access, interval, filter).await)?}).into());
     }
@@ -149,7 +152,8 @@ async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filt
     };
     let mut reply = describe(&judge(&access.table)?);
     if mode.dry_run {
-        let rolled_up = access.table.rolled_up_days(interval);
+        let rolled_up =
+            if forget.columns.is_empty() { Intervals::default() } else { access.table.rolled_up_days(interval) };
         reply["rows"] = unless_missing(count(&access, Intervals::from(interval).subtract(&rolled_up), filter).await)?;
         return Ok(reply.into());
     }

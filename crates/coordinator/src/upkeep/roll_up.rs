@@ -85,10 +85,14 @@ fn by_consecutive_days<'a>(
 
 /// Purges and merges leaves of summaries.
 fn due_for_leaves(context: &UpkeepContext, leaves: Vec<&SegmentEntry>, days: Interval) -> Vec<UpkeepTask> {
-    let UpkeepContext { policy, .. } = *context;
+    let UpkeepContext { table, policy, .. } = *context;
     let task = |kind, segments: &[&SegmentEntry]| context.task(kind, segments, Work::RollUp { days });
+    // A summary that a deletion has dropped may have an erased value in its definition, even where no cell has it.
+    let has_dropped_summary = |leaf: &SegmentEntry| {
+        leaf.sections().iter().any(|section| table.kept_in(leaf).iter().all(|kept| kept.id != section.summary))
+    };
     let (to_purge, clean): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
-        leaves.into_iter().partition(|leaf| context.needs_purge(leaf));
+        leaves.into_iter().partition(|leaf| context.needs_purge(leaf) || has_dropped_summary(leaf));
     let purge = |leaf| UpkeepTask { is_deferred: erase::may_wait(context, leaf), ..task("purge leaf", &[leaf]) };
     let mut tasks: Vec<_> = to_purge.into_iter().map(purge).collect();
     let (of_one_hour, clean) = merges_within_hours(context, clean);
