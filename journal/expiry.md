@@ -39,7 +39,7 @@ But scripts confirm too, and clocks that stayed ahead for the undo period then e
 | Ask deep storage for the time | A local directory has the machine's own clock. It is asked all the same when a table is created, since nothing else can object then |
 | **Run the slow hand from the table's creation** | Chosen. At that moment there is no row to harm, and every later jump is seen as one |
 
-A first retention now believes the wall clock only for hiding. Removing and setting a retention had also been the way to catch up after a long outage, so that takes
+A first retention then believed the wall clock only for hiding, and [now does not at all](bugs/known_clocks_ahead_hide_saved_events.md). Removing and setting a retention had also been the way to catch up after a long outage, so that takes
 a command now, in which a person states the time. `PacedClock::irreversible_now` is also what closing days go by.
 
 The price is one commit a minute for all tables together, beside those for chunks that expire. An idle cluster in which no rows age still commits nothing. A new leader loses the time since the last such commit,

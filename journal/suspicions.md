@@ -26,3 +26,8 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **A skip after an unclean election counts some events twice** (K30): by design. The same bytes can be a record that was read or a new one in a reused epoch, so the status gives the offsets in doubt, and the operator chooses.
 - **Protobuf's message indexes and map entries** (K43): Confluent's Python serialiser counts map entries among the nested types, and registers a schema that declares them. Baton counts them just when the registered text declares them. No real registry was run.
 - **Each busy Kafka partition has four threads** (K48): true, and documented. Only a partition of over 300 KB a second keeps such a client, so an ingester's throughput bounds their number. Not measured beyond the 1,200 quiet partitions.
+- **A server deletes the last good copy if the original is damaged just after its look** (K26): no fix can exist. A look and a deletion are on two machines, so any delay only moves the window, and the loss takes the original and every other copy at once.
+- **Two kinds of deletion by a former owner reach a restored cluster's files** (K31): not shown, and not changed. No store makes a deletion depend on another file, so only a written announcement can fence one. A full store takes none, and a request that is carried out after its repeat was answered has no known end. Restoring into another place, as the guide does, is safe from both.
+- **The built-in log forgets a producer** (K33): not changed. It takes 131,072 later appends and then as many other producers, of all users together, since its records hold only a hash of user and producer. The catalog's half is [fixed](bugs/one_user_pushes_out_anothers_keys.md).
+- **What a deletion does not reach** (K35): no bug. A load that ends after a deletion comes after it, as `pairs.rs` checks. A restore goes back by request, and is refused without a takeover. The guides say how long dropped columns' values and the query log's literals stay.
+- **Garbage stays if no coordinator lives for a grace period** (K50): not changed. It costs only room, and ends with the first process that lives for ten minutes. Jobs that are put off, or tried again by a new leader, lose no row either.

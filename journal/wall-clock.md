@@ -19,7 +19,7 @@ commits. **A new use belongs here, and must not decide a deletion.**
 
 | Where | What for | What a wrong clock does |
 |---|---|---|
-| `coordinator/src/term.rs`, `propose.rs`, `wire/src/leader.rs` | The time that nodes agree on, which tables' clocks start from and follow | Hides rows early, or moves them off the servers, for a while. See [a wrong start](bugs/known_clock_wrong_at_creation.md) |
+| `coordinator/src/term.rs`, `propose.rs`, `wire/src/leader.rs` | The time that nodes agree on, which tables' clocks start from and follow | Hides rows early, or moves them off the servers, if [it passes for an outage](bugs/known_clocks_ahead_hide_saved_events.md). See [a wrong start](bugs/known_clock_wrong_at_creation.md) |
 | `coordinator/src/commit.rs`, `election.rs` | A commit's `at`. It is shown, limits `set-clock`, and groups rejected events by day | Wrong times in the status |
 | `coordinator/src/jobs.rs`, `upkeep`, `server/src/compact.rs` | Which files are merged when, and how long a purge waits | Other cuts of the same rows |
 | `ingest/src/read.rs`, `held.rs` | The phase of checkpoints, and how long a fetched entry has waited | An earlier or later seal |

@@ -292,7 +292,7 @@ paths:
                 interval: *string
                 where: *string
                 forget: {type: array, items: *string, description: The columns that become null in matching rolled-up rows}
-                drop_summaries: {type: boolean, description: Rolled-up days may lose the summaries that cannot forget those}
+                drop_summaries: {type: boolean, description: Rolled-up days may lose the summaries that would keep erased values. It needs forget which may be empty}
       responses: *destroyed
   /v1/tables/{table}/replay:
     parameters: [*table]

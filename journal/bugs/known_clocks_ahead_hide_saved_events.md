@@ -1,12 +1,19 @@
-# While all clocks are ahead, complete answers leave out saved events
+# While all clocks were ahead, complete answers left out saved events
 
-**How it showed.** All clocks leapt a year ahead, and a table then got its first retention, of 30 days. Of 100 events that came afterwards with
-the true time, a complete answer whose offsets covered them counted none. All counted once the clocks were right. 665e1bf does the same.
+**How it showed.** All clocks leapt a year ahead, and a table then got its first retention, of 30 days. Of 100 events that came afterwards
+with the true time, a complete answer whose offsets covered them counted none.
 
-**Cause.** By [the guide](../../docs/guides/retention.md#wrong-clocks-and-outages), a first retention hides rows by the wall clock. An older one
-hides them at up to twice the measured time, which is the same wrong on a smaller scale.
+**Cause.** A first retention restarted the fast hand from the wall clock. An older retention made up any lag at twice the measured time,
+which is the same wrong on a smaller scale.
 
-**Open.** No fix has been tried yet. A leap of all clocks looks like an outage, but a first retention could be refused while the table's paced
-clock is far behind the wall clock.
+**Fix.** A restart goes no further than the leader has run the fast hand. That hand hurries only about what may have been an outage: not
+about a leap that the leader has seen against its monotonic clock, and not about a lag of over a day. Refusing the retention was turned
+down, since it would be refused after every long outage too. What remains is a leap of less than a day with a change of leader during it.
+All that the cluster can read is then the same as after an outage of that length, after which rows must expire, so no rule is right for
+both.
 
-**Test.** `testing/bugs/repro/known_clocks_ahead_hide_saved_events.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/known_clocks_ahead_hide_saved_events.py`, and
+`a_leap_that_was_seen_or_is_too_long_for_an_outage_is_not_made_up_for_in_hiding`.
+
+**Cost.** After a suspension or an outage of over a day, expired rows show until `set-clock`, which the status asks for. The same holds for
+a first retention in a cluster that was idle for over a day and then changed its leader. No change of format.

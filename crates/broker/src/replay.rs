@@ -8,9 +8,8 @@ use baton_decode::{Outcome, Record, Registry, Schemas, Shaper};
 use baton_holder::DeepStore;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{EnvExt, HiddenRows, LoadId, Millis, OFFSET, Offset, TableSpec, Version};
+use baton_types::{EnvExt, Format, HiddenRows, LoadId, Millis, OFFSET, Offset, Reservation, TableSpec, Version};
 use baton_wire::CallError;
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -35,9 +34,37 @@ pub struct StagedReplay {
     pub lost: u64,
     /// The reason for the first record that was rejected again, or held back.
     pub reason: Option<String>,
+    /// All the staged files, unless they are too large to be kept in memory.
+    files: Option<Vec<Segment>>,
+    _memory: Reservation,
 }
 
 impl Broker {
+    /// Holds the staged rows against the deletions and replacements that have overtaken the replay. Returns whether there
+    /// are some and none of them touches a row, so that the replay may be proposed again as it is. That takes far less
+    /// time than staging it anew, in which the next of a run of deletions would overtake it.
+    pub async fn catch_replay_up(&self, table: &Table, staged: &mut StagedReplay) -> bool {
+        let (Ok(head), Some(files)) = (self.head().await, staged.files.clone()) else { return false };
+        let is_unchanged =
+            |newest: &&Arc<Table>| head.format >= Format::V0_3_1 && newest.declared_at == table.declared_at;
+        let Some(newest) = head.tables.get(&table.id).filter(is_unchanged) else { return false };
+        let hide = |(interval, filter)| HiddenRows { interval, below: None, filter, blank: Vec::new() };
+        let hidden: Vec<_> = newest.overtaking(&staged.replay).into_iter().map(hide).collect();
+        if hidden.is_empty() {
+            return false;
+        }
+        let is_untouched = move |file: Segment| {
+            let rows = file.sections()[0].rows();
+            let visible = visible_rows(&Input { hidden: hidden.clone(), ..Input::whole(file, 0) });
+            visible.is_ok_and(|visible| visible.is_none_or(|it| it.len() == rows))
+        };
+        let are_untouched = self.env.compute(move || files.into_iter().all(is_untouched)).await;
+        if are_untouched {
+            staged.replay.untouched_before = head.version.next();
+        }
+        are_untouched
+    }
+
     /// Stages the next batch of the records that were rejected by the version `up_to`. `None` if none are left.
     pub async fn stage_replay(&self, table: &Table, up_to: Version) -> Result<Option<StagedReplay>, CallError> {
         let inputs = table.next_to_replay(up_to);
@@ -71,7 +98,7 @@ impl Broker {
         let (rules, accepted_from) = (newest.replay_rules(), newest.expiry.accepted_from);
         let file_bytes = FILE_BYTES.min(self.max_upload_bytes() / 2);
         let input_bytes: u64 = inputs.iter().map(|it| it.records.file.bytes).sum();
-        let _memory = self.uploads.reserve(RECORD_COPIES * input_bytes + UPLOAD_COPIES * file_bytes).await;
+        let mut memory = self.uploads.reserve(RECORD_COPIES * input_bytes + UPLOAD_COPIES * file_bytes).await;
 
         let deep = DeepStore::new(self.env.clone(), self.deep.clone());
         let reads: Vec<_> = inputs.iter().map(|input| fetch(&deep, input.records.file)).collect();
@@ -98,12 +125,14 @@ impl Broker {
 
         waiting.make_contiguous().sort_by_key(|record| record.rejected_at);
         let mut batch = ReplayBatch { spec, schemas, accepted_from, rules, waiting, tally: Tally::default() };
-        let (mut files, mut rows) = (0, 0);
+        let (mut files, mut rows, mut all_files) = (0, 0, None);
         while !batch.waiting.is_empty() {
             let uploads;
             (uploads, batch) = self.env.compute(move || (batch.next_files(file_bytes), batch)).await;
-            for upload in uploads.map_err(|error| Refusal::Invalid(error.to_string()))? {
-                rows += self.stage(table.id, load, upload, None).await?;
+            let uploads = uploads.map_err(|error| Refusal::Invalid(error.to_string()))?;
+            all_files = (files == 0 && batch.waiting.is_empty()).then(|| uploads.clone());
+            for upload in uploads {
+                rows += self.stage(table.id, load, upload.bytes().clone(), None).await?;
                 files += 1;
             }
         }
@@ -117,8 +146,21 @@ impl Broker {
             rest = Some(file);
         }
         let (declared_at, inputs) = (table.declared_at, read);
-        let replay = Replay { load, files, declared_at, inputs, unreadable, rest, accepted, filtered, too_old };
-        Ok(StagedReplay { replay, rows, deleted, lost, reason })
+        let untouched_before = Version::default();
+        let replay = Replay {
+            load,
+            files,
+            declared_at,
+            inputs,
+            unreadable,
+            rest,
+            accepted,
+            filtered,
+            too_old,
+            untouched_before,
+        };
+        memory.shrink_to(all_files.iter().flatten().map(Segment::decoded_bytes).sum());
+        Ok(StagedReplay { replay, rows, deleted, lost, reason, files: all_files, _memory: memory })
     }
 }
 
@@ -147,7 +189,7 @@ struct Tally {
 
 impl ReplayBatch {
     /// Takes at least one waiting record, and more until their rows have `most_bytes`. Gives the files of those rows.
-    fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Bytes>, Box<dyn Error + Send + Sync>> {
+    fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Segment>, Box<dyn Error + Send + Sync>> {
         // A row's offset is the position of its record in `taken`.
         let mut rows = Rows::with_offsets(&self.spec);
         let mut of_kafka = Shaper::new(&self.spec, &rows, &self.schemas)?;
@@ -213,14 +255,14 @@ fn judge_rows(segment: &Segment, hidden: Vec<HiddenRows>) -> Result<Vec<(usize, 
 }
 
 /// Writes files of at most `most_bytes` when decoded, or of one row. Their size cannot be told before they are written.
-fn write_within(mut rows: Rows, most_bytes: u64) -> baton_segment::Result<Vec<Bytes>> {
+fn write_within(mut rows: Rows, most_bytes: u64) -> baton_segment::Result<Vec<Segment>> {
     let mut unchecked =
         if rows.is_empty() { Vec::new() } else { rows.write(&Split { strays_apart: true, ..Split::default() })? };
     let mut files = Vec::new();
     while let Some(file) = unchecked.pop() {
         let count = file.sections()[0].rows();
         if file.decoded_bytes() <= most_bytes || count == 1 {
-            files.push(file.bytes().clone());
+            files.push(file);
         } else {
             rows.clear();
             rows.push_section(&file, 0, None)?;
@@ -249,6 +291,7 @@ impl Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bytes::Bytes;
 
     #[tokio::test]
     async fn an_empty_record_that_an_earlier_release_kept_gives_no_row() {

@@ -4,10 +4,14 @@ use crate::{
     LongQuery, RequestKey, Table, User,
     receipt::{RECEIPTS_KEPT, RecentMap},
 };
-use baton_types::{Epoch, FileId, FileRef, Format, Millis, NodeId, QueryId, TableId, Version};
-use imbl::{OrdMap, OrdSet};
+use baton_types::{Epoch, FileId, FileRef, Format, Millis, NodeId, QueryId, TableId, Version, format::Since0_3_1};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 /// One version of the catalog. A clone shares its structure, so pinning a version is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,6 +47,9 @@ pub struct Catalog {
     pub(crate) requests: OrdMap<(Version, u64), Version>,
     /// The latest changes that came with a client's key: the version that made each, and its [`crate::Receipt::reply`].
     pub(crate) receipts: RecentMap<RequestKey, (Version, Vec<u8>), RECEIPTS_KEPT>,
+    /// The keys of those `receipts` that have a [`crate::Receipt::sender`], oldest first.
+    #[serde(with = "Since0_3_1")]
+    pub(crate) receipts_by_sender: Arc<BTreeMap<u64, Vector<RequestKey>>>,
     /// How many node ids have been given out. An id is never used again.
     pub(crate) nodes_ever: u32,
     /// The highest table id that has been given out.

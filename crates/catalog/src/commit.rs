@@ -396,9 +396,9 @@ impl Catalog {
             }
             Op::Once { stamp, id } => self.decide(stamp, id, self.version)?,
             Op::Never { stamp, id } => self.decide(stamp, id, NO_VERSION)?,
-            Op::Receipt(Receipt { key, reply }) => {
-                require!(self.receipt(key).is_none(), Stale, "a request with this key has been carried out");
-                self.receipts.insert(key, (self.version, reply));
+            Op::Receipt(receipt) => {
+                require!(self.receipt(receipt.key).is_none(), Stale, "a request with this key has been carried out");
+                self.keep_receipt(receipt);
             }
             Op::CreateTable(spec) => {
                 crate::sound::spec(&spec)?;

@@ -121,14 +121,21 @@ impl Table {
         }
         // A file's spans can cover time without rows, so a replacement that the replay has seen is no obstacle. Before
         // format 8 no load says when it began, and all are.
-        let replacing = self.loads.values().filter(|it| it.began >= load.began).filter_map(|it| it.replace);
-        let removed = self.removals.iter().filter(|it| it.covers >= load.began).map(|it| it.interval);
         require!(
-            !replacing.chain(removed).any(has_rows_in),
+            !self.overtaking(replay).into_iter().any(|(interval, _)| has_rows_in(interval)),
             Stale,
             "a deletion or a replacement came in between; run it again"
         );
         Ok(())
+    }
+
+    /// The time and the condition of each deletion or replacement that the replay has not held against its rows.
+    pub fn overtaking(&self, replay: &Replay) -> Vec<(Interval, Arc<Filter>)> {
+        let Some(load) = self.loads.get(&replay.load) else { return Vec::new() };
+        let since = load.began.max(replay.untouched_before);
+        let replacing = self.loads.values().filter(|it| it.began >= since).filter_map(|it| it.replace);
+        let removed = self.removals.iter().filter(|it| it.covers >= since).map(|it| (it.interval, it.filter.clone()));
+        replacing.map(|interval| (interval, Arc::new(Filter::TRUE))).chain(removed).collect()
     }
 
     /// Remembers the deletion or replacement at `version`, if the table keeps records that it `covers`.

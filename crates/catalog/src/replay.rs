@@ -91,6 +91,9 @@ pub struct Replay {
     pub filtered: u64,
     /// The rows that were left out as older than the retention.
     pub too_old: u64,
+    /// No deletion or replacement before this version touches the staged rows, even if it came after the load began.
+    #[serde(with = "Since0_3_1")]
+    pub untouched_before: Version,
 }
 
 impl Table {
@@ -142,7 +145,7 @@ impl Table {
     }
 
     pub(crate) fn finish_replay(&mut self, replay: Replay, step: &mut Step) -> Result<(), Refusal> {
-        let Replay { load, files, declared_at, inputs, unreadable, rest, accepted, filtered, too_old } = replay;
+        let Replay { load, files, declared_at, inputs, unreadable, rest, accepted, filtered, too_old, .. } = replay;
         self.finish_load(load, files, step)?;
         require!(declared_at == self.declared_at, Stale, "the table has been changed during the replay; run it again");
         if !inputs.is_empty() {

@@ -219,8 +219,18 @@ impl World {
             }
         }
         let (files, inputs, unreadable) = (self.stage(load, rows)?, vec![input.records.file.id], Vec::new());
-        let replay =
-            Replay { load, files, declared_at, inputs, unreadable, rest, accepted: 0, filtered: 0, too_old: 0 };
+        let replay = Replay {
+            load,
+            files,
+            declared_at,
+            inputs,
+            unreadable,
+            rest,
+            accepted: 0,
+            filtered: 0,
+            too_old: 0,
+            untouched_before: Version(0),
+        };
         Ok(Box::new(move |world| world.change_or_abort(load, TableOp::FinishReplay(replay))))
     }
 

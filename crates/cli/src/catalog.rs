@@ -3,7 +3,7 @@
 use crate::{node::Storage, security::Security, terminal};
 use anyhow::{Context, ensure};
 use baton_catalog::{Catalog, Replica, Snapshots};
-use baton_storage::Takeover;
+use baton_storage::{CatalogHome, Gap, Takeover};
 use baton_types::{SystemEnv, time};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -35,6 +35,18 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     let deep = storage.open_deep(Duration::ZERO).await?;
     let home = storage.open_home(&args.security, Duration::ZERO).await?;
     let takeover = Takeover::plan(&*deep, &home).await?;
+    if matches!(home, CatalogHome::Files)
+        && let Some(gap) = Gap::find(&*deep, &takeover.snapshots).await?
+    {
+        let effect = format!(
+            "Commit {} is missing, as it can be from the end of a backup, so no later commit can be read. Those will be set \
+             aside, and the changes from that version on are undone.",
+            gap.at
+        );
+        terminal::confirm(&effect, args.yes)?;
+        let folder = gap.set_aside(&*deep).await?;
+        terminal::report(&format!("Commit {} is missing. The later ones are now in {location}/{folder}.\n", gap.at));
+    }
     let (head, address) = (home.head(&*deep).await?, home.address());
     ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
 

@@ -15,7 +15,7 @@ use baton_segment::{Segment, SummaryWriter};
 use baton_types::{
     EnvExt, FileLimits, FileRef, Intervals, Reservation, SegmentMeta, TableSpec, Version, panics::contain,
 };
-use baton_wire::{CallError, Cut, Job, JobDone, LeafSource, RunJob, SectionSource};
+use baton_wire::{CallError, Job, JobDone, LeafSource, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::{
@@ -78,20 +78,20 @@ impl Server {
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
         let _kept = self.segment_cache.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
         let opened = self.open_for_job(request.inputs()).await?;
-        let RunJob { limits, memory_bytes, read_at, spec, mut job, mut samples, .. } = request;
+        let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
         let (limits, started) = (limits.within(memory), Instant::now());
         let run = JobContext { read_at, spec, opened, limits, memory, started, cpu: Mutex::default() };
-        let narrowed = self.keep_to_first_days(&run, &mut job, &mut samples).await;
         let mut outputs = match &job {
-            _ if narrowed.is_err() => narrowed.map(|()| Vec::new()),
             Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
             Job::Summarise { sections, spans } => {
                 let summarised = self.summarise(&run, sections, spans.clone());
                 summarised.and_then(|segment| self.store(read_at, vec![segment])).await
             }
-            Job::RollUp { summaries, spans, stay_raw } => self.roll_up(&run, summaries, spans, stay_raw).await,
+            Job::RollUp { summaries, spans, stay_raw } => {
+                self.roll_up(&run, summaries, spans, stay_raw, &mut samples).await
+            }
             Job::Repack { sections, spans } => {
                 self.repack(&run, sections, spans.clone()).and_then(|segment| self.store(read_at, vec![segment])).await
             }
@@ -238,14 +238,13 @@ impl Server {
         }))
     }
 
-    /// Builds the leaf that replaces some raw rows. Nothing is stored unless every one of its summaries can be built.
-    async fn roll_up(
+    /// Builds the leaf that replaces some rows, or `None` if there are none. It fails unless every summary can be built.
+    pub(crate) async fn build_leaf(
         &self,
         run: &JobContext,
         sources: &[LeafSource],
         spans: &Intervals,
-        stay_raw: &[SegmentPiece],
-    ) -> Result<Vec<SegmentMeta>, CallError> {
+    ) -> Result<Option<Segment>, CallError> {
         let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
             let (largest_input, cpu) = (largest_bytes(&inputs), cpu_allowance(&inputs));
@@ -268,12 +267,10 @@ impl Server {
             }
         }
         drop(steps);
-        let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, stay_raw, Cut::Time).await? };
-        if !built.is_empty() {
-            let leaf = self.join_summaries(run, built.into_values().collect(), spans.clone()).await?;
-            files.extend(self.store(run.read_at, vec![leaf]).await?);
+        if built.is_empty() {
+            return Ok(None);
         }
-        Ok(files)
+        self.join_summaries(run, built.into_values().collect(), spans.clone()).await.map(Some)
     }
 
     async fn join_summaries(

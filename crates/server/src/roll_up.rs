@@ -1,4 +1,4 @@
-//! Keeps a roll-up to consecutive days that all have rows.
+//! Keeps a roll-up to consecutive days that all have rows, and whose summaries can be built.
 //!
 //! Every day from a leaf's first to its last keeps the leaf's list of summaries for good. That must not happen to a day
 //! without rows, which may be loaded after further summaries have been declared. The catalog knows a file's time too
@@ -11,42 +11,89 @@ use crate::{
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
-use baton_types::{Interval, Intervals, Level, time::DAY};
-use baton_wire::{CallError, Job, SampleSource};
+use baton_segment::Segment;
+use baton_types::{Interval, Intervals, Level, SegmentMeta, time::DAY};
+use baton_wire::{CallError, Cut, LeafSource, SampleSource};
 use std::collections::BTreeSet;
 
 impl Server {
-    /// Narrows a roll-up of raw rows to its first consecutive days with rows. The later rows stay raw, for the next job.
-    pub(crate) async fn keep_to_first_days(
+    /// Stores a leaf, and raw files with the rows that are not in it. Of raw rows, the leaf takes the first consecutive
+    /// days that it can be built for, and `samples` are narrowed to those. The other rows stay raw, for the next job.
+    pub(crate) async fn roll_up(
         &self,
         run: &JobContext,
-        job: &mut Job,
+        summaries: &[LeafSource],
+        spans: &Intervals,
+        stay_raw: &[SegmentPiece],
         samples: &mut [SampleSource],
-    ) -> Result<(), CallError> {
-        let Job::RollUp { summaries, spans, stay_raw } = job else { return Ok(()) };
+    ) -> Result<Vec<SegmentMeta>, CallError> {
         // All summaries of raw rows are built from the same pieces.
-        let pieces = summaries.first().map_or(Vec::new(), |source| source.inputs.clone());
-        let inputs = run.opened.inputs(&pieces);
+        let pieces = summaries.first().map_or(&[][..], |source| &source.inputs);
+        let days = self.days_to_choose_from(run, pieces, spans).await?;
+        let mut stay_raw = stay_raw.to_vec();
+        let leaf = if days.is_empty() {
+            self.build_leaf(run, summaries, spans).await?
+        } else {
+            let (taken, leaf) = self.first_leaf_in(run, &days, summaries, spans).await?;
+            samples.iter_mut().for_each(|sample| sample.inputs = within(&sample.inputs, &taken));
+            if taken != days {
+                stay_raw.extend(within(pieces, &days.subtract(&taken)));
+            }
+            leaf
+        };
+        let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, &stay_raw, Cut::Time).await? };
+        files.extend(self.store(run.read_at, leaf.into_iter().collect()).await?);
+        Ok(files)
+    }
+
+    /// The days in which the pieces have rows. There are none to choose from if they are of leaves, or within one day.
+    async fn days_to_choose_from(
+        &self,
+        run: &JobContext,
+        pieces: &[SegmentPiece],
+        spans: &Intervals,
+    ) -> Result<Intervals, CallError> {
+        let inputs = run.opened.inputs(pieces);
         let is_raw = |input: &Input| input.segment.sections()[input.section].summary().is_none();
         if !inputs.iter().all(is_raw) || spans.widen(&Level::Day.grain()).hull().length() <= DAY {
-            return Ok(());
+            return Ok(Intervals::default());
         }
         let rows = inputs.iter().map(|input| input.segment.sections()[input.section].rows()).max().unwrap_or(0);
         let memory = largest_bytes(&inputs) + (rows * size_of::<u32>()) as u64;
-        let days = self.scan_step(run, memory, &inputs, days_with_rows).await?.map_err(failed)?;
-        let Some(first) = days.iter().next().map(Intervals::from) else { return Ok(()) };
-
-        let within =
-            |piece: &SegmentPiece, time| SegmentPiece { intervals: piece.intervals.intersect(time), ..piece.clone() };
-        let later = days.subtract(&first);
-        if !later.is_empty() {
-            stay_raw.extend(pieces.iter().map(|piece| within(piece, &later)));
-        }
-        let sources = summaries.iter_mut().map(|it| &mut it.inputs).chain(samples.iter_mut().map(|it| &mut it.inputs));
-        sources.flatten().for_each(|piece| *piece = within(piece, &first));
-        *spans = spans.intersect(&first);
-        Ok(())
+        self.scan_step(run, memory, &inputs, days_with_rows).await?.map_err(failed)
     }
+
+    /// The first consecutive days whose leaf can be built, with that leaf. Days for which it fails are halved, so that one
+    /// day's rows hold up no other day. If it fails for each day, the error is that of the last.
+    async fn first_leaf_in(
+        &self,
+        run: &JobContext,
+        days: &Intervals,
+        summaries: &[LeafSource],
+        spans: &Intervals,
+    ) -> Result<(Intervals, Option<Segment>), CallError> {
+        let mut untried: Vec<_> = days.as_slice().iter().rev().copied().collect();
+        loop {
+            let next = untried.pop().expect("the last failure returns");
+            let taken = Intervals::from(next);
+            let narrowed =
+                |it: &LeafSource| LeafSource { summary: it.summary.clone(), inputs: within(&it.inputs, &taken) };
+            let sources: Vec<_> = summaries.iter().map(narrowed).collect();
+            match self.build_leaf(run, &sources, &spans.intersect(&taken)).await {
+                Ok(leaf) => return Ok((taken, leaf)),
+                Err(_) if next.length() > DAY => {
+                    let middle = next.from + next.length() / DAY / 2 * DAY;
+                    untried.extend([Interval::new(middle, next.to), Interval::new(next.from, middle)]);
+                }
+                Err(error) if untried.is_empty() => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+fn within(pieces: &[SegmentPiece], time: &Intervals) -> Vec<SegmentPiece> {
+    pieces.iter().map(|piece| SegmentPiece { intervals: piece.intervals.intersect(time), ..piece.clone() }).collect()
 }
 
 /// The whole days in which the inputs have visible rows.

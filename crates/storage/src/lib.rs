@@ -15,7 +15,7 @@ pub use location::Location;
 pub use sequence::{
     Appended, Read, Sequence,
     etcd::{EtcdSequence, etcd_runtime},
-    files::FileSequence,
+    files::{FileSequence, Gap},
     memory::MemorySequence,
 };
 pub use store::{

@@ -286,3 +286,54 @@ async fn even_a_fresh_copy_of_deep_storage_cannot_join_the_etcd_of_a_running_clu
     assert_eq!(node.join().await, Err(Mismatch::OldDeepStorage.into()));
     assert!(join(&*store, &home, "a").await.is_ok() && original.problems().is_empty());
 }
+
+/// A deep storage with the first commits of this cluster, each of them confirmed by a node with the folder `own`.
+async fn confirm_up_to(last: u64, deep: Arc<MemoryStore>, identity: &Identity, own: Arc<MemoryStore>) {
+    let files = Arc::new(FileSequence::in_store(deep.clone()).await.unwrap());
+    let sequence = ConfirmingSequence::new(files, identity, GuardedStore::new(deep, identity.clone()), own);
+    for position in (1..=last).map(Version) {
+        sequence.append(position, "change".into()).await.unwrap();
+        sequence.confirm(position).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_knows_deep_storage_for_an_old_copy_stops_those_that_do_not() {
+    let ([deep, copy, own], home) = ([(); 3].map(|()| Arc::new(MemoryStore::default())), CatalogHome::Files);
+    let identity = join(&*deep, &home, "a").await.unwrap();
+    let owner = &deep.list(OWNERS).await.unwrap()[0];
+    copy.create(owner, deep.get(owner).await.unwrap()).await.unwrap();
+    confirm_up_to(1, copy.clone(), &identity, Arc::default()).await;
+    confirm_up_to(2, deep.clone(), &identity, own.clone()).await;
+
+    join(&*copy, &home, "with an empty folder").await.unwrap();
+    let (guard, files) =
+        (GuardedStore::new(copy.clone(), identity.clone()), FileSequence::in_store(copy.clone()).await);
+    let running = Arc::new(ConfirmingSequence::new(
+        Arc::new(files.unwrap()),
+        &identity,
+        guard.clone(),
+        Arc::new(MemoryStore::default()),
+    ));
+    tokio::spawn(ConfirmingSequence::keep_copying_notes(
+        Arc::downgrade(&running),
+        std::time::Duration::from_millis(10),
+    ));
+
+    let knowing = JoiningNode { folder: &*own, deep: &*copy, location: "deep", catalog: Some(&home), founder: None };
+    assert!(knowing.join().await.is_err());
+    let old_copy = Mismatch::OtherHistory { confirmed: Version(2) };
+    assert_eq!(join(&*copy, &home, "with an empty folder").await, Err(old_copy.clone().into()));
+    assert_eq!(guard.taken_over().await, old_copy);
+    join(&*deep, &home, "on the original").await.unwrap();
+    Takeover::plan(&*copy, &home).await.unwrap().commit(&*copy, &home).await.unwrap();
+    knowing.join().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_empty_catalog_is_refused_though_no_change_was_confirmed() {
+    let (deep, home) = (MemoryStore::default(), CatalogHome::Files);
+    join(&deep, &home, "a").await.unwrap();
+    deep.create(&format!("{FIRST_SNAPSHOTS}/1"), "a snapshot".into()).await.unwrap();
+    assert_eq!(join(&deep, &home, "a").await, Err(Mismatch::EmptyCatalog.into()));
+}

@@ -165,7 +165,7 @@ impl Known {
     /// Every change to the catalog goes through here, and so is logged with who asked for it. `reply` is what the
     /// client is told beside the version. It is fixed before the commit, so that a repeated request is told the same.
     pub async fn commit_with_reply(&self, what: &str, op: Op, mut reply: Value) -> Reply {
-        let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply));
+        let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply, super::idempotency::sender(self)));
         let version = self.service.broker.propose_with(op, receipt).await?;
         tracing::info!(user = self.credential.name().map(|name| &**name), %version, "{what}");
         reply["version"] = version.0.into();

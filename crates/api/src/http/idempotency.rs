@@ -21,7 +21,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use baton_catalog::{Catalog, Receipt, RequestKey};
-use baton_types::{Env, Millis, SystemEnv, time::MINUTE};
+use baton_types::{Env, Format, Millis, SystemEnv, time::MINUTE};
 use serde_json::Value;
 use std::sync::Arc;
 
@@ -57,6 +57,12 @@ fn hash(parts: &[&[u8]]) -> [u8; 32] {
 /// The request's idempotency key, if it has one. It is hashed with the user's name, so that users' keys cannot collide.
 pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>, ApiError> {
     key_of(headers, &by.credential)
+}
+
+/// The [`Receipt::sender`] of this user's requests.
+pub fn sender(by: &Known) -> Option<u64> {
+    let hashed = hash(&[by.credential.name().map_or("", |name| name).as_bytes()]);
+    hashed.first_chunk().copied().map(u64::from_le_bytes).filter(|_| by.caller.catalog.format >= Format::V0_3_1)
 }
 
 fn key_of(headers: &HeaderMap, sender: &Credential) -> Result<Option<RequestKey>, ApiError> {
@@ -95,7 +101,7 @@ impl KeyedRequest {
     }
 
     /// Encrypts `reply`, which is what the client is told beside the version, into the receipt that the commit records.
-    pub fn receipt(&self, reply: &Value) -> Receipt {
+    pub fn receipt(&self, reply: &Value, sender: Option<u64>) -> Receipt {
         let mut reply = reply.clone();
         if self.replaces_own_token {
             reply[GIVEN_UNTIL] = (SystemEnv.now() + ENDED_TOKEN_GRACE).into();
@@ -103,7 +109,7 @@ impl KeyedRequest {
         let mut reply = reply.to_string().into_bytes();
         let nonce = self.cipher().seal_in_place_append_tag(Aad::empty(), &mut reply).expect("a reply is short");
         reply.extend(nonce.as_ref());
-        Receipt { key: self.key, reply }
+        Receipt { key: self.key, reply, sender }
     }
 
     fn decrypt(&self, stored: &[u8]) -> Option<Value> {
@@ -190,7 +196,7 @@ mod tests {
     #[test]
     fn a_replaced_token_opens_its_reply_only_for_a_while() {
         let keyed = KeyedRequest { key: RequestKey([0; 16]), secret: [1; 32], replaces_own_token: true };
-        let mut stored = keyed.decrypt(&keyed.receipt(&json!({"token": "new"})).reply).unwrap();
+        let mut stored = keyed.decrypt(&keyed.receipt(&json!({"token": "new"}), None).reply).unwrap();
         assert!(!take_grace(&mut stored.clone(), SystemEnv.now() + ENDED_TOKEN_GRACE + 1));
         assert!(take_grace(&mut stored, SystemEnv.now()));
         assert_eq!(stored, json!({"token": "new"}));

@@ -10,6 +10,11 @@ use baton_catalog::TableOp;
 use baton_types::{Millis, Version};
 use serde::Deserialize;
 use serde_json::json;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// For how long a batch is proposed again, while deletions of other rows keep overtaking it.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,10 +36,10 @@ pub async fn replay(access: TableAdmin, Json(Batch { up_to, confirm }): Json<Bat
              `baton table replay --yes` (\"confirm\": true)",
         ));
     }
-    let Some(StagedReplay { replay, rows, deleted, lost, reason }) = broker.stage_replay(&access.table, up_to).await?
-    else {
+    let Some(mut staged) = broker.stage_replay(&access.table, up_to).await? else {
         return Ok(json!({"done": true, "up_to": up_to}).into());
     };
+    let StagedReplay { replay, rows, deleted, lost, reason, .. } = &staged;
     let reply = json!({
         "done": false,
         "up_to": up_to,
@@ -47,12 +52,19 @@ pub async fn replay(access: TableAdmin, Json(Batch { up_to, confirm }): Json<Bat
         "reason": reason,
         "lost": lost,
     });
-    let load = replay.load;
-    let committed = access.change_with_reply("a replay", TableOp::FinishReplay(replay), reply).await;
-    if committed.is_err() {
-        broker.abandon_load(&access.table, load).await;
+    let started = Instant::now();
+    loop {
+        let finish = TableOp::FinishReplay(staged.replay.clone());
+        let error = match access.change_with_reply("a replay", finish, reply.clone()).await {
+            Ok(reply) => return Ok(reply),
+            Err(error) => error,
+        };
+        let may_try_again = error.code == Code::Conflict && started.elapsed() < CATCH_UP_TIMEOUT;
+        if !may_try_again || !broker.catch_replay_up(&access.table, &mut staged).await {
+            broker.abandon_load(&access.table, staged.replay.load).await;
+            return Err(error);
+        }
     }
-    committed
 }
 
 #[derive(Deserialize)]

@@ -187,3 +187,24 @@ fn a_trickle_of_rejected_records_from_many_partitions_is_merged_and_replayed() {
     );
     assert_eq!((&status(&cluster)["rejected"], &status(&cluster)["filtered"]), (&json!(0), &json!(8)));
 }
+
+#[test]
+fn a_run_of_deletions_does_not_keep_a_replay_from_its_end() {
+    const EVENTS: u64 = 20_000;
+    let cluster = cluster(&[]);
+    produce(&cluster, &(0..EVENTS).map(|n| json!({"__time": n, "n": n as f64 + 0.5})).collect::<Vec<_>>(), 0);
+    wait_for_rejected(&cluster, EVENTS);
+    update(&cluster, &columns(json!([{"name": "n", "type": "double"}]))).unwrap();
+    let delete = |n: f64| cluster.post("/v1/tables/t/delete", &json!({"where": format!("n = {n}")}).to_string());
+    assert_eq!(delete(7.5).0, 200);
+    std::thread::scope(|scope| {
+        let command = cluster.command();
+        let replay = scope.spawn(|| run(command, &["table", "replay", "t"], ""));
+        for n in (0..).take_while(|_| !replay.is_finished()) {
+            assert_eq!(delete(n.into()).0, 200);
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        replay.join().unwrap().unwrap();
+    });
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM t"), json!([[EVENTS - 1]]));
+}

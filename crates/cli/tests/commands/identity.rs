@@ -163,3 +163,19 @@ fn a_directory_that_was_moved_resumes() {
     moved.restart();
     wait_for_count(|| moved.command(), 100);
 }
+
+#[test]
+fn a_backup_with_a_gap_among_its_last_commits_is_taken_over() {
+    let mut cluster = cluster(&[]);
+    baton(&cluster, &["load", "t", &file(&cluster, "a.ndjson", events(0..100))]);
+    cluster.stop();
+    let deep = cluster.dir().join("deep");
+    let last = files_in(&deep.join("sequence/commits")).pop_last().unwrap();
+    let head: u64 = Path::new(&last).file_stem().unwrap().to_str().unwrap().parse().unwrap();
+    fs::copy(&last, deep.join(format!("sequence/commits/{:016}.claim", head + 2))).unwrap();
+    let take_over = ["catalog", "take-over", "--deep-storage", &text(&deep)];
+    refused(Command::new(BATON), &take_over, &["nothing was changed"]);
+    run(Command::new(BATON), &[&take_over[..], &["--yes"]].concat(), "").unwrap();
+    cluster.restart();
+    wait_for_count(|| cluster.command(), 100);
+}

@@ -265,3 +265,19 @@ fn samples_outlive_raw_rows_and_forget_as_summaries_do() {
     eventually("no file has the name", || !is_in_a_file(site.cluster.dir(), PERSON));
     assert_eq!((sampled(&site), estimates(&site, 1_000_000)), (sample, blanked));
 }
+
+#[test]
+fn a_day_whose_summary_cannot_be_built_holds_up_no_other_day_of_its_segment() {
+    let summaries = json!([{"by": ["10 / small"], "aggregates": ["SUM(id)"]}]);
+    let settings = json!({"tuning": "off", "summaries": summaries, "keep": {"raw": "30d", "sample": 0}});
+    let mut site = Site::start(settings, &["--expiry-undo", "1s"]);
+    let row =
+        |day: i64| json!({"__time": START + day * DAY, "id": if day == 0 { i64::MAX } else { 1 }, "small": day - 3});
+    site.load(&(0..6).chain(0..6).map(row).collect::<Vec<_>>());
+    let has_raw_rows = |day: i64| {
+        let sql = format!("SELECT MIN(id) FROM t WHERE __time = '{}'", rfc3339(START + day * DAY));
+        site.ask(&sql, Mode { cache: false, summaries: false }).0 == 200
+    };
+    eventually("only those two days are raw", || (0..6).filter(|day| has_raw_rows(*day)).eq([0, 3]));
+    assert_eq!(site.number("SELECT COUNT(*) FROM t"), 12);
+}

@@ -4,6 +4,7 @@
 //! empty file in deep storage and in the coordinator's own folder. No node starts on a catalog that ends before a note.
 //! Deep storage may go back together with the catalog, so every coordinator and broker also keeps a copy of the newest note
 //! that it has seen there. A deep storage whose notes end before that one has another history, however long it is.
+//! A node that finds so *marks* that deep storage as an old copy, which stops the nodes that do not know better.
 //! The notes belong to one owner of deep storage, so a takeover is how an operator accepts the loss.
 
 use super::{CatalogAddress, Identity, Mismatch, guard::GuardedStore};
@@ -27,6 +28,8 @@ use tokio::{
 const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Older notes are deleted with one in this many, since that takes a listing.
 const NOTES_PER_CLEANUP: u64 = 16;
+/// The ending of the note that marks an old copy.
+const LOST: &str = ".lost";
 
 /// The highest version that each place has a note of, or 0.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,17 +37,35 @@ pub struct Notes {
     deep: Version,
     own: Version,
     copied: Version,
+    /// From the mark of an old copy.
+    lost: Version,
+}
+
+/// The highest versions among deep storage's notes, and among its marks.
+fn noted_and_lost(paths: Vec<String>) -> (Version, Version) {
+    let (marks, notes): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| path.ends_with(LOST));
+    (highest(&notes), highest(&marks))
 }
 
 impl Notes {
     /// Reads this owner's notes. `own` is the node's folder.
     pub(super) async fn read(deep: &dyn Store, own: &dyn Store, identity: &Identity) -> Result<Self, StoreError> {
         let folder = identity.confirmation_folder();
-        Ok(Self {
-            copied: highest(&own.list(&copies_folder(&folder)).await?),
-            own: highest(&own.list(&folder).await?),
-            deep: highest(&deep.list(&folder).await?),
-        })
+        let copied = highest(&own.list(&copies_folder(&folder)).await?);
+        let own = highest(&own.list(&folder).await?);
+        let (deep, lost) = noted_and_lost(deep.list(&folder).await?);
+        Ok(Self { deep, own, copied, lost })
+    }
+
+    /// Marks deep storage if these notes show that it has gone back, and not only the catalog that ends at `head`. The node
+    /// is refused in any case, so a failure is only logged.
+    pub(super) async fn mark_old_copy(&self, head: Version, deep: &dyn Store, identity: &Identity) {
+        if self.deep < self.copied && self.lost == Version(0) && self.mismatch(head).is_some() {
+            let path = format!("{}/{:016}{LOST}", identity.confirmation_folder(), self.copied.0);
+            if let Err(error) = deep.create_unique(&path, Bytes::new()).await {
+                tracing::warn!(%error, "cannot mark deep storage as an old copy");
+            }
+        }
     }
 
     /// Why a catalog that ends at `head` cannot be the one that the notes were made for, if it cannot.
@@ -52,6 +73,9 @@ impl Notes {
         let confirmed = self.deep.max(self.own).max(self.copied);
         if head < confirmed {
             return Some(Mismatch::LostCommits { head, confirmed });
+        }
+        if self.lost > Version(0) {
+            return Some(Mismatch::OtherHistory { confirmed: self.lost });
         }
         // Backups leave the notes out, so a deep storage without any proves nothing.
         (self.deep > Version(0) && self.deep < self.copied).then_some(Mismatch::OtherHistory { confirmed: self.copied })
@@ -65,8 +89,9 @@ fn copies_folder(notes_folder: &str) -> String {
 /// The sequence of a coordinator or a broker, which notes the positions that are confirmed to clients.
 pub struct ConfirmingSequence {
     inner: Arc<dyn Sequence>,
-    /// The guard of deep storage, if the commits are files in it. They are then written only while it permits writes.
-    guard: Option<Arc<GuardedStore>>,
+    guard: Arc<GuardedStore>,
+    /// If the commits are files in deep storage, they are written only while its guard permits writes.
+    is_in_files: bool,
     deep: Place,
     own: Place,
     /// Also in the node's folder, but only for positions that deep storage has a note of.
@@ -85,18 +110,22 @@ struct Place {
 impl ConfirmingSequence {
     /// `own` is the node's folder.
     pub fn new(inner: Arc<dyn Sequence>, identity: &Identity, deep: Arc<GuardedStore>, own: Arc<dyn Store>) -> Self {
-        let guard = (identity.catalog == CatalogAddress::Files).then(|| deep.clone());
+        let (guard, is_in_files) = (deep.clone(), identity.catalog == CatalogAddress::Files);
         let folder = identity.confirmation_folder();
         let copied = Place::new(own.clone(), copies_folder(&folder));
-        Self { inner, guard, deep: Place::new(deep, folder.clone()), own: Place::new(own, folder), copied }
+        Self { inner, guard, is_in_files, deep: Place::new(deep, folder.clone()), own: Place::new(own, folder), copied }
     }
 
-    /// Copies deep storage's newest note to the node's folder in each `interval`, until the sequence is dropped.
+    /// Copies deep storage's newest note to the node's folder in each `interval`, until the sequence is dropped. The
+    /// mark of an old copy stops the node.
     pub async fn keep_copying_notes(sequence: Weak<Self>, interval: Duration) {
         while let Some(this) = sequence.upgrade() {
             if let Ok(Ok(notes)) = timeout(NOTE_TIMEOUT, this.deep.store.list(&this.deep.folder)).await {
-                // A failure leaves the note for the next turn.
-                _ = this.copied.note(highest(&notes)).await;
+                match noted_and_lost(notes) {
+                    // A failure leaves the note for the next turn.
+                    (noted, Version(0)) => _ = this.copied.note(noted).await,
+                    (_, confirmed) => this.guard.give_up(Mismatch::OtherHistory { confirmed }),
+                }
             }
             drop(this);
             sleep(interval).await;
@@ -104,7 +133,7 @@ impl ConfirmingSequence {
     }
 
     fn require_ownership(&self) -> Result<(), StoreError> {
-        self.guard.as_ref().map_or(Ok(()), |guard| guard.require_ownership())
+        if self.is_in_files { self.guard.require_ownership() } else { Ok(()) }
     }
 }
 
@@ -139,7 +168,7 @@ impl Place {
 /// A failure only leaves the older notes for the next cleanup.
 async fn delete_before(store: Arc<dyn Store>, folder: String, kept: String) {
     let mut older = store.list(&folder).await.unwrap_or_default();
-    older.retain(|path| *path < kept);
+    older.retain(|path| *path < kept && !path.ends_with(LOST));
     _ = store.delete_many(&older).await;
 }
 

@@ -119,17 +119,22 @@ impl GuardedStore {
                 tracing::debug!(%error, "cannot leave a pulse");
             }
             if pulse.has_parted() {
-                *self.ownership.lock() = Ownership::Lost(Mismatch::OldDeepStorage);
+                self.give_up(Mismatch::OldDeepStorage);
             }
             sleep(PULSE_INTERVAL).await;
         }
+    }
+
+    /// Ends all writes for good, and has [`Self::taken_over`] return `why`.
+    pub(super) fn give_up(&self, why: Mismatch) {
+        *self.ownership.lock() = Ownership::Lost(why);
     }
 
     /// Returns the pulses in deep storage if `etcd` has them all, and otherwise gives up the ownership.
     async fn require_original(&self, etcd: &EtcdSequence) -> Result<Pulses, StoreError> {
         let pulses = Pulses::read(&*self.inner, etcd, &self.identity).await?;
         if pulses.is_etcd_old() {
-            *self.ownership.lock() = Ownership::Lost(Mismatch::OldCopy);
+            self.give_up(Mismatch::OldCopy);
         }
         self.require_ownership().map(|()| pulses)
     }

@@ -24,7 +24,8 @@ pub struct JoiningNode<'a> {
 }
 
 impl JoiningNode<'_> {
-    /// Returns the cluster's identity if all places agree on it. After a mismatch, nothing has been written.
+    /// Returns the cluster's identity if all places agree on it. After a mismatch, nothing has been written but
+    /// the mark of an old copy.
     pub async fn join(&self) -> Result<Identity, JoinError> {
         let (mut last_mismatch, mut has_waited) = (None, false);
         loop {
@@ -45,7 +46,13 @@ impl JoiningNode<'_> {
                 Ok(Verdict::Wait) => return Err(JoinError::NotFounded),
                 Err(Mismatch::UnknownOwner) if found.owner_is_damaged => return Err(JoinError::DamagedOwner),
                 // The places are read one after the other, so a founding in between looks like a mismatch, but only once.
-                Err(mismatch) if last_mismatch.as_ref() == Some(&mismatch) => return Err(mismatch.into()),
+                Err(mismatch) if last_mismatch.as_ref() == Some(&mismatch) => {
+                    let lacks_change = matches!(mismatch, Mismatch::LostCommits { .. } | Mismatch::OtherHistory { .. });
+                    if lacks_change && let (Some(owner), Some(catalog)) = (&found.deep, &found.catalog) {
+                        catalog.notes.mark_old_copy(catalog.head, self.deep, owner).await;
+                    }
+                    return Err(mismatch.into());
+                }
                 Err(mismatch) => last_mismatch = Some(mismatch),
             }
         }
@@ -64,10 +71,14 @@ impl JoiningNode<'_> {
         found.deep = owner.identity;
         if let Some(home) = self.catalog {
             let identity = home.identity(self.deep).await?;
-            // The notes are read first: they are made after their commits, so the head cannot be behind by a race.
+            // Notes and snapshots are read first: they are made after their commits, so the head cannot be behind by a race.
             let notes = match &found.deep {
                 Some(owner) => Notes::read(self.deep, self.folder, owner).await?,
                 None => Notes::default(),
+            };
+            let has_snapshots = match &found.deep {
+                Some(owner) => !self.deep.list(&owner.snapshots).await?.is_empty(),
+                None => false,
             };
             let head = home.head(self.deep).await?;
             let pulses = match (home, &found.deep) {
@@ -79,6 +90,7 @@ impl JoiningNode<'_> {
                 identity,
                 head,
                 notes,
+                has_snapshots,
                 old_copy: pulses.as_ref().and_then(Pulses::mismatch),
                 pulsed_elsewhere: pulses.is_some_and(|pulses| pulses.was_last_elsewhere(self.location)),
             });

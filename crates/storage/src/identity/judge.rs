@@ -24,6 +24,8 @@ pub struct CatalogFindings {
     pub head: Version,
     /// What deep storage and the node's folder know to have been confirmed to clients.
     pub notes: Notes,
+    /// Deep storage has a snapshot of its owner, so that catalog has had commits.
+    pub has_snapshots: bool,
     /// What the pulses say, if they show this catalog or deep storage to be an old copy.
     pub old_copy: Option<Mismatch>,
     /// The last pulse was noted under another `--deep-storage`.
@@ -57,6 +59,9 @@ pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatc
         (Some(deep), Some(catalog)) => {
             check_catalog(deep, catalog)?;
             catalog.notes.mismatch(catalog.head).map_or(Ok(()), Err)?;
+            if catalog.head == Version(0) && catalog.has_snapshots {
+                return Err(Mismatch::EmptyCatalog);
+            }
             Verdict::Join(deep.clone())
         }
         (Some(deep), None) => Verdict::Join(deep.clone()),

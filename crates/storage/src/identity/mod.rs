@@ -134,6 +134,11 @@ pub enum Mismatch {
     )]
     OtherHistory { confirmed: Version },
     #[error(
+        "the catalog is empty, but --deep-storage has snapshots of it, so its commits are lost. Correct --etcd or \
+         --deep-storage, or restore the catalog (docs/guides/catalog.md)"
+    )]
+    EmptyCatalog,
+    #[error(
         "--deep-storage holds a cluster's files, but no intact record in {OWNERS} says whose; correct --deep-storage, \
          or run `baton catalog take-over` if they are this catalog's"
     )]

@@ -26,6 +26,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join};
 use parking_lot::RwLock;
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::{
         Arc,
@@ -37,6 +38,8 @@ use tokio::time::Instant;
 
 const COMMITS: &str = "sequence/commits";
 const FLOOR: &str = "sequence/floor";
+/// Where a takeover puts the commits that follow a gap.
+const AFTER_GAP: &str = "sequence/after-gap";
 /// How many of the newest floor markers a trim keeps. A listing that races with a trim may miss the marker that is
 /// being made, so the ones before it stay.
 const FLOORS_KEPT: usize = 8;
@@ -258,6 +261,38 @@ impl Sequence for FileSequence {
             Some(dir) => dir.delete_in_order(&mut paths.into()).await,
             None => self.store.delete_many(&paths).await,
         }
+    }
+}
+
+/// A position without a commit before others that have one. A copy that is made beside a running cluster can have such a
+/// gap, since a listing may miss one new file and find the next. The commits before it are a whole catalog.
+pub struct Gap {
+    pub at: Version,
+    later_paths: Vec<String>,
+}
+
+impl Gap {
+    /// The first gap that a reader would meet who starts from the newest snapshot in the folder `snapshots`.
+    pub async fn find(store: &dyn Store, snapshots: &str) -> Result<Option<Self>, StoreError> {
+        let mut paths = store.list(COMMITS).await?;
+        let (head, mut snapshots) = (highest(&paths), store.list(snapshots).await?);
+        snapshots.retain(|path| position_of(path) <= Some(head));
+        let mut at = highest(&snapshots).max(highest(&store.list(FLOOR).await?)).next();
+        let positions: BTreeSet<_> = paths.iter().filter_map(|path| position_of(path)).collect();
+        // This listing may itself have run beside commits.
+        while at < head && (positions.contains(&at) || store.get_if_exists(&claim_path(at)).await?.is_some()) {
+            at = at.next();
+        }
+        paths.retain(|path| position_of(path) > Some(at));
+        Ok((at < head).then_some(Self { at, later_paths: paths }))
+    }
+
+    /// Moves the commits after the gap out of the sequence, and returns the folder that has them now.
+    pub async fn set_aside(&self, store: &dyn Store) -> Result<&'static str, StoreError> {
+        for path in &self.later_paths {
+            store.restore(&path.replacen(COMMITS, AFTER_GAP, 1), store.get_or_damaged(path).await?).await?;
+        }
+        store.delete_many(&self.later_paths).await.map(|()| AFTER_GAP)
     }
 }
 
