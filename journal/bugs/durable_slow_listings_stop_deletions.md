@@ -1,5 +1,12 @@
-# While deep storage takes over 5 s for each listing, no file is deleted, erased rows included, and the status names no problem
+# While deep storage took over 5 s for each listing, no file was deleted, and the status named no problem
 
-**Open.** No fix has been tried yet. It was found through a failure of the drills.
+**How it showed.** The drills failed once beside a busy S3 server. With listings of 6 s, a dropped table's file stayed for good.
 
-**Test.** `testing/bugs/repro/durable_slow_listings_stop_deletions.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** Each deletion first lists the owners, and gave that up after 5 s. A trim gave up its listing of snapshots after 2 s.
+
+**Fix.** A listing of the owners gets twice the time of the one before, up to 20 s, and the status names a problem for as long as they take
+over 5 s. A trim's listing has the trim's own deadline. A node still needs a listing within 2 s to start from a snapshot.
+
+**Test.** `testing/bugs/repro/durable_slow_listings_stop_deletions.py`.
+
+**Cost.** After deep storage has hung, deletions, repairs and the notice of a takeover can wait 20 s and not 5 s.

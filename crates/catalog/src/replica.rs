@@ -211,7 +211,7 @@ impl Replica {
     /// start of `within` is what the last call returned. A trim may delete thousands of files, so the caller sets a
     /// deadline.
     pub async fn trim(&self, within: Range<Version>) -> Result<Version, CatalogError> {
-        let versions = self.snapshots().await?;
+        let versions = self.snapshots.versions().await?;
         let spare = &versions[..(versions.len() + 1).saturating_sub(SNAPSHOTS_KEPT)];
         let Some((&oldest_kept, older)) = spare[..spare.partition_point(|it| *it < within.end)].split_last() else {
             return Ok(within.start);
@@ -233,7 +233,7 @@ impl Replica {
 
     /// The versions that have a snapshot, oldest first.
     pub async fn snapshots(&self) -> Result<Vec<Version>, CatalogError> {
-        self.snapshots.versions().await
+        with_timeout(self.snapshots.versions()).await
     }
 }
 

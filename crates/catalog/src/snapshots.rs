@@ -63,9 +63,9 @@ impl Snapshots {
         Ok(is_intact)
     }
 
-    /// The versions that have a snapshot, oldest first.
-    pub(crate) async fn versions(&self) -> Result<Vec<Version>, CatalogError> {
-        let paths = with_timeout(self.store.list(&self.folder)).await?;
+    /// The versions that have a snapshot, oldest first. It may hang, so the caller sets a deadline.
+    pub(crate) async fn versions(&self) -> Result<Vec<Version>, StoreError> {
+        let paths = self.store.list(&self.folder).await?;
         let versions = paths.iter().filter_map(|path| path.rsplit('/').next()?.parse().ok().map(Version));
         Ok(versions.filter(|version| *version <= self.newest_allowed).collect())
     }
@@ -73,7 +73,7 @@ impl Snapshots {
     /// The newest intact snapshot after `known`.
     pub(crate) async fn newest_after(&self, known: Version) -> Result<Option<Arc<Catalog>>, CatalogError> {
         let mut outcome = Ok(None);
-        for version in self.versions().await?.into_iter().rev().take_while(|version| *version > known) {
+        for version in with_timeout(self.versions()).await?.into_iter().rev().take_while(|version| *version > known) {
             let path = self.path(version);
             let bytes = timeout(READ_TIMEOUT, self.store.get(&path)).await;
             let bytes =

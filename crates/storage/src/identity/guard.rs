@@ -29,6 +29,8 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(2);
 const WATCHES_PER_LISTING: u64 = 30;
 /// Deletions and repairs wait for a read of the owner, so one that hangs is given up after this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A read gets twice the time of the one before if that is more, up to this, so that a slow store is not taken for a hung one.
+const MAX_READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// A pulse that hangs is given up after this long, so that the next one can be tried.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Deleting this tests whether segments may be deleted.
@@ -56,6 +58,8 @@ pub struct GuardedStore {
     reads_begun: AtomicU64,
     /// The number of the last read of the owner that succeeded. It is locked during a read.
     last_read: tokio::sync::Mutex<u64>,
+    /// How long the last read of the owner took, or ran until it was given up.
+    read_time: Mutex<Duration>,
     /// The outcomes of the last write and of the last deletion, if they failed.
     failed_write: Mutex<Option<(StoreError, Instant)>>,
     failed_deletion: Mutex<Option<StoreError>>,
@@ -75,6 +79,7 @@ impl GuardedStore {
             ownership: Mutex::new(Ownership::Ours),
             reads_begun: AtomicU64::new(0),
             last_read: tokio::sync::Mutex::new(0),
+            read_time: Mutex::default(),
             failed_write: Mutex::new(None),
             failed_deletion: Mutex::new(None),
         })
@@ -86,7 +91,9 @@ impl GuardedStore {
         loop {
             sleep(WATCH_INTERVAL).await;
             watches += 1;
-            let is_unchanged = !watches.is_multiple_of(WATCHES_PER_LISTING) && self.looks_unchanged().await;
+            // Only a further listing can show that they are no longer slow.
+            let lists = watches.is_multiple_of(WATCHES_PER_LISTING) || self.is_slow();
+            let is_unchanged = !lists && self.looks_unchanged().await;
             if !is_unchanged && let Err(error) = self.read_owner().await {
                 tracing::debug!(%error, "cannot read who owns deep storage");
             }
@@ -94,6 +101,10 @@ impl GuardedStore {
                 return why.clone();
             }
         }
+    }
+
+    fn is_slow(&self) -> bool {
+        *self.read_time.lock() >= READ_TIMEOUT
     }
 
     /// Whether our record is there, and none after it. That takes no listing, which costs as much as twelve reads.
@@ -147,7 +158,10 @@ impl GuardedStore {
             return Ok(());
         }
         let this_read = self.reads_begun.fetch_add(1, Ordering::SeqCst) + 1;
-        let owner = timeout(READ_TIMEOUT, Owner::of(&*self.inner)).await;
+        let (started, time_limit) =
+            (Instant::now(), (2 * *self.read_time.lock()).clamp(READ_TIMEOUT, MAX_READ_TIMEOUT));
+        let owner = timeout(time_limit, Owner::of(&*self.inner)).await;
+        *self.read_time.lock() = started.elapsed();
         let owner = owner.map_err(|_| StoreError::Failed("deep storage does not say who owns it".into()))??;
         let mut ownership = self.ownership.lock();
         *ownership = match owner.identity {
@@ -273,6 +287,13 @@ impl Store for GuardedStore {
             && at.elapsed() < WRITE_FAILURE_MEMORY
         {
             problems.push(format!("{error}. {WRITE_ADVICE}"));
+        }
+        if self.is_slow() {
+            problems.push(format!(
+                "deep storage takes over {} s to list and read its owner, which every deletion waits for. It may only \
+                 grow, and keep erased rows, until it answers sooner",
+                READ_TIMEOUT.as_secs()
+            ));
         }
         if let Some(error) = &*self.failed_deletion.lock() {
             problems.push(format!(
