@@ -102,6 +102,10 @@ impl Server {
         self.capacity_bytes > 0 && self.load() + self.surplus.spare_bytes() >= self.capacity_bytes
     }
 
+    fn is_full_or_failing(&self) -> bool {
+        self.is_full() || self.has_failed_move
+    }
+
     fn is_present(&self) -> bool {
         matches!(self.liveness, Liveness::Up | Liveness::Awaited)
     }

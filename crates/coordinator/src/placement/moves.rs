@@ -224,9 +224,10 @@ impl Placement {
             Need::Wait => Step::AwaitServers,
             Need::Restore(id) => {
                 let server = self.server(id).expect("it counts as a replica");
-                if server.has_failed_move || server.is_full() {
+                if server.is_full_or_failing() {
                     let others: Holders = segment.holders.iter().copied().filter(|it| *it != id).collect();
-                    if let step @ (Step::Move { .. } | Step::AwaitBudget) = self.copy_step(segment, &others, Some(id)) {
+                    let elsewhere = self.missing_copy_step(segment, &others, Some(id));
+                    if let step @ (Step::Move { .. } | Step::AwaitBudget) = elsewhere {
                         return step;
                     }
                 }
@@ -237,16 +238,13 @@ impl Placement {
                 }
             }
             Need::Copy { instead_of: Some(lost), .. } if self.is_damped(segment, lost) => Step::AwaitDamping(lost),
-            Need::Copy { staying, instead_of } => match self.copy_step(segment, &staying, instead_of) {
-                Step::AwaitServers => match self.drained_without_copy(segment, &staying) {
-                    Some(draining) => Step::Move { to: None, from: Some(draining) },
-                    // A copy in the same zone is better than none. It is moved once another zone has room.
-                    None if self.lacks_copy_for_full_zones(&staying, instead_of) => {
-                        self.copy_step(segment, &[], instead_of)
-                    }
-                    None => Step::AwaitServers,
-                },
-                step => step,
+            // This copy counts, and is only in the wrong zone.
+            Need::Copy { staying, instead_of: Some(id) } if self.server(id).is_some_and(Server::counts_as_replica) => {
+                self.copy_step(segment, &staying, Some(id))
+            }
+            Need::Copy { staying, instead_of } => match self.drained_without_copy(segment, &staying) {
+                Some(draining) => Step::Move { to: None, from: Some(draining) },
+                None => self.missing_copy_step(segment, &staying, instead_of),
             },
         }
     }
@@ -266,11 +264,12 @@ impl Placement {
         }
     }
 
-    /// Whether a copy is wanted that adds to those which count, and the servers in the right zones are all full.
-    fn lacks_copy_for_full_zones(&self, staying: &[NodeId], instead_of: Option<NodeId>) -> bool {
-        let apart = self.apart(staying);
-        !instead_of.and_then(|id| self.server(id)).is_some_and(Server::counts_as_replica)
-            && self.servers.iter().filter(|it| it.counts_as_replica() && apart(it)).all(Server::is_full)
+    /// The step to a copy that the segment lacks. If no server in the right zones can take it, any zone will do, since
+    /// that is better than no copy. It is moved once one of them can.
+    fn missing_copy_step(&self, segment: &SegmentEntry, others: &[NodeId], from: Option<NodeId>) -> Step {
+        let apart = self.apart(others);
+        let mut in_right_zones = self.servers.iter().filter(|it| it.counts_as_replica() && apart(it));
+        self.copy_step(segment, if in_right_zones.all(Server::is_full_or_failing) { &[] } else { others }, from)
     }
 
     /// A drain ends with fewer copies if there is no server left to take them, but never with none. Returns the holder

@@ -101,6 +101,27 @@ fn copies_that_had_to_share_a_zone_are_parted_when_the_other_is_back() {
 }
 
 #[test]
+fn a_zone_whose_last_disk_fails_keeps_no_segment_at_one_copy() {
+    let (failing, lost) = (NodeId(2), NodeId(4));
+    for loses_its_files in [false, true] {
+        let mut world = World::new(4, 2, GRACE);
+        world.append(60);
+        world.failing.insert(failing);
+        world.down.insert(lost);
+        if loses_its_files {
+            world.placement.reconcile(failing, 0, Vec::new(), &world.catalog, world.now);
+        }
+        world.pass(10 * GRACE);
+        assert_eq!(world.placement.under_replicated(world::TABLE), 0);
+        assert_eq!(world.placement.holding(failing).segments == 0, loses_its_files);
+
+        world.failing.clear();
+        world.pass(10 * GRACE);
+        assert_eq!(world.exposed(), 0);
+    }
+}
+
+#[test]
 fn zones_that_cannot_be_even_come_to_rest() {
     let mut world = World::new(2, 2, GRACE);
     world.append(1_000);

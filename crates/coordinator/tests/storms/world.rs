@@ -29,6 +29,8 @@ pub struct World {
     members: Members,
     pub now: Instant,
     pub down: BTreeSet<NodeId>,
+    /// The servers that are up, but can write no file.
+    pub failing: BTreeSet<NodeId>,
     /// What servers report. The others have no limit.
     pub capacities: BTreeMap<NodeId, u64>,
     /// Every copy that a move has made, in order.
@@ -65,9 +67,20 @@ impl World {
         let (catalog, now) = (Arc::<Catalog>::default(), Instant::now());
         let placement = Placement::new(catalog.clone(), &[], Pace::default(), Duration::ZERO, now);
         let members = Members::new(String::new(), grace, now);
-        let (down, capacities, moved, released, segments, longest_call) = Default::default();
-        let mut world =
-            Self { catalog, placement, members, now, down, capacities, moved, released, segments, longest_call };
+        let (down, failing, capacities, moved, released, segments, longest_call) = Default::default();
+        let mut world = Self {
+            catalog,
+            placement,
+            members,
+            now,
+            down,
+            failing,
+            capacities,
+            moved,
+            released,
+            segments,
+            longest_call,
+        };
         let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
         world.commit(vec![Op::CreateTable(spec.unwrap().into())]);
         world.add_servers(servers, zones);
@@ -167,8 +180,9 @@ impl World {
         while self.placement.is_behind() {
             moves.extend(self.timed(Placement::moves));
         }
-        let (done, failed): (Vec<_>, Vec<_>) =
-            moves.into_iter().partition(|it| it.to.is_none_or(|to| !self.down.contains(&to)));
+        let (done, failed): (Vec<_>, Vec<_>) = moves
+            .into_iter()
+            .partition(|it| it.to.is_none_or(|to| !self.down.contains(&to) && !self.failing.contains(&to)));
         let place =
             |it: &Move| Some(Op::Table(TABLE, TableOp::Place { segment: it.key.id, holders: it.holders.clone()? }));
         if !done.is_empty() {
