@@ -328,6 +328,7 @@ paths:
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - {name: before, in: query, description: "From a dry run's reply; events that were rejected since are kept", schema: {type: integer}}
+        - {name: events, in: query, description: "From a dry run's reply; no more than these are deleted", schema: {type: integer}}
       responses: *destroyed
   /v1/tables/{table}/rollback:
     parameters: [*table]

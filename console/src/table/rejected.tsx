@@ -42,7 +42,9 @@ export function Rejected({ table }: { table: string }) {
   });
   // Only the events that the button has counted are discarded.
   const discard = act(() =>
-    change("DELETE", `${path}?before=${before}`).then(() => (setDiscarding(false), setBatches(undefined))),
+    change("DELETE", `${path}?before=${before}&events=${kept}`).then(
+      () => (setDiscarding(false), setBatches(undefined)),
+    ),
   );
   if (!kept && !batches) return null;
   return (

@@ -102,6 +102,17 @@ impl Table {
         self.record_files.iter().map(|file| u64::from(file.records.events)).sum()
     }
 
+    /// The earliest time among the files that have any record beyond the first `events`. The files are in the order of
+    /// their commits, but their times are by the clocks of different nodes.
+    pub fn earliest_record_after(&self, events: u64) -> Option<Millis> {
+        let mut counted = 0;
+        let beyond = self.record_files.iter().filter(|file| {
+            counted += u64::from(file.records.events);
+            counted > events
+        });
+        beyond.map(|file| file.at).min()
+    }
+
     /// The next files for a replay that began at the version `up_to`. None are left once it is done.
     pub fn next_to_replay(&self, up_to: Version) -> Vec<&RecordFile> {
         batch(self.record_files.iter().filter(|file| file.tried_at <= up_to))

@@ -261,10 +261,14 @@ async fn destroy(
         client.send(dry_run).await.map_err(|failure| anyhow::anyhow!("{failure}\nnothing was changed"))?;
     terminal::confirm(&says(&consequence), yes)?;
     // Rejected events that have come since they were counted are not covered by the confirmation.
-    let bound = consequence["before"].as_i64().map(|before| ("before", before));
     // Nor is a skip or a give-up that goes to another offset than the one which the user has seen.
-    let bound = bound.or(consequence["to"].as_i64().filter(|_| !yes).map(|to| ("to", to)));
-    Ok(client.change(request.query(bound.as_slice())).await?)
+    let fields: &[&str] = match consequence["before"].is_null() {
+        false => &["before", "events"],
+        true if yes => &[],
+        true => &["to"],
+    };
+    let bounds: Vec<_> = fields.iter().map(|field| (field, consequence[field].as_i64())).collect();
+    Ok(client.change(request.query(&bounds)).await?)
 }
 
 /// What the dry run of a deletion with columns to forget says of the rows that it cannot delete.

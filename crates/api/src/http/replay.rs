@@ -74,10 +74,13 @@ pub struct Discard {
     dry_run: bool,
     /// The value from a dry run's reply. Events that were rejected after that dry run are then kept.
     before: Option<Millis>,
+    /// The count from that reply. It keeps those of the later events that got an earlier time from a slower clock.
+    events: Option<u64>,
 }
 
-pub async fn discard(access: TableAdmin, Options(Discard { dry_run, before }): Options<Discard>) -> Reply {
-    let before = before.unwrap_or(Millis::MAX);
+pub async fn discard(access: TableAdmin, Options(Discard { dry_run, before, events }): Options<Discard>) -> Reply {
+    let uncounted = events.and_then(|events| access.table.earliest_record_after(events));
+    let before = before.into_iter().chain(uncounted).min().unwrap_or(Millis::MAX);
     let files = access.table.record_files.iter().take_while(|file| file.at < before);
     let mut reply = json!({"events": files.clone().map(|file| u64::from(file.records.events)).sum::<u64>()});
     if dry_run {

@@ -214,4 +214,9 @@ fn a_discard_spares_the_events_that_were_rejected_after_its_dry_run() {
     reject(2);
     assert_eq!(discard(&format!("before={before}"))["events"], 1);
     assert_eq!(discard("dry_run=true")["events"], 1);
+
+    // This is the bound that a dry run gives if the clock was far ahead when the event that it counted was rejected.
+    reject(2);
+    assert_eq!(discard(&format!("before={}&events=1", i64::MAX))["events"], 1);
+    assert_eq!(discard("dry_run=true")["events"], 1);
 }
