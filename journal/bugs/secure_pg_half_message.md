@@ -5,7 +5,7 @@
 **Cause.** Memory was reserved by the announced length, and the rest had no deadline.
 
 **Fix.** Memory is reserved once 16 KiB have come, and the message then has the time that an HTTP body has. Connections have TCP
-keepalive. A user who keeps sending such messages anew can still crowd others out meanwhile.
+keepalive. For messages that stall later, see `secure_pg_begun_messages`.
 
 **Test.** The script.
 

@@ -16,7 +16,7 @@ const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Work on fewer bytes than this takes well under a millisecond, and stays on the threads that take requests.
 pub const INLINE_BYTES: usize = 256 << 10;
 /// How long a large message stays unread while it waits for room in the broker's memory.
-const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
+pub const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
 /// A body or a message may take this long to arrive, and one second more for each `MIN_BYTES_PER_SECOND` that have arrived.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Time that a body has waited unread counts against that timeout, but leaves this much of it.

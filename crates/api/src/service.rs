@@ -48,6 +48,8 @@ pub struct Service {
     pub log: Arc<dyn Log>,
     pub(crate) authenticator: Authenticator,
     pub(crate) upload_shares: UploadShares,
+    /// The same for PostgreSQL's long messages, which take from the memory for requests.
+    pub(crate) message_shares: UploadShares,
     registry: Arc<Registry>,
     /// The handles of the two metrics that most queries update, kept so that no query has to look them up.
     seconds: metrics::Histogram,
@@ -127,6 +129,7 @@ impl Service {
             log,
             authenticator,
             upload_shares: UploadShares::default(),
+            message_shares: UploadShares::default(),
             registry,
             seconds,
             complete,

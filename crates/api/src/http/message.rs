@@ -97,18 +97,39 @@ async fn receive(
 #[derive(Default)]
 pub struct UploadShares {
     each: Mutex<BTreeMap<Option<Arc<str>>, Weak<Budget>>>,
-    together: OnceLock<Budget>,
+    together: OnceLock<Arc<Budget>>,
 }
 
 impl UploadShares {
-    fn of(&self, user: Option<&Arc<str>>, whole: &Budget) -> Arc<Budget> {
+    /// The user's share of `whole` bytes, which must be the same in each call.
+    pub fn of(&self, user: Option<&Arc<str>>, whole: u64) -> UploadShare {
+        let part = |percent| Arc::new(Budget::new(whole / 100 * percent));
         let mut shares = self.each.lock();
-        shares.get(&user.cloned()).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let share = Arc::new(Budget::new(whole.total() / 100 * USER_UPLOAD_PERCENT));
+        let own = shares.get(&user.cloned()).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let share = part(USER_UPLOAD_PERCENT);
             shares.retain(|_, other| other.strong_count() > 0);
             shares.insert(user.cloned(), Arc::downgrade(&share));
             share
-        })
+        });
+        UploadShare { own, together: self.together.get_or_init(|| part(ARRIVING_UPLOAD_PERCENT)).clone() }
+    }
+}
+
+/// What one user's bodies may take while they are arriving.
+pub struct UploadShare {
+    own: Arc<Budget>,
+    together: Arc<Budget>,
+}
+
+impl UploadShare {
+    fn total(&self) -> u64 {
+        self.own.total()
+    }
+
+    /// Waits until a body of this size may arrive. One that is larger than the share takes all of it.
+    pub async fn reserve(&self, bytes: u64) -> [baton_types::Reservation; 2] {
+        let bytes = bytes.min(self.total());
+        [self.own.reserve(bytes).await, self.together.reserve(bytes).await]
     }
 }
 
@@ -133,11 +154,9 @@ pub async fn read_upload(
         let memory = budget.reserve(needed(start.len())).await;
         return Ok((start, memory));
     }
-    let shares = &by.service.upload_shares;
-    let together = shares.together.get_or_init(|| Budget::new(budget.total() / 100 * ARRIVING_UPLOAD_PERCENT));
-    let share = shares.of(by.credential.name(), budget);
+    let share = by.service.upload_shares.of(by.credential.name(), budget.total());
     let expected = needed(announced.unwrap_or(limit)).min(share.total());
-    let arriving = (share.reserve(expected).await, together.reserve(expected).await);
+    let arriving = share.reserve(expected).await;
     let mut memory = budget.reserve(expected).await;
     let body = receive(started, Some(start), body, limit, |_| Ok(())).await?;
     if needed(body.len()) > share.total() {

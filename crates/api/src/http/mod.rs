@@ -29,7 +29,7 @@ pub use cluster::gauges;
 pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
-pub(crate) use message::UploadShares;
+pub(crate) use message::{UploadShare, UploadShares};
 pub use takeover::keep_taking_over;
 pub use worker::perform_in_worker;
 

@@ -1,8 +1,8 @@
 //! Sends and receives PostgreSQL's messages on one connection, with bounded buffers.
 
 use super::Stream;
-use crate::{ApiError, Code, buffer};
-use baton_types::in_flight::Reservation;
+use crate::{ApiError, Code, Credential, Service, buffer, http::UploadShare};
+use baton_types::in_flight::{self, Reservation};
 use bytes::BytesMut;
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Front, ProtocolVersion, response::ErrorResponse,
@@ -11,7 +11,7 @@ use pgwire::messages::{
 use std::{io, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::{Instant, sleep_until, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -62,6 +62,9 @@ pub struct Link {
     max_input_bytes: usize,
     /// The memory reserved for the input buffer, and for the message that was last decoded from it.
     held: Reservation,
+    /// What the user's long messages may take while they are arriving, and the part of it that this connection's has.
+    share: Option<UploadShare>,
+    arriving: Option<[baton_types::Reservation; 2]>,
     /// When we last checked whether the client had disconnected.
     probed: Instant,
 }
@@ -76,6 +79,8 @@ impl Link {
             output: BytesMut::new(),
             max_input_bytes: MAX_UNAUTHENTICATED_BYTES,
             held: Reservation::default(),
+            share: None,
+            arriving: None,
             probed: Instant::now(),
         }
     }
@@ -84,9 +89,11 @@ impl Link {
         self.stream
     }
 
-    /// Raises the size limit of messages, once the client has been authenticated.
-    pub fn mark_authenticated(&mut self) {
+    /// Raises the size limit of messages, once the client has been authenticated. Messages that have not arrived
+    /// whole take at most half of the memory for requests, so that queries go on however many of them stall.
+    pub fn mark_authenticated(&mut self, service: &Service, credential: &Credential) {
         self.max_input_bytes = MAX_MESSAGE_BYTES;
+        self.share = in_flight::limit().map(|limit| service.message_shares.of(credential.name(), limit as u64 / 2));
     }
 
     async fn read_more(&mut self) -> io::Result<()> {
@@ -106,6 +113,12 @@ impl Link {
         let needs_more = self.input.len() * INPUT_COPIES > FLUSH_BYTES && bytes > self.held.bytes().max(FLUSH_BYTES);
         if needs_more {
             self.held.shrink_to(0);
+            self.arriving = None;
+            if let Some(share) = &self.share {
+                let crowded = |_| Code::Overloaded.because("other long messages are still arriving; try again");
+                self.arriving =
+                    Some(timeout(buffer::ROOM_TIMEOUT, share.reserve(bytes as u64)).await.map_err(crowded)?);
+            }
             self.held = buffer::wait_for_room(bytes).await?;
         }
         Ok(needs_more)
@@ -118,8 +131,9 @@ impl Link {
         // would never see the error.
         self.input = BytesMut::new();
         self.held.shrink_to(0);
+        self.arriving = None;
         self.stream.shutdown().await?;
-        _ = tokio::time::timeout(DRAIN_TIMEOUT, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await;
+        _ = timeout(DRAIN_TIMEOUT, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await;
         Err(io::ErrorKind::InvalidData.into())
     }
 
@@ -132,6 +146,7 @@ impl Link {
         let mut started = Instant::now();
         loop {
             if let Some(message) = Front::decode(&mut self.input, &self.context).map_err(io::Error::other)? {
+                self.arriving = None;
                 return Ok(message);
             }
             if self.input.len() > self.max_input_bytes {

@@ -127,9 +127,9 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
     };
     let user = startup.parameters.get("user").cloned().unwrap_or_default();
     let cuts_fractions = fractions::are_cut_by(&startup.parameters);
+    link.mark_authenticated(&service, &credential);
     let client = Client { credential, user, process_id: process, label: label(process, secret), cuts_fractions };
     let mut session = Session::new(Runner { service, client, settings });
-    link.mark_authenticated();
     link.send(Authentication::Ok)?;
     link.send(BackendKeyData::new(process, SecretKey::I32(secret)))?;
     session.ready(link)?;

@@ -1,0 +1,12 @@
+# PostgreSQL messages that stalled after 17 KB got all queries refused
+
+**How it showed.** A user without rights began long messages on 153 connections, and the admin's queries got 429 while they stalled.
+
+**Cause.** Once 16 KiB had come, a message reserved memory for all that it announced, and nothing bounded the sum.
+
+**Fix.** Messages that are still arriving take shares as uploads do, of half of the memory for requests. A message that directly
+follows a whole one of its size keeps that one's memory without a share, until its own deadline.
+
+**Test.** The script.
+
+**Cost.** Fewer long messages arrive at once, and one that waits a minute for its share is refused. Speed was not measured.
