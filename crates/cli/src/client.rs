@@ -1,6 +1,6 @@
 //! The HTTP client with which commands call a broker: authentication, classification of errors, and retries.
 
-use crate::security;
+use crate::{security, terminal};
 use anyhow::Context;
 use baton_api::Code;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url, header::ETAG};
@@ -115,7 +115,7 @@ impl Client {
         let request = request.header(baton_api::http::IDEMPOTENCY_KEY, format!("{:032x}", rand::random::<u128>()));
         let copy = || request.try_clone().expect("its body is in memory");
         match self.send(copy()).await {
-            Err(Failure::Unknown(_)) => eprintln!("note: a request got no clear reply, and is being sent again"),
+            Err(Failure::Unknown(_)) => terminal::note("note: a request got no clear reply, and is being sent again"),
             known => return known,
         }
         self.send_with_retries(CHANGE_RETRY_TIMEOUT, copy).await.map_err(|failure| match failure {

@@ -134,7 +134,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     partial.as_file().sync_all()?;
     partial.persist(&target).with_context(|| format!("cannot write {}", args.file.display()))?;
-    eprintln!("exported {} as of version {version}", terminal::count(rows, "row"));
+    terminal::note(&format!("exported {} as of version {version}", terminal::count(rows, "row")));
     Ok(())
 }
 

@@ -103,7 +103,7 @@ pub async fn run(Args { files, name, reading, hints, topic, connection }: Args) 
 }
 
 pub fn note(text: &str) {
-    eprintln!("note: {}", terminal::cell(&text.into()));
+    terminal::note(&format!("note: {}", terminal::cell(&text.into())));
 }
 
 async fn from_topic(client: &Client, topic: Topic, hints: &Hints) -> anyhow::Result<Value> {

@@ -106,7 +106,7 @@ fn main() -> ExitCode {
         return sql_worker::run();
     }
     let Err(error) = settings::parse(command_line).and_then(run) else { return ExitCode::SUCCESS };
-    eprintln!("error: {error:#}");
+    terminal::note(&format!("error: {error:#}"));
     let unknown = matches!(error.downcast_ref(), Some(Failure::Unknown(_)));
     ExitCode::from(if unknown { OUTCOME_UNKNOWN } else { 1 })
 }

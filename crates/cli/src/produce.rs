@@ -108,7 +108,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             lines_sent + 1
         );
     }
-    eprintln!("appended {} to {}", terminal::count(events, "event"), args.table);
+    terminal::note(&format!("appended {} to {}", terminal::count(events, "event"), args.table));
     Ok(())
 }
 

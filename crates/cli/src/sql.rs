@@ -10,7 +10,7 @@ use reqwest::Method;
 use rustyline::{DefaultEditor, error::ReadlineError};
 use serde_json::{Value, json};
 use std::{
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     path::Path,
     time::{Duration, Instant},
 };
@@ -166,13 +166,13 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     };
     // Even if only some rows could be written, the marks of an estimate or a partial answer must come with them.
     let written = terminal::write(&text);
-    footer.iter().for_each(|footer| eprintln!("{footer}"));
-    estimate::notes(&answer).iter().for_each(|note| eprintln!("{note}"));
-    for gap in items(&answer["missing"]) {
+    footer.iter().for_each(|footer| terminal::note(footer));
+    let gaps = items(&answer["missing"]).map(|gap| {
         let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&gap[field]));
-        eprintln!("PARTIAL: {from}/{to} is left out: {reason}");
-    }
-    terminal::exit_unless_written(written);
+        format!("PARTIAL: {from}/{to} is left out: {reason}")
+    });
+    let marked = estimate::notes(&answer).into_iter().chain(gaps).try_for_each(|mark| writeln!(io::stderr(), "{mark}"));
+    terminal::exit_unless_written(marked.and(written));
     Ok(())
 }
 

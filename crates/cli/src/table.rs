@@ -116,7 +116,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             let TableFile { spec, body } = TableFile::read(&file)?;
             let reply = client.post_change(&["tables"], &body).await?;
             if let Some(trouble) = try_topic(client, &spec, &body["source"]).await {
-                eprintln!("note: {trouble}");
+                terminal::note(&format!("note: {trouble}"));
             }
             (format!("created {}", spec.name), reply)
         }

@@ -22,7 +22,7 @@ pub fn exit_unless_written(written: io::Result<()>) {
     if error.kind() == io::ErrorKind::BrokenPipe {
         std::process::exit(141);
     }
-    eprintln!("error: the output is incomplete: {error}");
+    note(&format!("error: the output is incomplete: {error}"));
     std::process::exit(1);
 }
 
@@ -31,6 +31,11 @@ pub fn report(text: &str) {
     if write(text).is_err() {
         _ = io::stderr().write_all(text.as_bytes());
     }
+}
+
+/// Writes a line to standard error. If that fails, the exit status must still tell what the command has done.
+pub fn note(line: &str) {
+    _ = writeln!(io::stderr(), "{line}");
 }
 
 /// Formats a value as one cell of a table, with control characters escaped.
@@ -85,10 +90,11 @@ pub fn show_progress(bar: &ProgressBar, report: &Value) {
 
 /// Succeeds only if the user agrees, here or with `--yes`.
 pub fn confirm(consequence: &str, yes: bool) -> anyhow::Result<()> {
-    eprintln!("{consequence}");
+    let shown = writeln!(io::stderr(), "{consequence}");
     if yes {
         return Ok(());
     }
+    shown?;
     if !io::stdin().is_terminal() {
         bail!("nothing was changed: there is no terminal to ask on; add --yes to go ahead");
     }

@@ -70,7 +70,7 @@ pub async fn run(Args { rows, events_per_s, mut cluster }: Args, settings: Vec<S
             load::run(load::Args::new(spec.name.clone(), files, broker.clone())).await?;
         }
         let (url, table) = (broker.url.origin().ascii_serialization(), &spec.name);
-        terminal::print(&format!(
+        terminal::report(&format!(
             "The table {table} has a month of an ad exchange's events, and more are streaming in.\n\
              Two things went wrong in the last week. Look for them at {url}/#explore, or try:\n\n  \
              baton sql --url {url} \"SELECT country, COUNT(*) AS n FROM {table} GROUP BY 1 ORDER BY 2 DESC LIMIT 5\"\n  \

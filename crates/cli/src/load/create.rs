@@ -27,7 +27,7 @@ pub async fn if_absent(client: &Client, args: &Args, inputs: &[Input]) -> anyhow
     match client.post_change(&["tables"], &table).await {
         Ok(_) => {
             let columns = terminal::count(items(&table["columns"]).count() as u64, "column");
-            eprintln!("created table {name} with {columns}; `baton table show {name}` prints them");
+            terminal::note(&format!("created table {name} with {columns}; `baton table show {name}` prints them"));
             Ok(true)
         }
         // Another load may have made it meanwhile.

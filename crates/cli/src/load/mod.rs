@@ -185,10 +185,10 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     let (files, table, took) = (terminal::count(files, "segment"), &load.table, started.elapsed());
     terminal::report(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
     if let filtered @ 1.. = context.filtered.load(Relaxed) {
-        eprintln!("the table's explode or where left no row of {}", terminal::count(filtered, "record"));
+        terminal::note(&format!("the table's explode or where left no row of {}", terminal::count(filtered, "record")));
     }
     if let Some(interval) = args.replace {
-        eprintln!("they replace {interval}; `baton table rollback {table} {version}` undoes that");
+        terminal::note(&format!("they replace {interval}; `baton table rollback {table} {version}` undoes that"));
     }
     Ok(())
 }

@@ -122,9 +122,9 @@ pub async fn run(
             sleep(TICK / 5).await;
         }
         let (url, logs) = (broker.url.origin().ascii_serialization(), dir.join("logs"));
-        terminal::print(&format!("Baton answers at {url}. Logs are in {}. Ctrl-C stops it.\n", logs.display()));
+        terminal::report(&format!("Baton answers at {url}. Logs are in {}. Ctrl-C stops it.\n", logs.display()));
         if let Some(address) = postgres_address {
-            terminal::print(&format!("PostgreSQL's clients connect to postgresql://{address}/druid.\n"));
+            terminal::report(&format!("PostgreSQL's clients connect to postgresql://{address}/druid.\n"));
         }
         beside(broker).await?;
         std::future::pending().await

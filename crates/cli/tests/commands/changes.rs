@@ -144,6 +144,22 @@ fn rejected_events_are_replayed_once_each_however_many_ask() {
 }
 
 #[test]
+fn the_exit_status_tells_what_was_done_even_if_no_message_can_be_written() {
+    let cluster = cluster(&[]);
+    let status = |words: &[&str]| {
+        let full = || std::fs::File::create("/dev/full").unwrap();
+        cluster.command().args(words).stdin(Stdio::null()).stdout(full()).stderr(full()).status().unwrap().code()
+    };
+    let rows = file(&cluster, "rows.ndjson", events(0..10));
+    assert_eq!(status(&["load", "t", &rows, "--replace", "1970-01-01/1970-01-02"]), Some(0));
+    assert_eq!(status(&["produce", "t"]), Some(0));
+    assert_eq!(status(&["table", "delete", "t", "--where", "n = 1"]), Some(1));
+    assert_eq!(status(&["table", "delete", "t", "--where", "n = 2", "--yes"]), Some(0));
+    assert_eq!(status(&["sql", "SELECT 1"]), Some(1));
+    wait_for_count(|| cluster.command(), 9);
+}
+
+#[test]
 fn a_discard_also_takes_the_replayed_events_out_of_sys_rejected() {
     let cluster = cluster(&[]);
     produce(&cluster, &[json!({"__time": 1, "n": 0.5})], 0);
