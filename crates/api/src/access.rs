@@ -156,7 +156,7 @@ impl Caller {
         Ok(grant.filter(|grant| grant.allows(right)).ok_or_else(refusal)?.rows.as_ref().map(|(_, filter)| filter))
     }
 
-    /// Whether the caller has any right on `table`, and so may know the table's definition.
+    /// Whether the caller has any right on `table`, and so may know the table's definition and offsets.
     pub fn knows(&self, table: &str) -> bool {
         [Right::Read, Right::Write].into_iter().any(|right| self.rows(table, right).is_ok())
     }

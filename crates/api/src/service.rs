@@ -8,8 +8,7 @@ use crate::{
     view::RestrictedSnapshot,
 };
 use arrow_array::RecordBatch;
-use baton_broker::{Answer, AsOf, Broker, Lease, QueryOptions};
-use baton_catalog::Table;
+use baton_broker::{Answer, Broker, Lease, QueryOptions};
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
 use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
@@ -223,12 +222,10 @@ impl Service {
             other => query.advise(other),
         });
         let rows_read = answer.as_ref().ok().and_then(|answer| answer.stats).map(|stats| stats.rows_read);
-        if let Ok(Answer { stats, as_of: AsOf { catalog, tables, .. }, .. }) = &mut answer {
-            stats.take_if(|_| filtered.load(Ordering::Relaxed));
-            // Offsets count everybody's events.
-            let caller = identify(catalog.clone());
-            let is_whole = |table: &Arc<Table>| caller.as_ref().is_ok_and(|it| it.reads_whole(&table.spec.name));
-            tables.retain(|id| catalog.tables.get(id).is_some_and(is_whole));
+        if let Ok(answer) = &mut answer
+            && filtered.load(Ordering::Relaxed)
+        {
+            answer.stats = None;
         }
         entry.outcome =
             answer.as_ref().map(|answer| answer.stats.map(|stats| stats.rows_read)).map_err(|error| error.code);

@@ -56,14 +56,18 @@ impl RestrictedSnapshot {
 
     /// Under a row filter all of a scan's time is named as missing, since the time of a file tells of everybody's rows.
     fn conceal(&self, scan: &TableScan, error: QueryError) -> QueryError {
-        if !matches!(error, QueryError::Missing(_)) || self.caller.reads_whole(&scan.table) {
-            return error;
-        }
+        let gaps: Intervals = match error {
+            QueryError::Missing(gaps) if !self.caller.reads_whole(&scan.table) => {
+                gaps.iter().map(|gap| gap.interval).collect()
+            }
+            other => return other,
+        };
         let reason = "a part of it cannot be read now, and under a row filter that part is not named";
         let missing = |interval| Missing { table: scan.table.clone(), interval, reason: reason.into() };
-        // An open window ends in the year 10000, which many clients cannot parse.
+        // An open window ends in the year 10000, which many clients cannot parse. So its last instant is named only if
+        // that is missing, or a partial answer could not leave it out.
         let named = scan.intervals.intersect(&Interval::new(Interval::ALL.from, Interval::ALL.to - 1).into());
-        QueryError::Missing(named.iter().map(missing).collect())
+        QueryError::Missing(named.union(&gaps).iter().map(missing).collect())
     }
 }
 

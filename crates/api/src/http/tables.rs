@@ -10,7 +10,7 @@ use super::{
 use crate::Code;
 use axum::{http::header, response::IntoResponse};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use baton_catalog::{Op, Right, TableOp, Tail, raw_from};
+use baton_catalog::{Op, TableOp, Tail, raw_from};
 use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, format, scan::Filter, shaping::LastingChanges};
 use baton_wire::CallError;
 use serde_json::{Value, json};
@@ -162,8 +162,5 @@ pub fn progress(tail: &Tail) -> Value {
 }
 
 pub async fn offsets(access: TableViewer) -> Reply {
-    if access.by.caller.rows(&access.table.spec.name, Right::Read).is_ok_and(|filter| filter.is_some()) {
-        return Err(Code::Forbidden.because("offsets count everybody's events, so a user with a row filter gets none"));
-    }
     Ok(access.table.partitions().map(|(id, tail)| (id.to_string(), progress(tail))).collect::<Value>().into())
 }

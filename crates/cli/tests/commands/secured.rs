@@ -263,9 +263,8 @@ fn replies_tell_nothing_of_hidden_rows_or_tables() {
     assert_eq!([&tenant, &it.admin].map(|token| estimate(token)), [true, false]);
     assert_eq!(ask("SELECT COUNT(*) FROM sys.queries WHERE rows_read > 0")["rows"], json!([[0]]));
     assert_eq!(ask("WITH u AS (SELECT 1) SELECT * FROM u")["as_of"]["offsets"], json!({}));
-    assert_eq!(ask("SELECT COUNT(*) FROM t")["as_of"]["offsets"], json!({}));
-    let bearer = format!("Bearer {tenant}");
-    assert_eq!(it.cluster.request("GET", "/v1/tables/t/offsets", &[("Authorization", &bearer)], b"").0, 403);
+    // Only offsets tell which events an answer counts.
+    assert_eq!(ask("SELECT COUNT(*) FROM t")["as_of"]["offsets"]["t"]["0"], 0);
 
     let reader = it.user("reader", &["u", "read"]);
     it.rule(&["load", "u", &file(&it.cluster, "a.ndjson", events(0..3))]);
@@ -285,6 +284,33 @@ fn replies_tell_nothing_of_hidden_rows_or_tables() {
     let scrape =
         |token: &str| it.cluster.request("GET", "/metrics", &[("Authorization", &format!("Bearer {token}"))], b"").0;
     assert_eq!(["", &tenant, &reader, &monitor, &it.admin].map(scrape), [401, 403, 403, 200, 200]);
+}
+
+#[test]
+fn under_a_row_filter_all_of_a_window_is_missing_and_a_partial_answer_leaves_it_out() {
+    let mut it = Guarded::start(certs(), &["--no-restart"]);
+    it.rule(&["load", "t", &file(&it.cluster, "a.ndjson", events(0..300))]);
+    it.rule(&["load", "u", &file(&it.cluster, "a.ndjson", r#"{"__time": "9999-12-31T23:59:59.999Z", "n": 1}"#)]);
+    let tenant = it.user("tenant", &["t", "read", "--where", "n % 3 = 1"]);
+    it.rule(&["user", "grant", "tenant", "u", "read", "--where", "n % 3 = 1"]);
+    ["server-0", "server-1"].into_iter().for_each(|server| it.cluster.signal(server, libc::SIGKILL));
+    let ask = |from: &str, allow_partial: bool| {
+        let body = json!({"query": format!("SELECT COUNT(n) FROM {from}"), "allow_partial": allow_partial});
+        let bearer = format!("Bearer {tenant}");
+        let (status, reply) =
+            it.cluster.request("POST", "/v1/sql", &[("Authorization", &bearer)], body.to_string().as_bytes());
+        let reply: Value = serde_json::from_slice(reply.as_ref()).unwrap();
+        let gaps = reply["missing"].as_array().unwrap().iter();
+        (status, gaps.map(|gap| json!([gap["from"], gap["to"]])).collect::<Value>(), reply["rows"].clone())
+    };
+    for (from, gaps) in [
+        ("t WHERE __time >= '1960-01-01' AND __time < '1980-01-01'", ["1960-01-01T00:00:00.000Z", "1980-01-01T00:00:00.000Z"]),
+        ("t", ["0001-01-01T00:00:00.000Z", "9999-12-31T23:59:59.999Z"]),
+        ("u", ["0001-01-01T00:00:00.000Z", "+10000-01-01T00:00:00.000Z"]),
+    ] {
+        assert_eq!(ask(from, false), (503, json!([gaps]), Value::Null));
+        assert_eq!(ask(from, true), (200, json!([gaps]), json!([[0]])));
+    }
 }
 
 #[test]
