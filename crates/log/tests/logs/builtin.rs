@@ -652,6 +652,18 @@ async fn the_delay_of_a_release_goes_on_after_a_restart_and_counts_no_downtime()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_that_restarts_every_five_seconds_still_releases() {
+    let mut log = Builtin::start().await;
+    log.produce(0, events(0..10)).await;
+    let identity = log.logs.builtin_identity().await.unwrap();
+    for _ in 0..DELAY.as_secs() {
+        log.crash_and_restart().await;
+        log.keep_releasing(10, identity, Duration::from_secs(5)).await;
+    }
+    assert!(!log.has(0).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_delayed_release_waits_anew_after_a_restore_and_spares_another_disk() {
     let mut log = Builtin::start().await;
     log.produce(0, events(0..10)).await;
