@@ -79,11 +79,15 @@ impl Cells {
         if lines.iter().any(has_own_time) {
             return true;
         }
+        let times = known_time.map_or(times, |time| vec![time]);
         // A day and a month may each be a digit shorter. A number, or one of several such cells, may be no time at all.
         let resembles = |cell: &str, time: &str| {
             let is_no_text = !cell.contains(char::is_alphabetic) || USUAL_MARKERS.contains(&cell.trim());
             let may_be_no_time = times.len() > 1 || (known_time.is_none() && digits(time) == time.len());
-            digits(cell) >= FEWEST_DIGITS_OF_A_TIME.min(digits(time) - 2) || (may_be_no_time && is_no_text)
+            // A word before the digits, as in `Order 12345678`, makes it prose, unless the time has one too.
+            let is_prose = known_time.is_some() && starts_with_a_word(cell) && !starts_with_a_word(time);
+            (digits(cell) >= FEWEST_DIGITS_OF_A_TIME.min(digits(time) - 2) && !is_prose)
+                || (may_be_no_time && is_no_text)
         };
         // Prose may happen to have the right number of commas, but it has no time where the record has one.
         let is_record = |line: &&Vec<(&str, Option<usize>)>| {
@@ -102,6 +106,10 @@ const FEWEST_DIGITS_OF_A_TIME: usize = 6;
 
 fn digits(text: &str) -> usize {
     text.bytes().filter(u8::is_ascii_digit).count()
+}
+
+fn starts_with_a_word(text: &str) -> bool {
+    text.trim_start().starts_with(char::is_alphabetic)
 }
 
 /// Whether `cell` has about as many digits as `time`, with the same signs between them. Two numbers must be equally long.
@@ -300,6 +308,8 @@ mod tests {
             (1, "\"Hi Bob,\nthanks,\nAnn\",1704067200000\n", false),
             (1, "\"Call Bob,4915112345\nor\nelse\nAnn\",1704067200000\n", false),
             (0, "2027-01-04,\"Paid:\nOrder 12345678, twice\nmany\nthanks\"\n", false),
+            (0, "2027-01-04,\"Paid:\nOrder 12345678, twice\"\n", false),
+            (0, "2027-01-04,\"Hi Bob\nthanks, Ann,\",12345678\n", false),
             (0, "2027-01-04,\"x\n2027-01-05,y\nshort\n2027-01-06,a,b\nc,d,12\"\n", true),
             (0, "Jan 15 2027,\"x\n\n?\n?\nFeb 5 2027,12\"\n", true),
             (1, "\"x\n?\ny,1704067200001\n?\n12\",1704067200000\n", true),
