@@ -10,7 +10,7 @@ use arrow_array::{
     types::{Int64Type, TimestampMillisecondType},
 };
 use baton_types::{
-    ColumnType, Millis, TableSpec, Value,
+    ColumnType, Millis, TIME, TableSpec, Value,
     scan::{Expr, Operator},
     shaping::DeclaredColumn,
 };
@@ -39,7 +39,8 @@ fn values(column: &ArrayRef) -> Vec<Value> {
 }
 
 /// A reason to think that the file has the table's rows, if reading it as events would change them. Another tool may have
-/// rewritten an export, so a file with the fields of rows counts as events only if it has a value that no row can have.
+/// rewritten an export, so a file with the fields of rows counts as events only if it has a value that no row can have, or if its
+/// values tell nothing and its times are numbers.
 pub fn of_rows(input: &Input, fields: &Fields, spec: &TableSpec, nulls: &NullMarkers) -> Option<String> {
     if let Some(doubt) = fields.doubt(spec) {
         return Some(doubt);
@@ -49,16 +50,26 @@ pub fn of_rows(input: &Input, fields: &Fields, spec: &TableSpec, nulls: &NullMar
         is_moved(spec, column) || formula(&column.name).is_some_and(|it| !is_idempotent(it, &column.name))
     };
     let changed = spec.columns.queryable().find(changes_again).filter(|_| fields.are_those_of_rows(spec))?;
-    let rows = first_rows(input, &spec.for_own_rows(), nulls).filter(|rows| rows.num_rows() > 0)?;
-    let shows_events = |column: &DeclaredColumn| {
+    let own = spec.for_own_rows();
+    let rows = first_rows(input, &own, nulls).filter(|rows| rows.num_rows() > 0)?;
+    let signs = |column: &DeclaredColumn| {
         let is_searched = is_moved(spec, column) && column.kind == ColumnType::String;
-        let is_of_an_event = |value: &Value| match value {
-            Value::String(text) if is_searched && text.starts_with(['{', '[']) => true,
-            _ => formula(&column.name).is_some_and(|it| !column.kind.is_nested() && !can_give(it, value)),
+        let is_of_a_row = |value: &Value| match value {
+            Value::String(text) if is_searched && text.starts_with(['{', '[']) => Some(false),
+            _ => formula(&column.name).filter(|_| !column.kind.is_nested()).and_then(|it| has_mark(it, value)),
         };
-        rows.column_by_name(&column.name).is_some_and(|it| values(it).iter().any(is_of_an_event))
+        rows.column_by_name(&column.name).map(values).unwrap_or_default().iter().filter_map(is_of_a_row).collect()
     };
-    (!spec.columns.queryable().any(shows_events)).then(|| {
+    let signs_of_rows: Vec<Vec<bool>> = spec.columns.queryable().map(signs).collect();
+    let shows_events = signs_of_rows.iter().flatten().any(|is_of_a_row| !is_of_a_row);
+    let shows_rows = spec
+        .columns
+        .queryable()
+        .zip(&signs_of_rows)
+        .any(|(column, signs)| changes_again(&column) && (is_moved(spec, column) || !signs.is_empty()));
+    // An export's times are never numbers, and most tools that rewrite it leave them so.
+    let has_numbers_for_times = || own.columns.find(TIME).is_some_and(|it| are_numbers(input, &own, nulls, it, &rows));
+    (!shows_events && (shows_rows || !has_numbers_for_times())).then(|| {
         format!(
             "it could hold the table's rows as well as its events, and the table would not store its {:?} as it is",
             changed.name
@@ -94,33 +105,57 @@ fn is_idempotent(formula: &Expr, own: &str) -> bool {
     }
 }
 
-/// False only if the expression never has this value.
-fn can_give(expr: &Expr, value: &Value) -> bool {
+/// Whether the value has the mark that the expression leaves on all of its results. `None` if no such mark is known.
+fn has_mark(expr: &Expr, value: &Value) -> Option<bool> {
     match (expr, value) {
-        (Expr::Literal(Value::Null, _), _) => false,
+        (Expr::Literal(Value::Null, _), _) => Some(false),
         (Expr::Literal(literal @ Value::Long(_), _), Value::Long(_))
-        | (Expr::Literal(literal @ Value::String(_), _), Value::String(_)) => literal == value,
+        | (Expr::Literal(literal @ Value::String(_), _), Value::String(_)) => Some(literal == value),
         (Expr::Case(branches, otherwise), _) => {
-            branches.iter().any(|(_, branch)| can_give(branch, value)) || can_give(otherwise, value)
+            let marks: Vec<_> =
+                branches.iter().map(|(_, it)| it).chain([&**otherwise]).map(|it| has_mark(it, value)).collect();
+            if marks.contains(&Some(true)) { Some(true) } else { (!marks.contains(&None)).then_some(false) }
         }
-        (Expr::Arithmetic(left, Operator::Multiply, right), Value::Long(product)) => [left, right].iter().all(|it| {
-            !matches!(***it, Expr::Literal(Value::Long(factor), _) if product.checked_rem(factor).is_some_and(|rest| rest != 0))
-        }),
+        (Expr::Arithmetic(left, Operator::Multiply, right), Value::Long(product)) => {
+            [left, right].into_iter().find_map(|it| match **it {
+                Expr::Literal(Value::Long(factor), _) => Some(product.checked_rem(factor)? == 0),
+                _ => None,
+            })
+        }
         (Expr::Call(call), Value::String(text)) => match (&*call.name, &call.arguments[..]) {
-            ("lower", _) => text.to_lowercase() == *text,
-            ("upper", _) => text.to_uppercase() == *text,
-            ("split_part", [_, delimiter, _]) => literal(delimiter).is_none_or(|it| it.is_empty() || !text.contains(it)),
-            ("concat", [first, .., last]) => {
-                literal(first).is_none_or(|it| text.starts_with(it)) && literal(last).is_none_or(|it| text.ends_with(it))
+            ("lower", _) => Some(text.to_lowercase() == *text),
+            ("upper", _) => Some(text.to_uppercase() == *text),
+            ("split_part", [_, delimiter, _]) => {
+                literal(delimiter).filter(|it| !it.is_empty()).map(|it| !text.contains(it))
             }
-            _ => true,
+            ("concat", [first, .., last]) => {
+                let ends = [literal(first).map(|it| text.starts_with(it)), literal(last).map(|it| text.ends_with(it))];
+                ends.into_iter().flatten().min()
+            }
+            _ => None,
         },
-        _ => true,
+        _ => None,
     }
 }
 
 fn literal(expr: &Expr) -> Option<&str> {
     if let Expr::Literal(Value::String(text), _) = expr { Some(text) } else { None }
+}
+
+/// Whether the file has plain numbers for a column of times without a format. Only those give other `rows` in another unit.
+fn are_numbers(
+    input: &Input,
+    spec: &TableSpec,
+    nulls: &NullMarkers,
+    column: &DeclaredColumn,
+    rows: &RecordBatch,
+) -> bool {
+    let in_microseconds = |it: &DeclaredColumn| DeclaredColumn {
+        format: if it == column { Some("epoch_us".into()) } else { it.format.clone() },
+        ..it.clone()
+    };
+    let columns = spec.columns.declared().iter().map(in_microseconds).collect();
+    first_rows(input, &TableSpec { columns, ..spec.clone() }, nulls).is_some_and(|other| other != *rows)
 }
 
 /// A column of times that would take the file's numbers for milliseconds, although they all look like seconds.
@@ -142,16 +177,9 @@ pub fn of_seconds<'a>(input: &Input, spec: &'a TableSpec, nulls: &NullMarkers) -
     let has_seconds = |column: &&DeclaredColumn| {
         let times = rows.column_by_name(&column.name).and_then(|it| it.as_primitive_opt::<TimestampMillisecondType>());
         let times: Vec<_> = times.into_iter().flatten().flatten().collect();
-        // Text that names a day of January 1970 means it, and cannot be read in this format.
-        let in_seconds = |it: &DeclaredColumn| DeclaredColumn {
-            format: if it == *column { Some("epoch_s".into()) } else { it.format.clone() },
-            ..it.clone()
-        };
-        let are_numbers = || {
-            let columns = spec.columns.declared().iter().map(in_seconds).collect();
-            first_rows(input, &TableSpec { columns, ..spec.clone() }, nulls).is_some_and(|other| other != rows)
-        };
-        !times.is_empty() && times.iter().all(|time| LIKELY_SECONDS.contains(time)) && are_numbers()
+        !times.is_empty()
+            && times.iter().all(|time| LIKELY_SECONDS.contains(time))
+            && are_numbers(input, spec, nulls, column, &rows)
     };
     columns.into_iter().find(has_seconds).map(|column| &*column.name)
 }

@@ -143,3 +143,23 @@ fn a_file_with_the_fields_of_rows_is_loaded_unasked_only_if_it_has_events_or_tha
         );
     }
 }
+
+#[test]
+fn where_no_value_tells_rows_from_events_a_file_has_events_if_its_times_are_numbers() {
+    let cluster = Cluster::start(BATON, &[]);
+    let cases = [
+        (json!({"type": "long", "as": "x + 1"}), "7", json!(8)),
+        (json!({"type": "double", "as": "x / 100"}), "250", json!(2.5)),
+        (json!({"type": "string", "as": "SUBSTRING(x, 2)"}), "abc", json!("bc")),
+    ];
+    for (number, (mut column, event, row)) in cases.into_iter().enumerate() {
+        let name = format!("t{number}");
+        column["name"] = "x".into();
+        let table = json!({"name": name, "columns": [{"name": "__time", "type": "timestamp"}, column]});
+        run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
+        let at = |time: &str| file(&cluster, "a.csv", format!("__time,x\n{time},{event}\n"));
+        refused(cluster.command(), &["load", &name, &at("2024-01-01 00:00:00+00")], &["--holds rows"]);
+        baton(&cluster, &["load", &name, &at("1704067200123")]);
+        assert_eq!(rows(cluster.command(), &format!("SELECT x FROM {name}")), json!([[row]]), "{table}");
+    }
+}

@@ -299,12 +299,15 @@ fn under_a_row_filter_all_of_a_window_is_missing_and_a_partial_answer_leaves_it_
         let bearer = format!("Bearer {tenant}");
         let (status, reply) =
             it.cluster.request("POST", "/v1/sql", &[("Authorization", &bearer)], body.to_string().as_bytes());
-        let reply: Value = serde_json::from_slice(reply.as_ref()).unwrap();
+        let reply: Value = serde_json::from_str(&reply).unwrap();
         let gaps = reply["missing"].as_array().unwrap().iter();
         (status, gaps.map(|gap| json!([gap["from"], gap["to"]])).collect::<Value>(), reply["rows"].clone())
     };
     for (from, gaps) in [
-        ("t WHERE __time >= '1960-01-01' AND __time < '1980-01-01'", ["1960-01-01T00:00:00.000Z", "1980-01-01T00:00:00.000Z"]),
+        (
+            "t WHERE __time >= '1960-01-01' AND __time < '1980-01-01'",
+            ["1960-01-01T00:00:00.000Z", "1980-01-01T00:00:00.000Z"],
+        ),
         ("t", ["0001-01-01T00:00:00.000Z", "9999-12-31T23:59:59.999Z"]),
         ("u", ["0001-01-01T00:00:00.000Z", "+10000-01-01T00:00:00.000Z"]),
     ] {
