@@ -87,6 +87,11 @@ impl Grant {
 }
 
 impl Catalog {
+    /// The row filters that users have on a table.
+    pub fn row_filters<'a>(&'a self, table: &'a str) -> impl Iterator<Item = &'a Filter> {
+        self.users.values().filter_map(move |user| Some(&user.grant(table)?.rows.as_ref()?.1))
+    }
+
     /// Ends every user's rights on a table that is being dropped.
     pub(crate) fn revoke_all(&mut self, table: &str) {
         let has_rights = |user: &User| user.tables.get(table).is_some_and(|grant| !grant.rights.is_empty());

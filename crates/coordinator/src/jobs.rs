@@ -365,6 +365,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
     let policy = UpkeepPolicy {
         expired_slack: term.config.expiry_undo.as_millis() as Millis,
         format: term.catalog().format,
+        row_filters: term.catalog().row_filters(&table.spec.name).cloned().collect(),
         ..term.config.policy.fitted_to(&servers)
     };
     let planning = term.env.compute(move || {

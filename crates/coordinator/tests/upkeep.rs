@@ -29,6 +29,9 @@ struct World {
     cells: Option<(u64, u64)>,
     /// The kind of each task so far, whether it was paced, and where its time ends.
     tasks: Vec<(&'static str, bool, Millis)>,
+    policy: UpkeepPolicy,
+    /// Whether some merge has had more rows than fit in a file.
+    has_cut_a_merge: bool,
 }
 
 impl World {
@@ -49,6 +52,8 @@ impl World {
             rows_read_for_samples: 0,
             cells: None,
             tasks: Vec::new(),
+            policy: UpkeepPolicy::default(),
+            has_cut_a_merge: false,
         };
         world.commit([Op::CreateTable(Arc::new(spec))]);
         world
@@ -147,14 +152,7 @@ impl World {
     fn settle(&mut self, now: Millis) {
         for _round in 0..20 {
             let table = self.table();
-            let due = upkeep::due(
-                &table,
-                self.catalog.version,
-                now,
-                Interval::ALL,
-                &BTreeSet::new(),
-                &UpkeepPolicy::default(),
-            );
+            let due = upkeep::due(&table, self.catalog.version, now, Interval::ALL, &BTreeSet::new(), &self.policy);
             if due.is_empty() {
                 return;
             }
@@ -179,6 +177,7 @@ impl World {
                         assert!(task.rows * self.row_bytes <= 3 * limits.bytes, "a merge of {} rows", task.rows);
                         let file_rows = limits.rows_like(task.rows, task.rows * self.row_bytes);
                         let (count, Interval { from, .. }) = (task.rows.div_ceil(file_rows), task.interval);
+                        self.has_cut_a_merge |= count > 1;
                         let (rows, time) =
                             (|i| task.rows * i / count, |i| from + task.interval.length() * i as i64 / count as i64);
                         let layout = || FileLayout { id: spec.layout().id(), ..FileLayout::default() };
@@ -262,6 +261,32 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
     let raw: Vec<_> = table.timeline.iter().filter(|segment| !segment.is_summary()).collect();
     assert!(raw.iter().all(|segment| segment.file.decoded_bytes <= limit && segment.rewrites() <= 3));
     assert!(raw.len() as u64 <= 10 + world.rows * world.row_bytes / (limit / 2), "{} files", raw.len());
+}
+
+#[test]
+fn under_a_row_filter_no_job_cuts_files_at_hidden_values() {
+    let is = |name: &str, values: &[i64]| {
+        let column = Column { name: name.into(), kind: ColumnType::Long };
+        Filter::In(Expr::Column(column), values.iter().copied().map(Value::Long).collect())
+    };
+    for (row_filters, is_sharded) in [
+        (vec![], true),
+        (vec![is("n", &[1]), is("n", &[2])], true),
+        (vec![is("n", &[1]), is("n", &[2, 3])], false),
+        (vec![is("tenant", &[1])], false),
+    ] {
+        let policy = UpkeepPolicy { row_filters, ..UpkeepPolicy::default() };
+        let mut world = World { policy, ..World::sorted_by(&["n"]) };
+        for now in (START..START + HOUR).step_by(2 * MINUTE as usize) {
+            (0..4).for_each(|it| world.hand_off(Partition(it), Interval::new(now, now + MINUTE), 3_000_000));
+            world.settle(now + MINUTE);
+        }
+        world.settle(START + 2 * DAY);
+        assert_eq!(world.tasks.iter().any(|(kind, ..)| *kind == "shard"), is_sharded);
+        assert_eq!(world.has_cut_a_merge, world.policy.row_filters.is_empty());
+        let files = world.table().timeline.iter().filter(|segment| !segment.is_summary()).count() as u64;
+        assert!(files <= 5 + world.rows / (world.policy.file.rows / 2), "{files} files");
+    }
 }
 
 /// The target: 600,000 events/s on 40 partitions, whose summaries have a tenth as many cells in a minute as it has rows.

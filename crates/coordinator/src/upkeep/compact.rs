@@ -50,10 +50,16 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
     };
     let merged = [mergeable(policy.fan_in, MAX_REWRITES), mergeable(policy.fan_in.min(3), eager_rewrites)];
     let merged = merged.into_iter().find(|segments| segments.len() > 1).unwrap_or_default();
-    let merges = runs(&merged, size, 2 * policy.file.rows).filter(|run| run.len() > 1);
+    // What does not fit in one file may be cut along the sort key, at a hidden value. Only a run's last segment passes its limit.
+    let may_cut = policy.row_filters.is_empty() || table.physical.spec.sort_by.is_empty();
+    let merges = runs(&merged, size, if may_cut { 2 * policy.file.rows } else { policy.file.rows }).map(|run| {
+        let fits = may_cut || run.iter().map(|segment| size(segment)).sum::<u64>() <= policy.file.rows;
+        if fits { run } else { &run[..run.len() - 1] }
+    });
+    let merges = merges.filter(|run| run.len() > 1);
     let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
 
-    if !table.physical.spec.sort_by.is_empty() && !scope.is_open() {
+    if table.physical.spec.sort_by.first().is_some_and(|key| policy.may_shard_by(key)) && !scope.is_open() {
         let mut whole: Vec<_> = movable(MAX_REWRITES).filter(|segment| policy.is_full(segment)).collect();
         whole.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
         let is_due = |run: &&[&SegmentEntry]| {

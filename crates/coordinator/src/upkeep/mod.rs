@@ -15,6 +15,7 @@ use crate::members::{Liveness, Member};
 use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
     Content, FileId, FileLimits, Format, Interval, Intervals, Millis, NodeId, SegmentMeta, SummaryId, Version,
+    scan::Filter,
     time::{DAY, MINUTE},
 };
 use baton_wire::{Cut, Job, RunJob};
@@ -54,6 +55,8 @@ pub struct UpkeepPolicy {
     pub expired_slack: Millis,
     /// The cluster's format.
     pub format: Format,
+    /// The row filters of the table's users. Which of a user's rows share a file must not follow from the hidden values.
+    pub row_filters: Vec<Filter>,
 }
 
 impl Default for UpkeepPolicy {
@@ -68,6 +71,7 @@ impl Default for UpkeepPolicy {
             sample_rows: 4_000_000,
             expired_slack: DAY,
             format: Format::NEWEST,
+            row_filters: Vec::new(),
         }
     }
 }
@@ -91,6 +95,11 @@ impl UpkeepPolicy {
         let grown = |limit: u64| (limit as f64 * growth) as u64;
         let file = FileLimits { rows: grown(self.file.rows), bytes: grown(self.file.bytes) };
         Self { file: file.within(self.job_bytes), ..self.clone() }
+    }
+
+    /// Whether rows may be divided by ranges of this column. That leaves a user's rows together if they have one value in it.
+    fn may_shard_by(&self, column: &str) -> bool {
+        self.row_filters.iter().all(|filter| filter.values_of(column).is_some_and(|values| values.len() <= 1))
     }
 
     /// How much of a file a raw segment fills, in rows.
