@@ -11,10 +11,14 @@ use crate::{
     sample_leaves::{sample_in, sample_to_read},
 };
 use baton_types::{
-    Content, FileId, Format, Interval, Intervals, Level, SegmentMeta, Summary, SummaryId, Version,
+    Content, FileId, Format, Interval, Intervals, Level, Millis, SegmentMeta, Summary, SummaryId, Version,
     scan::{Expr, Filter, Scan},
+    time::DAY,
 };
 use std::{collections::BTreeSet, sync::Arc};
+
+/// Within this time a zone goes through all the offsets of its present rules.
+const ZONE_CYCLE: Millis = 366 * DAY;
 
 impl Table {
     /// The rolled-up leaves that touch `window`.
@@ -105,7 +109,11 @@ impl Table {
                 continue;
             }
             let is_answered = list.iter().any(|it| self.answers_in_leaves(it, scan, &answers));
-            let fits = |level: &Level| is_answered && has_buckets_made_of(scan, *level, time.hull());
+            // Hardly any zone was made of whole hours in the distant past, so that counts only if there are leaves in it.
+            let hull = time.hull();
+            let first_leaf = self.leaves(hull).map(|leaf| leaf.file.spans.hull().from).min().unwrap_or(hull.to);
+            let judged = hull.intersect(Interval::new(first_leaf.min(hull.to - ZONE_CYCLE), hull.to));
+            let fits = |level: &Level| is_answered && has_buckets_made_of(scan, *level, judged);
             let finest = Closing::LEVELS.into_iter().find(fits);
             gone = gone.union(&finest.map_or(time.clone(), |level| time.intersect(&unwanted.widen(&level.grain()))));
         }

@@ -2,9 +2,9 @@
 
 use baton_catalog::{Catalog, Closing, Draft, Forget, Op, Probe, Refusal, Table, TableOp};
 use baton_types::{
-    Choices, Column, ColumnType, Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, SegmentMeta,
-    Span, Summary, SummarySection, TableId, TableSpec, Value, Version,
-    scan::{Expr, Filter, Scan},
+    Choices, Column, ColumnType, Content, FileId, FileRef, Grain, Interval, Intervals, Level, LoadId, Millis,
+    SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value, Version,
+    scan::{Expr, Filter, Output, Scan},
     time::{DAY, MINUTE},
 };
 use bytes::Bytes;
@@ -263,6 +263,22 @@ fn the_time_that_is_possibly_gone_does_not_depend_on_which_days_have_rows() {
         let from = OLD_DAY.from - 3 * DAY + half_hour;
         assert_eq!(gone(&it, Interval::new(from, NOW + 1), true), Interval::new(from, from + half_hour).into());
     }
+}
+
+#[test]
+fn a_zone_of_whole_hours_makes_no_time_possibly_gone_although_its_offset_was_once_odd() {
+    let mut it = Fixture::new(&["shop"], Some(Span(2 * DAY)));
+    it.tick_until_due();
+    it.change(it.roll_up(RAW, 2, it.0.version)).unwrap();
+    let gone = |zone: &str, window: Interval| {
+        let days = Expr::TimeFloor(Grain { zone: Some(zone.parse().unwrap()), ..Level::Day.grain() });
+        let output = Output::Groups { keys: vec![days], aggregates: Vec::new() };
+        it.table().possibly_gone(&Scan { output, ..Scan::count(Filter::TRUE) }, &window.into(), |_| true)
+    };
+    assert!(gone("America/New_York", Interval::ALL).is_empty());
+    assert!(gone("Asia/Singapore", Interval::ALL).is_empty());
+    let without_rows = Interval::new(0, OLD_DAY.from - DAY);
+    assert_eq!(gone("Asia/Kolkata", without_rows), without_rows.into());
 }
 
 #[test]
