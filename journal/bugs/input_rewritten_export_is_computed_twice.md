@@ -6,9 +6,9 @@ costs a thousand times too large.
 **Cause.** Only the way in which its times were written told an export from events with the same fields.
 
 **Fix.** A file with the fields of rows now needs `--holds`, unless one of its first values cannot be a row's, such as a cost of 7,
-or the formulas change nothing the second time (`import/src/doubts.rs`). A formula that is not understood can give any value.
+or the formulas change nothing the second time (`import/src/doubts.rs`). Where no value can tell, [the times decide](events_are_taken_for_rows.md).
 An export with a further column, or with computed values that were changed, still passes for events.
 
 **Test.** The script, and `commands/round_trip.rs`.
 
-**Cost.** Events need `--holds events` if they could be rows: always for `n + 1` or a double's `n * 1000`, unless they have a further field.
+**Cost.** Events need `--holds events` if they could be rows: for `n + 1` or a double's `n * 1000`, unless they have a further field or numbers for times.

@@ -5,15 +5,17 @@ Which of two errors a query met differed too.
 
 **Cause.** Rows of one file are computed together, and files are cut along the sort key at values that follow from all rows.
 
-**Why it stays.** Three ways were weighed against the code, and none was built.
+**Narrowed.** A search needs cuts that are made anew around the writer's rows. Once a table has a row filter, a merge takes no more than
+fits in one file, and so cuts nothing. Dense days are sharded only if every row filter names one value of the first sort column.
 
+**Why the rest stays.** The script's files are cut before its grant, and such cuts stay. So do those of a load or a rewrite whose time
+bucket has more rows than a file (`Split::cut`). Each tells of one place among the user's own values.
+
+- To undo them, rows must be dealt out afresh. A hash of the key or of the row's number still follows from the values, since the inputs are
+  sorted, so that takes a secret, and a rewrite of the table at each first grant.
 - Round values for the cuts, such as short prefixes, do not stop a writer who puts many rows of its own near a cut.
-- Leaving dense days unsharded on a table with a row filter slows everybody's look-ups, and closes one cut of three. A time bucket with
-  more rows than a file is also cut along the key (`Split::cut`), as is a sorted input that outgrows a job's memory. A writer can cause both.
 - A reply that does not depend on which rows share a file needs all of the user's rows in one place and one order, for every query.
 
-What is left to try is to make all three cuts by time or by a hash. A row filter that names one value of the first sort column is safe.
+**Test.** The script, which is expected to fail, and `under_a_row_filter_no_job_cuts_files_at_hidden_values` in `coordinator/tests/upkeep.rs`.
 
-**Test.** The script, which is expected to fail.
-
-**Cost.** None.
+**Cost.** In such a table, a look-up in a dense day reads all of its files, and merges are half as large. Not measured.

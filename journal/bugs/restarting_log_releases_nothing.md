@@ -1,0 +1,11 @@
+# A log that restarted within every 10 s released nothing
+
+**How it showed.** By reading, and then by its test.
+
+**Cause.** It first saved the ages of its delayed releases, and first deleted files, 10 s after a start.
+
+**Fix.** It first does so after 2.5 s, and the pause doubles up to 10 s.
+
+**Test.** `a_log_that_restarts_every_five_seconds_still_releases` in `log/tests/logs/builtin.rs`.
+
+**Cost.** Up to two more snapshots after each start. A file that is only partly released still needs a run of over 15 s to be emptied.
