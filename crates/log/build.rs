@@ -3,9 +3,11 @@
 
 fn main() {
     println!("cargo::rerun-if-changed=../log/build.rs");
+    // Some tests of the binary's package link librdkafka without this crate.
+    let targets = if env!("CARGO_PKG_NAME") == "baton-log" { "" } else { "-bins" };
     if std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|system| system == "linux") {
         for function in ["rd_gz_decompress", "rd_kafka_lz4_decompress", "rd_kafka_zstd_decompress"] {
-            println!("cargo::rustc-link-arg=-Wl,--wrap={function}");
+            println!("cargo::rustc-link-arg{targets}=-Wl,--wrap={function}");
         }
     }
 }
