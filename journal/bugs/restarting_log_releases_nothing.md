@@ -4,7 +4,7 @@
 
 **Cause.** It first saved the ages of its delayed releases, and first deleted files, 10 s after a start.
 
-**Fix.** It first does so after 2.5 s, and the pause doubles up to 10 s.
+**Fix.** It first does so after 2.5 s, and then at 5 s and every 10 s.
 
 **Test.** `a_log_that_restarts_every_five_seconds_still_releases` in `log/tests/logs/builtin.rs`.
 

@@ -46,7 +46,7 @@ const LONG_POLL: Duration = Duration::from_millis(100);
 const FETCH_DURATION: Duration = Duration::from_millis(500);
 /// How often unneeded files are deleted and a snapshot is written. This also bounds how much a restart must read.
 const TIDY_EVERY: Duration = Duration::from_secs(10);
-/// The first pause after a start, which doubles from there. So a log that keeps restarting still gets tidied.
+/// After a start, the pauses grow from this one. So a log that keeps restarting still gets tidied.
 const FIRST_TIDY_PAUSE: Duration = Duration::from_millis(2_500);
 /// The step in which delayed releases age. Steps are counted, so a clock that leaps hastens nothing.
 const AGE_EVERY: Duration = Duration::from_secs(1);
@@ -270,10 +270,9 @@ impl LogNode {
 
     async fn tidy(self: Arc<Self>) {
         let mut compactor = Compactor::default();
-        let mut pause = FIRST_TIDY_PAUSE;
+        let started = Instant::now();
         loop {
-            sleep(pause).await;
-            pause = TIDY_EVERY.min(2 * pause);
+            sleep(started.elapsed().clamp(FIRST_TIDY_PAUSE, TIDY_EVERY)).await;
             // A snapshot saves the ages of delayed releases, and there is at most one for each group.
             let has_ages_to_save = std::mem::take(&mut self.disk.index.lock().has_ages_to_save);
             let advanced = if has_ages_to_save { self.disk.write_moved(Vec::new(), &[]).await } else { Ok(()) };
