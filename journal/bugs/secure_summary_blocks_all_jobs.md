@@ -14,5 +14,5 @@ Declared summaries are not refused for their cost: the only bound that is known 
 
 **Test.** The script; `server/tests/disk/slow_lane.rs`; `endless_jobs_hold_up_no_other_table_and_end_with_their_own`; `testing/audit/run --hostile`.
 
-**Cost.** A step of over 5 µs a row loses its first attempt, and waits for other such steps, of any table, for up to an hour each. A
-summary of over 50 µs a row is not built. A server can exceed `job-memory` by one step. Not measured.
+**Cost.** A step of over 5 µs a row loses its first attempt, and [may wait for other such steps](costly_tables_take_all_job_slots.md). A
+summary of over 50 µs a row is not built. A server can exceed `job-memory` by half, or by one step. Not measured.

@@ -27,7 +27,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::Instant;
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 /// A summary job gets a thread for each this many rows, so that a large one does not take much longer than a small one.
 const ROWS_A_THREAD: u64 = 8_000_000;
@@ -69,6 +69,8 @@ pub struct JobContext {
     /// The most memory that one step may reserve, in bytes.
     pub memory: u64,
     pub started: Instant,
+    /// Its place in the slow lane, once it has needed one.
+    pub slow_place: Mutex<Option<OwnedSemaphorePermit>>,
     /// The CPU time that the job's steps have taken so far.
     cpu: Mutex<Duration>,
 }
@@ -81,7 +83,8 @@ impl Server {
         let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
         let (limits, started) = (limits.within(memory), Instant::now());
-        let run = JobContext { read_at, spec, opened, limits, memory, started, cpu: Mutex::default() };
+        let (slow_place, cpu) = Default::default();
+        let run = JobContext { read_at, spec, opened, limits, memory, started, slow_place, cpu };
         let mut outputs = match &job {
             Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,

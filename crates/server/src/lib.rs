@@ -117,8 +117,7 @@ pub struct Server {
     job_memory: Budget,
     /// Limits how many summaries are built at once.
     summarisers: Semaphore,
-    /// Has one permit. See [`slow_lane`].
-    slow_lane: Arc<Semaphore>,
+    slow_lane: slow_lane::SlowLane,
     /// The highest epoch that a coordinator's request has carried.
     epoch: AtomicU64,
 }
@@ -162,7 +161,7 @@ impl Server {
             scanned_metadata: Budget::new(config.open_file_bytes / 2),
             job_memory: Budget::new(config.job_bytes),
             summarisers: Semaphore::new((config.threads / 2).max(2)),
-            slow_lane: Arc::new(Semaphore::new(1)),
+            slow_lane: slow_lane::SlowLane::new(&config),
             epoch: AtomicU64::default(),
             env,
             deep,

@@ -12,7 +12,7 @@ use crate::{
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::Segment;
-use baton_types::{Interval, Intervals, Level, SegmentMeta, time::DAY};
+use baton_types::{Interval, Intervals, Level, QueryError, SegmentMeta, time::DAY};
 use baton_wire::{CallError, Cut, LeafSource, SampleSource};
 use std::collections::BTreeSet;
 
@@ -81,6 +81,7 @@ impl Server {
             let sources: Vec<_> = summaries.iter().map(narrowed).collect();
             match self.build_leaf(run, &sources, &spans.intersect(&taken)).await {
                 Ok(leaf) => return Ok((taken, leaf)),
+                Err(busy @ CallError::Query(QueryError::Overloaded(_))) => return Err(busy),
                 Err(_) if next.length() > DAY => {
                     let middle = next.from + next.length() / DAY / 2 * DAY;
                     untried.extend([Interval::new(middle, next.to), Interval::new(next.from, middle)]);

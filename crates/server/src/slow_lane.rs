@@ -2,14 +2,14 @@
 //!
 //! A step of a job that evaluates expressions, such as a summary's keys or a deletion's condition, may hold the memory
 //! for jobs only for a CPU time that follows from the size of its inputs. If that is not enough, it starts again in the
-//! *slow lane*, which runs one step at a time outside of that memory. In both places it ends soon after its job does.
+//! *slow lane*, which has memory of its own. In both places it ends soon after its job does.
 
-use crate::{Server, job::JobContext};
+use crate::{Config, Server, job::JobContext};
 use baton_scan::Input;
-use baton_types::work_budget;
+use baton_types::{Budget, QueryError, work_budget};
 use baton_wire::CallError;
 use std::{sync::Arc, time::Duration};
-use tokio::time::timeout_at;
+use tokio::{sync::Semaphore, time::timeout_at};
 
 /// The CPU time that every step may take, and what is added for each row and each decoded byte of its inputs. Ordinary
 /// steps take a tenth of this or less.
@@ -20,6 +20,34 @@ const BYTE_NANOS: u64 = 20;
 const OPTIONAL_SLOWDOWN: u32 = 10;
 /// A job that has run for this long does without such steps, since no other job can rewrite its segments meanwhile.
 const OPTIONAL_DEADLINE: Duration = Duration::from_secs(600);
+/// The slow lane has places for this many jobs, or for one for every two threads. That is half of what a server is given
+/// at most, so the other half is left for jobs that end soon.
+const MIN_PLACES: usize = 4;
+
+pub(crate) struct SlowLane {
+    /// A job has one from its first slow step to its end.
+    places: Arc<Semaphore>,
+    /// A step that needs more than all of it runs alone.
+    memory: Budget,
+}
+
+impl SlowLane {
+    pub fn new(config: &Config) -> Self {
+        let places = Arc::new(Semaphore::new((config.threads / 2).max(MIN_PLACES)));
+        Self { places, memory: Budget::new(config.job_bytes / 2) }
+    }
+
+    /// A job that gets no place fails and is tried again later, since it would keep its slot for as long as it waited.
+    fn admit(&self, run: &JobContext) -> Result<(), CallError> {
+        let mut place = run.slow_place.lock();
+        if place.is_none() {
+            let is_full =
+                |_| QueryError::Overloaded("its expressions are costly, and the server's slow lane is full".into());
+            *place = Some(self.places.clone().try_acquire_owned().map_err(is_full)?);
+        }
+        Ok(())
+    }
+}
 
 /// What a step that evaluates expressions may take outside of the slow lane.
 #[derive(Clone, Copy)]
@@ -69,9 +97,10 @@ impl Server {
         allowance: Allowance,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<Option<T>, CallError> {
+        self.slow_lane.admit(run)?;
         metrics::counter!("baton_server_slow_job_steps_total").increment(1);
         let in_lane = async |cpu| {
-            let lane = self.slow_lane.clone().acquire_owned().await;
+            let lane = self.slow_lane.memory.reserve(allowance.memory).await;
             let work = move || {
                 let _until_done = lane;
                 work()

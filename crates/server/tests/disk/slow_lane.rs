@@ -7,7 +7,7 @@ use baton_types::{
     functions::{self, Kernel, WorstCase},
     scan, work_budget,
 };
-use futures::future::BoxFuture;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use std::{
     cell::Cell,
     sync::atomic::{AtomicUsize, Ordering::SeqCst},
@@ -100,8 +100,22 @@ async fn an_endless_expression_holds_up_no_other_job_and_ends_with_its_own() {
         until(async || BEGUN.load(SeqCst) == before + 2).await;
     };
     tokio::select! {
-        ended = compact(SegmentPiece { hidden, ..piece(&file) }) => panic!("the purge ended with {ended:?}"),
+        ended = compact(SegmentPiece { hidden: hidden.clone(), ..piece(&file) }) => panic!("the purge ended with {ended:?}"),
         () = other => {}
     }
+    until(async || ENDED.load(SeqCst) == BEGUN.load(SeqCst)).await;
+
+    // Of many such purges, four run side by side. The others fail, and so give up their slots.
+    let purge = |_| compact(SegmentPiece { hidden: hidden.clone(), ..piece(&file) });
+    let (mut purges, before) = ((0..6).map(purge).collect::<FuturesUnordered<_>>(), BEGUN.load(SeqCst));
+    for _ in 0..2 {
+        let ended = tokio::time::timeout(Duration::from_secs(60), purges.next()).await.expect("they all wait");
+        assert!(ended.unwrap().unwrap_err().to_string().contains("slow lane is full"));
+    }
+    tokio::select! {
+        ended = purges.next() => panic!("a purge ended with {ended:?}"),
+        () = until(async || BEGUN.load(SeqCst) == before + 6 + 4) => {}
+    }
+    drop(purges);
     until(async || ENDED.load(SeqCst) == BEGUN.load(SeqCst)).await;
 }
