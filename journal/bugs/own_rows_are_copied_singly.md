@@ -6,7 +6,7 @@
 copies them and binds the expressions anew.
 
 **Fix.** A step goes on with its copy for as long as the rows' worst case, less the branches of a `CASE` that they did not take, is within a
-quarter of its budget. That follows from the user's own rows alone. A costly branch in the user's conditions still makes every step short.
+quarter of its budget. That follows from the user's own rows alone. [The user's conditions](own_rows_are_tested_singly.md) do likewise.
 
 Shorter searches were tried too. They made the number of steps depend on hidden rows, which showed at the limit on memory.
 

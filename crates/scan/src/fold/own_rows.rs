@@ -21,9 +21,9 @@ use baton_types::{
 };
 use std::ops::Range;
 
-/// A step adds further rows of its copy until it has taken its budget divided by this.
+/// A step goes on with further rows of a copy until it has taken its budget divided by this.
 const GO_ON_SHARE: usize = 4;
-/// About what it costs to add any rows, however few.
+/// About what it costs to test or add any rows, however few.
 const FOLD_NANOS: usize = 2_000;
 
 /// What the user wrote, and how far the scan of one input has come with it.
@@ -114,17 +114,20 @@ impl<'a> Aggregator<'a> {
             let (copied, copy) = own.copy(taken, &own.tested, self.budget.bytes, backwards)?;
             let mut selector = Selector::new(&copy, own.conditions, self.budget)?;
             selector.check_cost(self.memory_bytes)?;
-            let tested = leading(copied.len(), selector.step(), backwards);
-            selector.select(tested.clone(), &mut self.batch)?;
-            self.batch.list(&mut passed);
+            let tested = self.while_cheap(copied.len(), backwards, |this, next_rows| {
+                let next = next_rows(selector.step());
+                selector.select(next.clone(), &mut this.batch)?;
+                this.batch.list(&mut passed);
+                Ok((next.len(), next.len().saturating_mul(selector.cost.nanos)))
+            })?;
+            passed.sort_unstable();
             passed.iter_mut().for_each(|row| *row = copied[*row as usize]);
             taken = &copied[tested];
         }
         let mut last = if backwards { taken.first() } else { taken.last() };
         if !passed.is_empty() {
             let (copied, copy) = own.copy(&passed, &own.output, self.budget.bytes, backwards)?;
-            let added =
-                &copied[leading(copied.len(), self.fold_copy(scan, &copy, copied.len(), backwards)?, backwards)];
+            let added = &copied[self.fold_copy(scan, &copy, copied.len(), backwards)?];
             if added.len() < passed.len() {
                 last = if backwards { added.first() } else { added.last() };
             }
@@ -142,20 +145,38 @@ impl<'a> Aggregator<'a> {
         })
     }
 
-    /// Adds the first or last of a copy's `rows`, and returns how many. Copying and binding cost far more than a cheap
-    /// row. So if the worst case allows only a few rows at a time, it goes on for as long as they turn out to be cheap.
-    fn fold_copy(&mut self, scan: &'a Scan, copy: &Input, rows: usize, backwards: bool) -> Result<usize> {
+    /// Adds the first or last of a copy's `rows`, and returns which.
+    fn fold_copy(&mut self, scan: &'a Scan, copy: &Input, rows: usize, backwards: bool) -> Result<Range<usize>> {
         let mut on_copy = self.bind(scan, Selector::of_all_rows(copy, self.budget)?)?;
+        self.while_cheap(rows, backwards, |this, next_rows| {
+            let (next, before) = (next_rows(on_copy.step), this.worst_nanos);
+            // A table must not hold the codes of a copy, which ends with this step.
+            let is_added = this.fold_rows(&mut on_copy, next.clone(), |_, _, _| Ok(()))?;
+            Ok((if is_added { next.len() } else { 0 }, this.worst_nanos - before))
+        })
+    }
+
+    /// Deals with the first or last of a copy's `rows`, and returns which. Copying and binding cost far more than a cheap
+    /// row. So if the worst case allows only a few rows at a time, it goes on for as long as they turn out to be cheap.
+    ///
+    /// `deal` is given a way to ask for up to so many next rows. It returns how many it has dealt with, and their worst case.
+    fn while_cheap(
+        &mut self,
+        rows: usize,
+        backwards: bool,
+        mut deal: impl FnMut(&mut Self, &dyn Fn(usize) -> Range<usize>) -> Result<(usize, usize)>,
+    ) -> Result<Range<usize>> {
         let (mut done, mut nanos, most_bytes) = (0, 0, self.partial_bytes() + self.budget.bytes / GO_ON_SHARE);
         while done == 0 || done < rows && nanos < self.budget.nanos / GO_ON_SHARE && self.partial_bytes() < most_bytes {
-            let next = leading(rows - done, on_copy.step, backwards);
-            let next = if backwards { next } else { done..done + next.end };
-            let before = self.worst_nanos;
-            // A table must not hold the codes of a copy, which ends with this step.
-            let (is_added, spared) = with_spared_nanos(|| self.fold_rows(&mut on_copy, next.clone(), |_, _, _| Ok(())));
-            done += if is_added? { next.len() } else { 0 };
-            nanos += FOLD_NANOS + (self.worst_nanos - before).saturating_sub(spared);
+            let next_rows = |most| {
+                let next = leading(rows - done, most, backwards);
+                if backwards { next } else { done..done + next.end }
+            };
+            let (dealt, spared) = with_spared_nanos(|| deal(self, &next_rows));
+            let (count, worst_nanos) = dealt?;
+            done += count;
+            nanos = worst_nanos.saturating_sub(spared).saturating_add(nanos + FOLD_NANOS);
         }
-        Ok(done)
+        Ok(leading(rows, done, backwards))
     }
 }

@@ -7,13 +7,15 @@ use crate::{
     reference::{self, Row},
     run_apart, suits, summarise,
 };
+use arrow_array::ArrayRef;
 use baton_scan::{Input, Limits, Pool, run_here, summary};
 use baton_segment::{Compression, Split};
 use baton_types::{
     Column, ColumnType, Interval, Level, QueryError, Value,
-    scan::{Expr, Filter, Operator, Output, Scan},
+    functions::{self, Kernel, WorstCase},
+    scan::{Call, Expr, Filter, Operator, Output, Scan},
 };
-use std::{ops::Bound, sync::Arc};
+use std::{cell::Cell, ops::Bound, sync::Arc};
 
 fn column(name: &str, kind: ColumnType) -> Expr {
     Expr::Column(Column { name: name.into(), kind })
@@ -78,6 +80,55 @@ fn rows_that_take_many_steps_count_once() {
                 Err(QueryError::TooLarge(_)) => {}
                 outcome => _ = check(seed, &scan, &Vec::from_iter(&rows), outcome.map(|it| it.0)),
             }
+        }
+    });
+}
+
+thread_local! {
+    static BINDINGS: Cell<usize> = const { Cell::new(0) };
+}
+
+/// A function whose worst case allows a step one row.
+struct Costly;
+
+impl Kernel for Costly {
+    fn worst_case(&self, _: &[usize]) -> WorstCase {
+        WorstCase { nanos: 15_000_000, longest: 0 }
+    }
+
+    fn may_overrun(&self) -> bool {
+        false
+    }
+
+    fn apply(&self, _: Vec<ArrayRef>, _: usize) -> Result<ArrayRef, QueryError> {
+        unreachable!("no row takes its branch")
+    }
+}
+
+#[test]
+fn a_costly_branch_that_no_row_takes_does_not_have_each_row_copied_alone() {
+    functions::install(|_| {
+        BINDINGS.set(BINDINGS.get() + 1);
+        Ok(Box::new(Costly))
+    });
+    for_each_seed(|seed| {
+        let (mut draw, kind) = (Draw::new(seed), ColumnType::Long);
+        let spec = draw.table();
+        let rows: Vec<_> = std::iter::repeat_with(|| draw.file(&spec, 500).1).flatten().take(2_000).collect();
+        let input = segment(&spec, &rows, Compression::Light, &Split::default());
+        let (small, large) = (column("small", kind), column("large", kind));
+        let arguments = vec![small.clone(), large.clone()];
+        let costly = Expr::Call(Box::new(Call { name: "costly".into(), arguments, kind, zone: None, can_fail: true }));
+        let is_less = Filter::Less(small.clone(), large.clone());
+        let branches = vec![(is_less.clone(), small), (Filter::Not(Box::new(is_less)), large)];
+        let filter =
+            Filter::Range(Expr::Case(branches, Box::new(costly)), Bound::Included(Value::Long(2)), Bound::Unbounded);
+        for _ in 0..3 {
+            let scan = Scan { filter: filter.clone(), ..draw.scan_of_plain_columns() };
+            let scan = restricted(&row_filter(&mut draw), scan);
+            let outcome = run_here(&scan, std::slice::from_ref(&input), Limits::default());
+            check(seed, &scan, &Vec::from_iter(&rows), outcome.map(|it| it.0).map_err(Into::into));
+            assert!(BINDINGS.take() < 50, "seed {seed}: {scan:?}");
         }
     });
 }
