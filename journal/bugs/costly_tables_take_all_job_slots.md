@@ -5,8 +5,8 @@
 **Cause.** A job may start beside long ones only up to four times a server's slots, and a job that waited for the slow lane kept its slot
 for an hour. The lane also ran one step at a time, so one endless purge held up every other table's slow steps.
 
-**Fix.** The slow lane has places for half of those jobs. A further one fails, and is tried again after its back-off. The lane's steps share
-a budget of memory, so small ones run side by side.
+**Fix.** The slow lane has places for half of those jobs. A further one fails, and is tried again after two minutes: with the usual back-off, the tries
+still delayed that deletion by 90 s. The lane's steps share a budget of memory, so small ones run side by side.
 
 **Test.** `server/tests/disk/slow_lane.rs`.
 

@@ -11,7 +11,7 @@ use crate::{
     upkeep::{self, UpkeepPolicy, UpkeepTask},
 };
 use baton_catalog::{Refusal, Role, SegmentEntry, Table};
-use baton_types::{EnvExt, FileId, Interval, Intervals, Level, Millis, NodeId, TableId, Version};
+use baton_types::{EnvExt, FileId, Interval, Intervals, Level, Millis, NodeId, QueryError, TableId, Version};
 use baton_wire::{CallError, JobStatus, Ping, RunJob};
 use parking_lot::Mutex;
 use std::{
@@ -28,6 +28,8 @@ const TIMEOUT: Duration = Duration::from_secs(3_600);
 const BACK_OFF: Duration = Duration::from_millis(250);
 /// [`BACK_OFF`] doubles at most this often, to about two minutes.
 const MAX_DOUBLINGS: u32 = 9;
+/// The least back-off of a job that found its server's slow lane full. Each try takes seconds from other tables' jobs.
+const OVERLOADED_BACK_OFF: Duration = Duration::from_secs(120);
 /// Each time that a server dies under a job, the next job on those segments gets this many times less memory.
 const SHRINK_PER_DEATH: u64 = 4;
 /// After this many deaths a job is not made smaller still, since memory is then not the cause.
@@ -507,6 +509,7 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
     metrics::counter!("baton_job_rows_total", "kind" => task.kind, "result" => result).increment(task.rows);
     metrics::histogram!("baton_job_seconds", "kind" => task.kind).record(started.elapsed());
     let has_failed_alive = matches!(outcome, Err(CallError::Failed(_) | CallError::Query(_)));
+    let was_overloaded = matches!(outcome, Err(CallError::Query(QueryError::Overloaded(_))));
     let error = outcome.err().map(|error| error.to_string());
     let problem =
         error.as_ref().filter(|_| !is_overtaken).map(|error| format!("a job ({}) failed: {error}", task.kind));
@@ -525,7 +528,7 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
         jobs.tables.get_mut(&table).filter(|_| error.is_some()).map(|backlog| {
             let back_off = backlog.failures.entry(first).or_default().note(server, is_shrunk && has_failed_alive);
             let set_aside = if server_died { backlog.note_death(&task, incarnation, &node) } else { Duration::ZERO };
-            (back_off, set_aside)
+            (if was_overloaded { back_off.max(OVERLOADED_BACK_OFF) } else { back_off }, set_aside)
         })
     };
     if let Some((back_off, set_aside)) = back_off {
