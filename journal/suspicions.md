@@ -2,7 +2,6 @@
 
 What was admitted or suspected without a script, and turned out to be no bug, or could not be shown. Those that showed are in [bugs](bugs).
 
-- **A column that was widened twice before format 8 has both `5` and `5.0`:** true, and left so. Each is the text of the value as it was stored, and never changes. Stored deletions, row filters and rolled-up summaries go by those texts, so another expression would show rows that they do not mean ([what happened when it was tried](bugs/upgrade_twice_widened_column.md)). Replacing the old rows makes them alike.
 - **An estimate read 23 times its `estimate_rows`:** not run again. By `catalog/src/sampling.rs`, where a level is not stored yet its filter is tried on denser rows, and only those that pass count towards the budget. The reference now says so.
 - **Sunday's `DOW` and the order of nulls over PostgreSQL's protocol** (K12): the documented dialect, the same on every route. The two errors that `pg_catalog` hid were [a bug](bugs/pg_catalog_hides_errors.md).
 - **`LPAD` limits characters, not bytes** (K21): a string of 4 MB is computed rightly, and scans reckon with four bytes a character. No answer is wrong.

@@ -4,7 +4,7 @@
 
 **Cause.** Every scan of rows was taken for a query that only lists rows.
 
-**Fix.** Such a scan is compared with the budget if the plan has an aggregate, a join, a window or a subquery. A scan with a `LIMIT` and no
+**Fix.** Such a scan is compared with the budget if the plan has an aggregate, a join, a window or a subquery. A scan with a small `LIMIT` and no
 order is not.
 
 **Test.** `testing/bugs/repro/broker_estimate_rows_ignored.py`, and `crates/sql/tests/sql/estimates.rs`.

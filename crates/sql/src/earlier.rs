@@ -4,13 +4,17 @@
 //! release plans it. Only in a scan that finds its rows gone are one summary's own expressions exchanged for the stored
 //! ones, so nothing else in the query gets an earlier release's meaning.
 
-use crate::{Dialect, Engine, functions::conversion::TEXT_TO_EQUAL_DOUBLE, summary, template};
+use crate::{
+    Dialect, Engine, Options, Statement,
+    functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE},
+    summary, template,
+};
 use async_trait::async_trait;
 use baton_types::{
     DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
-    functions::TEXT_TO_NUMBER,
+    functions::{TEXT_TO_LONG, TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
     sample::{Need, Sampling},
-    scan::{Expr, Filter, Output, Scan},
+    scan::{Call, Expr, Filter, Output, Scan},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use std::{collections::BTreeSet, sync::Arc};
@@ -47,6 +51,20 @@ impl Translation {
         translation.add_condition(&now.filter, &stored.filter);
         translation.add_tested(&now.filter, &stored.filter);
         Some(translation)
+    }
+
+    /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits. This needs no
+    /// text, and so serves the summaries that [`text_of`] cannot write as they were written.
+    fn of_digits(table: &str, stored: &Summary) -> Option<Self> {
+        let mut translation = Self { table: table.into(), ..Self::default() };
+        scan_of(stored).walk(&mut |part| {
+            if let Expr::Call(call) = part
+                && let Some((_, exact)) = WITH_ALL_DIGITS.iter().find(|it| it.0 == call.name && it.0 != TEXT_TO_LONG)
+            {
+                translation.add_value(&Expr::Call(Box::new(Call { name: (*exact).into(), ..(**call).clone() })), part);
+            }
+        });
+        (!translation.values.is_empty()).then_some(translation)
     }
 
     fn add_value(&mut self, now: &Expr, stored: &Expr) {
@@ -96,6 +114,18 @@ impl Translation {
         }
     }
 
+    /// Leaves out each part that the query has in the earlier dialect too, in which its scans are `earlier`. The query then
+    /// does not have the summary's text, but another that has always meant what that text means now.
+    fn for_query(self, earlier: &[TableScan]) -> Self {
+        let none = || Self { table: self.table.clone(), ..Self::default() };
+        let is_new = |part: Self| earlier.iter().all(|scan| part.apply(scan).is_none());
+        let (mut values, mut conditions, mut tested) = (self.values, self.conditions, self.tested);
+        values.retain(|it| is_new(Self { values: vec![it.clone()], ..none() }));
+        conditions.retain(|it| is_new(Self { conditions: vec![it.clone()], ..none() }));
+        tested.retain(|it| is_new(Self { tested: vec![it.clone()], ..none() }));
+        Self { values, conditions, tested, ..none() }
+    }
+
     /// The scan with the summary's stored expressions, if it has any of their texts.
     fn apply(&self, asked: &TableScan) -> Option<TableScan> {
         let scan = asked.scan.map_children(&mut |it| self.value(it, &[]), &mut |it| self.filter(it, &[]))?;
@@ -108,54 +138,95 @@ fn pairs<'a, T>(now: &'a [T], stored: &'a [T]) -> Option<impl Iterator<Item = (&
     (now.len() == stored.len()).then(|| now.iter().zip(stored))
 }
 
-/// A text for a summary that no table file declares. It leaves out the conversions of strings to longs, as queries do.
-fn text_of(stored: &Summary, table: &TableSpec) -> Option<DeclaredSummary> {
-    fn value(it: &Expr) -> Option<Expr> {
+fn scan_of(summary: &Summary) -> Scan {
+    let output = Output::Groups { keys: summary.keys().to_vec(), aggregates: summary.aggregates().to_vec() };
+    Scan { output, ..Scan::count(summary.filter.clone()) }
+}
+
+/// The scan with each call of the chosen functions replaced by its first argument.
+fn without_calls(scan: &Scan, is_chosen: fn(&str) -> bool) -> Option<Scan> {
+    fn value(it: &Expr, is_chosen: fn(&str) -> bool) -> Option<Expr> {
         match it {
-            Expr::Call(call) if TEXT_TO_NUMBER.contains(&&*call.name) && call.name != TEXT_TO_EQUAL_DOUBLE => {
-                value(call.arguments.first()?)
-            }
-            _ => it.map_children(&mut value, &mut filter),
+            Expr::Call(call) if is_chosen(&call.name) => value(call.arguments.first()?, is_chosen),
+            _ => it.map_children(&mut |it| value(it, is_chosen), &mut |it| filter(it, is_chosen)),
         }
     }
-    fn filter(it: &Filter) -> Option<Filter> {
-        it.map_children(&mut value, &mut filter)
+    fn filter(it: &Filter, is_chosen: fn(&str) -> bool) -> Option<Filter> {
+        it.map_children(&mut |it| value(it, is_chosen), &mut |it| filter(it, is_chosen))
     }
+    scan.map_children(&mut |it| value(it, is_chosen), &mut |it| filter(it, is_chosen))
+}
+
+/// A text for a summary that no table file declares. It leaves out the conversions of strings to longs, as queries do.
+fn text_of(stored: &Summary, table: &TableSpec) -> Option<DeclaredSummary> {
     let declared = table.columns.declared_summary(stored)?;
-    let output = Output::Groups { keys: declared.keys().to_vec(), aggregates: declared.aggregates().to_vec() };
-    let scan = Scan { output, ..Scan::count(declared.filter) }.map_children(&mut value, &mut filter)?;
+    let is_conversion = |name: &str| TEXT_TO_NUMBER.contains(&name) && name != TEXT_TO_EQUAL_DOUBLE;
+    let scan = without_calls(&scan_of(&declared), is_conversion)?;
     let Output::Groups { keys, aggregates } = scan.output else { return None };
     Some(DeclaredSummary::of(&Summary::groups(scan.filter, keys, aggregates)))
 }
 
 impl Engine {
-    /// A translation for each summary of the table that is stored as only an earlier release compiles its text. `dialect`
-    /// and `format` are those that the query is planned with.
+    /// A translation for each summary of the table that is stored as only an earlier release compiles its text. `format` is
+    /// the one that the query is planned for.
     pub(crate) async fn translations(
         &self,
         table: &str,
-        (dialect, format): (Dialect, Format),
-        snapshot: &dyn Snapshot,
+        (query, format): (&Statement<'_>, Format),
+        snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Vec<Translation>, QueryError> {
         let Some(table) = snapshot.table(table) else { return Ok(Vec::new()) };
-        let declared = table.summaries.iter().filter_map(|text| Some((text.clone(), text.compiled.clone()?)));
-        let undeclared = snapshot.undeclared_summaries(&table.name).into_iter();
-        let undeclared = undeclared.filter_map(|stored| Some((text_of(&stored, &table)?, stored)));
-        let mut translations = Vec::new();
+        let planned = table.summaries.iter().filter(|text| summary::needs_planner(text, &table));
+        let declared = planned.filter_map(|text| Some((text.clone(), text.definition(&table).ok()??)));
+        let undeclared = snapshot.undeclared_summaries(&table.name);
+        let of_digits: Vec<_> = undeclared.iter().filter_map(|it| Translation::of_digits(&table.name, it)).collect();
+        let undeclared = undeclared.into_iter().filter_map(|stored| Some((text_of(&stored, &table)?, stored)));
+        let (mut translations, dialect) = (Vec::new(), query.options.dialect);
         for (text, stored) in declared.chain(undeclared).collect::<Vec<_>>() {
             for earlier in std::iter::once(Dialect::BATON).chain(Dialect::earlier()) {
                 let old = summary::unless_refused(self.scan_of_summary(&text, &table, earlier, Format::NEWEST).await)?;
                 let is_stored = |scan: &Arc<Scan>| summary::of_scan(scan, &text, &table).is_ok_and(|it| it == *stored);
                 let Some(old) = old.filter(is_stored) else { continue };
-                if earlier != Dialect::BATON {
-                    let now = Dialect { heeds_sizes: dialect.heeds_sizes || earlier.heeds_sizes, ..Dialect::BATON };
-                    let now = summary::unless_refused(self.scan_of_summary(&text, &table, now, format).await)?;
-                    translations.extend(now.and_then(|now| Translation::between(&table.name, &now, &old)));
+                let now = Dialect { heeds_sizes: dialect.heeds_sizes || earlier.heeds_sizes, ..Dialect::BATON };
+                if earlier != Dialect::BATON
+                    && let Some(now) = self.whole_scan_of_summary(&text, &table, now, format).await?
+                    && let Some(translation) = Translation::between(&table.name, &now, &old)
+                {
+                    let heeds_sizes = dialect.heeds_sizes && earlier.heeds_sizes;
+                    let dialect = Dialect { release: earlier.release, heeds_sizes, ..dialect };
+                    let options = Options { dialect, estimate: false, ..query.options };
+                    let scans = self.scans_of(&Statement { options, ..query.to_static() }, snapshot).await;
+                    let scans = summary::unless_refused(scans)?.filter(|scans| !scans.is_empty());
+                    translations.extend(scans.map(|scans| translation.for_query(&scans)));
                 }
                 break;
             }
         }
+        translations.extend(of_digits);
         Ok(translations)
+    }
+
+    /// The scan of a summary's text, unless nodes at `format` cannot compute all of it. It would then have the inputs of the
+    /// stored expressions in their places, and lack conditions.
+    async fn whole_scan_of_summary(
+        &self,
+        text: &DeclaredSummary,
+        table: &Arc<TableSpec>,
+        dialect: Dialect,
+        format: Format,
+    ) -> Result<Option<Arc<Scan>>, QueryError> {
+        let newest = summary::unless_refused(self.scan_of_summary(text, table, dialect, Format::NEWEST).await)?;
+        if format == Format::NEWEST {
+            return Ok(newest);
+        }
+        // Pushdown writes these functions in other ways for nodes that lack them.
+        let has_substitute = |name: &str| name == EMPTY_TO_NULL || through_doubles(name) != name;
+        match newest.and_then(|scan| without_calls(&scan, has_substitute)) {
+            Some(rest) if format.check(&rest).is_ok() => {
+                summary::unless_refused(self.scan_of_summary(text, table, dialect, format).await)
+            }
+            _ => Ok(None),
+        }
     }
 }
 

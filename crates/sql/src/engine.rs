@@ -124,6 +124,7 @@ impl Engine {
     ) -> Result<Rows, QueryError> {
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
         let Err(QueryError::RowsGone(missing)) = &result else { return result };
+        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
         let mut formats = vec![snapshot.format(), Format::NEWEST];
         formats.dedup();
         for format in formats {
@@ -131,7 +132,7 @@ impl Engine {
             let mut translations = Vec::new();
             // Once one table is answered, it may be another whose rows are gone.
             while let Some(table) = next.take().filter(|table| !tables.contains(table)) {
-                let more = Box::pin(self.translations(&table, (options.dialect, format), &*snapshot)).await?;
+                let more = Box::pin(self.translations(&table, (&statement, format), &snapshot)).await?;
                 if more.is_empty() {
                     break;
                 }
@@ -314,6 +315,18 @@ impl Engine {
         }
         let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
         self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.row_wise_scan())).await
+    }
+
+    /// The scans that the statement's exact answer needs. There may be none if it asks for an estimate.
+    pub(crate) async fn scans_of(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Vec<TableScan>, QueryError> {
+        Ok(match self.prepare(statement, snapshot).await? {
+            Prepared::InBroker(bound) => bound.scans.iter().flatten().cloned().collect(),
+            Prepared::InWorker(scans) => scans,
+        })
     }
 
     /// Plans a statement that the plan cache could not serve. If the engine has worker processes, the statement is

@@ -307,7 +307,7 @@ impl Planner {
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
-        let (plan, kinds) = nested::lower::lower(plan, zone)?;
+        let (plan, kinds) = nested::lower::lower(plan, zone, release)?;
         let schema = result_schema(plan.schema(), kinds);
         Ok((exact::expressions(plan, zone)?, schema))
     }
@@ -356,7 +356,7 @@ impl Planner {
             None => {
                 let logical = self.optimizer.optimize(logical, &self.context())?;
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_regroup)?;
-                let logical = exact::operators(logical, query.zone)?;
+                let logical = exact::operators(crate::optimizer::guard_casts(logical)?, query.zone)?;
                 let direct = DirectProjection::of(&logical);
                 (logical, direct, regroups)
             }

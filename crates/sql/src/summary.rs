@@ -6,8 +6,9 @@
 use crate::{Dialect, Engine, Options};
 use async_trait::async_trait;
 use baton_types::{
-    DeclaredSummary, Format, Intervals, Millis, QueryError, Snapshot, SpecError, Summary, TableScan, TableSpec,
-    scan::{Output, Scan, Sql},
+    ColumnType, DeclaredSummary, Format, Intervals, Millis, QueryError, Snapshot, SpecError, Summary, TableScan,
+    TableSpec,
+    scan::{Aggregate, Expr, Function, Output, Scan, Sql},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use parking_lot::Mutex;
@@ -66,7 +67,8 @@ impl Engine {
         spec.validate().map_err(invalid)?;
         let table = Arc::new(spec.clone());
         for (i, declared) in spec.summaries.iter_mut().enumerate() {
-            if declared.definition(&table).map_err(invalid)?.is_none() {
+            declared.definition(&table).map_err(invalid)?;
+            if declared.compiled.is_none() && needs_planner(declared, &table) {
                 let compiled =
                     self.compile_summary(declared, &table, Dialect::BATON).await.map_err(|error| match error {
                         QueryError::Invalid(why) | QueryError::Unsupported(why) => {
@@ -88,7 +90,12 @@ impl Engine {
     /// needs one definition. Nor can it while the cluster's `format` cannot express the new one.
     pub async fn keep_earlier_definitions(&self, spec: &mut TableSpec, current: &TableSpec, format: Format) {
         let (table, had_leaves) = (Arc::new(spec.clone()), current.keep.raw.is_some() || spec.keep.raw.is_some());
-        let is_stored = |it: &Summary| current.summaries.iter().any(|stored| stored.compiled.as_deref() == Some(it));
+        let is_stored = |it: &Summary| {
+            current
+                .summaries
+                .iter()
+                .any(|stored| matches!(stored.definition(current), Ok(Some(stored)) if *stored == *it))
+        };
         for declared in &mut spec.summaries {
             let Some(new) = declared.compiled.as_deref() else { continue };
             if is_stored(new) || (!had_leaves && format.check(new).is_ok()) {
@@ -143,6 +150,16 @@ impl Engine {
         }
         Ok(scan.clone())
     }
+}
+
+/// Whether only the planner knows what a summary's text means. Without it, `MIN` and `MAX` of JSON go by the text, as they did
+/// before 0.3.1.
+pub fn needs_planner(declared: &DeclaredSummary, table: &TableSpec) -> bool {
+    let is_json =
+        |value: &Expr| table.columns.queryable().any(|it| it.kind == ColumnType::Json && it.value() == *value);
+    let orders_json = |it: &Aggregate| matches!(&it.function, Function::Min(it) | Function::Max(it) if is_json(it));
+    let plain = declared.definition(table).ok().flatten().filter(|_| declared.compiled.is_none());
+    plain.is_none_or(|plain| plain.aggregates().iter().any(orders_json))
 }
 
 fn cannot_be_kept() -> QueryError {

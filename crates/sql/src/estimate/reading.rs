@@ -53,7 +53,9 @@ pub async fn decide(
 ) -> Result<Decision, QueryError> {
     let Some(query) = &exact.plan.estimable else { return Ok(Decision::Exact) };
     for scan in exact.scans.iter().flatten() {
-        let has_first_rows = scan.scan.top.as_ref().is_some_and(|top| top.order.is_empty() && top.limit.is_some());
+        let is_small = |limit| row_limit.is_none_or(|budget| limit <= budget);
+        let has_first_rows =
+            scan.scan.top.as_ref().is_some_and(|top| top.order.is_empty() && top.limit.is_some_and(is_small));
         if matches!(scan.scan.output, Output::Rows(_)) && (has_first_rows || only_lists_rows(&exact.plan.logical)) {
             continue;
         }

@@ -28,6 +28,7 @@ pub const TO_LIST: &str = "array_to_list";
 pub const FLATTEN: &str = "flatten_arrays";
 pub const SORTED_SET: &str = "sorted_set";
 pub const SORT_KEY: &str = "sort_key_of";
+pub const OF_SORT_KEY: &str = "json_of_sort_key";
 pub const UNNESTED: &str = "unnested";
 pub const TO_ARRAY: &str = "mv_to_array";
 
@@ -154,6 +155,10 @@ const FORMS: &[Form] = &[
         Some(Typed::new(call("array_sorted_set", [expr, element_name(element_of(&kind)?)]), kind))
     }),
     form(SORT_KEY, "(array)", |arguments| Some(Typed::new(only(arguments)?.sort_key(), Utf8))),
+    form(OF_SORT_KEY, "(string)", |arguments| {
+        let last_part = vec![only(arguments)?.to(&Utf8)?, lit(json::KEY_SEPARATOR), lit(-1_i64)];
+        Some(Typed::new(crate::functions::library_call("split_part", last_part), JSON))
+    }),
     // Only its type is ever used: see `super::unnest`.
     form(UNNESTED, "(array)", |arguments| Some(Typed::new(Expr::default(), only(arguments)?.element()))),
     form(json::VALUE_FUNCTION, "(json, path)", |arguments| at_path(json::VALUE_FUNCTION, arguments, Utf8)),

@@ -1,6 +1,7 @@
 //! Replaces the arrays and JSON values of a plan whose types are resolved by their canonical text.
 
 use super::{
+    JSON,
     calls::{self, TypedFunction},
     dates, element_of, is_nested, lowered_type, shown_kind,
     typed::{self, Typed, read_scalar},
@@ -12,7 +13,7 @@ use crate::{
     pushdown::project_as,
 };
 use baton_types::{
-    ColumnType,
+    ColumnType, Format,
     functions::{TEXT_TO_NUMBER, through_doubles},
     json,
 };
@@ -50,7 +51,7 @@ const OPAQUE_FUNCTIONS: [&str; 13] = [
 ];
 
 /// Gives the plan in the stored types alone, and the type as which each column of its result is shown.
-pub fn lower(plan: LogicalPlan, zone: Option<Tz>) -> Result<(LogicalPlan, Vec<ColumnType>)> {
+pub fn lower(plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(LogicalPlan, Vec<ColumnType>)> {
     let shown = |(place, field): (usize, &FieldRef)| match shown_kind(field.data_type()) {
         ColumnType::Timestamp if dates::is_date(&plan, place) => ColumnType::Date,
         kind => kind,
@@ -59,6 +60,7 @@ pub fn lower(plan: LogicalPlan, zone: Option<Tz>) -> Result<(LogicalPlan, Vec<Co
     if !needs_lowering(&plan, zone)? {
         return Ok((plan, kinds));
     }
+    let plan = if release >= Format::V0_3_1 { plan.transform_up_with_subqueries(json_extremes)?.data } else { plan };
     let plan = plan.transform_down_up_with_subqueries(lower_expressions, |node| lower_schema(node, zone))?.data;
     let plan = move_dates(plan, |place| kinds[place] == ColumnType::Date, zone, None)?;
     Ok((plan, kinds))
@@ -97,6 +99,42 @@ fn move_dates(
     }
     let moved = |(place, column)| if is_date(place) { dates::move_midnight(column, from, to) } else { column };
     project_as(plan, schema.columns().into_iter().map(Expr::Column).enumerate().map(moved).collect(), &schema)
+}
+
+/// Makes `MIN` and `MAX` of JSON those of its sort key, from which the value is taken again above the node.
+fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
+        return Ok(Transformed::no(node));
+    }
+    let (input, wanted, names) = (merge_schema(&node.inputs()), node.schema().clone(), NamePreserver::new(&node));
+    let by_key = |mut term: Expr| {
+        let (function, arguments) = match &mut term {
+            Expr::AggregateFunction(it) => (it.func.name(), &mut it.params.args[..]),
+            Expr::WindowFunction(it) => (it.fun.name(), &mut it.params.args[..]),
+            _ => return Ok(Transformed::no(term)),
+        };
+        match (function, arguments) {
+            ("min" | "max", [value]) if value.get_type(&input)? == JSON => {
+                *value = calls::typed_call(calls::SORT_KEY, mem::take(value));
+                Ok(Transformed::yes(term))
+            }
+            _ => Ok(Transformed::no(term)),
+        }
+    };
+    let keyed = node.map_expressions(|expr| {
+        let (name, keyed) = (names.save(&expr), expr.transform_down(by_key)?);
+        Ok(if keyed.transformed { keyed.update_data(|expr| name.restore(expr)) } else { keyed })
+    })?;
+    if !keyed.transformed {
+        return Ok(keyed);
+    }
+    let node = keyed.data.recompute_schema()?;
+    let value = |(place, column)| match node.schema().field(place).data_type() == wanted.field(place).data_type() {
+        true => Expr::Column(column),
+        false => calls::typed_call(calls::OF_SORT_KEY, Expr::Column(column)),
+    };
+    let columns = node.schema().columns().into_iter().enumerate().map(value).collect();
+    project_as(node, columns, &wanted).map(Transformed::yes)
 }
 
 /// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have their nested
@@ -305,8 +343,7 @@ impl Lowering<'_> {
         subquery.outer_ref_columns.iter_mut().try_for_each(|column| self.expr(mem::take(column)).map(|it| *column = it))
     }
 
-    /// Lowers `values` and replaces each array by its sort key, because an array's text does not sort as the array
-    /// does.
+    /// Lowers `values` and replaces each array and JSON value by its sort key, because its text does not sort as it does.
     fn by_sort_keys<const COUNT: usize>(self, values: [&mut Expr; COUNT]) -> Result<()> {
         values.into_iter().try_for_each(|value| self.typed(mem::take(value)).map(|it| *value = it.sort_key()))
     }
@@ -317,7 +354,7 @@ impl Lowering<'_> {
 
     /// Like [`Self::order_by`], for keys that are still to be lowered.
     fn mark_sort_keys(self, order: &mut [SortExpr]) {
-        for sort in order.iter_mut().filter(|sort| self.is_array(&sort.expr)) {
+        for sort in order.iter_mut().filter(|sort| self.is_array(&sort.expr) || self.is_json(&sort.expr)) {
             sort.expr = calls::typed_call(calls::SORT_KEY, mem::take(&mut sort.expr));
         }
     }

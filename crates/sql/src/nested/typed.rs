@@ -114,9 +114,10 @@ impl Typed {
         self.to(&list_of(element.clone()))
     }
 
-    /// For an array, returns a string that sorts as the array does. Any other value is returned unchanged.
+    /// For an array or JSON, returns a string that sorts as the value does. Any other value is returned unchanged.
     pub fn sort_key(self) -> Expr {
         match element_of(&self.kind) {
+            _ if shown_kind(&self.kind) == ColumnType::Json => call("json_sort_key", [self.expr]),
             Some(element) => call("array_sort_key", [self.expr, element_name(element)]),
             None => self.expr,
         }

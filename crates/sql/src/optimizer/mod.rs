@@ -13,11 +13,14 @@ use crate::functions::{self, NAMED};
 use datafusion::{
     arrow::datatypes::DataType,
     common::{
-        DFSchemaRef, FunctionalDependencies, NullEquality,
+        DFSchema, DFSchemaRef, FunctionalDependencies, NullEquality,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
-    logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, lit},
+    logical_expr::{
+        Aggregate, Case, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, lit,
+        utils::{merge_schema, split_binary_owned},
+    },
     optimizer::{
         ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule, eliminate_cross_join::EliminateCrossJoin,
         eliminate_duplicated_expr::EliminateDuplicatedExpr, eliminate_filter::EliminateFilter,
@@ -27,7 +30,7 @@ use datafusion::{
         simplify_expressions::SimplifyExpressions,
     },
 };
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 /// The aggregates whose result shows the order in which they were given their rows.
 const ORDERED_AGGREGATES: [&str; 2] = ["array_agg", "string_agg"];
@@ -182,11 +185,9 @@ fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
 fn mark_casts(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Filter(filter) = &plan else { return Ok(Transformed::no(plan)) };
     let schema = filter.input.schema().clone();
-    let mark = |term: Expr| match &term {
-        Expr::Cast(cast) if cast.expr.get_type(&schema).is_ok_and(|kind| kind == DataType::Utf8) => {
-            Ok(Transformed::yes(functions::library_call(NAMED, vec![term, lit(MAY_FAIL)])))
-        }
-        _ => Ok(Transformed::no(term)),
+    let mark = |term: Expr| match is_cast_of_string(&term, &schema) {
+        true => Ok(Transformed::yes(functions::library_call(NAMED, vec![term, lit(MAY_FAIL)]))),
+        false => Ok(Transformed::no(term)),
     };
     plan.map_expressions(|expr| expr.transform_up(mark))?.transform_data(|plan| plan.map_children(mark_casts))
 }
@@ -199,6 +200,40 @@ fn unmark_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
         other => Ok(Transformed::no(other)),
     };
     plan.transform_down(|node| node.map_expressions(|expr| expr.transform_up(unmark))).data()
+}
+
+fn is_cast_of_string(term: &Expr, schema: &DFSchema) -> bool {
+    matches!(term, Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|kind| kind == DataType::Utf8))
+}
+
+/// Makes the conditions of a finished plan cast a string only in the rows that the conditions before the cast leave open, as
+/// a scan does. DataFusion computes both sides of `AND` and `OR` for whole batches.
+pub fn guard_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let guard = |mut node: LogicalPlan| {
+        let schema = merge_schema(&node.inputs());
+        let condition = match &mut node {
+            LogicalPlan::Filter(it) => &mut it.predicate,
+            LogicalPlan::Join(Join { filter: Some(filter), .. }) => filter,
+            _ => return Ok(Transformed::no(node)),
+        };
+        *condition = guarded(mem::take(condition), &schema)?;
+        Ok(Transformed::yes(node))
+    };
+    plan.transform_up_with_subqueries(guard).data()
+}
+
+/// A condition that is true for the same rows.
+fn guarded(condition: Expr, schema: &DFSchema) -> Result<Expr> {
+    let casts = |part: &Expr| part.exists(|term| Ok(is_cast_of_string(term, schema)));
+    let op = match &condition {
+        Expr::BinaryExpr(it) if it.op.is_logic_operator() && casts(&condition)? => it.op,
+        _ => return Ok(condition),
+    };
+    let parts = split_binary_owned(condition, op).into_iter().map(|part| guarded(part, schema));
+    let mut parts = parts.collect::<Result<Vec<_>>>()?;
+    let (last, is_and) = (parts.pop().unwrap_or_default(), op == Operator::And);
+    let decides = |part: Expr| (Box::new(if is_and { part.is_not_true() } else { part }), Box::new(lit(!is_and)));
+    Ok(Expr::Case(Case::new(None, parts.into_iter().map(decides).collect(), Some(last.into()))))
 }
 
 /// Removes each `ORDER BY` of a subquery whose order nothing above it can show, since it would hinder pushdown.

@@ -3,7 +3,7 @@
 use crate::fixture::{ENGINE, Fixture, SPEC, lines};
 use baton_sql::{Dialect, Options, Parameter};
 use baton_types::{
-    ColumnType, Interval, Missing, QueryError, TableSpec, Value,
+    ColumnType, DeclaredSummary, Format, Interval, Missing, QueryError, TableSpec, Value,
     scan::{Expr, Filter},
     time,
 };
@@ -208,7 +208,48 @@ async fn only_the_expressions_of_an_earlier_summary_get_their_earlier_meaning() 
         assert_eq!(tries_when_rows_are_gone(&[substring], are_declared).await, [now, but(2)]);
     }
     assert_eq!(tries_when_rows_are_gone(&[pattern, equality], true).await, [now, but(3), but(4)]);
+    assert_eq!(tries_when_rows_are_gone(&[equality], false).await, [now, but(4)]);
     assert_eq!(tries_when_rows_are_gone(&[pattern], false).await, [now, but(3)]);
     let sized = ["CAST(price AS DECIMAL(9, 1))", "CAST(price AS DECIMAL)"];
     assert_eq!(tries_when_rows_are_gone(&[sized], true).await, [now, but(0)]);
+}
+
+/// The scans that are tried for `sql` at `format` when its rows are gone, beside a summary with the text `declared` and the
+/// definition that the text `stored` has now.
+async fn tries_beside(sql: &str, format: Format, [declared, stored]: [serde_json::Value; 2]) -> Vec<String> {
+    let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(SPEC).unwrap());
+    spec.summaries = vec![serde_json::from_value(stored).unwrap()];
+    let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
+    let compiled = spec.summaries[0].compiled.take();
+    spec.summaries = vec![DeclaredSummary { compiled, ..serde_json::from_value(declared).unwrap() }];
+    (*fixture.spec.lock(), *fixture.format.lock()) = (spec.into(), format);
+    let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
+    *fixture.failure.lock() = Some(QueryError::RowsGone(vec![missing]));
+    assert!(matches!(fixture.run(sql, &[], Options::default()).await, Err(QueryError::RowsGone(_))));
+    let mut tries: Vec<_> = fixture.scans.lock().iter().map(|it| format!("{:?}", it.scan)).collect();
+    tries.dedup();
+    tries
+}
+
+fn summary_by(key: &str) -> serde_json::Value {
+    serde_json::json!({"by": [key], "aggregates": ["COUNT(*)"]})
+}
+
+#[tokio::test]
+async fn another_text_does_not_get_the_earlier_meaning_of_a_summary() {
+    let summary = || ["UPPER(CAST(domain AS VARCHAR(2)))", "UPPER(CAST(domain AS VARCHAR))"].map(summary_by);
+    for (key, tries) in [("UPPER(CAST(domain AS VARCHAR(2)))", 2), ("UPPER(LEFT(domain, 2))", 1)] {
+        let sql = format!("SELECT {key}, COUNT(*) FROM events GROUP BY 1");
+        assert_eq!(tries_beside(&sql, Format::NEWEST, summary()).await.len(), tries, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
+    let summary = || ["LOG(2, price)", r#""log"(2, price)"#].map(summary_by);
+    let tries = |sql| tries_beside(sql, Format::V0_3, summary());
+    assert_eq!(tries("SELECT price, COUNT(*) FROM events GROUP BY 1").await.len(), 1);
+    // The stored key is read only in the place of the whole expression, which nodes lack.
+    let of_key = tries("SELECT LOG(2, price), COUNT(*) FROM events GROUP BY 1").await;
+    assert!(matches!(&of_key[..], [_, whole, _] if whole.contains("logarithm")), "{of_key:?}");
 }

@@ -224,6 +224,7 @@ async fn what_cannot_be_estimated_is_exact_or_refused_with_the_reason() {
     }
     for sql in [
         "SELECT STDDEV(cost) FROM events",
+        "SELECT STDDEV(cost) FROM (SELECT cost FROM events LIMIT 1000)",
         "SELECT a.cost FROM events a JOIN events b ON a.big = b.big",
         "SELECT RANK() OVER (ORDER BY cost) FROM events",
     ] {

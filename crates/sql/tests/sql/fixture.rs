@@ -11,7 +11,7 @@ use baton_scan::{
 use baton_segment::{Segment, Split};
 use baton_sql::{Engine, Limits, Options, Parameter, Rows};
 use baton_types::{
-    EstimateBasis, FileId, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    EstimateBasis, FileId, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
     sample::{DrawGenerator, Method, Need, Sampling, ValueRanges},
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
     time,
@@ -45,6 +45,7 @@ pub struct Fixture {
     /// Every scan that was asked for.
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
+    pub format: Mutex<Format>,
     pub shares: Mutex<Shares>,
     pub undeclared_summaries: Mutex<Vec<Arc<Summary>>>,
     /// The time that summaries are taken to answer, for estimates.
@@ -102,6 +103,7 @@ impl Fixture {
             now: Mutex::new(time::parse("2026-11-01T07:00").unwrap()),
             scans: Mutex::default(),
             failure: Mutex::default(),
+            format: Mutex::new(Format::NEWEST),
             shares: Mutex::default(),
             undeclared_summaries: Mutex::default(),
         })
@@ -164,6 +166,10 @@ impl Snapshot for Fixture {
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
         self.tables().into_iter().find(|table| table.name == name)
+    }
+
+    fn format(&self) -> Format {
+        *self.format.lock()
     }
 
     fn undeclared_summaries(&self, _: &str) -> Vec<Arc<Summary>> {

@@ -7,11 +7,13 @@
 //! Everything that reads canonical text gives some answer for any other text too, and never panics.
 
 mod canonical;
+mod order;
 mod path;
 pub mod path_column;
 mod read;
 
 pub use canonical::{Mismatch, canonical, canonical_of, of_scalar};
+pub use order::{KEY_SEPARATOR, sort_key};
 pub use path::{Path, Step};
 pub use read::{NULL, elements, members, scalar_text, to_boolean, to_double, to_long, to_value};
 
