@@ -13,18 +13,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::{Certificate, Client, StatusCode, Url, redirect};
 use serde::Deserialize;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    error::Error,
-    ops::RangeInclusive,
-    time::Duration,
-};
+use std::{collections::BTreeMap, error::Error, ops::RangeInclusive, time::Duration};
 use tokio::time::{Instant, timeout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 16;
 /// An id that the registry does not know is asked for again after this long, since a replica may lag behind its leader.
 const REPLICA_LAG: Duration = Duration::from_secs(1);
+/// An id that the registry forbids is asked for once more after this long, since its permission may be on its way.
+const PERMISSION_LAG: Duration = Duration::from_secs(9);
+/// A forbidden id that more records name is a schema in use that the credentials do not cover, so its records wait.
+const MAX_STRAY_RECORDS: usize = 10;
 /// A schema that is in use is asked for again this often.
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
@@ -115,10 +114,11 @@ impl Failure {
         if REFUSALS.contains(&status) { Self::Refused(status) } else { Self::Other(explain_status(status)) }
     }
 
-    fn into_reason(self) -> String {
+    /// The same failure for a reference of a schema that the registry has given, and which so is no stray record's.
+    fn of_reference(self) -> Self {
         match self {
-            Self::Refused(status) => explain_status(status),
-            Self::Other(why) => why,
+            Self::Refused(status @ StatusCode::FORBIDDEN) => Self::Other(explain_status(status)),
+            other => other,
         }
     }
 }
@@ -145,16 +145,17 @@ impl Registry {
         }
         let Some(url) = &source.registry else { return Ok(schemas) };
         let key = |id| CacheKey::Registered { url: url.clone(), credentials: source.credentials.clone(), id };
-        let mut ids = BTreeSet::new();
-        ids.extend(records.filter_map(schema_id).filter(|id| *id <= MAX_ID));
-        let due: Vec<_> = ids.iter().map(|id| (*id, key(*id))).filter(|(_, key)| self.take_due_check(key)).collect();
+        let mut uses = BTreeMap::<u32, usize>::new();
+        records.filter_map(schema_id).filter(|id| *id <= MAX_ID).for_each(|id| *uses.entry(id).or_default() += 1);
+        let due: Vec<_> = uses.keys().map(|id| (*id, key(*id))).filter(|(_, key)| self.take_due_check(key)).collect();
         if !due.is_empty()
             && let Ok(connection) = Connection::new(url, &source.credentials)
         {
             self.check_again(&connection, due).await;
         }
-        schemas.by_id.extend(ids.into_iter().map(|id| (id, self.cached(&key(id)))));
-        for pause in [Duration::ZERO, REPLICA_LAG] {
+        schemas.by_id.extend(uses.keys().map(|&id| (id, self.cached(&key(id)))));
+        let uses = &uses;
+        for pause in [Duration::ZERO, REPLICA_LAG, PERMISSION_LAG] {
             let missing: Vec<_> = schemas.by_id.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
             let Some(&first) = missing.first() else { break };
             tokio::time::sleep(pause).await;
@@ -162,8 +163,12 @@ impl Registry {
             let connection = &Connection::new(url, &source.credentials).map_err(|why| failed(first, why))?;
             let fetch = |id| async move {
                 match self.fetch(connection, id).await {
+                    Ok(schema) => Ok((id, Ok(schema))),
+                    Err(Failure::Refused(StatusCode::FORBIDDEN)) if uses[&id] > MAX_STRAY_RECORDS => {
+                        Err(failed(id, explain_status(StatusCode::FORBIDDEN)))
+                    }
+                    Err(Failure::Refused(status)) => Ok((id, Err(status))),
                     Err(Failure::Other(why)) => Err(failed(id, why)),
-                    fetched => Ok((id, fetched)),
                 }
             };
             let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
@@ -175,18 +180,19 @@ impl Registry {
                         self.remember(key(id), schema.clone());
                         schemas.by_id.insert(id, Some(schema));
                     }
-                    Err(refusal) => refused.push((id, refusal.into_reason())),
+                    Err(status) => refused.push((id, status)),
                 }
             }
-            if let Some((id, why)) = refused.first()
+            if let Some(&(id, status)) = refused.first()
                 && !self.gives_another(connection, key(0)..=key(MAX_ID)).await
             {
-                return Err(failed(*id, why.clone()));
+                return Err(failed(id, explain_status(status)));
             }
-            if pause == REPLICA_LAG {
-                let rejected =
-                    |(id, why)| (id, Some(Err(format!("the registry gives others, but for this one {why}"))));
-                schemas.by_id.extend(refused.into_iter().map(rejected));
+            let is_any_forbidden = refused.iter().any(|(_, status)| *status == StatusCode::FORBIDDEN);
+            if pause == PERMISSION_LAG || pause == REPLICA_LAG && !is_any_forbidden {
+                let why = |status| format!("the registry gives others, but for this one {}", explain_status(status));
+                schemas.by_id.extend(refused.into_iter().map(|(id, status)| (id, Some(Err(why(status))))));
+                break;
             }
         }
         Ok(schemas)
@@ -331,10 +337,10 @@ impl<'a> Connection<'a> {
                 return Ok(Some(Err("it refers to too many other schemas".into())));
             }
             let path = ["subjects", &subject, "versions", &version.to_string()];
-            let mut reply = self.get(&path, None).await?;
+            let mut reply = self.get(&path, None).await.map_err(Failure::of_reference)?;
             if reply.is_none() {
                 // A registry keeps a deleted version until it is deleted for good.
-                reply = self.get(&path, Some("deleted=true")).await?;
+                reply = self.get(&path, Some("deleted=true")).await.map_err(Failure::of_reference)?;
             }
             let Some(reply) = reply else {
                 return Ok(Some(Err(format!("it refers to {subject}, which the registry lacks"))));

@@ -55,7 +55,11 @@ impl SchemaRegistry {
 
     /// Each request for this id gets this status.
     pub fn refuse(&self, id: u32, status: u16) {
-        self.state.lock().unwrap().refusals.push((format!("/schemas/ids/{id}"), status));
+        self.refuse_path(&format!("/schemas/ids/{id}"), status);
+    }
+
+    pub fn refuse_path(&self, path: &str, status: u16) {
+        self.state.lock().unwrap().refusals.push((path.into(), status));
     }
 
     /// A request without this value in its `Authorization` header gets a 401.

@@ -66,6 +66,21 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
 }
 
 #[tokio::test]
+async fn the_records_of_a_schema_that_the_credentials_do_not_cover_wait() {
+    let (registry, cache) = (SchemaRegistry::start(), Registry::default());
+    let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
+    let [old, new, referring] =
+        [&[][..], &[], &["shared"]].map(|references| registry.add("s", "AVRO", schema, references));
+    let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
+    registry.refuse(new, 403);
+    registry.refuse_path("/subjects/shared/versions/1", 403);
+    read(&spec, &cache, &[framed(old, &[2])]).await.unwrap();
+    for records in [vec![framed(new, &[2]); 11], vec![framed(referring, &[2])]] {
+        assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"));
+    }
+}
+
+#[tokio::test]
 async fn a_protobuf_record_names_its_message() {
     let registry = SchemaRegistry::start();
     registry.add("shop/base.proto", "PROTOBUF", r#"syntax = "proto3"; message Base { string s = 1; }"#, &[]);
