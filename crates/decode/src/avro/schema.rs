@@ -9,6 +9,11 @@ use baton_types::convert::TimeUnit;
 use serde_json::Value;
 use std::collections::HashMap;
 
+/// The parser keeps a copy of each record with all that is declared in it. This is the most that those copies may take.
+const MAX_COPIED_BYTES: usize = 128 << 20;
+/// About what the parser takes for one JSON value of a schema, beside its text.
+const BYTES_PER_VALUE: usize = 160;
+
 /// A position in [`AvroSchema::types`].
 pub type TypeId = usize;
 
@@ -46,9 +51,14 @@ pub enum Type {
 
 impl AvroSchema {
     pub fn parse(text: &SchemaText) -> Result<Self, String> {
-        let imports = text.imports.values().map(|text| for_reading(text)).collect::<Result<Vec<_>, _>>()?;
-        let (root, imported) =
-            Schema::parse_str_with_list(&for_reading(&text.main)?, imports).map_err(|error| error.to_string())?;
+        let mut copied = 0;
+        let imports =
+            text.imports.values().map(|text| for_reading(text, &mut copied)).collect::<Result<Vec<_>, _>>()?;
+        let main = for_reading(&text.main, &mut copied)?;
+        if copied > MAX_COPIED_BYTES {
+            return Err("it is too large for how deeply its records are nested".into());
+        }
+        let (root, imported) = Schema::parse_str_with_list(&main, imports).map_err(|error| error.to_string())?;
         let mut builder = Builder::default();
         imported.iter().for_each(|schema| _ = builder.add(schema));
         let root = builder.add(&root);
@@ -58,8 +68,8 @@ impl AvroSchema {
 }
 
 /// The schema without what only writers need. Checking the defaults can take exponential time, and would refuse the many
-/// schemas in use whose default does not fit the first type of its union.
-fn for_reading(text: &str) -> Result<String, String> {
+/// schemas in use whose default does not fit the first type of its union. Adds its [`copied_bytes`] to `copied`.
+fn for_reading(text: &str, copied: &mut usize) -> Result<String, String> {
     fn strip(value: &mut Value) -> Result<(), String> {
         match value {
             Value::Array(items) => items.iter_mut().try_for_each(strip),
@@ -75,7 +85,23 @@ fn for_reading(text: &str) -> Result<String, String> {
         }
     }
     let mut schema = serde_json::from_str(text).map_err(|error| error.to_string())?;
-    strip(&mut schema).map(|()| schema.to_string())
+    strip(&mut schema)?;
+    *copied += copied_bytes(&schema, 0);
+    Ok(schema.to_string())
+}
+
+/// What the parser's copies of `value` take, if it is inside types of which it makes so many `copies`.
+fn copied_bytes(value: &Value, copies: usize) -> usize {
+    let within = match value {
+        Value::String(text) => copies * text.len(),
+        Value::Array(items) => items.iter().map(|item| copied_bytes(item, copies)).sum(),
+        Value::Object(members) => {
+            let copies = copies + usize::from(members.contains_key("fields") || members.contains_key("logicalType"));
+            members.iter().map(|(name, member)| copies * name.len() + copied_bytes(member, copies)).sum()
+        }
+        _ => 0,
+    };
+    copies * BYTES_PER_VALUE + within
 }
 
 #[derive(Default)]

@@ -86,3 +86,17 @@ fn values_that_take_no_bytes_cannot_take_all_time() {
     assert_starts(&shape(&table(&[], source(nulls)), &[very_many]).1, &["a: the record grows"]);
     assert!(shape(&table(&[], source(endless)), &[b""]).1[0].ends_with("nested more than 64 deep"));
 }
+
+#[test]
+fn a_schema_may_be_large_or_deeply_nested_but_not_both() {
+    let compiles = |fields: usize, depth: usize| {
+        let fields = Vec::from_iter((0..fields).map(|n| json!({"name": format!("f{n}"), "type": "int"})));
+        let innermost = json!({"type": "record", "name": "R", "fields": fields});
+        let around =
+            |inner, n| json!({"type": "record", "name": format!("R{n}"), "fields": [{"name": "f", "type": inner}]});
+        let text =
+            baton_decode::SchemaText { main: (0..depth).fold(innermost, around).to_string(), ..Default::default() };
+        baton_decode::Schemas::default().insert(1, baton_types::RecordFormat::Avro, &text).is_ok()
+    };
+    assert_eq!([compiles(30_000, 5), compiles(3_000, 39), compiles(30_000, 39)], [true, true, false]);
+}
