@@ -146,9 +146,10 @@ unsafe extern "C" fn on_reply(
     _error: RDKafkaRespErr,
     _: *mut c_void,
 ) -> RDKafkaRespErr {
+    let has_records = api == FETCH_API && bytes > EMPTY_FETCH_BYTES;
     #[cfg(target_os = "linux")]
-    super::inflation::begin_reply();
-    if api == FETCH_API && bytes > EMPTY_FETCH_BYTES {
+    super::inflation::begin_reply(if has_records { bytes } else { 0 });
+    if has_records {
         // SAFETY: the client is one of ours.
         unsafe { connections(client) }.fetched_bytes.fetch_add(bytes as u64, SeqCst);
     }

@@ -3,9 +3,15 @@
 //! It has no setting for this, so the linker sends its calls of the decompressors here (see `build.rs`). Once a reply has
 //! inflated to [`REPLY_BYTES`], its further batches are refused. librdkafka then reports a failed decompression, and fetches
 //! them again. Snappy needs no bound, since it expands only about twenty times.
+//!
+//! The library also limits a partition's queue by its records' values alone, though they keep their keys and headers in memory
+//! too. So its call that makes a queue's entry comes here as well, and the entry is made to count for those.
 
 use super::oversized::{self, MAX_BATCH_BYTES};
-use rdkafka::{bindings::rd_kafka_mem_malloc, types::RDKafkaRespErr};
+use rdkafka::{
+    bindings::{rd_kafka_mem_malloc, rd_kafka_message_t},
+    types::RDKafkaRespErr,
+};
 use std::{
     cell::Cell,
     ffi::{c_int, c_void},
@@ -22,11 +28,17 @@ const LZ4_EXPANSION: u64 = 255;
 thread_local! {
     /// What the reply that this thread is parsing may still inflate to. Threads of other clients than ours have no bound.
     static ALLOWANCE: Cell<usize> = const { Cell::new(usize::MAX) };
+    /// The bytes of that reply and of its inflated batches that no entry of a queue has counted yet.
+    static UNCOUNTED: Cell<usize> = const { Cell::new(0) };
+    /// What earlier replies have left uncounted, which the next entry counts. A record's headers are not known sooner.
+    static CARRIED: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Says that this thread is about to parse a reply to a fetch.
-pub fn begin_reply() {
+/// Says that this thread is about to parse a reply, which has so many bytes of `records`.
+pub fn begin_reply(records: usize) {
     ALLOWANCE.set(REPLY_BYTES);
+    // More than fills any queue would make no difference.
+    CARRIED.set((CARRIED.get() + UNCOUNTED.replace(records)).min(REPLY_BYTES));
 }
 
 /// An inflated batch, in memory that librdkafka frees.
@@ -78,10 +90,30 @@ fn inflate<R: Read>(
     let whole = if is_too_large { None } else { whole() };
     let inflated = whole.or_else(|| Some(Inflated::copy_of(&stream().and_then(oversized::shortened).ok()?)))?;
     ALLOWANCE.set(ALLOWANCE.get().saturating_sub(inflated.len));
+    UNCOUNTED.set(UNCOUNTED.get().saturating_add(inflated.len));
     Some(inflated)
 }
 
+/// librdkafka's `rd_kafka_fetch_pos_t`.
+#[repr(C)]
+struct FetchPosition {
+    offset: i64,
+    leader_epoch: i32,
+    is_validated: u8,
+}
+
 unsafe extern "C" {
+    fn __real_rd_kafka_op_new_fetch_msg(
+        message: *mut *mut rd_kafka_message_t,
+        partition: *mut c_void,
+        version: i32,
+        buffer: *mut c_void,
+        position: FetchPosition,
+        key_len: usize,
+        key: *const c_void,
+        value_len: usize,
+        value: *const c_void,
+    ) -> *mut c_void;
     fn __real_rd_gz_decompress(batch: *const u8, len: c_int, inflated_len: *mut u64) -> *mut c_void;
     fn __real_rd_kafka_lz4_decompress(
         broker: *mut c_void,
@@ -150,5 +182,30 @@ unsafe extern "C" fn __wrap_rd_kafka_zstd_decompress(
         let stream = || zstd::Decoder::with_buffer(slice::from_raw_parts(batch, len));
         // This decompressor fails by itself beyond the limit.
         Inflated::give(inflate(MAX_BATCH_BYTES, || Inflated::by(real), stream), inflated, inflated_len)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_op_new_fetch_msg(
+    message: *mut *mut rd_kafka_message_t,
+    partition: *mut c_void,
+    version: i32,
+    buffer: *mut c_void,
+    position: FetchPosition,
+    key_len: usize,
+    key: *const c_void,
+    value_len: usize,
+    value: *const c_void,
+) -> *mut c_void {
+    UNCOUNTED.set(UNCOUNTED.get().saturating_sub(key_len + value_len));
+    let counted = key_len + value_len + CARRIED.take();
+    // SAFETY: the arguments are those that librdkafka has for its own function, which only stores the value's length: as the
+    // entry's size, and in the message. Nobody else has the message before its length is put right.
+    unsafe {
+        let entry = __real_rd_kafka_op_new_fetch_msg(
+            message, partition, version, buffer, position, key_len, key, counted, value,
+        );
+        (**message).len = value_len;
+        entry
     }
 }
