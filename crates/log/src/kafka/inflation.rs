@@ -9,7 +9,7 @@
 
 use super::oversized::{self, MAX_BATCH_BYTES};
 use rdkafka::{
-    bindings::{rd_kafka_mem_malloc, rd_kafka_message_t},
+    bindings::{rd_kafka_mem_calloc, rd_kafka_mem_free, rd_kafka_mem_malloc, rd_kafka_message_t},
     types::RDKafkaRespErr,
 };
 use std::{
@@ -57,6 +57,18 @@ impl Inflated {
         }
     }
 
+    /// Reads the `stream` once for its length, and once for its bytes.
+    fn from_stream<R: Read>(stream: impl Fn() -> io::Result<R>) -> io::Result<Self> {
+        let len = io::copy(&mut stream()?, &mut io::sink())? as usize;
+        let mut again = stream()?;
+        // SAFETY: librdkafka's allocator does not return unless it has the memory, which it has zeroed.
+        unsafe {
+            let bytes = rd_kafka_mem_calloc(ptr::null_mut(), len.max(1), 1);
+            let read = again.read_exact(slice::from_raw_parts_mut(bytes.cast(), len));
+            read.inspect_err(|_| rd_kafka_mem_free(ptr::null_mut(), bytes)).map(|()| Self { bytes, len })
+        }
+    }
+
     /// Calls a decompressor that has this pair for its results.
     fn by(decompress: impl FnOnce(*mut *mut c_void, *mut usize) -> RDKafkaRespErr) -> Option<Self> {
         let mut inflated = Self { bytes: ptr::null_mut(), len: 0 };
@@ -76,7 +88,7 @@ impl Inflated {
     }
 }
 
-/// Inflates a batch if its reply has room: `whole` by librdkafka, and otherwise from a `stream` without its oversized values.
+/// Inflates a batch if its reply has room: `whole` if it can, and otherwise from a `stream` without its oversized values.
 /// It can inflate to `most_bytes`.
 fn inflate<R: Read>(
     most_bytes: u64,
@@ -114,7 +126,6 @@ unsafe extern "C" {
         value_len: usize,
         value: *const c_void,
     ) -> *mut c_void;
-    fn __real_rd_gz_decompress(batch: *const u8, len: c_int, inflated_len: *mut u64) -> *mut c_void;
     fn __real_rd_kafka_lz4_decompress(
         broker: *mut c_void,
         has_proper_checksum: c_int,
@@ -137,11 +148,9 @@ unsafe extern "C" {
 unsafe extern "C" fn __wrap_rd_gz_decompress(batch: *const u8, len: c_int, inflated_len: *mut u64) -> *mut c_void {
     // SAFETY: the arguments are those that librdkafka has for its own function.
     unsafe {
-        let whole = || {
-            let bytes = __real_rd_gz_decompress(batch, len, inflated_len);
-            (!bytes.is_null()).then(|| Inflated { bytes, len: *inflated_len as usize })
-        };
         let stream = || Ok(flate2::bufread::GzDecoder::new(slice::from_raw_parts(batch, len as usize)));
+        // librdkafka's own decompressor never returns from a batch that ends too soon.
+        let whole = || Inflated::from_stream(stream).ok();
         let Some(inflated) = inflate(len as u64 * GZIP_EXPANSION, whole, stream) else { return ptr::null_mut() };
         *inflated_len = inflated.len as u64;
         inflated.bytes
@@ -207,5 +216,26 @@ unsafe extern "C" fn __wrap_rd_kafka_op_new_fetch_msg(
         );
         (**message).len = value_len;
         entry
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_in_gzip_that_ends_too_soon_fails() {
+        let (records, mut batch) = (Vec::from_iter((0..100_000u32).map(|n| (n % 251) as u8)), Vec::new());
+        flate2::bufread::GzEncoder::new(&records[..], flate2::Compression::fast()).read_to_end(&mut batch).unwrap();
+        for kept in [1, 10, batch.len() / 2, batch.len() - 1, batch.len()] {
+            let mut len = 0;
+            // SAFETY: the batch has that many bytes, and the result has `len`.
+            unsafe {
+                let bytes = __wrap_rd_gz_decompress(batch.as_ptr(), kept as c_int, &raw mut len);
+                let inflated = (!bytes.is_null()).then(|| slice::from_raw_parts(bytes.cast::<u8>(), len as usize));
+                assert!(inflated == (kept == batch.len()).then_some(&records[..]), "{kept}");
+                rd_kafka_mem_free(ptr::null_mut(), bytes);
+            }
+        }
     }
 }
