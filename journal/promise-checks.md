@@ -189,5 +189,5 @@ Still not tried: E10's 7 days and 1 GiB, L3's 24 hours, F6's timings, M7's jobs 
 - The model of shaped records let a replay bring back rows that a deletion had covered. It now requires them to stay out.
 - The upgrade's audit required shaping to be refused until the finish, which is true only of an upgrade from format 6. From format 7 it must be accepted.
 - `promise_second_reading.py` tries C20 with `\N`. Other markers are no longer taken for null in a string column, since that lost Namibia's `NA`.
-- `promise_under_faults.py` judged a user's answer by its offsets, which a row filter may hide. Half of such queries now ask only about events that are
-  known to be saved. The others are judged by the offsets that others were told for that version, and are counted if nobody was.
+- While a row filter hid offsets, `promise_under_faults.py` left a tenth of such users' answers uncompared. Offsets are given again, and
+  its judge is as it was, except that it reads years beyond 9999.
