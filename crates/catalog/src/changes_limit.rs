@@ -75,6 +75,15 @@ mod tests {
     }
 
     #[test]
+    fn the_newest_rows_are_still_held_against_a_clock_when_older_changes_are_forgotten() {
+        let mut table = crate::Table::clone(after_changes(&[1], Format::NEWEST).tables.values().next().unwrap());
+        let offsets = baton_types::Offset(0)..baton_types::Offset(1);
+        table.changes.appended(Version(2), Interval::new(50, 60).into(), baton_types::Partition(0), offsets);
+        table.changes.forget_oldest(1);
+        assert!(table.has_gained_rows(Version(0), Interval::new(0, 100)));
+    }
+
+    #[test]
     fn nothing_more_is_forgotten_while_replicas_of_an_earlier_release_may_follow() {
         assert!(sizes(&after_changes(&[10_000; 12], Format::V0_3)).iter().sum::<usize>() > MAX_BYTES);
     }

@@ -182,7 +182,7 @@ impl Table {
 
     /// Whether rows have been saved or loaded after `version` whose time is in `window`.
     pub fn has_gained_rows(&self, version: Version, window: Interval) -> bool {
-        let saved = self.changes.after(version).into_iter().flatten().filter(|change| change.appended.is_some());
+        let saved = self.changes.remembered_after(version).filter(|change| change.appended.is_some());
         let segments = self.timeline.descendants(None, window);
         let loaded = segments.iter().filter(|segment| segment.origin == Origin::Load && segment.as_of > version);
         let mut batches = saved.map(|change| &change.spans).chain(loaded.map(|segment| &segment.file.spans));
@@ -375,6 +375,11 @@ impl Changes {
 
     /// The changes after `version`, newest first. `None` if some of them have been forgotten.
     pub fn after(&self, version: Version) -> Option<impl Iterator<Item = &Change>> {
-        (version >= self.complete_after).then(|| self.recent.iter().rev().take_while(move |it| it.version > version))
+        (version >= self.complete_after).then(|| self.remembered_after(version))
+    }
+
+    /// As [`Self::after`], for a reader to whom some of the changes are better than none.
+    fn remembered_after(&self, version: Version) -> impl Iterator<Item = &Change> {
+        self.recent.iter().rev().take_while(move |it| it.version > version)
     }
 }
