@@ -267,7 +267,10 @@ impl Placement {
         let before = std::mem::replace(&mut self.catalog, catalog.clone());
         let none = Timeline::default();
         for table in before.tables.values().filter(|table| !catalog.tables.contains_key(&table.id)) {
-            table.timeline.iter().for_each(|segment| self.forget(table.id, segment));
+            for segment in table.timeline.iter() {
+                self.forget(table.id, segment);
+                self.release_spares_as_garbage(segment.id());
+            }
             self.under_replicated.remove(&table.id);
         }
         for table in catalog.tables.values() {
@@ -282,6 +285,9 @@ impl Placement {
                 let lacking: Vec<_> = old.iter().flat_map(|old| self.lacking(old)).collect();
                 if let Some(old) = old {
                     self.forget(table.id, old);
+                    if new.is_none() {
+                        self.release_spares_as_garbage(old.id());
+                    }
                 }
                 if let Some(new) = new {
                     self.index(table, new, &lacking);
@@ -485,7 +491,6 @@ impl Placement {
         files.sort_unstable();
         let catalog = self.catalog.clone();
         let server = self.server_mut(id);
-        server.surplus.cancel_unused_spares(&catalog);
         let was_due = |key: &SegmentKey| {
             let segment = asked_at.tables.get(&key.table).and_then(|table| table.timeline.get(key.id));
             segment.is_some_and(|segment| segment.holders.contains(&id))

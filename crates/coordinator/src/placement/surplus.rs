@@ -17,8 +17,8 @@ const RELEASES_AT_ONCE: usize = 20_000;
 pub(super) struct Surplus {
     /// The copies that queries of earlier versions may still read, and until when.
     delayed: BTreeMap<FileId, Instant>,
-    /// The spares that wait for the budgets, with their tables and sizes.
-    spares: BTreeMap<FileId, (TableId, u64)>,
+    /// The spares that wait for the budgets, with their sizes.
+    spares: BTreeMap<FileId, u64>,
     /// The sum of those sizes.
     spare_bytes: u64,
     /// The copies that may go now.
@@ -37,14 +37,8 @@ impl Surplus {
     /// Takes a file off all lists, as when it is wanted on the server again.
     pub fn cancel(&mut self, file: FileId) {
         self.delayed.remove(&file);
-        self.spare_bytes -= self.spares.remove(&file).map_or(0, |(_, bytes)| bytes);
+        self.spare_bytes -= self.spares.remove(&file).unwrap_or(0);
         self.due.remove(&file);
-    }
-
-    /// Forgets the spares that have become garbage, so that they are found anew. They may have erased rows, and need not wait.
-    pub fn cancel_unused_spares(&mut self, catalog: &Catalog) {
-        let unused = self.spares.iter().filter(|(file, (table, _))| size_in_use(catalog, *table, **file).is_none());
-        unused.map(|(file, _)| *file).collect::<Vec<_>>().into_iter().for_each(|file| self.cancel(file));
     }
 }
 
@@ -62,6 +56,14 @@ impl Placement {
         self.releases.push_back((due, server, file, table));
     }
 
+    /// Takes the spares of a segment that is no longer in use out of the queue. They may have erased rows, and need no check.
+    pub(super) fn release_spares_as_garbage(&mut self, file: FileId) {
+        let waiting = self.servers.iter().filter(|it| it.surplus.spares.contains_key(&file));
+        for server in waiting.map(|it| it.id).collect::<Vec<_>>() {
+            self.release_later(server, file, None);
+        }
+    }
+
     /// Lets as many spares go as the budgets allow.
     pub(super) fn release_spares(&mut self) {
         let Self { now, pace, .. } = *self;
@@ -73,7 +75,7 @@ impl Placement {
             }
             while self.budget.is_paid(now)
                 && server.budget.is_paid(now)
-                && let Some((&file, &(_, bytes))) = server.surplus.spares.first_key_value()
+                && let Some((&file, &bytes)) = server.surplus.spares.first_key_value()
             {
                 self.budget.pay(bytes, pace.total_bytes_per_s, now);
                 server.budget.pay(bytes, pace.node_bytes_per_s, now);
@@ -87,12 +89,12 @@ impl Placement {
     pub fn releases(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<FileId>> {
         for _ in 0..RELEASES_AT_ONCE {
             let Some((due, id, file, table)) = self.releases.pop_front_if(|(due, ..)| *due <= now) else { break };
-            let spare = table.and_then(|table| Some((table, size_in_use(&self.catalog, table, file)?)));
+            let spare = table.and_then(|table| size_in_use(&self.catalog, table, file));
             let surplus = &mut self.server_mut(id).surplus;
             if surplus.delayed.get(&file) == Some(&due) {
                 surplus.delayed.remove(&file);
-                if let Some(spare @ (_, bytes)) = spare {
-                    surplus.spares.insert(file, spare);
+                if let Some(bytes) = spare {
+                    surplus.spares.insert(file, bytes);
                     surplus.spare_bytes += bytes;
                 } else {
                     surplus.due.insert(file);

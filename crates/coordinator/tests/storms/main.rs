@@ -46,9 +46,9 @@ fn repair_begins_after_the_grace_however_often_the_node_was_away_before() {
     }
 }
 
-#[test]
-fn the_spare_copies_of_a_returning_server_go_at_the_pace_of_repair_and_garbage_at_once() {
-    let (mut world, node) = (World::new(6, ZONES, GRACE), NodeId(1));
+/// A world whose server `node` has returned after its copies were replaced, and the sizes of those copies.
+fn after_return_of(node: NodeId) -> (World, BTreeMap<baton_types::FileId, u64>) {
+    let mut world = World::new(6, ZONES, GRACE);
     world.append(600);
     let held = world.segments().filter(|it| it.holders.contains(&node));
     let sizes: BTreeMap<_, _> = held.map(|it| (it.id(), it.file.file.bytes)).collect();
@@ -58,7 +58,26 @@ fn the_spare_copies_of_a_returning_server_go_at_the_pace_of_repair_and_garbage_a
     world.down.clear();
     world.step();
     world.released.clear();
+    (world, sizes)
+}
 
+#[test]
+fn spare_copies_that_become_garbage_wait_neither_for_their_turn_nor_for_an_audit() {
+    let node = NodeId(1);
+    let (mut world, sizes) = after_return_of(node);
+    world.placement.reconcile(node, 0, sizes.keys().copied().collect(), &world.catalog, world.now);
+    world.step();
+    let is_last = |it: &&std::sync::Arc<baton_catalog::SegmentEntry>| sizes.keys().last() == Some(&it.id());
+    let last = world.segments().find(is_last).unwrap().file.clone();
+    world.merge(std::slice::from_ref(&last));
+    world.step();
+    assert!(world.released[&node].contains(&last.file.id));
+}
+
+#[test]
+fn the_spare_copies_of_a_returning_server_go_at_the_pace_of_repair_and_garbage_at_once() {
+    let node = NodeId(1);
+    let (mut world, sizes) = after_return_of(node);
     let garbage = world.new_files(1, 1)[0].file.id;
     let on_disk = sizes.keys().copied().chain([garbage]).collect();
     world.placement.reconcile(node, 0, on_disk, &world.catalog, world.now);
