@@ -1,14 +1,17 @@
-# A slow piece is hedged to every server, so a query that kills its node after a moment takes all servers down, and not two
+# A slow piece was hedged to every server, so a query that kills its node after a moment took all servers down, and not two
 
-**Open.** No fix has been tried yet. It was found by the first trial of M7 on running nodes, and 665e1bf has it too.
+**How it showed.** Each server was killed once it had worked on the one piece for 0.3 s, and all four died.
 
-**Cause.** A hedge's own request is hedged again (`broker/src/gather/hedge.rs`), and the quarantine counts only a node that was asked *after* another had gone.
+**Cause.** A hedge's own request was hedged again, and the quarantine counted only a node that was asked *after* another had gone.
 
-**What a fix needs.** Both halves, from reading:
+**Fix.** Each attempt knows the earlier requests for its pieces (`broker/src/gather/exposure.rs`). Once two nodes have a piece or have gone with it,
+a third is asked only if neither is working on it, and two that have gone quarantine the scan in whatever order they were asked. Time alone cannot tell
+a costly scan from [two servers that hang](cluster_two_hung_servers.md), so the broker asks them. A node answers from what the kernel says of its
+scan threads (`scan/src/pool/activity.rs`).
 
-- A third node may be asked only if the first two are known not to be working on the piece. Time alone cannot tell that from
-  [two servers that hang](cluster_two_hung_servers.md), so the nodes must say whether a request is making progress.
-- The deaths of two nodes that ran a piece side by side must count. They can come within milliseconds of each other, and then look like the loss of both
-  holders by a fault, after which the query must still be answered from deep storage.
+**Test.** `cluster_hedges_spread_deadly_query.py`, and the test in `activity.rs`.
 
-**Test.** `testing/bugs/repro/cluster_hedges_spread_deadly_query.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cost.** There is a new request, `GetProgress`. Until the upgrade is finished it is not sent, and hedges spread as before, as they do on other systems than Linux.
+A hedge is preceded by a ping. If both holders are slow, a third node is asked later, or not at all while one of them works. If a fault
+ends two nodes at the moment when both have the same hedged piece, that scan gets 503 for 5 s. Nodes that had stalled are not told to stop when a
+further one is asked, so if two resume, more than two can still run a piece. With two or three of four servers frozen, the slowest query took 0.6 s in place of 0.3 s.

@@ -10,5 +10,5 @@ load or the scan is to blame, and repeating the work would make it worse. A node
 
 **Test.** `cluster_hung_server_times_queries_out.py`, and the test in `hedge.rs`.
 
-**Cost.** A scan that is costly for its rows, and runs on few nodes while others are idle, may be done up to three times over. Not measured. The status still shows
-the hung server as `up`, and the later stages of a partitioned group-by are not hedged.
+**Cost.** A scan that is costly for its rows, and runs on few nodes while others are idle, may be done [twice](cluster_hedges_spread_deadly_query.md). Not measured.
+The status still shows the hung server as `up`. The later stages of a partitioned group-by have [a fix of their own](cluster_hung_server_stalls_group_by.md).

@@ -265,7 +265,11 @@ impl GroupBy<'_> {
         };
         let silence = |peer: Arc<Peer>| {
             Box::pin(async move {
-                broker.peers.until_silent(&peer, PARTICIPANT_TIMEOUT).await;
+                tokio::select! {
+                    biased;
+                    () = broker.peers.until_silent(&peer, PARTICIPANT_TIMEOUT) => {}
+                    () = reader.until_stuck(&peer) => {}
+                }
                 Failure::Lost(format!("{}: it does not answer", peer.name))
             })
         };

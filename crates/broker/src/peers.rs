@@ -164,12 +164,20 @@ impl Peers {
     pub async fn until_silent(&self, peer: &Arc<Peer>, limit: Duration) {
         loop {
             sleep(limit / 2).await;
-            let now = Instant::now();
-            if peer.health.lock().unanswered_since.is_some_and(|since| now >= since + limit) {
+            if self.is_silent(peer, limit) {
                 return;
             }
+        }
+    }
+
+    /// Whether the node has left pings unanswered for `limit`. If not, it is pinged.
+    pub fn is_silent(&self, peer: &Arc<Peer>, limit: Duration) -> bool {
+        let now = Instant::now();
+        let is_silent = peer.health.lock().unanswered_since.is_some_and(|since| now >= since + limit);
+        if !is_silent {
             self.ping(peer, now);
         }
+        is_silent
     }
 
     /// The credit for hedging requests of this size, and the most that can be saved up.

@@ -1,9 +1,10 @@
 //! Scans that seem to kill the nodes that run them.
 //!
 //! Scans are bounded, so none should. But if one does, through a bug, retries would carry it from node to node until
-//! none is left. So a scan is given up once two nodes in a row have gone while they had it, and is then refused for a
-//! while. The second node must have answered a ping after the first had gone: nodes that fail together prove nothing.
-//! Nor does a connection that broke, so the quarantine is lifted if that node turns out to have survived.
+//! none is left. So a scan is given up once two nodes have gone while they had the same piece of it, in a row or side by
+//! side, and is then refused for a while. The second node must have answered a ping just before it was asked: one that
+//! was dead by then proves nothing. Nor does a connection that broke,
+//! so the quarantine is lifted if that node turns out to have survived.
 
 use baton_types::{NodeId, QueryError, TableId};
 use parking_lot::RwLock;

@@ -42,8 +42,6 @@ pub(crate) struct SubRequest<'a> {
     excluded: SmallVec<[NodeId; 2]>,
     read_throughs: u8,
     pub last_failure: Option<Arc<str>>,
-    /// Whether a node has gone while it had this piece. See [`crate::quarantine`].
-    pub was_on_failed_node: bool,
 }
 
 /// The node that a request goes to, and whether it may read from deep storage what it does not hold.
@@ -72,7 +70,6 @@ impl<'a> SubRequest<'a> {
             excluded,
             read_throughs: 0,
             last_failure,
-            was_on_failed_node: false,
         }
     }
 
@@ -107,7 +104,6 @@ impl<'a> SubRequest<'a> {
     pub fn of_tail_file(piece: SegmentPiece, spans: &'a Intervals, tail: &Self) -> Self {
         Self {
             last_failure: tail.last_failure.clone(),
-            was_on_failed_node: tail.was_on_failed_node,
             ..Self::new(Piece::File(piece), Some(spans), 0, SmallVec::new())
         }
     }

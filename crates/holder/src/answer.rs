@@ -47,6 +47,7 @@ impl ScanAnswer {
     /// Scans one round of inputs. The result counts only once it is given to [`Self::add`].
     pub async fn scan(&self, pool: &Pool, inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
         let limits = self.partial.as_ref().map_or(self.limits, |(_, held)| pool.limits_beside(held, self.limits));
+        let _until_scanned = pool.scanning(self.query);
         let scanned = pool.run(self.scan.clone(), inputs, limits).await;
         scanned.inspect_err(|error| tracing::debug!(query = %self.query, %error, "a scan failed"))
     }

@@ -11,8 +11,8 @@ use baton_scan::{
 };
 use baton_types::{Env, EnvExt, scan::Grouping};
 use baton_wire::{
-    Call, CallError, FetchRuns, FetchedRuns, GetUptime, GetUsage, KeepRuns, Produced, Reduce, Request, RunsId,
-    Transport, TransportExt, answer,
+    Call, CallError, FetchRuns, FetchedRuns, GetProgress, GetUptime, GetUsage, KeepRuns, Produced, Reduce, Request,
+    RunsId, Transport, TransportExt, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -85,6 +85,7 @@ impl Exchange {
             Request::Reduce(reduce) => self.reduce(reduce).await,
             Request::GetUsage(request) => answer::<GetUsage>(request.cpu_usage()),
             Request::GetUptime(_) => answer::<GetUptime>(self.started.elapsed()),
+            Request::GetProgress(GetProgress(query)) => answer::<GetProgress>(self.pool.progress(query).await),
             other => Err(other.misdirected()),
         }
     }
@@ -212,6 +213,7 @@ impl Exchange {
         }
         tracing::debug!(%query, ?partitions, bytes = runs.bytes(&partitions), "reducing");
         let limits = Limits { grouping, priority, ..Limits::of(usize::try_from(memory_bytes).unwrap_or(usize::MAX)) };
+        let _until_reduced = self.pool.scanning(query);
         let partial = self.pool.reduce(Reduction { groups, runs, partitions, next }, limits).await.map_err(refusal)?;
         self.reply::<Reduce>(partial, grouping, |produced| produced).await
     }

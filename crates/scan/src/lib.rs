@@ -30,6 +30,6 @@ pub use evaluate::{EvaluationLimits, evaluate};
 pub use fold::Stats;
 pub use frame::run_stage;
 pub use partial::{Partial, Reserve};
-pub use pool::{Held, Limits, Pool, Reduction, RunCopier, run_here};
+pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};
 pub use select::{Input, fold_case, visible_rows};
 pub use sketch::Quantiles;

@@ -17,6 +17,17 @@ use std::{cell::Cell, collections::LinkedList, ops::Bound};
 /// How deep filters and expressions may be when they are decoded. SQL's own bounds follow from it.
 pub const MAX_DEPTH: usize = 1_024;
 
+/// How a node is getting on with a query's scans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// It has none that is ready to run. It may still wait for files, or have sent its reply.
+    Idle,
+    /// Its threads are at work, though perhaps for other queries first.
+    Working,
+    /// Its threads are stopped, or wait for a disk that does not answer.
+    Stuck,
+}
+
 /// What to compute from a table's rows: a filter, and then groups or plain rows. The time to scan is given apart from
 /// it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -94,6 +94,8 @@ requests! {
     // To the built-in log
     ReleaseLogLater -> ();
     ListLog -> LogContents;
+    // To servers and ingesters
+    GetProgress -> baton_types::scan::Progress;
 }
 
 impl Request {
@@ -407,6 +409,10 @@ pub struct Ping;
 /// Asks for how long a node's process has been running, which tells whether it has survived a broken connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetUptime;
+
+/// Asks how a node is getting on with this query, which tells a costly scan from a node that hangs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetProgress(pub QueryId);
 
 /// Asks a node to scan pieces into one partial result. Servers take pieces of segments, and ingesters pieces of tails.
 #[derive(Clone, Debug, Serialize, Deserialize)]

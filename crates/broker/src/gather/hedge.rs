@@ -1,13 +1,16 @@
 //! When a request is slow enough to be *hedged*: sent to other nodes as well, while the first may still answer.
 
-use super::round::{Round, is_easily_repeated, rows};
+use super::{
+    Reader,
+    round::{Round, is_easily_repeated, rows},
+};
 use crate::{
     overload::LIGHT_ROWS,
     peers::{DOWN_PENALTY, Peer, SILENCE_TIMEOUT},
     route::{SubRequest, Target},
 };
 use baton_catalog::Role;
-use baton_types::NodeId;
+use baton_types::{NodeId, scan::Progress};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +41,23 @@ const LONG_QUERY_FACTOR: u32 = 10;
 const TRIES_PER_TIMEOUT: u32 = 4;
 /// With no other source left, a node that has been silent for this long is given up.
 pub(super) const FINAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Work that cannot be hedged is given up once it has been stuck for this long, or for its share of the timeout.
+const STUCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Reader<'_> {
+    /// Returns once the node's threads have long been stuck with work for this query. Later queries then avoid it.
+    pub async fn until_stuck(&self, peer: &Peer) {
+        let mut since = Instant::now();
+        while since.elapsed() < STUCK_TIMEOUT.min(self.timeout() / TRIES_PER_TIMEOUT).max(OVERDUE_AFTER) {
+            sleep(LONG_SILENCE_TIMEOUT).await;
+            if !matches!(self.progress(peer).await, Some(Ok(Progress::Stuck))) {
+                since = Instant::now();
+            }
+        }
+        peer.note_slow(since.elapsed());
+    }
+}
 
 impl<'a> Round<'_, 'a> {
     /// How long a request may take before it is overdue.

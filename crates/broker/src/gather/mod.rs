@@ -2,7 +2,9 @@
 //!
 //! A [`Reader`] plans one scan of one version of a table. `round` sends the requests for that plan, `hedge` says when a slow
 //! one is sent elsewhere too, and `race` decides which of the two answers counts, so that none is counted twice.
+//! `exposure` keeps both from carrying a scan that kills its nodes to more than two.
 
+mod exposure;
 mod hedge;
 mod race;
 mod replies;
@@ -31,9 +33,9 @@ use baton_scan::{
 };
 use baton_types::{
     EnvExt, Format, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
-    scan::{Expr, Priority, Scan},
+    scan::{Expr, Priority, Progress, Scan},
 };
-use baton_wire::{Call, CallError, GetUptime, Piece};
+use baton_wire::{Call, CallError, GetProgress, GetUptime, Piece};
 use parking_lot::Mutex;
 use round::{Gathered, Round, rows};
 use std::{
@@ -47,6 +49,9 @@ const LIGHT_BYTES: usize = 128 << 10;
 
 /// Work on at least this many bytes of partials runs on the background threads, so that it cannot hold up small queries.
 const HEAVY_BYTES: usize = 8 << 20;
+
+/// How long a node gets to report its progress, which it does even while its scans hang.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Broker {
     /// Runs CPU-bound work on about `bytes` of partials. Their size decides which thread does it.
@@ -218,6 +223,14 @@ impl<'a> Reader<'a> {
         self.read_pieces(plan, strategy).await
     }
 
+    /// Asks a node how it is getting on with this query. `None` if it does not say in time, or may be of an earlier release.
+    async fn progress(&self, peer: &Peer) -> Option<Result<Progress, CallError>> {
+        if self.catalog.format < Format::V0_3_1 {
+            return None;
+        }
+        tokio::time::timeout(PROGRESS_TIMEOUT, self.broker.peers.call(peer, GetProgress(self.query()))).await.ok()
+    }
+
     /// Whether the node that seemed to die of this scan answers, and has been running since before it was asked.
     async fn has_survived(&self, Casualty { node, asked_at }: Casualty) -> bool {
         let peers = &self.broker.peers;
@@ -261,7 +274,7 @@ impl<'a> Reader<'a> {
         }
         let round =
             Round { reader: self, strategy, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
-        let both = async { futures::try_join!(round.gather(sub_requests), round.scan_mirrored(mirrored)) };
+        let both = async { futures::try_join!(round.gather(sub_requests, &[]), round.scan_mirrored(mirrored)) };
         let (asked, mirrored) = self.broker.admission.admit(priority, rows, both).await?;
         let Gathered { replies, lost } = asked.with(mirrored);
         *self.priority.lock() = priority.continued();

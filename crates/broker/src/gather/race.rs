@@ -44,19 +44,10 @@ pub(super) struct Awaited {
 /// What the driver must do after an event.
 pub(super) enum Step<F, S> {
     Wait(Race<S>),
-    /// Start the second attempt, and go on with this race.
-    StartSecond(Race<S>, Retry),
+    /// Start the second attempt, and go on with this race. The text says what was wrong with the first node, and is given
+    /// to the client if the second attempt finds no source either.
+    StartSecond(Race<S>, String),
     Finish(Winner<F, S>),
-}
-
-/// Why a second attempt is made.
-#[derive(Debug, PartialEq)]
-pub(super) struct Retry {
-    /// What was wrong with the first node. If the second attempt finds no source either, the client is given this
-    /// reason.
-    pub reason: String,
-    /// The connection to the first node broke, or could not be made.
-    pub was_unreachable: bool,
 }
 
 /// The one outcome that counts.
@@ -104,8 +95,6 @@ impl<S: Coverage> Race<S> {
     /// Advances the race by one event, which must be one of those that are [awaited](Self::awaited).
     pub fn step<F>(self, event: Event<F, S>) -> Step<F, S> {
         use {CallError::Query, Event::*, QueryError::*, Race::*};
-        let start_second =
-            |race, reason: String, was_unreachable| Step::StartSecond(race, Retry { reason, was_unreachable });
         let fail = |error| Step::Finish(Winner::Failure(error));
         let use_second = |second: Result<S, QueryError>, first_fell_behind| {
             second.map_or_else(fail, |result| Step::Finish(Winner::Second { result, first_fell_behind }))
@@ -116,9 +105,9 @@ impl<S: Coverage> Race<S> {
                 Step::Finish(Winner::First(reply))
             }
 
-            (FirstOnly { .. }, HedgeIsDue) => start_second(Both, "it does not answer".into(), false),
+            (FirstOnly { .. }, HedgeIsDue) => Step::StartSecond(Both, "it does not answer".into()),
             (FirstOnly { is_cheap_to_repeat: true }, FirstEnded(Err(Query(Overloaded(why))))) => {
-                start_second(SecondOnly { refusal: Some(Overloaded(why.clone())) }, why, false)
+                Step::StartSecond(SecondOnly { refusal: Some(Overloaded(why.clone())) }, why)
             }
             (Both, FirstEnded(Err(Query(refusal @ Overloaded(_))))) => {
                 Step::Wait(SecondOnly { refusal: Some(refusal) })
@@ -126,8 +115,7 @@ impl<S: Coverage> Race<S> {
             // Either the query is at fault and every node would say the same, or there is nobody else to ask.
             (FirstOnly { .. } | Both | SecondFellShort { .. }, FirstEnded(Err(Query(error)))) => fail(error),
             (FirstOnly { .. }, FirstEnded(Err(error))) => {
-                let was_unreachable = matches!(error, CallError::Unreachable(_));
-                start_second(SecondOnly { refusal: None }, error.to_string(), was_unreachable)
+                Step::StartSecond(SecondOnly { refusal: None }, error.to_string())
             }
 
             (Both, FirstEnded(Err(_))) => Step::Wait(SecondOnly { refusal: None }),
@@ -222,7 +210,7 @@ mod tests {
     }
 
     /// Plays a script. Gives the last step, and the second attempts that were started.
-    fn play(is_cheap_to_repeat: bool, script: &[Happens]) -> (Step<(), Second>, Vec<Retry>) {
+    fn play(is_cheap_to_repeat: bool, script: &[Happens]) -> (Step<(), Second>, Vec<String>) {
         let mut step = Step::Wait(Race::FirstOnly { is_cheap_to_repeat });
         let mut retries = Vec::new();
         for &happens in script {
@@ -273,12 +261,6 @@ mod tests {
     #[test]
     fn a_scan_that_is_too_large_does_not_wait_for_the_first_node() {
         assert!(matches!(winner(&[HedgeIsDue, SecondIsTooLarge]), Winner::Failure(QueryError::TooLarge(_))));
-    }
-
-    #[test]
-    fn only_a_broken_connection_counts_as_unreachable() {
-        assert_eq!(play(true, &[FirstIsUnreachable]).1, [Retry { reason: "reset".into(), was_unreachable: true }]);
-        assert_eq!(play(true, &[FirstFails]).1, [Retry { reason: "disk".into(), was_unreachable: false }]);
     }
 
     /// Follows every order in which events can happen, to its end.

@@ -2,8 +2,9 @@
 
 use super::{
     Reader, Replies,
+    exposure::{Earlier, Exposure, Fate, is_any_exposed},
     hedge::FINAL_SILENCE_TIMEOUT,
-    race::{Coverage, Event, Race, Retry, Step, Winner},
+    race::{Coverage, Event, Race, Step, Winner},
 };
 use crate::{
     busy::{Mirrored, Stripes},
@@ -76,7 +77,11 @@ pub(super) struct Round<'r, 'a> {
 
 impl<'a> Round<'_, 'a> {
     /// Routes the sub-requests to nodes and asks all those at once. Retries call it again, so its future is boxed.
-    pub fn gather<'s>(&'s self, sub_requests: Vec<SubRequest<'a>>) -> BoxFuture<'s, Gathering<'a>> {
+    pub fn gather<'s>(
+        &'s self,
+        sub_requests: Vec<SubRequest<'a>>,
+        earlier: Earlier<'s>,
+    ) -> BoxFuture<'s, Gathering<'a>> {
         async move {
             let (peers, now) = (&self.reader.broker.peers, Instant::now());
             let health_penalty = |node| Some(peers.health_penalty(&peers.get(self.reader.catalog, node)?, now));
@@ -94,8 +99,9 @@ impl<'a> Round<'_, 'a> {
                 routed.entry(target).or_default().extend(sub_requests);
             }
             self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
-            let asked = try_join_all(routed.into_iter().map(|(target, sub_requests)| self.ask(target, sub_requests)));
-            let (asked, rest) = futures::try_join!(asked, self.fall_back(unroutable))?;
+            let asked =
+                try_join_all(routed.into_iter().map(|(target, sub_requests)| self.ask(target, sub_requests, earlier)));
+            let (asked, rest) = futures::try_join!(asked, self.fall_back(unroutable, earlier))?;
             Ok(asked.into_iter().fold(rest, Gathered::with))
         }
         .boxed()
@@ -113,7 +119,7 @@ impl<'a> Round<'_, 'a> {
         let limits = Limits { memory_bytes: broker.node_bytes, trial, priority, grouping };
         let Ok((partial, stats)) = broker.pool.run(self.strategy.scan.clone(), inputs, limits).await else {
             trace.lock().second_tries += 1;
-            return self.gather(pieces.into_iter().map(|piece| SubRequest::of_tail(piece, table)).collect()).await;
+            return self.gather(pieces.into_iter().map(|piece| SubRequest::of_tail(piece, table)).collect(), &[]).await;
         };
         trace.lock().add_read(baton_holder::rows_read(stats));
         // As for a reply: what is encoded, what that decodes to, and its share of the merged partial.
@@ -142,7 +148,7 @@ impl<'a> Round<'_, 'a> {
     /// Finds other sources for the pieces that no node is left to answer. A tail's rows are also in its files, a
     /// summary's in its children, and a copy's in its host. The rows of a raw segment or of a rolled-up leaf are
     /// nowhere else, so such a piece is lost.
-    async fn fall_back(&self, unroutable: Vec<SubRequest<'a>>) -> Gathering<'a> {
+    async fn fall_back(&self, unroutable: Vec<SubRequest<'a>>, earlier: Earlier<'_>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
         for sub_request in unroutable {
             match (&sub_request.piece, sub_request.segment) {
@@ -159,16 +165,16 @@ impl<'a> Round<'_, 'a> {
             }
         }
         let lost = Gathered { replies: Replies::default(), lost };
-        if others.is_empty() { Ok(lost) } else { Ok(self.gather(others).await?.with(lost)) }
+        if others.is_empty() { Ok(lost) } else { Ok(self.gather(others, earlier).await?.with(lost)) }
     }
 
     /// Gets the pieces answered by `target`, or else by other nodes.
-    async fn ask(&self, target: Target, sub_requests: Vec<SubRequest<'a>>) -> Gathering<'a> {
+    async fn ask(&self, target: Target, sub_requests: Vec<SubRequest<'a>>, earlier: Earlier<'_>) -> Gathering<'a> {
         let peer =
             self.reader.broker.peers.get(self.reader.catalog, target.node).expect("routed to a node of this version");
         let asked_at = Instant::now();
-        match self.race(&peer, target, &sub_requests).await {
-            Winner::First(reply) => self.complete(&peer, target, &sub_requests, reply).await,
+        match self.race(&peer, target, &sub_requests, earlier).await {
+            Winner::First(reply) => self.complete(&peer, target, &sub_requests, reply, earlier).await,
             Winner::Second { result, first_fell_behind } => {
                 match (first_fell_behind, target.read_through) {
                     (true, true) => peer.note_bad_read_through(),
@@ -187,9 +193,14 @@ impl<'a> Round<'_, 'a> {
         peer: &Arc<Peer>,
         target: Target,
         sub_requests: &[SubRequest<'a>],
+        earlier: Earlier<'_>,
     ) -> Winner<Scanned, Gathered<'a>> {
-        let seemed_alive = !peer.has_failed();
-        let mut first = pin!(self.request(peer, target, sub_requests));
+        let exposure = Arc::new(Exposure { peer: peer.clone(), fate: Fate::Pending.into() });
+        let mut first = pin!(async {
+            let (reply, fate) = self.expose(peer, target, sub_requests, earlier).await;
+            *exposure.fate.lock() = fate;
+            reply
+        });
         let mut second = OptionFuture::default();
         let mut race = Race::FirstOnly { is_cheap_to_repeat: is_easily_repeated(sub_requests) };
         loop {
@@ -203,10 +214,10 @@ impl<'a> Round<'_, 'a> {
             };
             race = match race.step(event) {
                 Step::Wait(race) => race,
-                Step::StartSecond(race, Retry { reason, was_unreachable }) => {
+                Step::StartSecond(race, reason) => {
                     let reason = format!("{}: {reason}", peer.name);
-                    second =
-                        Some(self.second_attempt(target, sub_requests, reason, was_unreachable && seemed_alive)).into();
+                    let earlier = earlier.iter().chain([&exposure]).cloned().collect();
+                    second = Some(self.second_attempt(target, sub_requests, reason, earlier)).into();
                     race
                 }
                 Step::Finish(winner) => return winner,
@@ -214,23 +225,23 @@ impl<'a> Round<'_, 'a> {
         }
     }
 
-    /// Asks other nodes than `target` for the same pieces. `has_gone` says that it vanished while it had the request.
+    /// Asks other nodes than `target` for the same pieces. Its request is the last of the `earlier` ones.
     fn second_attempt<'s>(
         &'s self,
         target: Target,
         sub_requests: &[SubRequest<'a>],
         reason: String,
-        has_gone: bool,
+        earlier: Vec<Arc<Exposure>>,
     ) -> BoxFuture<'s, Gathering<'a>> {
-        self.reader.trace.lock().second_tries += 1;
-        metrics::counter!("baton_broker_second_tries_total").increment(1);
         let reason: Arc<str> = reason.into();
-        let again = |sub_request: &SubRequest<'a>| {
-            let mut sub_request = sub_request.clone().tried(target, false, reason.clone());
-            sub_request.was_on_failed_node |= has_gone;
-            sub_request
-        };
-        self.gather(sub_requests.iter().map(again).collect())
+        let again = sub_requests.iter().map(|it| it.clone().tried(target, false, reason.clone())).collect();
+        async move {
+            self.until_safe_to_repeat(&earlier).await?;
+            self.reader.trace.lock().second_tries += 1;
+            metrics::counter!("baton_broker_second_tries_total").increment(1);
+            self.gather(again, &earlier).await
+        }
+        .boxed()
     }
 
     /// Takes a node's reply, and asks others for the pieces that the node declined. The reply has no row of those.
@@ -240,6 +251,7 @@ impl<'a> Round<'_, 'a> {
         target: Target,
         sub_requests: &[SubRequest<'a>],
         reply: Scanned,
+        earlier: Earlier<'_>,
     ) -> Gathering<'a> {
         let Scanned { produced, declined, read, .. } = reply;
         self.reader.trace.lock().answered(target.node, read);
@@ -252,7 +264,7 @@ impl<'a> Round<'_, 'a> {
         let again = |(index, why): (u32, String)| {
             sub_requests[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
-        let rest = self.gather(declined.into_iter().map(again).collect()).await?;
+        let rest = self.gather(declined.into_iter().map(again).collect(), earlier).await?;
         // If nobody can read a file, that says nothing of this server.
         if target.read_through && rest.lost.is_empty() {
             peer.note_bad_read_through();
@@ -264,6 +276,26 @@ impl<'a> Round<'_, 'a> {
         self.strategy
             .partitioned
             .unwrap_or(Grouping::Whole { most_groups: self.reader.broker.partitioning.most_groups })
+    }
+
+    /// Makes a [request](Self::request), and also says what became of the node.
+    async fn expose(
+        &self,
+        peer: &Peer,
+        target: Target,
+        sub_requests: &[SubRequest<'a>],
+        earlier: Earlier<'_>,
+    ) -> (Result<Scanned, CallError>, Fate) {
+        // The ping shows that this node is alive now, so if it goes as well as another, the scan is the likely cause.
+        if is_any_exposed(earlier)
+            && let Err(error) = self.reader.broker.peers.call(peer, Ping).await
+        {
+            return (Err(error), Fate::Unharmed);
+        }
+        let (seemed_alive, casualty) = (!peer.has_failed(), Casualty { node: target.node, asked_at: Instant::now() });
+        let reply = self.request(peer, target, sub_requests).await;
+        let has_gone = seemed_alive && matches!(reply, Err(CallError::Unreachable(_)));
+        (reply, if has_gone { Fate::Gone(casualty) } else { Fate::Unharmed })
     }
 
     /// Sends one request to one node. Returns a reply that accounts for every piece, or an error.
@@ -296,25 +328,16 @@ impl<'a> Round<'_, 'a> {
         .sharing_filters(self.reader.catalog.format);
         peers.earn_hedge(rows(sub_requests));
         let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| HeavyRequest::new(&self.reader.busy, target.node));
-        let is_suspect = sub_requests.iter().any(|sub_request| sub_request.was_on_failed_node);
-        // Another node failed while it had these pieces. The ping shows that this node is alive now, so if it fails
-        // too, the scan is the likely cause. See `quarantine`.
-        if is_suspect {
-            peers.call(peer, Ping).await?;
-        }
-        let casualty = Casualty { node: target.node, asked_at: Instant::now() };
+        let asked_at = Instant::now();
         let reply = peer.await_reply(self.overdue_after(target, sub_requests), self.reader.call(peer, request)).await;
         if let Ok(Scanned { read, declined, .. }) = &reply {
             let mut longest = self.reader.longest_request.lock();
-            *longest = casualty.asked_at.elapsed().max(*longest);
+            *longest = asked_at.elapsed().max(*longest);
             span.set("baton.rows_read", || (read.raw + read.summarised) as i64);
             span.set("baton.cpu_us", || read.cpu_us as i64);
             span.set("baton.declined", || declined.len() as i64);
         }
         span.end(&reply);
-        if is_suspect && matches!(reply, Err(CallError::Unreachable(_))) {
-            return Err(self.reader.broker.quarantine.add(self.reader.table.id, self.reader.affinity, casualty).into());
-        }
         let mut scanned = reply?;
         scanned.declined.sort();
         scanned.declined.dedup_by_key(|(index, _)| *index);

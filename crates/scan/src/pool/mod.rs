@@ -4,6 +4,7 @@
 //! (`class`), and admitted or refused (`admission`). It then runs as a `job` of parallel *lanes*, which take turns on
 //! the pool's threads in short time slices (`queue` and `order`).
 
+mod activity;
 mod admission;
 mod class;
 mod cost;
@@ -13,6 +14,7 @@ mod order;
 mod queue;
 mod reduce;
 
+pub use activity::Scanning;
 pub(crate) use reduce::LaneMonitor;
 pub use reduce::Reduction;
 
@@ -31,10 +33,11 @@ use crate::{
     select::cost::StepBudget,
     sieve, summary,
 };
+use activity::Activity;
 use admission::Backlog;
 use baton_types::{
-    ThreadUsage,
-    scan::{Expr, Function, Grouping, Output, Priority, Scan, Sieve, Trial},
+    QueryId, ThreadUsage,
+    scan::{Expr, Function, Grouping, Output, Priority, Progress, Scan, Sieve, Trial},
     work_budget,
 };
 use cost::CostModel;
@@ -176,6 +179,7 @@ pub struct Pool(Option<Arc<Threads>>);
 struct Threads {
     count: usize,
     queue: Queue,
+    activity: Arc<Activity>,
     backlog: Backlog,
     disk: Arc<DiskThrottle>,
     memory: Arc<Memory>,
@@ -200,9 +204,10 @@ impl Pool {
         let count = threads.max(1);
         let memory = Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) });
         let disk = Arc::new(DiskThrottle::new(count));
-        let queue = Queue::new(count, &disk);
+        let (activity, backlog) = Default::default();
+        let queue = Queue::new(count, &disk, &activity);
         let vocabularies = Vocabularies::new(memory_bytes / VOCABULARIES_IN_POOL);
-        Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), disk, memory, vocabularies, storage })))
+        Self(Some(Arc::new(Threads { count, queue, activity, backlog, disk, memory, vocabularies, storage })))
     }
 
     /// The most that a pool of `memory_bytes` holds in all. [`Self::new`] says for what.
@@ -221,6 +226,17 @@ impl Pool {
             threads.memory.used.fetch_add(bytes, Relaxed);
             (threads.memory.clone(), bytes)
         }))
+    }
+
+    /// Counts `query` as having a scan in the pool until the result is dropped.
+    pub fn scanning(&self, query: QueryId) -> Option<Scanning> {
+        self.0.as_ref().map(|threads| threads.activity.scanning(query))
+    }
+
+    /// How the threads get on with the [scans](Self::scanning) of `query`. It watches them for a moment.
+    pub async fn progress(&self, query: QueryId) -> Progress {
+        let Some(threads) = &self.0 else { return Progress::Idle };
+        threads.activity.progress(query).await
     }
 
     /// The limits for a further round of a scan, whose earlier rounds are `held`. So a scan that fills the pool by

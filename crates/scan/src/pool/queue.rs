@@ -5,6 +5,7 @@
 //! its real cost.
 
 use super::{
+    activity::Activity,
     class::{CHEAP, Class, Tier, WorkKind},
     disk::{DiskThrottle, LONG_SCAN_TIME},
     order::FairQueue,
@@ -149,13 +150,14 @@ impl Tiers {
 pub(super) struct Queue(Arc<Tiers>);
 
 impl Queue {
-    pub fn new(threads: usize, disk: &Arc<DiskThrottle>) -> Self {
+    pub fn new(threads: usize, disk: &Arc<DiskThrottle>, activity: &Arc<Activity>) -> Self {
         let tiers = Arc::new(Tiers(Default::default(), disk.clone()));
         for (tier, name, niceness) in Tier::ALL {
             for nth in 0..threads {
-                let tiers = tiers.clone();
+                let (tiers, activity) = (tiers.clone(), activity.clone());
                 let serve = move || {
                     lower_priority(niceness);
+                    activity.add_this_thread();
                     tiers.serve(tier, nth);
                 };
                 std::thread::Builder::new().name(name.into()).spawn(serve).expect("cannot start the scan threads");
