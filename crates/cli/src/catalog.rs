@@ -35,9 +35,8 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     let deep = storage.open_deep(Duration::ZERO).await?;
     let home = storage.open_home(&args.security, Duration::ZERO).await?;
     let takeover = Takeover::plan(&*deep, &home).await?;
-    if matches!(home, CatalogHome::Files)
-        && let Some(gap) = Gap::find(&*deep, &takeover.snapshots).await?
-    {
+    let gap = if matches!(home, CatalogHome::Files) { Gap::find(&*deep, &takeover.snapshots).await? } else { None };
+    if let Some(gap) = &gap {
         let effect = format!(
             "Commit {} is missing, as it can be from the end of a backup, so no later commit can be read. Those will be set \
              aside, and the changes from that version on are undone.",
@@ -47,31 +46,43 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
         let folder = gap.set_aside(&*deep).await?;
         terminal::report(&format!("Commit {} is missing. The later ones are now in {location}/{folder}.\n", gap.at));
     }
-    let (head, address) = (home.head(&*deep).await?, home.address());
-    ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
-
-    let sequence = storage.open_sequence(&home, Duration::ZERO).await?;
+    let address = home.address();
     let snapshots = |folder: &str| Snapshots::new(Arc::new(SystemEnv), deep.clone(), folder);
-    // Later snapshots are the former owner's, from a history that this catalog does not have.
-    let replica = Replica::start_with(&SystemEnv, sequence, snapshots(&takeover.snapshots).up_to(head));
-    let catalog = replica.head().await.with_context(|| {
-        format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
-    })?;
-    if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
-        ensure!(
-            args.allow_missing_files,
-            "{missing}\nNothing was changed. Copy them from the backup, or add --allow-missing-files"
-        );
-    }
+    let approved = async {
+        let head = home.head(&*deep).await?;
+        ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
 
-    let former = takeover.former.as_ref().map_or("no known catalog".into(), |it| format!("the catalog {}", it.catalog));
-    let (cluster, version, at) = (takeover.next.membership.cluster, catalog.version, time::format(catalog.at));
-    let effect = format!(
-        "{location} is owned by {former}. From now on the catalog {address} will own it, at version {version} of {at}. \
+        let sequence = storage.open_sequence(&home, Duration::ZERO).await?;
+        // Later snapshots are the former owner's, from a history that this catalog does not have.
+        let replica = Replica::start_with(&SystemEnv, sequence, snapshots(&takeover.snapshots).up_to(head));
+        let catalog = replica.head().await.with_context(|| {
+            format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
+        })?;
+        if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
+            ensure!(
+                args.allow_missing_files,
+                "{missing}\nNothing was changed. Copy them from the backup, or add --allow-missing-files"
+            );
+        }
+
+        let former =
+            takeover.former.as_ref().map_or("no known catalog".into(), |it| format!("the catalog {}", it.catalog));
+        let (cluster, version, at) = (takeover.next.membership.cluster, catalog.version, time::format(catalog.at));
+        let effect = format!(
+            "{location} is owned by {former}. From now on the catalog {address} will own it, at version {version} of {at}. \
          Every node of cluster {cluster} that uses it now will stop, and files that were written after that version \
          will be deleted."
-    );
-    terminal::confirm(&effect, args.yes)?;
+        );
+        terminal::confirm(&effect, args.yes)?;
+        Ok(catalog)
+    };
+    let approved = approved.await;
+    // The missing commit may yet be found, and the catalog must not end with it then.
+    if let (Err(_), Some(gap)) = (&approved, &gap) {
+        gap.put_back(&*deep).await?;
+        terminal::report("The later commits have been put back.\n");
+    }
+    let catalog = approved?;
     snapshots(&takeover.next.snapshots).store(catalog.clone()).await?;
     takeover.commit(&*deep, &home).await?;
     terminal::report(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));

@@ -175,7 +175,13 @@ fn a_backup_with_a_gap_among_its_last_commits_is_taken_over() {
     fs::copy(&last, deep.join(format!("sequence/commits/{:016}.claim", head + 2))).unwrap();
     let take_over = ["catalog", "take-over", "--deep-storage", &text(&deep)];
     refused(Command::new(BATON), &take_over, &["nothing was changed"]);
-    run(Command::new(BATON), &[&take_over[..], &["--yes"]].concat(), "").unwrap();
+    let (confirmed, commits) = ([&take_over[..], &["--yes"]].concat(), files_in(&deep.join("sequence/commits")));
+    fs::rename(deep.join("segments"), deep.join("elsewhere")).unwrap();
+    fs::create_dir(deep.join("segments")).unwrap();
+    refused(Command::new(BATON), &confirmed, &["Nothing was changed"]);
+    assert_eq!(files_in(&deep.join("sequence/commits")), commits);
+    fs::rename(deep.join("elsewhere"), deep.join("segments")).unwrap();
+    run(Command::new(BATON), &confirmed, "").unwrap();
     cluster.restart();
     wait_for_count(|| cluster.command(), 100);
 }

@@ -289,11 +289,24 @@ impl Gap {
 
     /// Moves the commits after the gap out of the sequence, and returns the folder that has them now.
     pub async fn set_aside(&self, store: &dyn Store) -> Result<&'static str, StoreError> {
-        for path in &self.later_paths {
-            store.restore(&path.replacen(COMMITS, AFTER_GAP, 1), store.get_or_damaged(path).await?).await?;
-        }
-        store.delete_many(&self.later_paths).await.map(|()| AFTER_GAP)
+        move_files(store, &self.later_paths, &self.paths_aside()).await.map(|()| AFTER_GAP)
     }
+
+    /// Undoes [`Self::set_aside`].
+    pub async fn put_back(&self, store: &dyn Store) -> Result<(), StoreError> {
+        move_files(store, &self.paths_aside(), &self.later_paths).await
+    }
+
+    fn paths_aside(&self) -> Vec<String> {
+        self.later_paths.iter().map(|path| path.replacen(COMMITS, AFTER_GAP, 1)).collect()
+    }
+}
+
+async fn move_files(store: &dyn Store, from: &[String], to: &[String]) -> Result<(), StoreError> {
+    for (from, to) in from.iter().zip(to) {
+        store.restore(to, store.get_or_damaged(from).await?).await?;
+    }
+    store.delete_many(from).await
 }
 
 /// The highest position that has a file, or 0.

@@ -1,0 +1,13 @@
+# A takeover that was refused had already cut the catalog at a gap
+
+**How it showed.** By reading: with a commit missing, `take-over --yes` moved the later commits aside, then refused for missing files and said
+"Nothing was changed". Once the missing commit had been put back, the catalog ended with it.
+
+**Cause.** The catalog can be read and checked only after the move, and nothing undid that.
+
+**Fix.** A takeover that is refused or declined puts the commits back. One that is killed in between leaves them in `sequence/after-gap`, as it
+has said.
+
+**Test.** `a_backup_with_a_gap_among_its_last_commits_is_taken_over`.
+
+**Cost.** None.
