@@ -15,5 +15,6 @@ both.
 **Test.** `testing/bugs/repro/known_clocks_ahead_hide_saved_events.py`, and
 `a_leap_that_was_seen_or_is_too_long_for_an_outage_is_not_made_up_for_in_hiding`.
 
-**Cost.** After a suspension or an outage of over a day, expired rows show until `set-clock`, which the status asks for. The same holds for
+**Cost.** After a suspension or an outage of over a day, expired rows show until [new rows confirm the time](long_outage_leaves_expiry_behind.md)
+or until `set-clock`, which the status asks for. The same holds for
 a first retention in a cluster that was idle for over a day and then changed its leader. No change of format.

@@ -3,7 +3,8 @@
 //!
 //! Nobody measures while no coordinator leads, and afterwards an outage looks the same as a wall clock that has jumped.
 //! So the clock has two hands. The one for what can be undone catches up quickly, and the one for the rest very slowly.
-//! The fast hand is slow too about a leap that a coordinator has seen, and about more time than an outage is likely to take.
+//! The fast hand is slow too about a leap that a coordinator has seen, and about more time than an outage is likely to take,
+//! until new rows bear the wall clock out.
 //! The slow hand runs from the table's creation, when no row can be harmed, and only an operator can put it forward.
 
 use baton_types::{
@@ -27,6 +28,15 @@ const WRONG_START_AFTER: Millis = HOUR;
 
 /// The wall clock contradicts the slow hand if it is further behind it than this. The undo period covers far more.
 const CONTRADICTION: Millis = HOUR;
+
+/// What a coordinator knows of the wall clock, beside its reading.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WallEvidence {
+    /// What it has gained on the monotonic clock, since it was first read or last confirmed.
+    pub leap: Millis,
+    /// Whether rows have arrived that are dated at its reading. Their producers' clocks do not leap with the cluster's.
+    pub is_confirmed: bool,
+}
 
 /// How long something has surely existed, by the time that coordinators have measured and reported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -88,13 +98,14 @@ impl PacedClock {
     /// The clock after `elapsed` more of measured time, at the end of which the wall clock reads `wall`.
     #[must_use]
     pub fn advanced(self, elapsed: Millis, wall: Millis) -> Self {
-        self.advanced_despite(0, elapsed, wall)
+        self.advanced_with(WallEvidence::default(), elapsed, wall)
     }
 
-    /// As [`Self::advanced`], for a coordinator that has seen the wall clock gain `leap` on its monotonic clock. That much
-    /// of the lag is no outage, so neither hand hurries to make it up.
+    /// As [`Self::advanced`], for a coordinator that has watched the wall clock. A leap is no outage, so neither hand
+    /// hurries to make it up. Once the wall clock is confirmed, no outage is too long.
     #[must_use]
-    pub fn advanced_despite(self, leap: Millis, elapsed: Millis, wall: Millis) -> Self {
+    pub fn advanced_with(self, evidence: WallEvidence, elapsed: Millis, wall: Millis) -> Self {
+        let WallEvidence { leap, is_confirmed } = evidence;
         let is_jitter = (0..WALL_JITTER).contains(&self.wall.saturating_sub(wall));
         let wall = if is_jitter { self.wall } else { wall };
         let follow = |hand: Millis, target: Millis, slew_percent: Millis| {
@@ -110,7 +121,8 @@ impl PacedClock {
         }
         let unhurried = follow(self.reversible, wall, IRREVERSIBLE_SLEW_PERCENT).min(wall);
         let without_leap = if leap > WALL_JITTER { wall.saturating_sub(leap) } else { wall };
-        let is_outage = (0..=LONGEST_OUTAGE).contains(&without_leap.saturating_sub(unhurried));
+        let longest_outage = if is_confirmed { Millis::MAX } else { LONGEST_OUTAGE };
+        let is_outage = (0..=longest_outage).contains(&without_leap.saturating_sub(unhurried));
         let target = if is_outage { without_leap } else { unhurried };
         let reversible = follow(self.reversible, target, REVERSIBLE_SLEW_PERCENT);
         Self { measured, wall, reversible, irreversible, last_confirmed, ..self }
@@ -209,7 +221,8 @@ mod tests {
         for (seen, ahead, gained) in
             [(2 * HOUR, 2 * HOUR, 36 * SECOND), (0, 2 * DAY, 36 * SECOND), (HOUR, 3 * HOUR, HOUR)]
         {
-            let second = |clock: PacedClock, n| clock.advanced_despite(seen, SECOND, START + n * SECOND + ahead);
+            let evidence = WallEvidence { leap: seen, is_confirmed: false };
+            let second = |clock: PacedClock, n| clock.advanced_with(evidence, SECOND, START + n * SECOND + ahead);
             let clock = (1..=HOUR / SECOND).fold(PacedClock::starting_at(START), second);
             assert_eq!(clock.reversible_now(), START + HOUR + gained);
         }

@@ -45,7 +45,7 @@ mod user;
 
 pub use bookmark::{Bookmark, Bookmarks, Digest};
 pub use choose::INDEXED_ROW_COST;
-pub use clock::{Age, PacedClock};
+pub use clock::{Age, PacedClock, WallEvidence};
 pub use closing::{ClosedDays, Closing, raw_from};
 pub use cluster::{Catalog, Node, Role};
 pub use codec::{Damaged, decode, encode};

@@ -4,7 +4,7 @@
 //! predecessors committed, so a change of leader can delay a deletion, and never hastens one.
 
 use crate::term::Term;
-use baton_catalog::{KeptRejects, Op, PacedClock, Table, TableOp, Tick};
+use baton_catalog::{KeptRejects, Op, PacedClock, Table, TableOp, Tick, WallEvidence};
 use baton_types::{
     EnvExt, Format, Interval, Millis, TableId, TableSpec, Version,
     time::{DAY, MINUTE, SECOND},
@@ -31,6 +31,8 @@ const MAX_MEASUREMENT: Duration = Duration::from_secs(15);
 const RECORD_CLOCKS_EVERY: Millis = MINUTE;
 /// Status names a table whose expiry is this far behind the wall clock. Elections alone never leave it so.
 const NOTABLE_LAG: Millis = 5 * MINUTE;
+/// A new row confirms the wall clock if its time is this close to the reading.
+const CONFIRMS_WITHIN: Millis = 2 * MINUTE;
 /// Status names a table whose deletions are this far behind. They fall behind by every outage, and take a hundred times
 /// as long to catch up.
 const NOTABLE_DELETION_LAG: Millis = DAY;
@@ -62,8 +64,32 @@ struct RunningClock {
     read_at: Instant,
     /// The catalog's version at that time.
     version: Version,
-    /// When this leader first read the wall clock for the table, and what it said.
-    first_reading: (Instant, Millis),
+    reference: Reading,
+}
+
+/// The reading of the wall clock from which its leaps are measured: the last one that new rows have confirmed, or else this
+/// leader's first.
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Instant,
+    wall: Millis,
+    is_confirmed: bool,
+}
+
+impl Reading {
+    fn evidence(self, now: Instant, wall: Millis) -> WallEvidence {
+        let leap = wall.saturating_sub(self.wall).saturating_sub((now - self.at).as_millis() as Millis);
+        WallEvidence { leap, is_confirmed: self.is_confirmed }
+    }
+}
+
+impl RunningClock {
+    /// Whether the clock is far behind `wall`, and the table has got rows of that time since the last look.
+    fn is_shown_late(&self, table: &Table, wall: Millis) -> bool {
+        let present = Interval::new(wall.saturating_sub(CONFIRMS_WITHIN), wall.saturating_add(CONFIRMS_WITHIN));
+        wall.saturating_sub(self.current.reversible_now()) >= NOTABLE_LAG
+            && table.has_gained_rows(self.version, present)
+    }
 }
 
 /// The clock, turned back if rows that have arrived since `version` show that its hands are ahead. Those rows are dated by
@@ -78,18 +104,22 @@ impl Timers {
     /// Advances the table's clock to `now`, and returns the tick that would commit it.
     fn tick(&mut self, table: &Table, version: Version, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
-        let first_reading = self.clock.map_or((now, wall), |running| running.first_reading);
-        let leap = wall.saturating_sub(first_reading.1).saturating_sub((now - first_reading.0).as_millis() as Millis);
+        let is_confirmed = self.clock.is_some_and(|running| running.is_shown_late(table, wall));
+        let reference = match self.clock {
+            Some(running) if !is_confirmed => running.reference,
+            _ => Reading { at: now, wall, is_confirmed },
+        };
+        let evidence = reference.evidence(now, wall);
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
             let elapsed = (now - running.read_at).min(MAX_MEASUREMENT);
             // The wall clock may have jumped since the last look, so both of its readings are held against the rows.
             let judged = |clock| judged_by_new_rows(clock, table, running.version);
-            let advanced = judged(judged(running.current).advanced_despite(leap, elapsed.as_millis() as Millis, wall));
+            let advanced = judged(judged(running.current).advanced_with(evidence, elapsed.as_millis() as Millis, wall));
             // The time during which our own last tick was being committed counts too.
             let is_ours = [running.committed, running.current].contains(&committed);
             if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
         });
-        self.clock = Some(RunningClock { committed, current, read_at: now, version, first_reading });
+        self.clock = Some(RunningClock { committed, current, read_at: now, version, reference });
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
@@ -260,29 +290,50 @@ mod tests {
     use baton_catalog::{Catalog, Draft};
     use baton_types::{Content, FileId, FileRef, LoadId, SegmentMeta};
 
+    const START: Millis = 20_000 * DAY;
+
+    /// A table whose clock has started at [`START`], and which has then got a row of this `time`.
+    fn table_with_row_at(time: Millis) -> Arc<Table> {
+        let (table, load) = (TableId(1), LoadId(1));
+        let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
+        let file = SegmentMeta {
+            file: FileRef { id: FileId::default(), bytes: 1, checksum: 0, packed: None },
+            decoded_bytes: 1,
+            spans: Interval::new(time, time + 1).into(),
+            content: Content::Rows { rows: 1, key: None, layout: Default::default() },
+            ranges: None,
+        };
+        let mut draft = Draft::new(&Catalog::default(), START, 0);
+        draft.add([Op::CreateTable(spec.unwrap().into()), Op::StartClocks(START)]).unwrap();
+        let loading = [
+            TableOp::BeginLoad { load, replace: None },
+            TableOp::Stage { load, files: vec![file] },
+            TableOp::FinishLoad { load, files: 1 },
+        ];
+        draft.add(loading.map(|op| Op::Table(table, op))).unwrap();
+        draft.catalog().tables[&table].clone()
+    }
+
+    #[test]
+    fn rows_of_the_present_let_hiding_make_up_for_a_long_outage_or_a_suspension() {
+        let (wall, started) = (START + 3 * DAY, Instant::now());
+        for first_reading in [wall, START] {
+            for (time, gained) in [(wall, 20 * SECOND), (START, 10_100), (wall + DAY, 10_100)] {
+                let (table, mut timers) = (table_with_row_at(time), Timers::default());
+                timers.tick(&table, Version(0), started, first_reading, Duration::ZERO);
+                timers.tick(&table, Version(1), started + Duration::from_secs(10), wall, Duration::ZERO);
+                let clock = timers.clock.unwrap().current;
+                assert_eq!((clock.reversible_now(), clock.irreversible_now()), (START + gained, START + 10_100));
+            }
+        }
+    }
+
     #[test]
     fn rows_of_its_own_time_show_that_a_wall_clock_which_went_back_is_right() {
-        const START: Millis = 20_000 * DAY;
-        let (wall, table, load) = (START - 365 * DAY, TableId(1), LoadId(1));
+        let wall = START - 365 * DAY;
         for (time, is_turned_back) in [(wall, true), (START, false), (0, false)] {
-            let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
-            let file = SegmentMeta {
-                file: FileRef { id: FileId::default(), bytes: 1, checksum: 0, packed: None },
-                decoded_bytes: 1,
-                spans: Interval::new(time, time + 1).into(),
-                content: Content::Rows { rows: 1, key: None, layout: Default::default() },
-                ranges: None,
-            };
-            let mut draft = Draft::new(&Catalog::default(), START, 0);
-            draft.add([Op::CreateTable(spec.unwrap().into()), Op::StartClocks(START)]).unwrap();
-            let loading = [
-                TableOp::BeginLoad { load, replace: None },
-                TableOp::Stage { load, files: vec![file] },
-                TableOp::FinishLoad { load, files: 1 },
-            ];
-            draft.add(loading.map(|op| Op::Table(table, op))).unwrap();
             let behind = PacedClock::starting_at(START).advanced(SECOND, wall);
-            let judged = judged_by_new_rows(behind, &draft.catalog().tables[&table], Version(0));
+            let judged = judged_by_new_rows(behind, &table_with_row_at(time), Version(0));
             assert_eq!(judged.advanced(SECOND, START).irreversible_now() < START - DAY, is_turned_back);
         }
     }
