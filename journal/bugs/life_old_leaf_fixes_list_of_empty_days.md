@@ -9,4 +9,4 @@ A leaf has at most 16 spans, so its shortest gaps may be closed, and those days 
 
 **Test.** `testing/bugs/repro/life_old_leaf_fixes_list_of_empty_days.py`.
 
-**Cost.** Such rows stay raw until they expire, as do later rows that share a span of a file with them.
+**Cost.** Such rows stay raw until [the leaf is split](emptied_day_is_never_rolled_up.md), as do later rows that share a span of a file with them.

@@ -156,16 +156,20 @@ impl Table {
     /// The days whose raw rows stay though they are due. Either a part of them has expired, or a leaf reaches across them
     /// without rows there, and so has fixed a list for them that lacks a summary which the table now declares.
     pub fn days_left_raw(&self) -> Intervals {
-        let wanted = self.summaries_to_keep();
-        let lacks_one = |closed: &&ClosedDays| {
-            wanted.iter().any(|wanted| wanted.is_declared && closed.summaries.iter().all(|it| it.id != wanted.id))
-        };
-        let lacking = self.closing.closed.iter().filter(lacks_one).flat_map(|closed| closed.days.iter());
         let gaps = |days| {
             let filled: Intervals = self.leaves(days).flat_map(|leaf| time_with_rows(&leaf.file.spans)).collect();
             self.rolled_up_days(days).subtract(&filled.widen(&Level::Day.grain()))
         };
-        lacking.fold(self.partly_expired_days(), |all, days| all.union(&gaps(days)))
+        self.days_lacking_a_summary().into_iter().fold(self.partly_expired_days(), |all, days| all.union(&gaps(days)))
+    }
+
+    /// The runs of closed days whose list lacks a summary that the table declares.
+    pub(crate) fn days_lacking_a_summary(&self) -> Vec<Interval> {
+        let wanted = self.summaries_to_keep();
+        let lacks_one = |closed: &&ClosedDays| {
+            wanted.iter().any(|wanted| wanted.is_declared && closed.summaries.iter().all(|it| it.id != wanted.id))
+        };
+        self.closing.closed.iter().filter(lacks_one).flat_map(|closed| closed.days.iter()).collect()
     }
 
     /// The closed days, with their lists of summaries, that have a leaf in `interval`.

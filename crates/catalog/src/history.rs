@@ -281,6 +281,7 @@ impl Table {
 
     pub(crate) fn tidy(&mut self, step: &mut Step) -> Result<(), Refusal> {
         self.dead_segments().into_iter().try_for_each(|id| self.retire(id, step))?;
+        self.relist_freed_days(step);
         self.tidy_sampled_time();
         self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_obsolete(tombstone)).cloned().collect();
         Ok(())

@@ -181,6 +181,7 @@ impl Table {
 
     /// Swaps raw segments and leaves for a leaf with their rows in some closed days, and raw files with their other rows.
     /// Both are as they were visible at `read_at`. So no raw row goes before all that outlives it is in the catalog.
+    /// From format 8 on, one leaf may also be swapped for several.
     pub(crate) fn roll_up(
         &mut self,
         read_at: Version,
@@ -194,25 +195,26 @@ impl Table {
         require!(inputs.iter().all(|segment| !self.is_frozen(segment, read_at)), Stale, "a replacement is in the way");
         require!(self.closing.reopened_at <= read_at, Stale, "closed days have been reopened meanwhile");
         if inputs.iter().any(|segment| segment.rolled_up_sample().is_some()) {
-            return self.merge_sample_leaves(read_at, &inputs, outputs, step);
+            self.merge_sample_leaves(read_at, &inputs, outputs, step)?;
+            self.relist_freed_days(step);
+            return Ok(());
         }
         let (samples, outputs): (Vec<_>, Vec<_>) = outputs.into_iter().partition(|file| sample_in(file).is_some());
-        let (raw, mut leaves): (Vec<_>, Vec<_>) =
+        let (raw, leaves): (Vec<_>, Vec<_>) =
             outputs.into_iter().partition(|file| matches!(file.content, Content::Rows { .. }));
-        let leaf = leaves.pop();
-        require!(leaves.is_empty(), Invalid, "a roll-up makes one leaf");
+        let deletes_raw_rows = inputs.iter().any(|segment| !segment.is_rolled_up());
+        let may_split = inputs.len() == 1 && !deletes_raw_rows && step.format >= Format::V0_3_1;
+        require!(leaves.len() <= 1 || may_split, Invalid, "a roll-up makes one leaf");
 
         let had = inputs.iter().map(|segment| segment.rows()).fold(0, u64::saturating_add);
         let stay_raw: u64 = raw.iter().map(SegmentMeta::rows).sum();
         let is_whole = inputs.iter().all(|segment| self.is_wholly_visible(segment));
         require!(stay_raw <= had, Invalid, "{had} rows went in, {stay_raw} came out");
-        require!(leaf.is_some() || stay_raw == had || !is_whole, Invalid, "rows would go without their summaries");
-        let deletes_raw_rows = inputs.iter().any(|segment| !segment.is_rolled_up());
-        let is_within_leaf =
-            |file: &SegmentMeta| leaf.as_ref().is_some_and(|it| it.spans.hull().covers(file.spans.hull()));
+        require!(!leaves.is_empty() || stay_raw == had || !is_whole, Invalid, "rows would go without their summaries");
+        let is_within_leaf = |file: &SegmentMeta| leaves.iter().any(|it| it.spans.hull().covers(file.spans.hull()));
         let are_of_rolled_up_rows = samples.iter().all(|file| deletes_raw_rows && is_within_leaf(file));
         require!(are_of_rolled_up_rows, Invalid, "a sample has rows that are not being rolled up");
-        if let Some(leaf) = &leaf {
+        for leaf in &leaves {
             self.require_sound_leaf(leaf, read_at, &inputs)?;
             let is_due = leaf.spans.hull().to <= self.closing.due_before;
             require!(is_due || !deletes_raw_rows, Stale, "the raw rows of these days are to be kept");
@@ -237,12 +239,17 @@ impl Table {
             self.timeline.insert(SegmentEntry::new(file, Origin::Compacted { rewrites, shard: false }, read_at))?;
         }
         self.add_sample_leaves(samples, read_at)?;
-        let Some(leaf) = leaf else { return Ok(()) };
-        if deletes_raw_rows {
-            // What brokers have cached is still right, but whether a query is answered must not depend on a cache.
-            self.changes.rewritten(step.version, leaf.spans.clone());
+        // How many rows are behind each part of a leaf is not known, so they get equal shares.
+        let rows = (had - stay_raw).div_ceil(leaves.len().max(1) as u64);
+        for leaf in leaves {
+            if deletes_raw_rows {
+                // What brokers have cached is still right, but whether a query is answered must not depend on a cache.
+                self.changes.rewritten(step.version, leaf.spans.clone());
+            }
+            self.timeline.insert(SegmentEntry::new(leaf, Origin::RolledUp { rows }, read_at))?;
         }
-        self.timeline.insert(SegmentEntry::new(leaf, Origin::RolledUp { rows: had - stay_raw }, read_at))
+        self.relist_freed_days(step);
+        Ok(())
     }
 
     /// The leaf must have exactly what its days keep, and be able to apply the tombstones that came after its job read.

@@ -193,6 +193,14 @@ impl World {
                             summaries.iter().flat_map(|it| self.leaf_sections(it, &spans, task.rows)).collect();
                         vec![self.file(spans, Content::Summaries(sections))]
                     }
+                    Job::SplitLeaf { parts } => {
+                        let leaf = |(summaries, spans): (Vec<LeafSource>, Intervals)| {
+                            let sections =
+                                summaries.iter().flat_map(|it| self.leaf_sections(it, &spans, task.rows)).collect();
+                            self.file(spans, Content::Summaries(sections))
+                        };
+                        parts.into_iter().map(leaf).collect()
+                    }
                     Job::Repack { sections, spans } => {
                         let segment = |id| table.timeline.get(id).unwrap();
                         let sections = sections.iter().map(|it| segment(it.file.id).sections()[it.section as usize]);
@@ -607,6 +615,28 @@ fn no_leaf_is_merged_across_a_day_without_rows() {
     let days = [Interval::new(START, START + 2 * DAY), Interval::new(START + 3 * DAY, START + 5 * DAY)];
     assert_eq!(table.rolled_up_days(Interval::ALL).as_slice(), days);
     assert_eq!(table.leaves(Interval::ALL).count(), 2);
+}
+
+#[test]
+fn a_day_that_was_emptied_within_a_leaf_is_rolled_up_with_the_summaries_that_are_declared_since() {
+    let mut world = World { cells: Some((0, 100)), ..World::new() };
+    world.age(LATER, |spec| spec.keep = Keep { raw: Some(Span(DAY)), sample: Some(0), ..Keep::default() });
+    let [all, middle] = [(0, 3), (1, 2)].map(|(from, to)| Interval::new(START + from * DAY, START + to * DAY));
+    world.hand_off(Partition(0), all, 100_000);
+    world.settle(LATER);
+    world.commit([Op::Table(TABLE, TableOp::Delete { interval: middle, filter: Filter::TRUE, probe: None })]);
+    world.settle(LATER);
+    world.age(LATER, |spec| spec.summaries[0].by = vec!["n".into()]);
+    assert_eq!(world.table().days_left_raw(), middle.into());
+
+    world.hand_off(Partition(0), middle, 100_000);
+    world.settle(LATER);
+    let table = world.table();
+    assert!(table.timeline.iter().all(|segment| segment.is_rolled_up()));
+    let has_declared =
+        |time| table.closing.closed_days_at(time).unwrap().1.iter().any(|it| !it.definition.keys().is_empty());
+    assert_eq!([all.from, middle.from, middle.to].map(has_declared), [false, true, false]);
+    assert_eq!(table.rolled_up_days(Interval::ALL), all.into());
 }
 
 #[test]

@@ -95,6 +95,7 @@ impl Server {
             Job::RollUp { summaries, spans, stay_raw } => {
                 self.roll_up(&run, summaries, spans, stay_raw, &mut samples).await
             }
+            Job::SplitLeaf { parts } => self.split_leaf(&run, parts).await,
             Job::Repack { sections, spans } => {
                 self.repack(&run, sections, spans.clone()).and_then(|segment| self.store(read_at, vec![segment])).await
             }

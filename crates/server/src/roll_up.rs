@@ -46,6 +46,19 @@ impl Server {
         Ok(files)
     }
 
+    /// Stores a leaf for each part that has cells.
+    pub(crate) async fn split_leaf(
+        &self,
+        run: &JobContext,
+        parts: &[(Vec<LeafSource>, Intervals)],
+    ) -> Result<Vec<SegmentMeta>, CallError> {
+        let mut files = Vec::new();
+        for (summaries, spans) in parts {
+            files.extend(self.roll_up(run, summaries, spans, &[], &mut []).await?);
+        }
+        Ok(files)
+    }
+
     /// The days in which the pieces have rows. There are none to choose from if they are of leaves, or within one day.
     async fn days_to_choose_from(
         &self,

@@ -584,6 +584,8 @@ pub enum Job {
     RollUp { summaries: Vec<LeafSource>, spans: Intervals, stay_raw: Vec<SegmentPiece> },
     /// Writes nothing but [`RunJob::samples`].
     OnlySamples,
+    /// Writes a leaf for each part, as [`Job::RollUp`] writes one. It is sent from format 8 on.
+    SplitLeaf { parts: Vec<(Vec<LeafSource>, Intervals)> },
 }
 
 impl Job {
@@ -594,6 +596,9 @@ impl Job {
             Self::Summarise { sections, .. } => sections.iter().flat_map(|section| &section.inputs).collect(),
             Self::RollUp { summaries, stay_raw, .. } => {
                 summaries.iter().flat_map(|summary| &summary.inputs).chain(stay_raw).collect()
+            }
+            Self::SplitLeaf { parts } => {
+                parts.iter().flat_map(|(summaries, _)| summaries).flat_map(|summary| &summary.inputs).collect()
             }
         }
     }

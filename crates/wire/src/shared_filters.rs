@@ -70,6 +70,9 @@ impl RunJob {
             Job::RollUp { summaries, stay_raw, .. } => {
                 summaries.iter_mut().map(|it| &mut it.inputs).chain([stay_raw]).collect()
             }
+            Job::SplitLeaf { parts } => {
+                parts.iter_mut().flat_map(|(summaries, _)| summaries).map(|it| &mut it.inputs).collect()
+            }
         };
         lists.extend(self.samples.iter_mut().map(|it| &mut it.inputs));
         lists.into_iter().flatten().flat_map(|piece| &mut piece.hidden)

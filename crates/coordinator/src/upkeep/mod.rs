@@ -145,6 +145,8 @@ enum Work {
     Summarise { summaries: Vec<SummaryId>, absorbs: Vec<FileId> },
     /// Turn the rows within these days into a leaf.
     RollUp { days: Interval },
+    /// Rewrite the one leaf as a leaf for each of these runs of days, which have all its rows.
+    Split { parts: Intervals },
     /// Attach these summaries to the one segment.
     Attach(Vec<SummaryId>),
     /// Attach this second copy to the one segment.
@@ -334,6 +336,11 @@ impl UpkeepTask {
                 samples = of_leaves;
                 job
             }
+            Work::Split { parts } => {
+                let (job, of_leaves) = roll_up::split_job(table, segments[0], parts);
+                samples = of_leaves;
+                job
+            }
             Work::Sample => Job::OnlySamples,
             Work::Dissolve(_) => return None,
         };
@@ -380,7 +387,9 @@ impl UpkeepTask {
                 TableOp::Attach { read_at, host, tried: vec![id], file: outputs.first().cloned() }
             }
             (Work::Repack(inputs), Some(file)) => TableOp::Repack { inputs, file },
-            (Work::RollUp { .. }, _) => TableOp::RollUp { read_at, inputs, outputs: outputs.clone() },
+            (Work::RollUp { .. } | Work::Split { .. }, _) => {
+                TableOp::RollUp { read_at, inputs, outputs: outputs.clone() }
+            }
             (Work::Dissolve(id), _) => TableOp::Dissolve(id),
             // These jobs should have written one file. The catalog refuses a compaction without inputs, which fails the task.
             (Work::Summarise { .. } | Work::Repack(_), None) => {

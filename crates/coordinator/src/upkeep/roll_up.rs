@@ -2,7 +2,7 @@
 
 use super::{UpkeepContext, UpkeepPolicy, UpkeepTask, Work, erase, has_tombstones, runs, sample, tier};
 use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
-use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
+use baton_types::{Format, Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
 use baton_wire::{Job, LeafSource, SampleSource};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -26,16 +26,24 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
     let mut groups = BTreeMap::<(Interval, Millis), Vec<&SegmentEntry>>::new();
     let left_raw = table.days_left_raw();
+    let awaited = if policy.format >= Format::V0_3_1 { awaited_days(table, &left_raw) } else { Intervals::default() };
+    let mut tasks = Vec::new();
     for &segment in segments.iter().filter(|segment| !segment.is_derived()) {
-        if let Some((start, days)) = first_days(table, segment, &left_raw)
-            && !table.is_frozen(segment, version)
-        {
+        let Some((start, days)) = first_days(table, segment, &left_raw).filter(|_| !table.is_frozen(segment, version))
+        else {
+            continue;
+        };
+        let hull = segment.file.spans.hull();
+        if segment.is_rolled_up() && awaited.overlaps(hull) {
+            let parts = Intervals::from(hull).widen(&Level::Day.grain()).subtract(&awaited);
+            tasks.push(context.task("split leaf", &[segment], Work::Split { parts }));
+        } else {
             groups.entry((days, Level::Month.grain().floor(start))).or_default().push(segment);
         }
     }
 
     let rolled_up = if groups.is_empty() { Intervals::default() } else { table.rolled_up_days(Interval::ALL) };
-    let mut tasks = Vec::new();
+    let rolled_up = rolled_up.subtract(&awaited);
     for ((days, _), group) in groups {
         let task = |kind, segments: &[&SegmentEntry], days| context.task(kind, segments, Work::RollUp { days });
         let (samples, group): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
@@ -67,6 +75,17 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
         }
     }
     tasks
+}
+
+/// The runs of days that leaves only reach across, and in which raw rows wait for a new list of summaries.
+fn awaited_days(table: &Table, left_raw: &Intervals) -> Intervals {
+    if left_raw.is_empty() {
+        return Intervals::default();
+    }
+    let spans: Intervals = table.leaves(Interval::ALL).flat_map(|leaf| leaf.file.spans.iter()).collect();
+    let without_cells = table.rolled_up_days(Interval::ALL).subtract(&spans.widen(&Level::Day.grain()));
+    let has_raw_rows = |days: &Interval| table.timeline.children(None, *days).any(|it| !it.is_rolled_up());
+    left_raw.intersect(&without_cells).iter().filter(has_raw_rows).collect()
 }
 
 /// Groups leaves so that no day without a leaf lies between those of a group. A leaf across such a day would fix its
@@ -243,4 +262,17 @@ pub(super) fn job(table: &Table, segments: &[&Arc<SegmentEntry>], days: Interval
         stay_raw: segments.iter().filter_map(|segment| table.rows_of(segment, &outside)).collect(),
     };
     (job, samples)
+}
+
+/// The job that rewrites a leaf as one for each of the `parts`.
+pub(super) fn split_job(table: &Table, leaf: &Arc<SegmentEntry>, parts: &Intervals) -> (Job, Vec<SampleSource>) {
+    let (mut leaves, mut samples) = (Vec::new(), Vec::new());
+    for days in parts.iter().filter(|days| table.rows_of(leaf, &days.intersect(table.kept()).into()).is_some()) {
+        let (job, of_days) = job(table, &[leaf], days);
+        samples.extend(of_days);
+        if let Job::RollUp { summaries, spans, .. } = job {
+            leaves.push((summaries, spans));
+        }
+    }
+    (Job::SplitLeaf { parts: leaves }, samples)
 }
