@@ -502,7 +502,7 @@ async fn a_first_retention_deletes_nothing_although_its_senders_clock_is_as_wron
     sleep(seconds(10)).await;
     rig.propose(Op::Table(TABLE, TableOp::Update(spec))).await.unwrap();
     sleep(seconds(60)).await;
-    assert!(!rig.table().await.retained().contains(START - DAY));
+    assert!(rig.table().await.retained().contains(START - DAY), "nor does it hide anything");
     assert!(rig.status().await.tables[0].problem.as_ref().is_some_and(|it| it.contains("baton table set-clock")));
     skew_all(-365 * DAY);
     sleep(seconds(10)).await;
@@ -524,14 +524,17 @@ async fn a_table_that_is_created_while_all_nodes_clocks_are_ahead_goes_by_that_o
 
 #[tokio::test(start_paused = true)]
 async fn expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile() {
-    let rig = Rig::new(|config| config.expiry_undo = seconds(60)).await;
+    let mut rig = Rig::new(|config| config.expiry_undo = seconds(60)).await;
     rig.load(3).await;
-    let retain = async |retention| {
+    let retain = async |rig: &Rig, retention| {
         let spec = TableSpec { retention, chunk: Span(1_000), ..TableSpec::clone(&rig.table().await.spec) };
         rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
     };
-    // The rows have 400 s left. To the cluster, an outage is time that has passed on every clock without being measured.
-    retain(Some(Span(DAY + 400_000))).await;
+    // The rows have 400 s left. To the cluster, an outage is time that has passed on every clock while nobody led.
+    retain(&rig, Some(Span(DAY + 400_000))).await;
+    let leader = rig.leading().await;
+    rig.process(&leader).kill();
+    rig.start(&leader);
     rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(400_000, Relaxed));
     let is_visible = async || rig.table().await.retained().contains(START - DAY);
     sleep(seconds(150)).await;
@@ -541,7 +544,7 @@ async fn expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile() {
     assert_eq!(rig.table().await.timeline.len(), 3, "measured time does not yet prove that they are old enough");
     sleep(seconds(120)).await;
     assert_eq!(rig.table().await.timeline.len(), 0);
-    retain(None).await;
+    retain(&rig, None).await;
     rig.load(1).await;
     assert!(is_visible().await);
 }
