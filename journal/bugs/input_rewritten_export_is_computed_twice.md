@@ -7,7 +7,8 @@ costs a thousand times too large.
 
 **Fix.** A file with the fields of rows now needs `--holds`, unless one of its first values cannot be a row's, such as a cost of 7,
 or the formulas change nothing the second time (`import/src/doubts.rs`). Where no value can tell, [the times decide](events_are_taken_for_rows.md).
-An export with a further column, or with computed values that were changed, still passes for events.
+With a further column, both its values and its times must suggest rows. An export whose computed values were changed still passes for
+events, as does one with a further column if its formulas leave no mark.
 
 **Test.** The script, and `commands/round_trip.rs`.
 

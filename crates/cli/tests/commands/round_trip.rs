@@ -163,3 +163,16 @@ fn where_no_value_tells_rows_from_events_a_file_has_events_if_its_times_are_numb
         assert_eq!(rows(cluster.command(), &format!("SELECT x FROM {name}")), json!([[row]]), "{table}");
     }
 }
+
+#[test]
+fn an_export_with_an_added_column_is_told_from_events_by_its_values_and_times() {
+    let cluster = Cluster::start(BATON, &[]);
+    let columns = json!([{"name": "__time", "type": "timestamp"}, {"name": "x", "type": "long", "as": "x * 1000"}]);
+    run(cluster.command(), &["table", "create", "-"], &json!({"name": "t", "columns": columns}).to_string()).unwrap();
+    let with = |record: &str| file(&cluster, "a.csv", format!("__time,x,note\n{record},a\n"));
+    refused(cluster.command(), &["load", "t", &with("2024-01-01T00:00:00.000Z,7000")], &["--holds rows"]);
+    for event in ["2024-01-01T00:00:00.000Z,7", "1704067200000,7000"] {
+        baton(&cluster, &["load", "t", &with(event)]);
+    }
+    assert_eq!(rows(cluster.command(), "SELECT SUM(x) FROM t"), json!([[7_007_000]]));
+}

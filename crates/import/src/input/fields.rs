@@ -99,15 +99,22 @@ pub(crate) fn is_moved(spec: &TableSpec, column: &DeclaredColumn) -> bool {
 }
 
 impl Fields {
-    /// Whether the file has only the table's columns, and each that the table computes or moves.
+    /// Whether the file has each column that the table computes or moves, and no other field that the table reads.
     pub(crate) fn are_those_of_rows(&self, spec: &TableSpec) -> bool {
         let mut shaped = spec.columns.queryable().filter(|column| column.sql.is_some() || is_moved(spec, column));
-        self.names.iter().all(|name| is_or_was_column(spec, name)) && shaped.all(|it| self.names.contains(&it.name))
+        let is_read =
+            |name: &String| spec.columns.declared().iter().any(|it| field_of(spec, it).as_ref() == Some(name));
+        !self.further(spec).any(is_read) && shaped.all(|it| self.names.contains(&it.name))
+    }
+
+    /// The fields that are no columns of the table.
+    pub(crate) fn further<'a>(&'a self, spec: &'a TableSpec) -> impl Iterator<Item = &'a String> {
+        self.names.iter().filter(|name| !is_or_was_column(spec, name))
     }
 
     /// A reason to think that the file has the table's rows, if reading it as events would change them.
     pub fn doubt(&self, spec: &TableSpec) -> Option<String> {
-        let is_export = self.is_like_an_export && self.names.iter().all(|name| is_or_was_column(spec, name));
+        let is_export = self.is_like_an_export && self.further(spec).next().is_none();
         if is_export && (spec.source.explode.is_some() || !spec.source.key_value_lists.is_empty()) {
             return Some("it looks like an export, and the table would take its arrays apart again".into());
         }
