@@ -9,4 +9,5 @@ further turn.
 
 **Test.** `stalled_bodies_that_wait_in_line_do_not_each_get_the_whole_timeout`.
 
-**Cost.** A client that sends under 256 KiB a second is cut off sooner if it had to wait.
+**Cost.** A client that sends under 16 KiB a second, or pauses for 2 s, may be cut off sooner if it had to wait. See
+[slow_upload_is_cut_off_after_waiting](slow_upload_is_cut_off_after_waiting.md).

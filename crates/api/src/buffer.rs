@@ -21,6 +21,8 @@ pub const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Time that a body has waited unread counts against that timeout, but leaves this much of it.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// That wait does not count while the body brings this many more bytes within each [`RESUMPTION_TIMEOUT`].
+const STEADY_BYTES: usize = 32 << 10;
 const MIN_BYTES_PER_SECOND: usize = 256 << 10;
 const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A body or a reply of fewer bytes is not counted against the broker's memory. A connection has only one at a time,
@@ -59,10 +61,32 @@ pub fn arrival_deadline(started: Instant, arrived: usize) -> Instant {
     started + ARRIVAL_TIMEOUT + Duration::from_secs((arrived / MIN_BYTES_PER_SECOND) as u64)
 }
 
-/// The start that counts for a body which began at `started`, and is read from now on. A client that was kept waiting has
-/// its next bytes ready, so stalled bodies that wait in line need not have the whole timeout one after another.
-pub fn start_after_wait(started: Instant) -> Instant {
-    started + started.elapsed().saturating_sub(ARRIVAL_TIMEOUT - RESUMPTION_TIMEOUT)
+/// The arrival of a body that may have waited unread. A client that was kept waiting has its next bytes ready, so stalled
+/// bodies that wait in line need not have the whole timeout one after another.
+pub struct Arrival {
+    resumed: Instant,
+    /// The start that counts if the body stalls.
+    started: Instant,
+    /// When it last had another [`STEADY_BYTES`], and its length then.
+    progress: (Instant, usize),
+}
+
+impl Arrival {
+    /// For a body that began at `started`, and is read from now on.
+    pub fn after_wait(started: Instant) -> Self {
+        let resumed = Instant::now();
+        let started = started + (resumed - started).saturating_sub(ARRIVAL_TIMEOUT - RESUMPTION_TIMEOUT);
+        Self { resumed, started, progress: (resumed, 0) }
+    }
+
+    /// Takes note that `arrived` bytes are there by now, and gives the deadline for the next ones.
+    pub fn deadline(&mut self, arrived: usize) -> Instant {
+        if arrived >= self.progress.1 + STEADY_BYTES {
+            self.progress = (Instant::now(), arrived);
+        }
+        let if_steady = arrival_deadline(self.resumed, arrived).min(self.progress.0 + RESUMPTION_TIMEOUT);
+        arrival_deadline(self.started, arrived).max(if_steady)
+    }
 }
 
 /// Runs `work`, which takes time in proportion to `bytes`. If those are many, this thread's other connections move to
@@ -149,8 +173,24 @@ mod tests {
     async fn stalled_bodies_that_wait_in_line_do_not_each_get_the_whole_timeout() {
         let started = Instant::now();
         for _ in 0..6 {
-            tokio::time::sleep_until(arrival_deadline(start_after_wait(started), 0)).await;
+            tokio::time::sleep_until(Arrival::after_wait(started).deadline(0)).await;
         }
         assert_eq!(started.elapsed(), ARRIVAL_TIMEOUT + 5 * RESUMPTION_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_but_steady_body_loses_no_time_by_having_waited() {
+        let seconds_until_cut_off = async |waited: u64, bytes_per_second: usize| {
+            let started = Instant::now();
+            tokio::time::sleep(Duration::from_secs(waited)).await;
+            let (mut arrival, mut seconds) = (Arrival::after_wait(started), 0);
+            while Instant::now() < arrival.deadline(seconds * bytes_per_second) {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                seconds += 1;
+            }
+            seconds
+        };
+        assert_eq!(seconds_until_cut_off(60, 100_000).await, seconds_until_cut_off(0, 100_000).await);
+        assert_eq!([seconds_until_cut_off(60, 100).await, seconds_until_cut_off(0, 100).await], [2, 20]);
     }
 }

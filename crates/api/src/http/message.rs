@@ -74,10 +74,10 @@ async fn receive(
     limit: usize,
     mut make_room: impl FnMut(usize) -> Result<(), QueryError>,
 ) -> Result<Bytes, ApiError> {
-    let (started, mut all) = (buffer::start_after_wait(started), Vec::new());
+    let (mut arrival, mut all) = (buffer::Arrival::after_wait(started), Vec::new());
     loop {
         let chunk = match first.take() {
-            None => next_chunk(&mut body, buffer::arrival_deadline(started, all.len())).await?,
+            None => next_chunk(&mut body, arrival.deadline(all.len())).await?,
             first => first,
         };
         let Some(data) = chunk else { return Ok(all.into()) };
