@@ -13,5 +13,5 @@ take no further ones. A session gives its output buffer back.
 
 **Test.** `further_connections_take_at_most_half_of_a_brokers_memory_for_requests`, and `known_connection_buffers.py`.
 
-**Cost.** A broker of 1 GiB takes about 1,900 HTTP connections where it took 8,192, and another node 256. Further clients wait in
-the kernel's backlog.
+**Cost.** A broker of 1 GiB takes about 1,900 HTTP connections where it took 8,192, and another node 256. Further clients take the
+places of [idle ones](idle_connections_lock_out_probes.md), or wait in the kernel's backlog.

@@ -3,7 +3,7 @@
 use super::guard;
 use crate::{
     Code,
-    connections::{self, Capacity, HANDSHAKE_TIMEOUT},
+    connections::{self, Capacity, HANDSHAKE_TIMEOUT, Place},
 };
 use axum::{
     Router,
@@ -12,7 +12,16 @@ use axum::{
 use futures::FutureExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    panic::AssertUnwindSafe,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -46,18 +55,19 @@ pub struct Site {
 pub async fn serve(listener: TcpListener, site: Site, memory_bytes: usize, stop: CancellationToken) {
     let uncounted = memory_bytes.div_ceil(MEMORY_PER_LONG_BUFFER);
     let long_buffers = Arc::new(Semaphore::new(uncounted));
-    connections::accept(listener, Capacity { uncounted, most: MAX_CONNECTIONS }, stop, |stream, stop| {
+    connections::accept(listener, Capacity { uncounted, most: MAX_CONNECTIONS }, stop, |stream, place| {
         let long_buffer = long_buffers.clone().try_acquire_owned().ok();
         let buffer_bytes = if long_buffer.is_some() { LONG_BUFFER_BYTES } else { SHORT_BUFFER_BYTES };
-        handshake_and_serve(stream, site.clone(), buffer_bytes, stop).map(move |()| drop(long_buffer))
+        handshake_and_serve(stream, site.clone(), buffer_bytes, place).map(move |()| drop(long_buffer))
     })
     .await;
 }
 
-async fn handshake_and_serve(stream: TcpStream, site: Site, buffer_bytes: usize, stop: CancellationToken) {
-    let Some(tls) = &site.tls else { return serve_connection(stream, site, buffer_bytes, stop).await };
-    if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-        Box::pin(serve_connection(stream, site, buffer_bytes, stop)).await;
+async fn handshake_and_serve(stream: TcpStream, site: Site, buffer_bytes: usize, place: Place) {
+    let Some(tls) = &site.tls else { return serve_connection(stream, site, buffer_bytes, &place).await };
+    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream));
+    if let Some(Ok(Ok(stream))) = place.evicted.run_until_cancelled(handshake).await {
+        Box::pin(serve_connection(stream, site, buffer_bytes, &place)).await;
     }
 }
 
@@ -77,18 +87,59 @@ async fn respond(
 
 /// Serves the requests of one connection. When the client disconnects, hyper drops the request's future, which cancels
 /// its query.
-async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    site: Site,
-    buffer_bytes: usize,
-    stop: CancellationToken,
-) {
-    let answer = service_fn(move |request| respond(site.clone(), request));
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, buffer_bytes: usize, place: &Place) {
+    let has_asked = AtomicBool::new(false);
+    let answer = service_fn(|request| {
+        has_asked.store(true, Relaxed);
+        place.set_idle(false);
+        respond(site.clone(), request).inspect(|_| place.set_idle(true))
+    });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(buffer_bytes);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), answer));
-    if stop.run_until_cancelled(connection.as_mut()).await.is_none() {
-        connection.as_mut().graceful_shutdown();
-        _ = connection.await;
+    tokio::select! {
+        biased;
+        _ = connection.as_mut() => return,
+        () = place.stop.cancelled() => {}
+        // A graceful shutdown would wait for the rest of a first request's head.
+        () = place.evicted.cancelled() => if !has_asked.load(Relaxed) { return },
+    }
+    // This lets a request that is under way, or a reply that is still being sent, come to its end.
+    connection.as_mut().graceful_shutdown();
+    _ = connection.await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    async fn status(stream: &mut TcpStream) -> [u8; 12] {
+        let mut start = [0; 12];
+        stream.read_exact(&mut start).await.unwrap();
+        start
+    }
+
+    #[tokio::test]
+    async fn idle_connections_make_way_for_new_ones_and_a_request_under_way_does_not() {
+        let (listener, may_end) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), CancellationToken::new());
+        let (address, slow) = (listener.local_addr().unwrap(), may_end.clone());
+        let router = Router::new().route("/slow", axum::routing::get(move || slow.cancelled_owned()));
+        let site = Site { router, tls: None, host_names: None };
+        tokio::spawn(serve(listener, site, 2 * MEMORY_PER_LONG_BUFFER, CancellationToken::new()));
+        let send = async |text: &str| {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(text.as_bytes()).await.unwrap();
+            stream
+        };
+        let (whole, half) = ("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n", "GET / HTTP/1.1\r\nX: ");
+        let mut under_way = send(&whole.replacen('/', "/slow", 1)).await;
+        for text in ["", half, whole, &[whole, half].concat()] {
+            let (_stranger, mut probe) = (send(text).await, send(whole).await);
+            let answered = tokio::time::timeout(HEAD_TIMEOUT / 4, status(&mut probe)).await;
+            assert_eq!(answered.as_ref(), Ok(b"HTTP/1.1 404"), "{text:?}");
+        }
+        may_end.cancel();
+        assert_eq!(&status(&mut under_way).await, b"HTTP/1.1 200");
     }
 }

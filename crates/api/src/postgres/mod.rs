@@ -42,12 +42,14 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 /// Serves PostgreSQL's clients. If `tls` is given, they must use it. Returns after `stop`, once the statements then
 /// running have been answered.
 pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<TlsAcceptor>, stop: CancellationToken) {
-    connections::accept(listener, CAPACITY, stop, |stream, stop| {
+    connections::accept(listener, CAPACITY, stop, |stream, place| {
         let (service, tls) = (service.clone(), tls.clone());
         async move {
-            let opened = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, handshake(stream, service, tls)).await;
-            if let Ok(Ok(Some((session, link)))) = opened {
-                _ = session.serve_messages(link, stop).await;
+            let opened = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, handshake(stream, service, tls));
+            if let Some(Ok(Ok(Some((session, link))))) = place.evicted.run_until_cancelled(opened).await {
+                // A session has state, so it is never evicted.
+                place.set_idle(false);
+                _ = session.serve_messages(link, place.stop.clone()).await;
             }
         }
     })
