@@ -24,8 +24,13 @@ pub struct ScanAnswer {
 impl ScanAnswer {
     pub fn new(request: &RunScan) -> Self {
         let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);
-        let limits =
-            Limits { memory_bytes, trial: request.trial, priority: request.priority, grouping: request.grouping };
+        let limits = Limits {
+            memory_bytes,
+            trial: request.trial,
+            priority: request.priority,
+            grouping: request.grouping,
+            query: Some(request.query),
+        };
         Self {
             query: request.query,
             scan: request.scan.clone(),

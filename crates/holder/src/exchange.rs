@@ -111,6 +111,7 @@ impl Exchange {
         }
         // For a moment the partial, its encoding and the reply are all in memory.
         let held = self.pool.hold(heap_bytes + decoded_bytes);
+        let _awaited = held.awaited();
         let (bytes, _held) = self.env.compute(move || (encode(), held)).await;
         Ok(self.unsent(bytes?))
     }
@@ -212,7 +213,12 @@ impl Exchange {
             runs.append(&more);
         }
         tracing::debug!(%query, ?partitions, bytes = runs.bytes(&partitions), "reducing");
-        let limits = Limits { grouping, priority, ..Limits::of(usize::try_from(memory_bytes).unwrap_or(usize::MAX)) };
+        let limits = Limits {
+            grouping,
+            priority,
+            query: Some(query),
+            ..Limits::of(usize::try_from(memory_bytes).unwrap_or(usize::MAX))
+        };
         let _until_reduced = self.pool.scanning(query);
         let partial = self.pool.reduce(Reduction { groups, runs, partitions, next }, limits).await.map_err(refusal)?;
         self.reply::<Reduce>(partial, grouping, |produced| produced).await

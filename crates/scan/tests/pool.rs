@@ -8,7 +8,7 @@ use baton_scan::{
 };
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    ColumnType, TableSpec, Value,
+    ColumnType, QueryId, TableSpec, Value,
     scan::{Aggregate, Expr, Filter, Function, Grouping, Order, Output, Priority, Scan, Top},
 };
 use futures::future::join_all;
@@ -150,6 +150,28 @@ async fn a_dashboard_gets_memory_while_other_scans_hold_all_of_it() {
     };
     assert!(matches!(run(Priority::New).await, Err(ScanError::Overloaded(_))));
     assert_eq!(run(Priority::Dashboard).await.unwrap().0.len(), (FILES * FILE_ROWS) as usize);
+}
+
+#[tokio::test]
+async fn a_scan_waits_for_the_memory_of_work_that_was_abandoned() {
+    let pool = Pool::new(1, 1024 * MIB);
+    let abandoned = pool.hold(1024 * MIB);
+    drop(abandoned.awaited());
+    let notice = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(abandoned);
+    };
+    let scan = pool.run(grouped(&["id"], Filter::TRUE), INPUTS.clone(), Limits::of(256 * MIB));
+    assert_eq!(tokio::join!(scan, notice).0.unwrap().0.len(), (FILES * FILE_ROWS) as usize);
+}
+
+#[tokio::test]
+async fn scans_of_one_query_take_turns_if_they_do_not_fit_together() {
+    let pool = Pool::new(2, 256 * MIB);
+    let limits = Limits { query: Some(QueryId(7)), ..Limits::of(256 * MIB) };
+    let scan =
+        |_| async { pool.run(grouped(&["id"], Filter::TRUE), INPUTS.clone(), limits).await.map(|it| it.0.len()) };
+    assert_eq!(join_all((0..8).map(scan)).await, vec![Ok((FILES * FILE_ROWS) as usize); 8]);
 }
 
 /// Waits until no thread of the pool holds the scan.

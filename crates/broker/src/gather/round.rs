@@ -116,7 +116,8 @@ impl<'a> Round<'_, 'a> {
             return Ok(Gathered::default());
         }
         let (trial, priority, grouping) = (self.trial(rows), self.priority, self.grouping());
-        let limits = Limits { memory_bytes: broker.node_bytes, trial, priority, grouping };
+        let limits =
+            Limits { memory_bytes: broker.node_bytes, trial, priority, grouping, query: Some(self.reader.query()) };
         let Ok((partial, stats)) = broker.pool.run(self.strategy.scan.clone(), inputs, limits).await else {
             trace.lock().second_tries += 1;
             return self.gather(pieces.into_iter().map(|piece| SubRequest::of_tail(piece, table)).collect(), &[]).await;

@@ -5,7 +5,7 @@
 //! merge their partials in pairs, so that merging is parallel too.
 
 use super::{
-    Limits, Memory, conclude, contained_lane,
+    Account, Limits, conclude, contained_lane,
     disk::{DiskThrottle, LONG_SCAN_TIME, LongScanPermit},
     queue::TimeSlice,
 };
@@ -22,12 +22,7 @@ use crate::{
 use baton_segment::Section;
 use baton_types::{ThreadUsage, scan::Scan};
 use parking_lot::{Mutex, MutexGuard};
-use std::{
-    collections::VecDeque,
-    ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// While the pool is over its memory budget, a scan that holds no more than this may still grow, and so may a protected
@@ -112,9 +107,10 @@ pub(super) struct JobPlan {
 /// One scan under way, shared by its lanes.
 pub(super) struct Job {
     plan: JobPlan,
-    memory: Arc<Memory>,
     disk: Arc<DiskThrottle>,
     shared: Mutex<Shared>,
+    /// It is the last field, so that it is dropped after the memory that it counts.
+    account: Account,
 }
 
 /// The state that a job's lanes change.
@@ -164,14 +160,13 @@ impl Job {
     pub fn new(
         plan: JobPlan,
         stats: Stats,
-        memory: Arc<Memory>,
+        account: Account,
         disk: Arc<DiskThrottle>,
         permit: Option<LongScanPermit>,
     ) -> (Arc<Self>, oneshot::Receiver<JobResult>) {
         let claims = Claim::all(&plan.inputs, plan.first, goes_backwards(&plan.scan));
         let (reply, outcome) = oneshot::channel();
-        let bytes = plan.done.heap_bytes();
-        memory.used.fetch_add(bytes, Relaxed);
+        let (bytes, _) = account.own_and_used();
         let shared = Shared {
             unclaimed_rows: claims.iter().map(|claim| claim.rows.len()).sum(),
             claims,
@@ -186,7 +181,7 @@ impl Job {
             permit,
             reply: Some(reply),
         };
-        (Arc::new(Self { plan, memory, disk, shared: Mutex::new(shared) }), outcome)
+        (Arc::new(Self { plan, disk, shared: Mutex::new(shared), account }), outcome)
     }
 
     /// Runs one lane. An error in any lane ends the whole job.
@@ -253,12 +248,6 @@ impl Job {
     }
 }
 
-impl Drop for Job {
-    fn drop(&mut self) {
-        self.memory.used.fetch_sub(self.shared.get_mut().bytes, Relaxed);
-    }
-}
-
 impl<'a> ActiveLane<'a> {
     /// Claims and aggregates rows. Returns when there is nothing left to claim, or when this lane should merge its
     /// partial to free memory.
@@ -312,7 +301,7 @@ impl<'a> ActiveLane<'a> {
 
     /// Records that this lane now holds `bytes`, in the accounts of both the job and the pool.
     fn hold(&mut self, shared: &mut Shared, bytes: usize) {
-        self.job.memory.used.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.job.account.change(self.bytes, bytes);
         shared.bytes = shared.bytes + bytes - self.bytes;
         self.bytes = bytes;
     }
@@ -320,7 +309,7 @@ impl<'a> ActiveLane<'a> {
     /// Accounts for the lane's memory, and shares its top-N threshold. Returns whether the lane should go on. If not,
     /// the unread rows in `rest` have been given back to the job.
     fn report(&mut self, aggregator: &mut Aggregator, bytes: usize, rest: &Claim) -> Result<bool> {
-        let Job { plan: JobPlan { limits, done, .. }, memory, .. } = self.job;
+        let Job { plan: JobPlan { limits, done, .. }, account: Account { memory, .. }, .. } = self.job;
         let mut shared = self.job.shared.lock();
         let grew = bytes > self.bytes;
         self.hold(&mut shared, bytes);
@@ -330,7 +319,7 @@ impl<'a> ActiveLane<'a> {
             return Err(ScanError::Internal("nobody is waiting".into()));
         }
         limits.check(aggregator.partial_bytes())?;
-        let used = memory.used.load(Relaxed);
+        let used = memory.used();
         let free = if used > memory.budget + memory.budget / 4 {
             ALWAYS_FREE_BYTES
         } else if limits.priority.is_protected() {

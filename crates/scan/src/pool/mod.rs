@@ -10,11 +10,13 @@ mod class;
 mod cost;
 mod disk;
 mod job;
+mod memory;
 mod order;
 mod queue;
 mod reduce;
 
 pub use activity::Scanning;
+pub use memory::Held;
 pub(crate) use reduce::LaneMonitor;
 pub use reduce::Reduction;
 
@@ -43,15 +45,13 @@ use baton_types::{
 use cost::CostModel;
 use disk::DiskThrottle;
 use job::{Claim, Job, JobPlan, goes_backwards};
+use memory::{Account, Memory};
 use queue::Queue;
 use reduce::ReduceJob;
 use std::{
     future::poll_fn,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -93,6 +93,8 @@ pub struct Limits {
     pub trial: Option<Trial>,
     pub priority: Priority,
     pub grouping: Grouping,
+    /// Scans of the same query take turns if they do not fit in the pool together.
+    pub query: Option<QueryId>,
 }
 
 impl Default for Limits {
@@ -103,7 +105,13 @@ impl Default for Limits {
 
 impl Limits {
     pub fn of(memory_bytes: usize) -> Self {
-        Self { memory_bytes, trial: None, priority: Priority::New, grouping: Grouping::Whole { most_groups: u64::MAX } }
+        Self {
+            memory_bytes,
+            trial: None,
+            priority: Priority::New,
+            grouping: Grouping::Whole { most_groups: u64::MAX },
+            query: None,
+        }
     }
 
     fn is_partitioned(&self) -> bool {
@@ -133,23 +141,6 @@ impl Limits {
             ));
         }
         Ok(())
-    }
-}
-
-/// How much memory the partials of all running scans may hold together, and how much they do hold.
-struct Memory {
-    budget: usize,
-    used: AtomicUsize,
-}
-
-/// A reservation that counts in a pool's memory until it is dropped. See [`Pool::hold`].
-pub struct Held(Option<(Arc<Memory>, usize)>);
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        if let Some((memory, bytes)) = &self.0 {
-            memory.used.fetch_sub(*bytes, Relaxed);
-        }
     }
 }
 
@@ -202,7 +193,7 @@ impl Pool {
     pub fn with_spill(threads: usize, memory_bytes: usize, spill: Option<Spill>) -> Self {
         let storage = Storage::new((memory_bytes / RUNS_IN_POOL) as u64, spill);
         let count = threads.max(1);
-        let memory = Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) });
+        let memory = Memory::new(memory_bytes);
         let disk = Arc::new(DiskThrottle::new(count));
         let (activity, backlog) = Default::default();
         let queue = Queue::new(count, &disk, &activity);
@@ -222,10 +213,7 @@ impl Pool {
 
     /// Reserves memory for a finished scan's result until it has been sent. Running scans get that much less.
     pub fn hold(&self, bytes: usize) -> Held {
-        Held(self.0.as_ref().map(|threads| {
-            threads.memory.used.fetch_add(bytes, Relaxed);
-            (threads.memory.clone(), bytes)
-        }))
+        Held(self.0.as_ref().map(|threads| Account::new(&threads.memory, bytes)))
     }
 
     /// Counts `query` as having a scan in the pool until the result is dropped.
@@ -242,8 +230,9 @@ impl Pool {
     /// The limits for a further round of a scan, whose earlier rounds are `held`. So a scan that fills the pool by
     /// itself is too large, and is not told to try again.
     pub fn limits_beside(&self, held: &Held, limits: Limits) -> Limits {
-        let Some((memory, bytes)) = &held.0 else { return limits };
-        Limits { memory_bytes: limits.memory_bytes.min(memory.budget.saturating_sub(*bytes)), ..limits }
+        let Some(account) = &held.0 else { return limits };
+        let (bytes, _) = account.own_and_used();
+        Limits { memory_bytes: limits.memory_bytes.min(account.memory.budget.saturating_sub(bytes)), ..limits }
     }
 
     /// Merges, on this thread, the partials of two rounds of a scan. Together they have the limit of one.
@@ -294,15 +283,22 @@ impl Pool {
             job.lane().await;
             return outcome.await.unwrap_or_else(|_| Err(lost()));
         };
-        let limits = threads.fitted(limits);
+        threads
+            .memory
+            .with_second_try(limits.query, || Self::reduce_on(threads, reduction.clone(), threads.fitted(limits)))
+            .await
+    }
+
+    async fn reduce_on(threads: &Threads, reduction: Reduction, limits: Limits) -> Result<Partial> {
         let bytes = reduction.runs.bytes(&reduction.partitions);
         let cost = Duration::from_nanos((bytes as f64 / REDUCED_BYTES_PER_NANO) as u64);
         let kind = CostModel::new(&reduction.next).kind(limits.priority);
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let lanes = (1 + (bytes / LANE_RUN_BYTES) as usize).min(threads.count);
         let sizes = (threads.step(limits), threads.table_bytes());
-        let memory = Some(threads.memory.clone());
-        let (job, outcome) = ReduceJob::new(reduction, limits, sizes, threads.storage.clone(), memory);
+        let account = Account::new(&threads.memory, 0);
+        let _awaited = account.awaited();
+        let (job, outcome) = ReduceJob::new(reduction, limits, sizes, threads.storage.clone(), Some(account));
         threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
@@ -345,10 +341,23 @@ impl Pool {
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
-    /// Runs one pass over the inputs. It starts with those that are cheap to read, estimates the rest, and runs them as
-    /// a job.
-    async fn fold(&self, scan: Arc<Scan>, inputs: Arc<[Input]>, mut limits: Limits) -> Result<(Partial, Stats)> {
+    /// Runs one pass over the inputs.
+    async fn fold(&self, scan: Arc<Scan>, inputs: Arc<[Input]>, limits: Limits) -> Result<(Partial, Stats)> {
         let Some(threads) = &self.0 else { return run_here(&scan, &inputs, limits) };
+        threads
+            .memory
+            .with_second_try(limits.query, || self.fold_on(threads, scan.clone(), inputs.clone(), limits))
+            .await
+    }
+
+    /// Starts with the inputs that are cheap to read, estimates the rest, and runs them as a job.
+    async fn fold_on(
+        &self,
+        threads: &Threads,
+        scan: Arc<Scan>,
+        inputs: Arc<[Input]>,
+        mut limits: Limits,
+    ) -> Result<(Partial, Stats)> {
         check(&scan)?;
         check_grouping(&scan, limits)?;
         limits = threads.fitted(limits);
@@ -386,6 +395,8 @@ impl Pool {
         let permit = (cost > disk::LONG_SCAN_TIME).then(|| disk.permit()).transpose()?;
         let lanes = estimate.lanes().min(threads.count);
         let (done, stats) = done;
+        let account = Account::new(&threads.memory, done.heap_bytes());
+        let _awaited = account.awaited();
         // What a vocabulary adds to a scan's memory depends on other users' scans, which a row filter must not show.
         let is_restricted = scan.filter.as_restricted().is_some();
         let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned() && !is_restricted;
@@ -409,7 +420,7 @@ impl Pool {
             storage: threads.storage.clone(),
             lanes,
         };
-        let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, permit);
+        let (job, outcome) = Job::new(plan, stats, account, disk, permit);
         threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }

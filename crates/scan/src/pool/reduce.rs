@@ -1,6 +1,6 @@
 //! Merges the partitions of a partitioned group-by, on the pool's threads. Each lane takes one partition after another.
 
-use super::{Limits, Memory, conclude, queue::TimeSlice};
+use super::{Account, Limits, conclude, queue::TimeSlice};
 use crate::{
     Partial, ScanError, Stats,
     error::Result,
@@ -10,13 +10,11 @@ use crate::{
 };
 use baton_types::scan::{Output, Scan};
 use parking_lot::Mutex;
-use std::{
-    ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{ops::Range, sync::Arc};
 use tokio::sync::oneshot;
 
 /// Some partitions of a group-by, and what is to be made of their finished groups.
+#[derive(Clone)]
 pub struct Reduction {
     /// The scan that defines the groups' keys and aggregates.
     pub groups: Arc<Scan>,
@@ -33,11 +31,9 @@ pub(super) struct ReduceJob {
     step: StepBudget,
     table_bytes: usize,
     storage: Arc<Storage>,
-    /// `None` if the job runs on its caller, without a clock.
-    memory: Option<Arc<Memory>>,
-    /// The part of that memory which the lanes and [`Shared::done`] hold.
-    bytes: Mutex<usize>,
     shared: Mutex<Shared>,
+    /// What the lanes and [`Shared::done`] hold, or `None` if the job runs on its caller, without a clock.
+    account: Option<Account>,
 }
 
 /// Invariant: every partition is `unclaimed`, or with a lane that is `working`, or in `done`.
@@ -50,9 +46,6 @@ struct Shared {
     done: Option<(Partial, usize)>,
     /// Taken when the job ends.
     reply: Option<oneshot::Sender<Result<Partial>>>,
-    /// A refusal as too large is sent only once all lanes have given their memory back. The broker then asks for the
-    /// groups in shares, and that must not find the pool full of this job.
-    too_large: Option<(oneshot::Sender<Result<Partial>>, ScanError)>,
 }
 
 /// What a lane calls between its steps. It accounts for the lane's memory, yields to other work, and stops the lane
@@ -66,22 +59,19 @@ pub(crate) struct LaneMonitor<'a> {
 impl LaneMonitor<'_> {
     /// Records that this lane now holds `bytes`, in the accounts of both the job and the pool.
     fn hold(&mut self, bytes: usize) {
-        let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
-        if let Some(memory) = &self.job.memory {
-            // The lock keeps another lane from seeing the change in only one account, and taking it for another query's.
-            let mut own = self.job.bytes.lock();
-            *own = own.wrapping_add(change);
-            memory.used.fetch_add(change, Relaxed);
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        if let Some(account) = &self.job.account {
+            account.change(before, bytes);
         }
     }
 
     /// Ends a step, after which the lane holds `bytes` in all.
     pub async fn step(&mut self, bytes: usize) -> Result<()> {
-        let Some(memory) = &self.job.memory else { return Ok(()) };
+        let Some(account) = &self.job.account else { return Ok(()) };
         if bytes > self.bytes {
             self.hold(bytes);
-            let own = self.job.bytes.lock();
-            check_memory(*own, memory.used.load(Relaxed), memory.budget, self.job.keeps_all_groups())?;
+            let (own, used) = account.own_and_used();
+            check_memory(own, used, account.memory.budget, self.job.keeps_all_groups())?;
         }
         let Some(slice) = &mut self.slice else { return Ok(()) };
         if slice.over().is_some() {
@@ -97,17 +87,6 @@ impl LaneMonitor<'_> {
 impl Drop for LaneMonitor<'_> {
     fn drop(&mut self) {
         self.hold(0);
-    }
-}
-
-impl Drop for ReduceJob {
-    fn drop(&mut self) {
-        if let Some(memory) = &self.memory {
-            memory.used.fetch_sub(*self.bytes.get_mut(), Relaxed);
-        }
-        if let Some((reply, error)) = self.shared.get_mut().too_large.take() {
-            _ = reply.send(Err(error));
-        }
     }
 }
 
@@ -135,30 +114,12 @@ impl ReduceJob {
         limits: Limits,
         (step, table_bytes): (StepBudget, usize),
         storage: Arc<Storage>,
-        memory: Option<Arc<Memory>>,
+        account: Option<Account>,
     ) -> (Arc<Self>, oneshot::Receiver<Result<Partial>>) {
         let (reply, outcome) = oneshot::channel();
-        let shared = Shared {
-            unclaimed: reduction.partitions.clone(),
-            working: 0,
-            claiming: 0,
-            done: None,
-            reply: Some(reply),
-            too_large: None,
-        };
-        (
-            Arc::new(Self {
-                reduction,
-                limits,
-                step,
-                table_bytes,
-                storage,
-                memory,
-                bytes: Mutex::new(0),
-                shared: Mutex::new(shared),
-            }),
-            outcome,
-        )
+        let shared =
+            Shared { unclaimed: reduction.partitions.clone(), working: 0, claiming: 0, done: None, reply: Some(reply) };
+        (Arc::new(Self { reduction, limits, step, table_bytes, storage, shared: Mutex::new(shared), account }), outcome)
     }
 
     fn keeps_all_groups(&self) -> bool {
@@ -180,18 +141,15 @@ impl ReduceJob {
     }
 
     fn end(&self, outcome: Result<Partial>) {
-        let mut shared = self.shared.lock();
-        match (shared.reply.take(), outcome) {
-            (Some(reply), Err(error @ ScanError::TooLarge(_))) => shared.too_large = Some((reply, error)),
-            (Some(reply), outcome) => _ = reply.send(outcome),
-            (None, _) => {}
+        if let Some(reply) = self.shared.lock().reply.take() {
+            _ = reply.send(outcome);
         }
     }
 
     /// Hands a lane its next partition. While the pool's memory is short, only the last lane that is still claiming
     /// gets one. A lane that gets none must leave.
     fn claim(&self, claiming: &mut bool) -> Option<usize> {
-        let is_short = self.memory.as_ref().is_some_and(|memory| memory.used.load(Relaxed) > memory.budget);
+        let is_short = self.account.as_ref().is_some_and(|Account { memory, .. }| memory.used() > memory.budget);
         let mut shared = self.shared.lock();
         let others = shared.claiming - usize::from(*claiming);
         let partition = if shared.reply.is_none() || is_short && others > 0 { None } else { shared.unclaimed.next() };
@@ -211,7 +169,7 @@ impl ReduceJob {
         let hashes = CodeHashes::default();
         let aggregator = self.limits.aggregator(next, &hashes, self.step, self.table_bytes, &self.storage);
         let mut reducer = Reducer::new(groups, aggregator, &self.storage, self.table_bytes);
-        let mut monitor = LaneMonitor { job: self, slice: self.memory.as_ref().map(|_| TimeSlice::start()), bytes: 0 };
+        let mut monitor = LaneMonitor { job: self, slice: self.account.as_ref().map(|_| TimeSlice::start()), bytes: 0 };
         let mut partition = Some(first);
         while let Some(claimed) = partition {
             reducer.reduce(runs, claimed, &mut monitor).await?;
