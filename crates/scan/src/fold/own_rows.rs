@@ -12,7 +12,7 @@ use super::{Aggregator, BoundScan, Stats, leading_column};
 use crate::{
     Input,
     error::Result,
-    select::{STEP_ROWS, Selector, columns_read::ColumnsRead, cost::with_spared_nanos},
+    select::{STEP_ROWS, Selector, columns_read::ColumnsRead, cost::with_metered_nanos},
 };
 use baton_segment::BLOCK;
 use baton_types::{
@@ -118,7 +118,7 @@ impl<'a> Aggregator<'a> {
                 let next = next_rows(selector.step());
                 selector.select(next.clone(), &mut this.batch)?;
                 this.batch.list(&mut passed);
-                Ok((next.len(), next.len().saturating_mul(selector.cost.nanos)))
+                Ok((next.len(), selector.cost.unmetered_nanos()))
             })?;
             passed.sort_unstable();
             passed.iter_mut().for_each(|row| *row = copied[*row as usize]);
@@ -149,17 +149,18 @@ impl<'a> Aggregator<'a> {
     fn fold_copy(&mut self, scan: &'a Scan, copy: &Input, rows: usize, backwards: bool) -> Result<Range<usize>> {
         let mut on_copy = self.bind(scan, Selector::of_all_rows(copy, self.budget)?)?;
         self.while_cheap(rows, backwards, |this, next_rows| {
-            let (next, before) = (next_rows(on_copy.step), this.worst_nanos);
+            let next = next_rows(on_copy.step);
             // A table must not hold the codes of a copy, which ends with this step.
             let is_added = this.fold_rows(&mut on_copy, next.clone(), |_, _, _| Ok(()))?;
-            Ok((if is_added { next.len() } else { 0 }, this.worst_nanos - before))
+            Ok((if is_added { next.len() } else { 0 }, on_copy.output_cost.unmetered_nanos()))
         })
     }
 
     /// Deals with the first or last of a copy's `rows`, and returns which. Copying and binding cost far more than a cheap
     /// row. So if the worst case allows only a few rows at a time, it goes on for as long as they turn out to be cheap.
     ///
-    /// `deal` is given a way to ask for up to so many next rows. It returns how many it has dealt with, and their worst case.
+    /// `deal` is given a way to ask for up to so many next rows. It returns how many it has dealt with, and the part of
+    /// a row's worst case that is not metered.
     fn while_cheap(
         &mut self,
         rows: usize,
@@ -172,10 +173,10 @@ impl<'a> Aggregator<'a> {
                 let next = leading(rows - done, most, backwards);
                 if backwards { next } else { done..done + next.end }
             };
-            let (dealt, spared) = with_spared_nanos(|| deal(self, &next_rows));
-            let (count, worst_nanos) = dealt?;
+            let (dealt, metered) = with_metered_nanos(|| deal(self, &next_rows));
+            let (count, unmetered) = dealt?;
             done += count;
-            nanos = worst_nanos.saturating_sub(spared).saturating_add(nanos + FOLD_NANOS);
+            nanos = count.saturating_mul(unmetered).saturating_add(metered).saturating_add(nanos + FOLD_NANOS);
         }
         Ok(leading(rows, done, backwards))
     }

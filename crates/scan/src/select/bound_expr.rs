@@ -56,7 +56,7 @@ pub(crate) enum BoundExpr<'a> {
 pub(crate) struct Branch<'a, T> {
     when: Predicate<'a>,
     pub then: T,
-    /// The worst-case time of `then` for one row, once [`Self::add_cost`] has found it.
+    /// The worst-case time for one row that `then` does not meter itself, once [`Self::add_cost`] has found it.
     nanos: usize,
 }
 
@@ -67,9 +67,10 @@ impl<'a, T> Branch<'a, T> {
 
     pub fn add_cost(&mut self, cost: &mut RowCost, add_then: impl FnOnce(&mut T, &mut RowCost)) {
         self.when.add_cost(cost);
-        let before = cost.nanos;
+        let before = cost.unmetered_nanos();
         add_then(&mut self.then, cost);
-        self.nanos = cost.nanos - before;
+        self.nanos = cost.unmetered_nanos().saturating_sub(before);
+        cost.add_metered(self.nanos);
     }
 
     /// Takes the rows that come to this branch out of `rest`, and lists their positions in the batch.
@@ -77,7 +78,7 @@ impl<'a, T> Branch<'a, T> {
         let passed = self.when.passing(batch, *rest)?;
         *rest = rest.without(&passed);
         let positions = passed.list(room);
-        cost::spare(self.nanos.saturating_mul(batch.len() - positions.len()));
+        cost::meter(positions.len(), self.nanos);
         Ok(positions)
     }
 }

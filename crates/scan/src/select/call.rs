@@ -1,6 +1,11 @@
 //! A call of a scalar function, evaluated a batch at a time by the kernel that the process has installed.
 
-use super::{Columns, batch::Batch, bound_expr::BoundExpr, cost::RowCost};
+use super::{
+    Columns,
+    batch::Batch,
+    bound_expr::BoundExpr,
+    cost::{self, RowCost},
+};
 use crate::{error::Result, vector::Vector};
 use baton_types::{
     ColumnType,
@@ -33,6 +38,7 @@ impl<'a> BoundCall<'a> {
         self.columns.iter_mut().for_each(|(bound_expr, _)| bound_expr.add_cost(cost));
         // The result is made as an array, with room to grow, and then copied.
         cost.add(self.worst.nanos, 3 * (self.worst.longest + size_of::<i64>()));
+        cost.add_metered(self.worst.nanos);
         cost.may_overrun |= self.kernel.may_overrun();
     }
 
@@ -46,6 +52,7 @@ impl<'a> BoundCall<'a> {
             bound_expr.eval(batch, to)?;
             arrays.push(std::mem::take(to).into_arrow(*kind)?);
         }
+        cost::meter(batch.len(), self.worst.nanos);
         *to = Vector::from_arrow(&self.kernel.apply(arrays, batch.len())?, self.kind);
         debug_assert!(to.longest() <= self.worst.longest, "a function gave a longer string than it said it could");
         Ok(())

@@ -16,18 +16,18 @@ const LONGEST_ROW_NANOS: usize = 250_000_000;
 const TABLE_STEPS: usize = 2;
 
 thread_local! {
-    static SPARED_NANOS: Cell<usize> = const { Cell::new(0) };
+    static METERED_NANOS: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Notes a part of the worst case that was not needed, since rows did not take a branch of a `CASE`.
-pub(crate) fn spare(nanos: usize) {
-    SPARED_NANOS.set(SPARED_NANOS.get().saturating_add(nanos));
+/// Notes that so many rows have come to a part of an expression whose time is in [`RowCost::metered_nanos`].
+pub(crate) fn meter(rows: usize, nanos: usize) {
+    METERED_NANOS.set(METERED_NANOS.get().saturating_add(rows.saturating_mul(nanos)));
 }
 
-/// Runs `work`, and also returns how much of its worst case it did not need.
-pub(crate) fn with_spared_nanos<T>(work: impl FnOnce() -> T) -> (T, usize) {
-    SPARED_NANOS.set(0);
-    (work(), SPARED_NANOS.get())
+/// Runs `work`, and also returns the worst-case time of what it has given to [`meter`].
+pub(crate) fn with_metered_nanos<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    METERED_NANOS.set(0);
+    (work(), METERED_NANOS.get())
 }
 
 /// The memory and time that one step may take.
@@ -54,6 +54,9 @@ impl StepBudget {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RowCost {
     pub nanos: usize,
+    /// The part of `nanos` for calls and for the branches of a `CASE`. Many rows may never come to those, so they [`meter`]
+    /// the ones that do.
+    metered_nanos: usize,
     bytes: usize,
     /// The memory that is held however few the rows are, lookup tables included.
     fixed_bytes: usize,
@@ -72,6 +75,16 @@ impl RowCost {
     pub fn add(&mut self, nanos: usize, bytes: usize) {
         self.nanos = self.nanos.saturating_add(nanos);
         self.bytes = self.bytes.saturating_add(bytes);
+    }
+
+    /// Says that this much of `nanos` will be metered.
+    pub fn add_metered(&mut self, nanos: usize) {
+        self.metered_nanos = self.metered_nanos.saturating_add(nanos);
+    }
+
+    /// The time that a row may take without any being metered.
+    pub fn unmetered_nanos(&self) -> usize {
+        self.nanos - self.metered_nanos
     }
 
     /// Adds one copy of a string of up to `bytes` for each row.

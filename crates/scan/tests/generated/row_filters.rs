@@ -120,10 +120,12 @@ fn a_costly_branch_that_no_row_takes_does_not_have_each_row_copied_alone() {
         let arguments = vec![small.clone(), large.clone()];
         let costly = Expr::Call(Box::new(Call { name: "costly".into(), arguments, kind, zone: None, can_fail: true }));
         let is_less = Filter::Less(small.clone(), large.clone());
-        let branches = vec![(is_less.clone(), small), (Filter::Not(Box::new(is_less)), large)];
+        let is_not_less = Filter::Not(Box::new(is_less.clone()));
+        let spared = Filter::Any(vec![is_less.clone(), is_not_less.clone(), Filter::IsNull(costly.clone())]);
+        let branches = vec![(is_less, small), (is_not_less, large)];
         let filter =
             Filter::Range(Expr::Case(branches, Box::new(costly)), Bound::Included(Value::Long(2)), Bound::Unbounded);
-        for _ in 0..3 {
+        for filter in [&filter, &filter, &spared] {
             let scan = Scan { filter: filter.clone(), ..draw.scan_of_plain_columns() };
             let scan = restricted(&row_filter(&mut draw), scan);
             let outcome = run_here(&scan, std::slice::from_ref(&input), Limits::default());
