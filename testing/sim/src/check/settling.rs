@@ -13,7 +13,7 @@ use crate::{
 };
 use baton_broker::QueryOptions;
 use baton_catalog::{Role, SegmentEntry};
-use baton_types::{FileId, FileRef, Interval, QueryId};
+use baton_types::{FileId, FileRef, Interval, Intervals, Level, QueryId};
 use baton_wire::{Ingestion, NodeState};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -60,11 +60,15 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
         let early = table.retained().from - (cluster.world.now() - retention.0);
         ensure!(early <= 0, CLOCKS, "rows are hidden {early} ms before their time");
     }
-    let due = Interval::new(table.kept().from, table.closing.due_before);
+    // A day in which a horizon stood when the table got `keep.raw` stays raw until all of it has been deleted.
+    let horizons = [table.expiry.kept_from, table.expiry.accepted_from, table.expiry.visible_from];
+    let day_cut_by = |horizon| Some(Level::Day.grain().bucket(horizon)).filter(|day| day.from < horizon);
+    let partly_expired: Intervals = horizons.into_iter().filter_map(day_cut_by).collect();
+    let due = Intervals::from(Interval::new(table.kept().from, table.closing.due_before)).subtract(&partly_expired);
     let is_overdue = |segment: &&Arc<SegmentEntry>| {
         !segment.is_summary() && !table.is_frozen(segment, cluster.ledger.catalog().version)
     };
-    let overdue = table.timeline.descendants(None, due).into_iter().find(is_overdue);
+    let overdue = due.iter().flat_map(|days| table.timeline.descendants(None, days)).find(is_overdue);
     ensure!(overdue.is_none(), SETTLES, "{overdue:?} has not been rolled up");
     let reading = status.tables.iter().flat_map(|it| &it.partitions).all(|it| it.state == Ingestion::Reading);
     let up = status.nodes.iter().all(|node| node.state == NodeState::Up);
