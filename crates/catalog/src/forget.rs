@@ -106,13 +106,16 @@ fn can_forget(summary: &Summary, filter: &Filter, columns: &[String]) -> bool {
         && summary.aggregates().iter().all(aggregate_can)
 }
 
-/// Some time in each day in which a leaf is known to have rows.
-///
 /// A file that has too many spans gets its narrowest gaps closed. If all the gaps that are left could hold a day, so could
 /// those, and only the ends of the spans are certain.
-fn time_with_rows(spans: &Intervals) -> Vec<Interval> {
+fn may_hide_empty_days(spans: &Intervals) -> bool {
     let mut gaps = spans.as_slice().windows(2).map(|pair| pair[1].from - pair[0].to);
-    if gaps.len() + 1 < SegmentMeta::MAX_SPANS || gaps.any(|gap| gap < DAY) {
+    gaps.len() + 1 >= SegmentMeta::MAX_SPANS && gaps.all(|gap| gap >= DAY)
+}
+
+/// Some time in each day in which a leaf is known to have rows.
+fn time_with_rows(spans: &Intervals) -> Vec<Interval> {
+    if !may_hide_empty_days(spans) {
         return spans.iter().collect();
     }
     spans.iter().flat_map(|span| [day_of(span.from), day_of(span.to - 1)]).collect()
@@ -161,6 +164,16 @@ impl Table {
             self.rolled_up_days(days).subtract(&filled.widen(&Level::Day.grain()))
         };
         self.days_lacking_a_summary().into_iter().fold(self.partly_expired_days(), |all, days| all.union(&gaps(days)))
+    }
+
+    /// The days that leaves only reach across, and at which they may be split. A leaf whose spans may hide empty days stays
+    /// whole, since its parts would have few spans, and so would seem to have rows in those days.
+    pub fn days_to_split_at(&self) -> Intervals {
+        let to_keep_whole = |spans: &Intervals| -> Vec<Interval> {
+            if may_hide_empty_days(spans) { vec![spans.hull()] } else { spans.iter().collect() }
+        };
+        let whole: Intervals = self.leaves(Interval::ALL).flat_map(|leaf| to_keep_whole(&leaf.file.spans)).collect();
+        self.rolled_up_days(Interval::ALL).subtract(&whole.widen(&Level::Day.grain()))
     }
 
     /// The runs of closed days whose list lacks a summary that the table declares.

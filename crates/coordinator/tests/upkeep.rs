@@ -640,6 +640,30 @@ fn a_day_that_was_emptied_within_a_leaf_is_rolled_up_with_the_summaries_that_are
 }
 
 #[test]
+fn no_day_loses_a_declared_summary_in_a_leaf_with_more_gaps_than_the_catalog_knows() {
+    let mut world = World { cells: Some((0, 100)), ..World::new() };
+    let days = |from: i64, to: i64| Interval::new(START + (from - 60) * DAY, START + (to - 60) * DAY);
+    world.age(LATER, |spec| spec.keep = Keep { raw: Some(Span(DAY)), sample: Some(0), ..Keep::default() });
+    world.hand_off(Partition(0), days(0, 51), 100_000);
+    world.settle(LATER);
+    // The first gap is the narrowest, and is closed in the spans of the purged leaf.
+    let gaps = [days(1, 2)].into_iter().chain((1..=16).map(|n| days(3 * n, 3 * n + 2)));
+    let delete = |interval| Op::Table(TABLE, TableOp::Delete { interval, filter: Filter::TRUE, probe: None });
+    gaps.for_each(|gap| world.commit([delete(gap)]));
+    world.settle(LATER);
+    world.age(LATER, |spec| spec.summaries[0].by = vec!["n".into()]);
+
+    for day in [days(48, 49), days(24, 25), days(1, 2)] {
+        world.hand_off(Partition(0), day, 100_000);
+        world.settle(LATER);
+        let table = world.table();
+        let (_, list) = table.closing.closed_days_at(day.from).unwrap();
+        let is_raw = table.timeline.children(None, day).any(|segment| !segment.is_rolled_up());
+        assert!(is_raw || list.iter().any(|it| !it.definition.keys().is_empty()), "{day}");
+    }
+}
+
+#[test]
 fn summaries_are_renewed_without_the_time_that_has_expired() {
     let mut world = World::with_history();
     let border = START + 10 * DAY;

@@ -82,10 +82,8 @@ fn awaited_days(table: &Table, left_raw: &Intervals) -> Intervals {
     if left_raw.is_empty() {
         return Intervals::default();
     }
-    let spans: Intervals = table.leaves(Interval::ALL).flat_map(|leaf| leaf.file.spans.iter()).collect();
-    let without_cells = table.rolled_up_days(Interval::ALL).subtract(&spans.widen(&Level::Day.grain()));
     let has_raw_rows = |days: &Interval| table.timeline.children(None, *days).any(|it| !it.is_rolled_up());
-    left_raw.intersect(&without_cells).iter().filter(has_raw_rows).collect()
+    left_raw.intersect(&table.days_to_split_at()).iter().filter(has_raw_rows).collect()
 }
 
 /// Groups leaves so that no day without a leaf lies between those of a group. A leaf across such a day would fix its
