@@ -193,7 +193,7 @@ impl Table {
     }
 
     /// The days in which a horizon has stopped since before the table had `keep.raw`. They stay raw until they have expired.
-    pub(crate) fn partly_expired_days(&self) -> Intervals {
+    pub fn partly_expired_days(&self) -> Intervals {
         let horizons = [self.expiry.kept_from, self.expiry.accepted_from, self.expiry.visible_from];
         horizons.into_iter().filter(|it| *it > midnight_before(*it).max(Interval::ALL.from)).map(day_of).collect()
     }

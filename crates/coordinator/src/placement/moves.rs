@@ -110,13 +110,15 @@ impl Placement {
     }
 
     /// A loaded file that is cold and due for its roll-up stays on the server that has checked it. Otherwise that server
-    /// would read it from deep storage a second time before deleting it, and the job a third time.
+    /// would read it from deep storage a second time before deleting it, and the job a third time. A partly expired day
+    /// is never rolled up.
     fn may_stay_for_roll_up(&self, table: &Table, segment: &SegmentEntry) -> bool {
         let [holder] = segment.holders[..] else { return false };
         let can_keep =
             |server: &Server| server.counts_as_replica() && server.serves(segment.id()) && server.is_under_half_full();
         !segment.is_derived()
             && segment.file.spans.hull().to <= table.closing.due_before
+            && !table.partly_expired_days().overlaps(segment.file.spans.hull())
             && self.server(holder).is_some_and(can_keep)
     }
 

@@ -584,3 +584,20 @@ async fn a_cold_load_stays_on_one_server_only_while_its_roll_up_is_due() {
     rig.assert_copies(0).await;
     assert_eq!(rig.on_disks(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_load_into_a_partly_expired_day_stays_on_no_server() {
+    let rig = Rig::new(|config| (config.expiry_undo, config.job_slots) = (seconds(1), 0)).await;
+    for raw in [None, Some(Span(HOUR))] {
+        let keep = Keep { local: Some(Span(HOUR)), raw, ..Keep::default() };
+        let (retention, chunk) = (Some(Span(DAY + HOUR)), Span(1_000));
+        let spec = TableSpec { keep, retention, chunk, ..TableSpec::clone(&rig.table().await.spec) };
+        rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
+        sleep(seconds(180)).await;
+    }
+    rig.load(6).await;
+    sleep(seconds(60)).await;
+    let table = rig.table().await;
+    assert!(table.timeline.len() == 6 && table.closing.due_before > START - DAY);
+    rig.assert_copies(0).await;
+}
