@@ -1,5 +1,11 @@
-# A damaged Parquet file is loaded with wrong values, although its pages have checksums that show the damage
+# A damaged Parquet file was loaded with wrong values, although its pages had checksums that showed the damage
 
-**Open.** No fix has been tried yet. It was found by loading files with flipped bits.
+**How it showed.** With one bit flipped in a page, the load exited with 0, and a value of 1,234,567,940 was stored as 5,529,535,236.
 
-**Test.** `testing/bugs/repro/input_parquet_checksums_ignored.py`, which is expected to fail. Its first lines give the promise, the suspected cause and the right behaviour.
+**Cause.** The `parquet` crate compares a page's checksum only with its feature `crc`, which was off.
+
+**Fix.** It is on. A page that does not match fails the load, which then stores nothing. Damage in a file without checksums cannot be seen.
+
+**Test.** `testing/bugs/repro/input_parquet_checksums_ignored.py`.
+
+**Cost.** One CRC-32 over each page that has one. Not measured.
