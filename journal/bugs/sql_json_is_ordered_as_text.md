@@ -10,5 +10,6 @@ summaries.
 **Test.** `crates/sql/tests/sql/cases/nested.txt`, and the test in `order.rs`.
 
 **Cost.** A key is computed for each value, which was not measured. Until an upgrade is finished the broker does that, and no new summary
-can have such a `MIN` or `MAX`. Days that an earlier release's summary has rolled up keep the order of the text.
+can have such a `MIN` or `MAX`. Days that an earlier release's summary has rolled up keep the order of the text, and so do the raw
+days of a scan that needs them.
 `ARRAY_AGG(DISTINCT j ORDER BY j)` is now refused, as it is for arrays.

@@ -6,15 +6,17 @@
 
 use crate::{
     Dialect, Engine, Options, Statement,
-    functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE},
+    functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE, kernel},
     summary, template,
 };
 use async_trait::async_trait;
 use baton_types::{
-    DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    ColumnType, DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan,
+    TableSpec,
     functions::{TEXT_TO_LONG, TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
+    json,
     sample::{Need, Sampling},
-    scan::{Call, Expr, Filter, Output, Scan},
+    scan::{Call, Expr, Filter, Function, Output, Scan},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use std::{collections::BTreeSet, sync::Arc};
@@ -53,9 +55,10 @@ impl Translation {
         Some(translation)
     }
 
-    /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits. This needs no
-    /// text, and so serves the summaries that [`text_of`] cannot write as they were written.
-    fn of_digits(table: &str, stored: &Summary) -> Option<Self> {
+    /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits, and each
+    /// `MIN` and `MAX` of a string with that of its sort key as JSON. This needs no text, and so serves the summaries that
+    /// [`text_of`] cannot write as they were written.
+    fn without_text(table: &str, stored: &Summary) -> Option<Self> {
         let mut translation = Self { table: table.into(), ..Self::default() };
         scan_of(stored).walk(&mut |part| {
             if let Expr::Call(call) = part
@@ -64,6 +67,14 @@ impl Translation {
                 translation.add_value(&Expr::Call(Box::new(Call { name: (*exact).into(), ..(**call).clone() })), part);
             }
         });
+        for aggregate in stored.aggregates() {
+            if let Function::Min(value) | Function::Max(value) = &aggregate.function
+                && value.kind() == ColumnType::String
+            {
+                let key = kernel::call(json::SORT_KEY_FUNCTION, vec![value.clone()], ColumnType::String, None);
+                translation.add_value(&key, value);
+            }
+        }
         (!translation.values.is_empty()).then_some(translation)
     }
 
@@ -179,7 +190,7 @@ impl Engine {
         let planned = table.summaries.iter().filter(|text| summary::needs_planner(text, &table));
         let declared = planned.filter_map(|text| Some((text.clone(), text.definition(&table).ok()??)));
         let undeclared = snapshot.undeclared_summaries(&table.name);
-        let of_digits: Vec<_> = undeclared.iter().filter_map(|it| Translation::of_digits(&table.name, it)).collect();
+        let by_calls: Vec<_> = undeclared.iter().filter_map(|it| Translation::without_text(&table.name, it)).collect();
         let undeclared = undeclared.into_iter().filter_map(|stored| Some((text_of(&stored, &table)?, stored)));
         let (mut translations, dialect) = (Vec::new(), query.options.dialect);
         for (text, stored) in declared.chain(undeclared).collect::<Vec<_>>() {
@@ -202,7 +213,7 @@ impl Engine {
                 break;
             }
         }
-        translations.extend(of_digits);
+        translations.extend(by_calls);
         Ok(translations)
     }
 

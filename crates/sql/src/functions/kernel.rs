@@ -248,7 +248,7 @@ impl BoundCall {
             },
             "array_to_string" => capped(text.saturating_mul(bytes_of(1) + 1)),
             "array_sort_key" => NESTED_GROWTH * text,
-            "json_sort_key" => capped((NESTED_GROWTH + 1).saturating_mul(text + 1)),
+            json::SORT_KEY_FUNCTION => capped((NESTED_GROWTH + 1).saturating_mul(text + 1)),
             "json_paths" => capped(NESTED_GROWTH.saturating_mul(text + 1).saturating_mul(text + 1)),
             name if name == "regexp_split" || is_nested(name) => {
                 capped(NUMBER_BYTES + NESTED_GROWTH * (bytes.iter().sum::<usize>() + bytes.len()))

@@ -117,7 +117,7 @@ impl Typed {
     /// For an array or JSON, returns a string that sorts as the value does. Any other value is returned unchanged.
     pub fn sort_key(self) -> Expr {
         match element_of(&self.kind) {
-            _ if shown_kind(&self.kind) == ColumnType::Json => call("json_sort_key", [self.expr]),
+            _ if shown_kind(&self.kind) == ColumnType::Json => call(json::SORT_KEY_FUNCTION, [self.expr]),
             Some(element) => call("array_sort_key", [self.expr, element_name(element)]),
             None => self.expr,
         }

@@ -1,6 +1,6 @@
 //! Parameters, descriptions, filters, and errors from below.
 
-use crate::fixture::{ENGINE, Fixture, SPEC, lines};
+use crate::fixture::{ENGINE, Fixture, NESTED_SPEC, SPEC, lines};
 use baton_sql::{Dialect, Options, Parameter};
 use baton_types::{
     ColumnType, DeclaredSummary, Format, Interval, Missing, QueryError, TableSpec, Value,
@@ -252,4 +252,22 @@ async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
     // The stored key is read only in the place of the whole expression, which nodes lack.
     let of_key = tries("SELECT LOG(2, price), COUNT(*) FROM events GROUP BY 1").await;
     assert!(matches!(&of_key[..], [_, whole, _] if whole.contains("logarithm")), "{of_key:?}");
+}
+
+#[tokio::test]
+async fn an_extreme_of_json_is_read_from_an_earlier_summary_that_has_no_text() {
+    let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(NESTED_SPEC).unwrap());
+    let key = "TEXT_TO_EQUAL_LONG(BOOLEAN_TO_DIGIT(JSON_VALUE(ext, '$.a'))) = 1";
+    let summary = serde_json::json!({"by": [key], "aggregates": ["MIN(TO_JSON_STRING(ext))"]});
+    spec.summaries = vec![serde_json::from_value(summary).unwrap()];
+    let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
+    *fixture.undeclared_summaries.lock() = spec.summaries.drain(..).filter_map(|it| it.compiled).collect();
+    *fixture.spec.lock() = spec.into();
+    let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
+    *fixture.failure.lock() = Some(QueryError::RowsGone(vec![missing]));
+    assert!(fixture.run("SELECT MIN(ext) FROM events", &[], Options::default()).await.is_err());
+    let has_key = |it: &baton_types::TableScan| format!("{:?}", it.scan).contains("json_sort_key");
+    let mut tries: Vec<_> = fixture.scans.lock().iter().map(has_key).collect();
+    tries.dedup();
+    assert_eq!(tries, [true, false]);
 }

@@ -23,6 +23,8 @@ pub const LONG_FUNCTION: &str = "as_long";
 pub const DOUBLE_FUNCTION: &str = "as_double";
 /// The scalar function that turns `true` into `1` and `false` into `0`, before a value is compared with a number.
 pub const BOOLEAN_DIGIT_FUNCTION: &str = "boolean_to_digit";
+/// The scalar function that applies [`sort_key`].
+pub const SORT_KEY_FUNCTION: &str = "json_sort_key";
 
 /// The text of an array that has these elements, each of which is canonical text.
 pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {
