@@ -63,6 +63,7 @@ pub struct Query<'a> {
     /// The client's own name for the query, by which the query can be cancelled.
     pub label: Option<&'a str>,
     pub time_zone: Option<Tz>,
+    // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     /// See [`baton_sql::Options`] for these two.
     pub estimate: bool,
     pub estimate_rows: Option<NonZeroU64>,

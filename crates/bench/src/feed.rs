@@ -32,12 +32,17 @@ const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 pub struct StreamArgs {
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..100_000_000))]
     events_per_s: u64,
+    // This measures a stream with late events. Its effect was not measured on its own. It is zero because the default
+    // stream is in order. Set it when the real stream has such events; the runs in journal/measurements/growth.md had
+    // 0.01.
     /// The share of events that are late
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     late: f64,
     /// Late events are scattered evenly over this much of the past
     #[arg(long, default_value = "7d")]
     late_by: Span,
+    // Above 1, this measures bursts of events. No figure for it is recorded. It is 1 because the default stream is
+    // even. Raise it when the real stream peaks on the minute. No journal entry covers it.
     /// The first second of each minute carries this many times the rate
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..1_000))]
     burst: u64,
@@ -59,6 +64,8 @@ impl StreamArgs {
 
 #[derive(clap::Args, Debug)]
 pub struct FeedArgs {
+    // This shows that the check can fail. There is no gain to measure. It is off because the run then fails. Turn it on
+    // to test the check itself. No journal entry covers it.
     /// Send one event as rubbish, unknown to the ledger, to see the check fail
     #[arg(long)]
     spoil: bool,

@@ -30,6 +30,9 @@ pub struct TableArgs {
     /// The table's name, which is also its Kafka topic
     #[arg(long, default_value = "events")]
     table: String,
+    // This measures the log that production uses. Its gain for a run was not measured; reading a record took 0.61 to
+    // 0.76 µs of CPU time from Kafka, and 0.8 at both ends of the built-in log. It is off so that a run needs only the
+    // binary. Turn it on to size a cluster that reads Kafka. See journal/logs.md.
     /// Read this Kafka instead of the built-in log
     #[arg(long, value_name = "HOST:PORT")]
     kafka: Option<String>,
@@ -39,12 +42,17 @@ pub struct TableArgs {
     chunk: Span,
     #[arg(long, default_value_t = 2)]
     replicas: u8,
+    // This switch is explained at `retention` in crates/types/src/table.rs.
     /// Queries then stay clear of what may have expired
     #[arg(long)]
     retention: Option<Span>,
+    // This saves the summaries' upkeep: ingestion took 265,000 events for a CPU second instead of 232,000
+    // (journal/measurements/growth.md). It is off because the dashboards read those summaries. Turn it on to measure
+    // their cost, or to let tuning choose, as in journal/large-history.md.
     /// Declare no summaries
     #[arg(long)]
     no_summaries: bool,
+    // This switch is explained at `Keep` in crates/types/src/table.rs.
     /// Roll up older days' raw rows, and keep none of them on servers meanwhile. Tuning's summaries outlive them too
     #[arg(long)]
     keep_raw: Option<Span>,
@@ -75,6 +83,9 @@ pub struct LoadArgs {
     /// How many rows of history, such as 50e6
     #[arg(long, default_value_t = 5e6)]
     rows: f64,
+    // Above 1, this stands in for a history that is too large to load: the sample of 28 trillion rows took 52 s. It is
+    // off because that time then has no exact answers. Raise it to measure estimates at such a size. See
+    // journal/sampled-history.md.
     /// Make and load only a sample of those rows, one in N. A power of 8 lets estimates use them all
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..), conflicts_with = "out")]
     sampled_one_in: u32,
@@ -92,9 +103,14 @@ pub struct LoadArgs {
     /// Load the Ith of N parts of the history. Part 0 creates the table, so start it first
     #[arg(long, value_name = "I/N", default_value = "0/1", requires = "end")]
     shard: Shard,
+    // This lets tuning learn from a stream before the history is rolled up: 18 summaries were kept where none was
+    // declared. It is off because a load normally creates its table. Turn it on for a history that does not fit as raw
+    // rows. See journal/large-history.md.
     /// Give the history to the ledger's table, which has only had streams so far, and create none
     #[arg(long, requires = "end", conflicts_with = "out")]
     backfill: bool,
+    // This lets a history be larger than the disks: 1.9 TB of rows went through at most 200 GiB of deep storage. It is
+    // off because only roll-ups end its pauses. Set it together with --keep-raw. See journal/large-history.md.
     /// Pause while the table has more raw rows than this, such as 2e9, so that roll-ups keep up with the load
     #[arg(long)]
     most_raw_rows: Option<f64>,

@@ -127,6 +127,10 @@ pub struct QueryOptions {
     pub id: QueryId,
     /// At most [`Self::LONGEST`], or with a lease [`Self::LONGEST_LEASED`].
     pub timeout: Duration,
+    // This gives an answer, with the missing intervals named, where the query would fail. The gain was not measured. It
+    // is off because a client that does not read those intervals would take a part for the whole. Turn it on in a
+    // client that shows them, and prefers a part to an error. No journal entry covers the default;
+    // journal/bugs/broker_partial_answer_of_many_scans.md covers how such a query is run.
     /// Whether the answer may leave out intervals that cannot be read, instead of failing.
     pub allow_partial: bool,
     /// Whether cached partials may be used.

@@ -18,9 +18,15 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct TakeOver {
+    // This lets a script take over without being asked. The gain was not measured. It is off because a takeover stops
+    // the former owner's nodes. Turn it on in a scripted restore. journal/identity.md covers takeovers, but no entry
+    // covers this flag.
     /// Do not ask
     #[arg(long)]
     yes: bool,
+    // This lets a restore go on with the files that are left. The gain was not measured. It is off because the restored
+    // catalog then names rows that may be lost. Turn it on only when no backup has those files. No journal entry covers
+    // it.
     /// Go on even if deep storage lacks files that the catalog needs
     #[arg(long)]
     allow_missing_files: bool,

@@ -33,22 +33,39 @@ const DAY: Duration = Duration::from_secs(86_400);
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Security")]
 pub struct Security {
+    // This encrypts traffic, and lets only holders of the cluster's certificate talk to nodes. Neither gain nor cost
+    // was measured. It is off because it needs certificates, and a node listens on loopback by default. Turn it on
+    // before a node listens beyond loopback. See journal/access-control.md.
     /// Made by `baton certs`. Turns on HTTPS, and TLS between nodes with a certificate on both sides
     #[arg(long, value_name = "DIR")]
     pub tls: Option<PathBuf>,
+    // This keeps out clients without a token, from a cluster's first moment. The gain was not measured. It is off
+    // because it needs a secret, and a broker listens on loopback by default. Turn it on before others can reach a
+    // broker. See journal/access-control.md.
     /// Makes brokers ask for a token; this one is the admin's
     #[arg(long, value_name = "FILE")]
     pub admin_token_file: Option<PathBuf>,
+    // This saves making certificates and a token. The gain was not measured. It is off because whoever reaches a node
+    // could then destroy all data. Turn it on only where no stranger can reach the ports, as in a container whose ports
+    // are published on loopback. See journal/bugs/upgrade_compose_open_to_rebinding.md.
     /// Listen beyond loopback without those two, so that whoever reaches a node can read and destroy all data
     #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true)]
     #[arg(default_value_t = false, default_missing_value = "true", action = clap::ArgAction::Set)]
     allow_unauthenticated_network: bool,
+    // This lets clients call a node without TLS or a token by further names. The gain was not measured. It is off
+    // because refusing unknown names stops DNS rebinding. List a name when a client, such as Prometheus, calls such a
+    // node by it. See journal/bugs/upgrade_compose_open_to_rebinding.md.
     /// Without those two, the names by which clients may call a node, beside localhost, its addresses and its advertised name
     #[arg(long, value_name = "HOST,...")]
     host_names: Option<String>,
+    // This gives connections to Kafka TLS or SASL. The gain was not measured. It is off because only the operator has
+    // the credentials, and they go to every Kafka whose table has none of its own. Turn it on when Kafka asks for
+    // either. No journal entry covers it.
     /// `key=value` lines for librdkafka, such as security.protocol and sasl.password
     #[arg(long, value_name = "FILE")]
     kafka_properties: Option<PathBuf>,
+    // This encrypts the connection to etcd, and tells etcd who the client is. The gain was not measured. It is off
+    // because it needs a certificate that etcd accepts. Turn it on when etcd serves TLS. No journal entry covers it.
     /// Holds ca.pem, and node.pem and node.key with which etcd knows this client
     #[arg(long, value_name = "DIR")]
     etcd_tls: Option<PathBuf>,

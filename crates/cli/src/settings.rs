@@ -30,6 +30,9 @@ pub struct Settings {
     /// `text` or `json`
     #[arg(long, value_enum, default_value = "text")]
     pub log_format: LogFormat,
+    // This shows where a query's time goes on each node. Neither gain nor cost was measured. It is off because it needs
+    // a collector, which then holds the text of queries. Turn it on to look into slow queries, with a collector that is
+    // guarded like the logs. See journal/sharing.md.
     /// An OpenTelemetry collector to send the spans of queries to, by OTLP over HTTP, such as `http://localhost:4318`
     #[arg(long, value_name = "URL")]
     pub otlp_endpoint: Option<reqwest::Url>,

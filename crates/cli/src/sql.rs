@@ -27,24 +27,36 @@ pub struct Args {
     query: Option<String>,
     #[arg(long, value_enum, default_value = "table")]
     format: Format,
+    // This switch is explained at `allow_partial` in crates/broker/src/lib.rs.
     /// Answer without the intervals that are unavailable, and name them, instead of failing
     #[arg(long)]
     allow_partial: bool,
     /// [default: 30s, or 24h with --async]
     #[arg(long, value_name = "DURATION")]
     timeout: Option<Span>,
+    // This lets a query run for 24 hours instead of 300 s, and outlive its broker. One over a cold year of a billion
+    // rows took 57 s, while dashboards' p99 was 22 to 23 ms, against 17 to 19 without it. It is off because each such
+    // query costs a commit every 2 s, uses no cached results, and keeps deleted rows in deep storage. Turn it on for an
+    // exact answer that takes too long otherwise. See journal/long-queries.md.
     /// Run it as an asynchronous query, which may take hours and gives way to others, and show its progress
     #[arg(long = "async", conflicts_with = "allow_partial")]
     is_async: bool,
+    // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     /// Allow an estimate from a sample, with its bounds, if the exact answer is not cheap
     #[arg(long)]
     estimate: bool,
     /// About the most rows that an estimate may read [default: by the size of the cluster]
     #[arg(long, value_name = "ROWS")]
     estimate_rows: Option<u64>,
+    // This shows what a query costs without cached results and plans. It gains no speed, and its cost for one query was
+    // not measured. It is off because caches give the same answer for less work. Turn it on to measure or to check an
+    // answer, as journal/measurements/growth.md does for dashboards.
     /// Use no cache
     #[arg(long)]
     no_cache: bool,
+    // This shows what raw rows answer, and what that costs. It is off because it gains no speed: one query over a year
+    // took 16.3 ms from raw rows, and 6.9 with summaries (docs/performance.md). Turn it on to measure, or to check a
+    // summary. The runs are in journal/measurements/comparisons.md.
     /// Read raw rows only
     #[arg(long)]
     no_summaries: bool,

@@ -18,6 +18,9 @@ use std::path::{Path, PathBuf};
 pub struct Args {
     #[command(subcommand)]
     command: Command,
+    // This lets a script destroy data without being asked. The gain was not measured. It is off so that a person first
+    // sees what would go. Turn it on in a script whose effect has been checked. No journal entry covers the default;
+    // journal/bugs/input_update_confirms_unasked.md covers what it confirms in an update.
     /// Do not ask before destroying data
     #[arg(long, short, global = true)]
     yes: bool,
@@ -32,6 +35,7 @@ enum Command {
     /// Changes a table to what a table file describes
     Update {
         file: PathBuf,
+        // This switch is explained at `IfMatch` in crates/api/src/http/message.rs.
         /// Only if the table is still at this revision, which `baton table show --revision` prints
         #[arg(long, value_name = "N")]
         if_revision: Option<u64>,
@@ -56,9 +60,11 @@ enum Command {
         /// As in SQL's WHERE
         #[arg(long = "where", group = "rows")]
         condition: Option<String>,
+        // This switch is explained at `forget` in crates/api/src/http/changes.rs.
         /// Rolled-up rows go on counting, and these columns become null in those that match
         #[arg(long, value_name = "COLUMNS", value_delimiter = ',', requires = "condition")]
         forget: Option<Vec<String>>,
+        // This switch is explained at `drop_summaries` in crates/api/src/http/changes.rs.
         /// Rolled-up days lose the summaries that would go on holding the erased values
         #[arg(long, requires = "condition")]
         drop_summaries: bool,
@@ -66,6 +72,10 @@ enum Command {
     /// Reads the rejected events again, by the table's present definition. None is stored twice
     Replay {
         table: String,
+        // This lets go of rejected events at once. The gain was not measured. It is off because they can never be
+        // replayed afterwards. Turn it on when a load has already filled their gap, or when they must be erased.
+        // journal/changing-tables.md covers why they are kept, and journal/bugs/front_confirmation_covers_more.md what
+        // a discard takes.
         /// Deletes them instead
         #[arg(long)]
         discard: bool,
@@ -76,6 +86,7 @@ enum Command {
     Skip {
         table: String,
         partition: u32,
+        // This switch is explained at `at_most_once` in crates/api/src/http/changes.rs.
         /// Passes over the events that may or may not have been counted. By default they are read again, so none is missed
         #[arg(long)]
         at_most_once: bool,

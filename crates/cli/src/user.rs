@@ -29,6 +29,7 @@ enum Command {
         table: String,
         #[arg(required = true, value_delimiter = ',', value_parser = ["read", "write", "admin"])]
         rights: Vec<String>,
+        // This switch is explained at `NewGrant::condition` in crates/api/src/http/users.rs.
         /// The only rows that the user may read, as in SQL's WHERE
         #[arg(long = "where")]
         condition: Option<String>,
@@ -37,6 +38,7 @@ enum Command {
     Revoke {
         user: String,
         table: String,
+        // This switch is explained at `inherit` in crates/api/src/http/users.rs.
         /// Only remove the user's entry for this table, so that its grant on `*` holds there
         #[arg(long)]
         inherit: bool,
@@ -44,6 +46,7 @@ enum Command {
     /// Sets what a user may take of the whole cluster; a limit that is not given is removed
     Limit {
         user: String,
+        // This switch and the next are explained at `NewLimits` in crates/api/src/http/users.rs.
         /// The queries that it may run at a time
         #[arg(long, value_name = "N")]
         queries: Option<std::num::NonZero<u32>>,

@@ -12,6 +12,9 @@ pub struct Config {
     pub coordinators: Vec<String>,
     /// The least time between the starts of two commits. The changes that arrive meanwhile share the next commit.
     pub commit_interval: Duration,
+    // This saves commits, each of which costs two objects in a bucket. The gain was not measured. It is zero because it
+    // delays changes, and files and etcd do not charge for a commit. Turn it on when the catalog is in a bucket, as
+    // `baton node` does by itself, with 1 s. No journal entry covers it.
     /// How long background changes, such as compactions, may wait to share a commit with an urgent one. This saves money
     /// where the sequence is in an object store, which charges for each commit.
     pub commit_linger: Duration,

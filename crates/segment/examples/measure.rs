@@ -168,6 +168,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         [table, paths @ ..] if !paths.is_empty() => read_parquet(table, paths)?,
         _ => return Err("give TABLE.json FILE.parquet..., or --lines FILE".into()),
     };
+    // This shortens the run, by an amount that was not measured. It is off so that checkpoints and seals are timed too.
+    // Set it when only the file matters. No journal entry covers it.
     if std::env::var_os("NO_INGESTION").is_none() {
         ingest(&spec, &batches);
     }
@@ -175,6 +177,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let count = batches.iter().map(RecordBatch::num_rows).sum();
     let rows = report("gather Arrow batches, a row", count, || {
         let mut rows = Rows::new(&spec);
+        // This gives the figures to compare full compression with. It is off because it gains no space: `traces` took
+        // 76.2 bytes a row before full compression, and 34.0 with it. Set it to repeat that comparison. See
+        // journal/compression.md.
         if std::env::var_os("LIGHT").is_some() {
             rows.set_compression(Compression::Light);
         }

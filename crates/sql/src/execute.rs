@@ -147,6 +147,8 @@ pub async fn operators(
     let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, &planner.state).await?;
     let physical = physical.transform_up(|node| windows::bound(node, memory))?.data;
 
+    // A disk would let operators spill instead of failing at their memory limit. The gain was not measured. No reason
+    // for turning it off is recorded, nor a case for turning it on, and no journal entry covers it.
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).with_disk_manager_builder(no_disk).build_arc()?;
     let batch_rows = (memory / 4 / widest.max(1)).clamp(1, planner.state.config().batch_size());

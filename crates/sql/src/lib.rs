@@ -94,6 +94,10 @@ pub struct Options {
     pub time_zone: Option<Tz>,
     /// Whether the query may use the plan cache.
     pub plan_cache: bool,
+    // This saves CPU time on large scans: at a budget of 20 million rows, an analyst's query took 17.3 ms instead of
+    // 22.8 on `adx`, and 26.6 instead of 156 on `shop`. It is off because answers are exact unless the client asks
+    // otherwise: the median error was 0.22 to 0.44% for a total, and 1.2 to 4.1% for a group. Turn it on where bounds
+    // will do, and for sampled time. See journal/measurements/estimates.md.
     /// Whether any aggregate may be estimated. Those inside `ESTIMATE(...)` always may.
     pub estimate: bool,
     /// About the most rows that a query may read if it allows an estimate. `None` leaves that to the cluster.

@@ -92,19 +92,36 @@ struct Resolved {
 impl Planner {
     pub fn new() -> Self {
         crate::install_functions();
+        // More partitions would let a union's branches run at the same time. The gain was not measured. There is one
+        // because under a limit DataFusion merged the branches in any order. Raise it only if their order is kept in
+        // another way. See journal/bugs/sql_union_order_under_a_limit.md.
         let mut config = SessionConfig::new().with_target_partitions(1);
         let options = config.options_mut();
+        // Normalising would let an unquoted name in any case find a lower-case column. The gain was not measured. It is
+        // off because names are case-sensitive, quoted or not (docs/reference/sql.md). Turn it on only if that rule
+        // changes. No journal entry covers it.
         options.sql_parser.enable_ident_normalization = false;
+        // This would give SQL's string types Arrow's string views. The gain was not measured. No reason for turning it
+        // off is recorded, but our string columns are plain `Utf8`. Turn it on only together with a change of those. No
+        // journal entry covers it.
         options.sql_parser.map_string_types_to_utf8view = false;
         options.sql_parser.default_null_ordering = "nulls_min".into();
         options.execution.time_zone = None;
         // All of a scan's columns are nullable, even those that the operators above were planned not to be.
+        // The check would catch an aggregate whose input differs from its plan. The gain was not measured. Bring it
+        // back only if scans come to keep the planned nullability. No journal entry covers it.
         options.execution.skip_physical_aggregate_schema_check = true;
+        // A reservation keeps memory for merging a sort that spills. The gain was not measured. It is of no use while
+        // `execute.rs` gives operators no disk, so set it only if that changes. No journal entry covers it.
         options.execution.sort_spill_reservation_bytes = 0;
         // Top-K aggregation sizes its hash table by the `LIMIT` and not by the rows, so a large limit on a few rows
         // would be refused for lack of memory.
+        // It would keep only the best groups in memory; that gain was not measured. Turn it on only once DataFusion
+        // sizes the table by the rows. See journal/runaway-queries.md, where such a limit aborted a broker.
         options.optimizer.enable_topk_aggregation = false;
         // A subquery's order can show in the result. The optimizer drops it where it cannot.
+        // This option would save the other sorts too; that gain was not measured. Leave it off for as long as clients
+        // rely on that order. See journal/bugs/plan_inner_order_dropped.md.
         options.sql_parser.enable_subquery_sort_elimination = false;
         let state =
             SessionStateBuilder::new().with_config(config).with_physical_optimizer_rules(physical::rules()).build();

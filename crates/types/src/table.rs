@@ -31,20 +31,37 @@ pub struct TableSpec {
     /// How many servers hold each segment.
     #[serde(default = "default_replicas")]
     pub replicas: u8,
+    // This bounds what a table stores. The gain was not measured. It is off because it deletes rows, for good once
+    // --expiry-undo has passed. Set it when old rows are not needed or may not be kept. See journal/expiry.md.
     /// Rows whose time is older than this expire. `None` keeps them for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Span>,
     #[serde(default, skip_serializing_if = "Keep::is_everything")]
     pub keep: Keep,
+    // This speeds up filters on its first column. The entry has no figure for a key alone; with an index and five
+    // summaries, a workload took 5.7 s of CPU time instead of 9.2. It is empty because tuning chooses one from the
+    // queries. Declare one when tuning is off, or to put a row filter's column first. See journal/tuning.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sort_by: Vec<String>,
+    // In 20 million rows, an index took a filter that matches 27 from 12 ms to 1.1, for 64 MB, and gained nothing for
+    // one that matches a fifth. It is empty because tuning chooses indexes from the queries. Declare one for a
+    // selective filter that tuning does not serve. See journal/tuning-mechanisms.md.
     /// Columns whose values get a list of their rows, for selective filters that the sort key does not serve.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub indexes: Vec<String>,
+    // Summaries took one query over a year from 16.3 ms to 6.9 (docs/performance.md), and a second copy took a
+    // selective one from 6.4 ms to 1.8, for 135 MB. It is empty because tuning chooses both from the queries. Declare
+    // them when tuning is off, or when a summary must outlive raw rows. See journal/tuning-mechanisms.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub summaries: Vec<DeclaredSummary>,
+    // This makes estimates more precise. Further orders took a total's median error from 2.4% to 1.1%, and the samples
+    // from 43% of the raw bytes to 66%. It is empty because tuning chooses from the estimates that are asked for.
+    // Declare it when tuning is off. See journal/choosing-samples.md.
     #[serde(default, skip_serializing_if = "Ladder::is_empty")]
     pub samples: Ladder,
+    // This spares old files the rewrite that a new layout costs. The gain was not measured. It is off so that all rows
+    // get the declared layout. Set it when a long history is seldom queried. journal/tuning-mechanisms.md covers what a
+    // rewrite costs, but no entry covers this field.
     /// How far back existing files are rewritten to get the declared `sort_by` and `indexes`. `None` is all the way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rewrite: Option<Span>,
@@ -361,15 +378,26 @@ pub struct Column {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Keep {
+    // This frees the servers' disks: with 8 days of a year, 5.4 GB of 26.2 stayed local. It is off because cold rows
+    // are slower: dashboards' p99 rose from about 5 ms to between 16 and 31. Set it when the raw rows outgrow the
+    // servers. See journal/cold-reads.md.
     /// Older raw rows leave the servers, and are only in deep storage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub local: Option<Span>,
+    // This frees deep storage too. A dense table's rolled-up days took 0.46 bytes an event, where raw rows took 19.4
+    // (journal/large-history.md), but a thin table went only from 554 MB to 350. It is off because those days then
+    // answer only what their summaries and samples can. Set it for a dense table whose old time is asked about through
+    // summaries. See journal/roll-up.md.
     /// Older raw rows are deleted, which leaves their summaries and samples.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub raw: Option<Span>,
     /// The densest sample that outlives raw rows has one in so many of them. With 0, none does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sample: Option<u64>,
+    // This keeps exact answers for rolled-up days where no summary is declared. One such table kept 18 summaries, at
+    // 0.044 bytes an event, instead of only a count (journal/large-history.md). It is off because each summary limits
+    // which deletions are possible, and tuning could keep a person's id for good (journal/roll-up.md). Turn it on with
+    // `raw` for a table that tunes itself, and let its dashboards run before days are rolled up.
     /// The summaries that tuning has chosen outlive raw rows too, and not only the declared ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tuned: bool,

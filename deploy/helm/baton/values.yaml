@@ -4,6 +4,7 @@ imagePullSecrets: []
 
 # Such as s3://BUCKET/PREFIX. Required.
 deepStorage: ""
+# This switch is explained at `etcd` in crates/cli/src/node/storage.rs.
 # The members of etcd, as HOST:PORT. Without any, the catalog is kept in deep storage.
 etcd: []
 # A Secret with ca.pem, node.pem, node.key and admin.token, as `baton certs` makes them. Required.
@@ -17,6 +18,9 @@ settings: {}
 
 # Values of the label topology.kubernetes.io/zone. Each zone gets the `replicas` of ingesters and of servers,
 # and a segment's copies go to different zones. Without zones, they go to different machines.
+# With zones, a simulated loss of one of three left no part without a copy; the gain over having none was not measured.
+# It is empty because only you know the zones' names. With it you must restart ingesters and servers yourself
+# (docs/guides/deploying.md). Set it when the cluster spans zones. See journal/placement.md.
 zones: []
 
 # A node fits its buffers to its `memory`. Servers also gain from whatever the machine has left for its page cache.

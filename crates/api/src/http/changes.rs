@@ -25,6 +25,8 @@ const DROP_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Mode {
+    // This says what a request would do, and changes nothing. The gain was not measured. It is off because a request is
+    // meant to take effect. Turn it on before one that destroys data. See journal/bugs/promise_dry_run_is_ignored.md.
     #[serde(default)]
     pub dry_run: bool,
 }
@@ -35,8 +37,15 @@ pub struct Delete {
     interval: Option<String>,
     #[serde(rename = "where")]
     condition: Option<String>,
+    // This erases a person from rolled-up days, whose rows cannot be deleted. The gain was not measured. It is off
+    // because those rows go on counting, and only the caller knows which columns name the person. Give it to erase
+    // somebody from a table with `keep.raw`. See journal/roll-up.md.
     /// The columns that become null in rolled-up rows, which cannot be deleted.
     forget: Option<Vec<String>>,
+    // This lets an erasure go through although a rolled-up summary cannot forget the value. The gain was not measured.
+    // It is off because one routine request could otherwise destroy months of answers for good. Turn it on after a
+    // refusal has named a summary that you can do without. See journal/roll-up.md and
+    // journal/bugs/life_tuned_leaf_keeps_erased_value.md.
     #[serde(default)]
     drop_summaries: bool,
 }
@@ -224,6 +233,9 @@ async fn partition(access: &TableAdmin, partition: Partition) -> Result<(Partiti
 #[serde(deny_unknown_fields)]
 pub struct SkipRequest {
     partition: Partition,
+    // This keeps the events in doubt from counting twice. How many that spares was not measured. It is off because a
+    // replacement can remove a duplicate, but nothing brings back a missed event. Turn it on after an election or a
+    // restart in which Kafka kept its metadata, and not after its disks were restored. See journal/diverged-logs.md.
     /// Passes over the events that may or may not have been counted, instead of reading them again.
     #[serde(default)]
     at_most_once: bool,
@@ -233,8 +245,11 @@ pub struct SkipRequest {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LossMode {
+    // This switch is explained at `Mode::dry_run` above.
     #[serde(default)]
     dry_run: bool,
+    // This keeps a loss that has grown since the dry run from being accepted unseen. The gain was not measured. It is
+    // off because its value comes from a dry run. Send it after one. No journal entry covers it.
     /// The offset that the dry run gave, so that no other loss is accepted than the one that was shown.
     to: Option<Offset>,
 }

@@ -64,6 +64,7 @@ pub struct Context {
     use_cache: Option<Json>,
     use_summaries: Option<Json>,
     timeout: Option<Json>,
+    // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     estimate: Option<Json>,
     #[serde(alias = "estimate_rows")]
     estimate_rows: Option<Json>,

@@ -27,6 +27,9 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);
 #[serde(deny_unknown_fields)]
 pub struct Target {
     partition: Option<u32>,
+    // With `sequence`, this keeps a repeated append from counting twice. The gain was not measured. It is off because
+    // only the client can tell a repeat from new events. Give both whenever an append may be sent again. See
+    // journal/idempotency.md.
     producer: Option<String>,
     sequence: Option<u64>,
 }

@@ -25,6 +25,9 @@ use baton_types::{Env, Format, Millis, SystemEnv, time::MINUTE};
 use serde_json::Value;
 use std::sync::Arc;
 
+// This makes a change safe to repeat after a lost reply. Neither gain nor cost was measured. It is off because only the
+// client can tell a repeat from a new request. Send it with any change that may be repeated, as the commands do. See
+// journal/idempotency.md.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const MAX_KEY_BYTES: usize = 255;
 /// A token may be replaced because it has leaked. Then only the key keeps its holder from the new one, so the key must be

@@ -20,7 +20,13 @@ const MIN_UPLOAD_LIMIT_BYTES: u64 = 4 << 20;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Begin {
+    // This swaps an interval's rows for the load's in one commit. The gain was not measured. It is off because it
+    // destroys the old rows, and can be undone only for an hour by default. Turn it on to correct time that the table
+    // already has. See journal/summary-forest.md.
     replace: Option<String>,
+    // This lets a sample stand for all its events: 854 million rows stood for 28 trillion, and the bounds of estimates
+    // held the true value in 99.1% of cells. It is off because that time then has no exact answers. Turn it on whenever
+    // the files are a sample, or counts and sums will be too small. See journal/sampled-history.md.
     sampled: Option<Sampled>,
 }
 

@@ -217,6 +217,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
     }
 }
 
+// This keeps a change from hitting a table that somebody has updated meanwhile. The gain was not measured. It is off
+// because only the client knows which revision it has read. Send it whenever a change rests on an earlier read.
+// journal/bugs/front_confirmation_covers_more.md covers its use in a drop.
 /// The revision of a table that `If-Match` names. `None` without that header, or for `*`.
 pub struct IfMatch(pub Option<Version>);
 

@@ -22,6 +22,9 @@ pub struct Batch {
     /// The version from the first batch's reply. Events that were rejected after it, or rejected again, are not
     /// replayed.
     up_to: Option<Version>,
+    // This lets events from before format 8 be replayed. The gain was not measured. It is off because they may bring
+    // back rows that were erased or replaced. Turn it on when you know that no deletion or replacement covered them.
+    // See journal/bugs/life_replay_after_upgrade_brings_erased_back.md.
     /// Allows replaying events from before format 8 although they may bring back rows that were removed.
     #[serde(default)]
     confirm: bool,
@@ -70,8 +73,11 @@ pub async fn replay(access: TableAdmin, Json(Batch { up_to, confirm }): Json<Bat
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Discard {
+    // This switch is explained at `Mode::dry_run` in crates/api/src/http/changes.rs.
     #[serde(default)]
     dry_run: bool,
+    // With `events`, this spares the events that were rejected after the dry run. The gain was not measured. It is off
+    // because its value comes from a dry run. Send both after one. See journal/bugs/front_confirmation_covers_more.md.
     /// The value from a dry run's reply. Events that were rejected after that dry run are then kept.
     before: Option<Millis>,
     /// The count from that reply. It keeps those of the later events that got an earlier time from a slower clock.

@@ -35,11 +35,15 @@ pub struct Request<'a> {
     query: Cow<'a, str>,
     #[serde(default)]
     parameters: Vec<Json>,
+    // This switch is explained at `allow_partial` in crates/broker/src/lib.rs.
     #[serde(default)]
     allow_partial: bool,
     timeout_ms: Option<u64>,
+    // Turning this off is explained at `no_cache` in crates/cli/src/sql.rs.
     cache: Option<bool>,
+    // Turning this off is explained at `no_summaries` in crates/cli/src/sql.rs.
     summaries: Option<bool>,
+    // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     #[serde(default)]
     pub estimate: bool,
     estimate_rows: Option<NonZeroU64>,

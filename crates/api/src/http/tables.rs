@@ -58,13 +58,20 @@ pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateMode {
+    // This switch is explained at `Mode::dry_run` in crates/api/src/http/changes.rs.
     /// Only answers how many rows would expire or be rolled up, and which columns would be dropped or widened.
     #[serde(default)]
     dry_run: bool,
+    // This lets an update through that removes rows or changes columns. The gain was not measured. It is off so that a
+    // mistake in a table file destroys nothing. Turn it on once a dry run has shown what would go.
+    // journal/bugs/input_update_confirms_unasked.md covers what it confirms.
     /// Allows a shorter retention or `keep.raw`, and dropping and widening columns. In an update that does none of these,
     /// it stands for `leave_unread`.
     #[serde(default)]
     confirm: bool,
+    // This lets a topic be removed without waiting for its end. The gain was not measured. It is off because the unread
+    // events are then never counted. Turn it on when they are not wanted. See
+    // journal/bugs/input_update_confirms_unasked.md.
     /// Allows removing a topic that has not been read to its end.
     #[serde(default)]
     leave_unread: bool,

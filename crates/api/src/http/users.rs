@@ -26,13 +26,23 @@ pub struct NewUser {
 pub struct NewGrant {
     table: String,
     rights: Vec<Right>,
+    // This shows a user only the rows that pass it. The gain was not measured. It is off because only an admin knows
+    // whose rows are whose, and it is costly: under a filter that passes most rows, raw scans took 2.5 to 27 times as
+    // long as before they ran on a copy (docs/performance.md). Set it when tenants share a table. See
+    // journal/row-filters.md.
     #[serde(rename = "where")]
     condition: Option<String>,
+    // This removes the entry that keeps a user's grant on `*` from a table. The gain was not measured. It is off
+    // because a revocation would otherwise widen rights, as by lifting a row filter. Turn it on when the user is to
+    // have there what `*` gives. See journal/access-control.md.
     /// Lets the grant on `*` hold for the table again.
     #[serde(default)]
     inherit: bool,
 }
 
+// These keep one user from filling a broker or all cores. The gain was not measured. They are off for a new user, and
+// nodes then still serve dashboards and cheap scans first; no other reason is recorded. Set them when one user's
+// queries could starve others. See journal/sharing.md.
 /// A limit that is left out is removed.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

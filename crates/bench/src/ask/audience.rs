@@ -31,21 +31,36 @@ pub struct AudienceArgs {
     /// How many dashboards are open. Each keeps its tenant and its span, and has five panels
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
     viewers: u32,
+    // This measures first openings under load: with a tenth of the viewers new each minute, in bursts, their p99 was
+    // 262 ms at 1,100 queries/s. It is zero because the default load has steady viewers. Set it to measure viewers who
+    // come and go. See journal/measurements/other-schemas.md.
     /// The share of viewers who are replaced each minute. A newcomer opens all panels at once
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     turnover: f64,
+    // With `on_the_minute`, this measures bursts of queries: at 1,100 queries/s, refreshes had a p99 of 130 and 189 ms
+    // in the 10 s of a burst, and 8 to 13 otherwise. Both are off because the default load is a Poisson process. Turn
+    // them on to measure such bursts. See journal/measurements/other-schemas.md and journal/density.md.
     /// A viewer refreshes all panels at once, rather than one at a time
     #[arg(long)]
     together: bool,
+    // This switch is explained at `together` above.
     /// The share of viewers who also refresh exactly on the minute. Newcomers then arrive on the minute too
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     on_the_minute: f64,
+    // This measures windows that leave out the newest rows. Its effect was not measured. It is zero because the load's
+    // windows end at the present second. Set it for dashboards that end earlier. No journal entry covers it.
     /// How far before the present a window ends
     #[arg(long, default_value = "0s")]
     behind: Span,
+    // This times one length of window alone. Its effect was not measured on its own. It is off because the default load
+    // mixes lengths. Set it to time queries over a year, or for a flood of small ones as in
+    // journal/measurements/growth.md.
     /// Give every query this span, rather than a mix from an hour to a year
     #[arg(long)]
     span: Option<Span>,
+    // This measures one tenant alone: at 640 million rows the largest took 3.52 ms of CPU time a query, where all
+    // dashboards took 2.53. It is off because the default load mixes tenants. Set it to see the worst case. See
+    // journal/measurements/growth.md.
     /// Give every advertiser's and publisher's dashboard the tenant of this rank; 1 is the largest
     #[arg(long, value_name = "RANK")]
     tenant: Option<u32>,

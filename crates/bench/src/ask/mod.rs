@@ -48,19 +48,28 @@ pub struct AskArgs {
     /// Seconds at the first rate that are not reported
     #[arg(long, default_value_t = 10)]
     warmup: u32,
+    // This measures a cluster that has just started: from an empty page cache at 1,500 queries/s, 2,899 queries failed
+    // in the first 10 s, and none after. It is off so that the figures are those of a warm cluster. Turn it on to
+    // measure a start. See journal/measurements/other-schemas.md.
     /// Start at once: without warming up, and without opening every dashboard first
     #[arg(long)]
     cold: bool,
+    // This switch is explained at `no_cache` in crates/cli/src/sql.rs.
     #[arg(long)]
     no_cache: bool,
+    // This switch is explained at `no_summaries` in crates/cli/src/sql.rs.
     #[arg(long)]
     no_summaries: bool,
+    // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     /// Analysts allow estimates. Over a sampled history they always do
     #[arg(long)]
     estimate: bool,
     /// About how many rows an estimate may read, such as 1e6 [default: the cluster's]
     #[arg(long, requires = "estimate")]
     estimate_rows: Option<f64>,
+    // This lets a broker see a dashboard often enough to update its cached results. The gain was not measured on its
+    // own. It is off because one broker, the default, has no use for it. Turn it on with several, as the runs in
+    // journal/scale-out.md and journal/sampled-history.md did.
     /// Send each tenant to one broker, as a load balancer with sticky sessions would
     #[arg(long)]
     sticky: bool,
@@ -70,6 +79,8 @@ pub struct AskArgs {
     /// At most this many queries are under way. The others wait, and that counts
     #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u32).range(1..))]
     connections: u32,
+    // This lets one class be studied in the seconds of a fault. Its cost was not measured. It is off because it needs a
+    // file, which gets a line for each query. Turn it on for runs with faults, as in journal/sampled-history.md.
     /// Write each query's time, class, wait, rows read and failure to this file, as NDJSON
     #[arg(long)]
     record: Option<PathBuf>,

@@ -21,9 +21,13 @@ pub struct MonitorArgs {
     /// How often to print a line
     #[arg(long, default_value = "10s")]
     interval: Span,
+    // This shows what grows during a run. Its cost was not measured. It is off because it needs a file. Turn it on for
+    // long runs, as in journal/levelling-off.md.
     /// Also write the time series to this file, in full, as NDJSON
     #[arg(long)]
     series: Option<PathBuf>,
+    // With this or `pids`, the report has CPU time and memory. Its cost was not measured. It is off because it needs
+    // Linux, and the nodes on this machine. Turn it on whenever they are, as in journal/measurements/growth.md.
     /// The folder of `baton up`, to report its nodes' CPU and memory, and what is in deep storage
     #[arg(long)]
     dir: Option<PathBuf>,

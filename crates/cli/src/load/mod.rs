@@ -50,9 +50,11 @@ pub struct Args {
     /// Parquet, JSON or CSV, here or at s3://, gs:// or az://; text may be compressed. Give them in order of time
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
+    // This switch is explained at `Begin::replace` in crates/api/src/http/loads.rs.
     /// Put these rows in the place of all that the table has in this interval; `table rollback` undoes it
     #[arg(long, value_name = "FROM/TO")]
     replace: Option<String>,
+    // This switch is explained at `Begin::sampled` in crates/api/src/http/loads.rs.
     /// The rows are a sample: each event had one chance in N to be among them. Only estimates can then be asked of their time
     #[arg(long, value_name = "N", requires = "sampled_time")]
     sampled_one_in: Option<u32>,

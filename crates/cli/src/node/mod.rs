@@ -69,18 +69,31 @@ pub struct Args {
     /// Where it serves /health, /ready and /metrics, and a broker its clients
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8888")]
     http: SocketAddr,
+    // This lets PostgreSQL's clients on other machines in. The gain was not measured. Without it the protocol is served
+    // on loopback only, and not at all if a real PostgreSQL or another broker has the port. Set it when such clients
+    // must connect, and add --tls, since passwords are sent as they are. journal/clients.md covers the protocol, but no
+    // entry covers this default.
     /// A broker speaks PostgreSQL's protocol on this port, at the address of --http; 0 for none [default: 5432 on loopback, if it is free]
     #[arg(long, value_name = "PORT")]
     pg_port: Option<u16>,
+    // This keeps a copy of every segment when a whole zone is lost: in a simulated loss of one of three zones, no part
+    // was left without a copy. The gain over having no zones was not measured. It is off because only the operator
+    // knows which nodes fail together. Set it when the nodes span zones. See journal/placement.md.
     /// Copies are put in different zones [default: the node's name]
     #[arg(long)]
     zone: Option<String>,
     /// The advertised addresses of all coordinators
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     coordinators: Vec<String>,
+    // This lets tables take events without Kafka. The gain was not measured, but an append costs 0.8 to 1.3 µs of CPU
+    // time a record. It is off because it needs a log node, and production should use Kafka. Turn it on when a table
+    // has no Kafka source, as `baton up` does. See journal/logs.md.
     /// The advertised address of the log node, if there is one
     #[arg(long, value_name = "HOST:PORT")]
     log: Option<String>,
+    // This lets a broker restart without failing a query. The gain was not measured. It is zero because it only delays
+    // the stop unless a load balancer watches /ready. Behind one, set it above the time that the balancer takes to
+    // notice. journal/bugs/systemd_cuts_stop_delay.md covers how long a stop must then be given.
     /// After SIGTERM, how long it goes on serving while /ready fails, so that a load balancer can stop sending it clients
     #[arg(long, value_name = "DURATION", default_value = "0s")]
     stop_delay: Span,

@@ -32,6 +32,10 @@ pub struct Storage {
     /// A directory that all nodes share, or a URL with s3://, gs:// or az://; `up` takes DIR/deep
     #[arg(long, value_name = "DIR|URL")]
     pub deep_storage: Option<Location>,
+    // This takes the catalog out of deep storage, where a bucket bills each read of the head: about $52 a month for an
+    // idle broker or coordinator. A read from etcd waited 0.75 to 1.1 ms. It is off because one machine needs no
+    // further service, and reads the head from files in 2.2 µs of CPU time. Turn it on for a cluster of several
+    // machines that stays up. See journal/file-sequence.md.
     /// Keep the catalog in this etcd, instead of in deep storage
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub etcd: Vec<String>,

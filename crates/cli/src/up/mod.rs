@@ -55,6 +55,9 @@ pub struct Args {
     /// [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=8))]
     coordinators: Option<u16>,
+    // This lets a tool kill a node and start it again in its own way. The gain was not measured. It is off because a
+    // node ends on a panic, and relies on being restarted (journal/command-line.md). Turn it on for fault tests and for
+    // measurements, like that of cold data in journal/measurements/other-schemas.md.
     /// Leave a node that dies dead
     #[arg(long)]
     no_restart: bool,

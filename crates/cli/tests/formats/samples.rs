@@ -137,6 +137,8 @@ fn a_released_partial_merges_with_ours_as_one_of_ours_does() {
     let inputs = [Input::whole(Segment::from_bytes(file.into()).unwrap(), 0)];
     for (scan, name) in scans().iter().zip(["groups.partial", "rows.partial"]) {
         let ours = run_here(scan, &inputs, Limits::default()).unwrap().0.encode();
+        // This writes the sample files. The gain was not measured. It is off because the test must read what an earlier
+        // build wrote. Set it once for a new release or format version. journal/upgrades.md says what the files guard.
         if std::env::var_os("BATON_WRITE_SAMPLE").is_some() {
             fs::write(sample(RELEASES[RELEASES.len() - 1].0, name), &ours).unwrap();
         }

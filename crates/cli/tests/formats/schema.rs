@@ -149,6 +149,8 @@ fn has_only_grown(heading: &str, released: &[&str], members: &[Member]) -> bool 
 #[test]
 fn released_types_have_only_grown() {
     let (types, folder) = (declared_types(), crates().join("types/src/format"));
+    // This saves writing a schema by hand. The gain was not measured. It is off because the test would then compare the
+    // source with itself. Set it once for each release. See journal/upgrades.md.
     if let Some(name) = std::env::var_os("BATON_WRITE_SCHEMA") {
         fs::write(folder.join(name), schema_text(&types)).unwrap();
     }

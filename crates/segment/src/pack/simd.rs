@@ -18,6 +18,9 @@ impl Simd {
     #[inline]
     pub fn best() -> Self {
         static BEST: LazyLock<Simd> = LazyLock::new(|| {
+            // The cap lets one machine run the kernels of lesser processors. It is off because it gains no speed:
+            // comparing a block of 3-bit values took 35 ns with AVX-512, 140 with AVX2 and 1,470 without either
+            // (journal/segment-format.md). Set it to test or time those kernels, as journal/selective-scans.md does.
             Simd::up_to(match std::env::var("BATON_SIMD").as_deref() {
                 Ok("portable") => Level::Portable,
                 Ok("avx2") => Level::Avx2,

@@ -48,6 +48,7 @@ fn compressible_rows() -> Vec<Row> {
 
 fn check(file_name: &str, spec: &TableSpec, rows: &[Row]) {
     let path = format!("{}/tests/samples/{file_name}", env!("CARGO_MANIFEST_DIR"));
+    // This switch is explained at `BATON_WRITE_SAMPLE` in crates/cli/tests/formats/samples.rs.
     if std::env::var_os("BATON_WRITE_SAMPLE").is_some() {
         std::fs::write(&path, model::write(spec, rows).bytes()).unwrap();
     }

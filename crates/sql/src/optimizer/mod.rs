@@ -44,6 +44,9 @@ pub struct LogicalOptimizer(Optimizer);
 impl LogicalOptimizer {
     /// DataFusion's other rules can be wrong, gain nothing here or, like the one that splits `COUNT(DISTINCT)` in two,
     /// hide what could be pushed down.
+    // The rules that are left out, and the functional dependencies that we hide, could save work above the scans. That
+    // gain was not measured. Add a rule only once it has been checked to give right answers and to hide nothing from
+    // pushdown. See journal/pushdown.md and journal/bugs/plan_grouped_cte_joined_and_grouped.md.
     pub fn new() -> Self {
         let rule = |name, order, rewrite| Arc::new(Rule { name, order, rewrite });
         Self(Optimizer::with_rules(vec![

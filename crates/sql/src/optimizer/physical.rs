@@ -26,6 +26,9 @@ use std::{fmt, sync::Arc};
 type Node = Arc<dyn ExecutionPlan>;
 
 /// Statistics only choose which side of a join is held in memory. They never stand in for rows.
+// DataFusion's other rules could skip sorts of rows that are in order already. That gain was not measured. They are off
+// because it infers orders wrongly. Add one only once it has been checked not to rely on them. See
+// journal/bugs/plan_moving_aggregate_taken_as_sorted.md.
 pub fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     vec![Arc::new(JoinSelection::new()), Arc::new(CombinePartialFinalAggregate::new()), Arc::new(HideProperties)]
 }

@@ -54,6 +54,8 @@ async fn give_what_their_files_say() {
                 expect(if both_fail { &given } else { &plain }, "without pushdown");
             }
             updated.push(format!("{question}\n----\n{given}"));
+            // `UPDATE` saves writing expected results by hand. The gain was not measured. It is off because the files
+            // are then not checked. Set it after adding cases, and review what it wrote. No journal entry covers it.
             if std::env::var_os("UPDATE").is_none() {
                 expect(&format!("{case}\n")[question.len() + "\n----\n".len()..], "its file says");
             }
