@@ -10,5 +10,4 @@ need it.
 
 **Test.** `crates/sql/tests/sql/cases/subqueries.txt`.
 
-**Cost.** Not measured. A cast can still fail, with its usual error, if it is a join's key or is computed in a scan while its guard cannot
-be.
+**Cost.** Not measured. A cast that is a join's key, or that a scan computes without its guard, [was fixed later](sql_guarded_cast_fails_as_a_join_key.md).

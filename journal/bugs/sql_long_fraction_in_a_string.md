@@ -12,5 +12,5 @@ functions, and so their meaning.
 **Test.** `testing/bugs/repro/sql_long_fraction_in_a_string.py`, and `crates/sql/tests/sql/cases/comparisons.txt`.
 
 **Cost.** `s = 1` has another expression, so an earlier release's summary of it serves raw days only once the table file is written again.
-Until an upgrade is finished, scans still use the released functions, and a new deletion or row filter with such a comparison is refused.
+Until an upgrade is finished, scans [use the released functions where those are right](upgrade_unfinished_loses_fine_fractions.md), and a new deletion or row filter with such a comparison is refused.
 Speed was not measured.

@@ -178,9 +178,8 @@ impl Engine {
         Box::pin(self.run_as_decided(&statement, &bound, &decision, &snapshot)).await
     }
 
-    /// Computes the exact answer. In a regrouped plan the sum of a finer group can overflow although the total would
-    /// not, so such a plan that fails as `Invalid` is tried again without regrouping. If the second try needs too many
-    /// rows, the first error is returned.
+    /// Computes the exact answer. A plan that [takes shortcuts](crate::plan::QueryPlan::takes_shortcuts) and fails as
+    /// `Invalid` is tried again without them. If the second try is refused, the first error is returned.
     async fn run_exactly(
         &self,
         statement: &Statement<'_>,
@@ -188,10 +187,12 @@ impl Engine {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         match self.execute(statement, bound, snapshot).await {
-            Err(QueryError::Invalid(message)) if bound.plan.regroups => {
-                match Box::pin(self.run_without_regrouping(statement, snapshot)).await {
-                    Err(QueryError::TooLarge(_)) => Err(QueryError::Invalid(message)),
-                    from_rows => from_rows,
+            Err(QueryError::Invalid(message)) if bound.plan.takes_shortcuts => {
+                match Box::pin(self.run_without_shortcuts(statement, snapshot)).await {
+                    Err(QueryError::TooLarge(_) | QueryError::Unsupported(_) | QueryError::RowsGone(_)) => {
+                        Err(QueryError::Invalid(message))
+                    }
+                    second => second,
                 }
             }
             result => result,
@@ -372,8 +373,8 @@ impl Engine {
         processes.run(statement, &prefetched(scans.iter().map(Some), fetched), snapshot).await
     }
 
-    /// Plans the statement again, without two-step aggregation, and runs that plan.
-    async fn run_without_regrouping(
+    /// Plans the statement again, without shortcuts, and runs that plan.
+    async fn run_without_shortcuts(
         &self,
         statement: &Statement<'_>,
         snapshot: &Arc<dyn Snapshot>,

@@ -15,7 +15,7 @@ use crate::{
     from_clause::{self, Relations},
     functions::Library,
     inference, input_names, nested,
-    optimizer::{LogicalOptimizer, physical},
+    optimizer::{LogicalOptimizer, guards, physical},
     parse::{self, Mode},
     pg_catalog::{own_type, postgres_type},
     pitfalls,
@@ -62,8 +62,10 @@ pub struct QueryPlan {
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
     pub cost: Cost,
-    /// Whether the plan adds up the aggregates of finer groups. One of those may overflow although the total would not.
-    pub regroups: bool,
+    /// Whether the plan may fail although the query has an answer. It may add up the aggregates of finer groups, of which
+    /// one can overflow, compute an expression before its [`guards`], or have a scan read a string with the functions of an
+    /// earlier release.
+    pub takes_shortcuts: bool,
     /// Set if the query allows an estimate and reads a table: how to estimate it, or why that is impossible. The other fields always
     /// describe the plan of the exact answer.
     pub estimable: Option<Result<Arc<Estimable>, Obstacle>>,
@@ -135,9 +137,9 @@ impl Planner {
     }
 
     /// Plans a client's own text, in which all literals, all parameters and the current time are known.
-    pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
-        let _format = FormatGuard::new(snapshot.format());
-        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_regroup)?;
+    pub fn plan(&self, query: &Shape, may_take_shortcuts: bool, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
+        let _format = FormatGuard::new(snapshot.format(), may_take_shortcuts);
+        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_take_shortcuts)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
 
@@ -145,7 +147,7 @@ impl Planner {
     /// current time, in that order. Returns `None` if anything but a scan's filter needs one of those values, since
     /// knowing the value might then give a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
-        let _format = FormatGuard::new(snapshot.format());
+        let _format = FormatGuard::new(snapshot.format(), true);
         let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
@@ -355,7 +357,7 @@ impl Planner {
         &self,
         Resolved { mode, is_plain, logical, tables }: Resolved,
         query: &Shape,
-        may_regroup: bool,
+        may_take_shortcuts: bool,
     ) -> Result<QueryPlan> {
         let (logical, schema) = self.analyze(logical, query.zone, query.dialect.release)?;
         let logical = with_types(logical, &schema)?;
@@ -368,14 +370,20 @@ impl Planner {
         } else {
             (logical, None)
         };
-        let (logical, direct, regroups) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
-            Some((logical, direct)) => (logical, Some(direct), false),
+        let substitutes = pushdown::may_substitute_in(&logical)?;
+        let (logical, direct, takes_shortcuts) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
+            Some((logical, direct)) => (logical, Some(direct), substitutes),
             None => {
-                let logical = self.optimizer.optimize(logical, &self.context())?;
-                let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_regroup)?;
+                let may_need_guards = guards::may_be_needed(&logical)?;
+                let with_guards = |plan| {
+                    if may_need_guards && !may_take_shortcuts { guards::copy_into_operands(plan) } else { Ok(plan) }
+                };
+                // The optimizer joins the conditions of a subquery to those above it, which they then guard too.
+                let logical = with_guards(self.optimizer.optimize(with_guards(logical)?, &self.context())?)?;
+                let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_take_shortcuts)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(logical)?, query.zone)?;
                 let direct = DirectProjection::of(&logical);
-                (logical, direct, regroups)
+                (logical, direct, regroups || may_need_guards || substitutes)
             }
         };
         let sources = sources(&logical)?;
@@ -388,7 +396,7 @@ impl Planner {
             cost: Cost::of(&logical)?,
             logical,
             sources,
-            regroups,
+            takes_shortcuts,
             estimable,
             tables,
         })

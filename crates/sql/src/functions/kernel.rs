@@ -93,8 +93,13 @@ fn is_total(name: &str, arguments: &[Expr], kind: ColumnType) -> bool {
         (json::VALUE_FUNCTION | "json_query", [_, Expr::Literal(Value::String(path), _)]) => {
             path.parse::<Path>().is_ok()
         }
-        _ => TOTAL.split(' ').any(|total| total == name),
+        _ => never_fails(name),
     }
+}
+
+/// Whether the function gives a result whatever its arguments are.
+pub fn never_fails(name: &str) -> bool {
+    TOTAL.split(' ').any(|total| total == name)
 }
 
 /// Builds a scan's call of a function, and works out whether the call can fail.

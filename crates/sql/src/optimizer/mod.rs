@@ -7,6 +7,7 @@
 
 mod decorrelate;
 mod detach;
+pub mod guards;
 pub mod physical;
 
 use crate::functions::{self, NAMED};
@@ -18,7 +19,7 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Aggregate, Case, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, lit,
+        Aggregate, Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, lit,
         utils::{merge_schema, split_binary_owned},
     },
     optimizer::{
@@ -214,15 +215,19 @@ fn is_cast_of_string(term: &Expr, schema: &DFSchema) -> bool {
 pub fn guard_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
     let guard = |mut node: LogicalPlan| {
         let schema = merge_schema(&node.inputs());
-        let condition = match &mut node {
-            LogicalPlan::Filter(it) => &mut it.predicate,
-            LogicalPlan::Join(Join { filter: Some(filter), .. }) => filter,
-            _ => return Ok(Transformed::no(node)),
-        };
+        let Some(condition) = condition_of(&mut node) else { return Ok(Transformed::no(node)) };
         *condition = guarded(mem::take(condition), &schema)?;
         Ok(Transformed::yes(node))
     };
     plan.transform_up_with_subqueries(guard).data()
+}
+
+fn condition_of(node: &mut LogicalPlan) -> Option<&mut Expr> {
+    match node {
+        LogicalPlan::Filter(it) => Some(&mut it.predicate),
+        LogicalPlan::Join(it) => it.filter.as_mut(),
+        _ => None,
+    }
 }
 
 /// A condition that is true for the same rows.

@@ -4,9 +4,7 @@
 use crate::{
     buckets,
     functions::{
-        CHECKED, EMPTY_TO_NULL, Scalar, canonical,
-        conversion::WITH_ALL_DIGITS,
-        kernel,
+        CHECKED, EMPTY_TO_NULL, Scalar, canonical, kernel,
         time::{self, Effect},
     },
     template::{self, Comparison, Condition, Hole},
@@ -194,12 +192,8 @@ impl Translator<'_> {
                 (canonical::NAME, [double], _) => self.plain(double),
                 (_, _, Some((time, Effect::Floor(grain)))) if is_time(time) => Some(scan::Expr::TimeFloor(grain)),
                 ("nullif", [value, unless], _) => self.null_if(value, unless),
-                // Until an upgrade is finished, scans read a string as the earlier release does.
-                (name, [text], _)
-                    if !super::upgrade::is_at_least(Format::V0_3_1)
-                        && let Some((released, _)) = WITH_ALL_DIGITS.iter().find(|it| it.1 == name) =>
-                {
-                    Some(kernel::call(released, vec![self.plain(text)?], ColumnType::Long, None))
+                (name, [text], _) if let Some(released) = super::upgrade::substitute_for(name) => {
+                    Some(super::upgrade::read_or_fail(released, self.plain(text)?))
                 }
                 // Nodes of 0.2 lack this function.
                 (EMPTY_TO_NULL, [text], _) if !super::upgrade::is_at_least(Format::V0_3) => {

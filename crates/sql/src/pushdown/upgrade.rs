@@ -1,36 +1,109 @@
 //! Limits pushdown during a rolling upgrade. What the previous release cannot compute is not pushed down, and the
 //! broker computes it above the scan.
+//!
+//! Comparisons of a string with a long are too common for that. The previous release reads the string through a double,
+//! which is right for nearly all strings. So scans use its functions as substitutes, and fail on any other string. The query
+//! is then planned again without substitutes.
 
-use baton_types::Format;
+use crate::{bounds, functions::kernel, template};
+use baton_types::{
+    ColumnType, Format, Value,
+    functions::{TEXT_TO_EQUAL_DOUBLE, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, through_doubles},
+    scan::{Call, Expr, Filter},
+};
+use datafusion::{
+    error::Result,
+    logical_expr::{self, LogicalPlan},
+};
 use serde::Serialize;
-use std::cell::Cell;
+use std::{cell::Cell, ops::Bound::Excluded};
+
+/// What a thread is planning for.
+#[derive(Clone, Copy)]
+struct Target {
+    format: Format,
+    may_substitute: bool,
+}
 
 thread_local! {
-    /// The format that this thread is planning for. Like the work budget, it is thread-local.
-    static FORMAT: Cell<Format> = const { Cell::new(Format::NEWEST) };
+    /// Like the work budget, it is thread-local.
+    static TARGET: Cell<Target> = const { Cell::new(Target { format: Format::NEWEST, may_substitute: false }) };
 }
 
 /// While this guard lives, the thread pushes down only what the given format can express. The guard holds the previous
-/// format, and restores it when dropped.
-pub struct FormatGuard(Format);
+/// target, and restores it when dropped.
+pub struct FormatGuard(Target);
 
 impl FormatGuard {
-    pub fn new(format: Format) -> Self {
-        Self(FORMAT.replace(format))
+    pub fn new(format: Format, may_substitute: bool) -> Self {
+        Self(TARGET.replace(Target { format, may_substitute: may_substitute && format < Format::V0_3_1 }))
     }
 }
 
 impl Drop for FormatGuard {
     fn drop(&mut self) {
-        FORMAT.set(self.0);
+        TARGET.set(self.0);
     }
 }
 
 pub(super) fn is_at_least(format: Format) -> bool {
-    FORMAT.get() >= format
+    TARGET.get().format >= format
 }
 
 /// Whether the format that this thread is planning for can express `part_of_scan`.
 pub(super) fn is_known_to_all_nodes(part_of_scan: &impl Serialize) -> bool {
-    FORMAT.get().check(part_of_scan).is_ok()
+    TARGET.get().format.check(part_of_scan).is_ok()
+}
+
+/// The function of the previous release that scans are to call in the place of this one.
+pub(super) fn substitute_for(name: &str) -> Option<&str> {
+    Some(through_doubles(name)).filter(|released| *released != name && TARGET.get().may_substitute)
+}
+
+/// Whether the scans of this plan may get a substitute.
+pub fn may_substitute_in(plan: &LogicalPlan) -> Result<bool> {
+    let mut found = false;
+    if TARGET.get().may_substitute {
+        bounds::for_each_term(plan, |term| {
+            found |= matches!(term, logical_expr::Expr::ScalarFunction(it) if substitute_for(it.name()).is_some());
+        })?;
+    }
+    Ok(found)
+}
+
+/// Reads a string as a long with the function `released`, and fails if that could lose a digit.
+pub(super) fn read_or_fail(released: &str, text: Expr) -> Expr {
+    /// Two numbers with at most so many digits are never the same double.
+    const SAFE_DIGITS: usize = 15;
+    /// All numbers from this magnitude on are read as the least or the greatest long.
+    const BEYOND_LONGS: f64 = 1e19;
+
+    let read = |name, kind| kernel::call(name, vec![text.clone()], kind, None);
+    let with = |name, literal: &str| {
+        let literal = Expr::Literal(Value::String(literal.into()), ColumnType::String);
+        kernel::call(name, vec![text.clone(), literal], ColumnType::String, None)
+    };
+    let like =
+        |value: &Expr, pattern: &str| Filter::Like { value: value.clone(), pattern: pattern.into(), ignore_case: true };
+    let is_below = |magnitude: f64| {
+        let [from, to] = [-magnitude, magnitude].map(|it| Excluded(Value::Double(it)));
+        Filter::Range(read(TEXT_TO_EQUAL_DOUBLE, ColumnType::Double), from, to)
+    };
+    let may_lose_digits = Filter::All(vec![
+        // Plain digits are read as a long, and a double with a fraction lies between the same longs as its string.
+        Filter::Any(vec![like(&text, "%.%"), like(&text, "%e%")]),
+        Filter::Equal(read(TEXT_TO_LONG_FLOOR, ColumnType::Long), read(TEXT_TO_LONG_CEIL, ColumnType::Long)),
+        is_below(BEYOND_LONGS),
+        Filter::Any(vec![
+            template::not(is_below(10_f64.powi(SAFE_DIGITS as i32))),
+            like(&with("rtrim", "0"), &format!("{}%", "_".repeat(SAFE_DIGITS + 1))),
+            // It may be too small for any double but zero.
+            like(&text, "%e-___%"),
+        ]),
+    ]);
+    // The previous release has no function that only fails, but its cast quotes the string that it cannot read.
+    let reason =
+        with("concat", " has too many digits to be compared in a scan until `baton upgrade finish` has been run");
+    let failure = kernel::call(Call::CAST, vec![reason], ColumnType::Long, None);
+    Expr::Case(vec![(may_lose_digits, failure)], Box::new(read(released, ColumnType::Long)))
 }

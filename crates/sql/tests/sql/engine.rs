@@ -271,3 +271,28 @@ async fn an_extreme_of_json_is_read_from_an_earlier_summary_that_has_no_text() {
     tries.dedup();
     assert_eq!(tries, [true, false]);
 }
+
+#[tokio::test]
+async fn during_an_upgrade_a_scan_compares_a_string_with_a_long_unless_it_could_lose_a_digit() {
+    let safe = ["1", "1.0", "1.000000000000000000000", "0.5", "1e0", "10e-1", "1e30", "x.e", "9007199254740993"];
+    let fine =
+        ["1.0000000000000000001", "0.99999999999999999999", "1e-400", "9007199254740993.0", "10000000000000000001E-19"];
+    for (text, tries) in safe.map(|it| (it, 1)).into_iter().chain(fine.map(|it| (it, 2))) {
+        for test in ["= 1", "> 0", ">= 1", "= 9007199254740993", "+ 0 = 1"]
+            .into_iter()
+            .filter(|it| text != "1e30" || *it != "+ 0 = 1")
+        {
+            let sql =
+                format!("SELECT COUNT(*) FROM events WHERE LOWER(CASE WHEN won THEN '{text}' ELSE '7' END) {test}");
+            let expected = lines(&Fixture::sample().run(&sql, &[], Options::default()).await.unwrap());
+            for format in [Format::V0_2, Format::V0_3] {
+                let fixture = Fixture::sample();
+                *fixture.format.lock() = format;
+                assert_eq!(lines(&fixture.run(&sql, &[], Options::default()).await.unwrap()), expected, "{sql}");
+                let scans = fixture.scans.lock();
+                assert!(scans.iter().all(|it| format.check(&it.scan).is_ok()), "{sql}");
+                assert_eq!(scans.len(), tries, "{sql}");
+            }
+        }
+    }
+}
