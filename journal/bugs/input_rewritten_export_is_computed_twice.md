@@ -7,9 +7,9 @@ costs a thousand times too large.
 
 **Fix.** A file with the fields of rows now needs `--holds`, unless one of its first values cannot be a row's, such as a cost of 7,
 or the formulas change nothing the second time (`import/src/doubts.rs`). Where no value can tell, [the times decide](events_are_taken_for_rows.md).
-With a further column, both its values and its times must suggest rows. An export whose computed values were changed still passes for
-events, as does one with a further column if its formulas leave no mark.
+With a further column, [its times must suggest rows](input_extended_export_is_computed_twice.md). An export whose computed values were
+changed can still pass for events.
 
 **Test.** The script, and `commands/round_trip.rs`.
 
-**Cost.** Events need `--holds events` if they could be rows: for `n + 1` or a double's `n * 1000`, unless they have a further field or numbers for times.
+**Cost.** Events need `--holds events` if they could be rows: for `n + 1` or a double's `n * 1000`, unless they have numbers for times.

@@ -66,11 +66,10 @@ pub fn of_rows(input: &Input, fields: &Fields, spec: &TableSpec, nulls: &NullMar
         spec.columns.queryable().zip(&signs_of_rows).any(|(it, signs)| changes_again(&it) && !signs.is_empty());
     // An export's times are never numbers, and most tools that rewrite it leave them so.
     let has_numbers_for_times = || own.columns.find(TIME).is_some_and(|it| are_numbers(input, &own, nulls, it, &rows));
-    // Events often have fields that the table ignores, so with one of those both must speak for rows.
-    let suggests_rows = || match fields.further(spec).next() {
-        Some(_) => has_marks && !has_numbers_for_times(),
-        None => has_marks || spec.columns.queryable().any(|it| is_moved(spec, it)) || !has_numbers_for_times(),
-    };
+    // Events often have fields that the table ignores, so with one of those only the times can speak for rows.
+    let has_values_of_rows =
+        (has_marks || spec.columns.queryable().any(|it| is_moved(spec, it))) && fields.further(spec).next().is_none();
+    let suggests_rows = || has_values_of_rows || !has_numbers_for_times();
     (!shows_events && suggests_rows()).then(|| {
         format!(
             "it could hold the table's rows as well as its events, and the table would not store its {:?} as it is",

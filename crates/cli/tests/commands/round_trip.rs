@@ -176,3 +176,26 @@ fn an_export_with_an_added_column_is_told_from_events_by_its_values_and_times() 
     }
     assert_eq!(rows(cluster.command(), "SELECT SUM(x) FROM t"), json!([[7_007_000]]));
 }
+
+#[test]
+fn an_export_with_an_added_column_is_refused_if_no_value_tells_it_from_events() {
+    let cluster = Cluster::start(BATON, &[]);
+    let long = |name: &str, sql: &str| json!({"name": name, "type": "long", "as": sql});
+    let time = json!({"name": "__time", "type": "timestamp"});
+    let tables = [
+        json!({"columns": [time, long("x", "x + 1"), long("y", "y")]}),
+        json!({"columns": [time, long("x", "x"), long("y", "y"), {"name": "z", "type": "long", "stored": false}],
+            "source": {"where": "z > 0"}}),
+    ];
+    for (number, mut table) in tables.into_iter().enumerate() {
+        let name = format!("t{number}");
+        table["name"] = name.clone().into();
+        run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
+        baton(&cluster, &["load", &name, &file(&cluster, "events.csv", "__time,x,y,z\n5,1,7,1\n")]);
+        for ending in ["parquet", "csv", "ndjson"] {
+            let path = file(&cluster, &format!("rows.{ending}"), "");
+            baton(&cluster, &["export", &format!("SELECT *, 'checked' AS note FROM {name}"), &path]);
+            refused(cluster.command(), &["load", &name, &path], &["--holds rows"]);
+        }
+    }
+}

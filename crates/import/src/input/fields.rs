@@ -115,12 +115,17 @@ impl Fields {
     /// A reason to think that the file has the table's rows, if reading it as events would change them.
     pub fn doubt(&self, spec: &TableSpec) -> Option<String> {
         let is_export = self.is_like_an_export && self.further(spec).next().is_none();
-        if is_export && (spec.source.explode.is_some() || !spec.source.key_value_lists.is_empty()) {
+        // An export with added columns still has all of the table's, which the events of the next two cases seldom do.
+        let may_be_export = is_export
+            || (self.is_like_an_export
+                && spec.columns.queryable().all(|it| self.names.contains(&it.name))
+                && !self.further(spec).any(|name| spec.reads_field(name)));
+        if may_be_export && (spec.source.explode.is_some() || !spec.source.key_value_lists.is_empty()) {
             return Some("it looks like an export, and the table would take its arrays apart again".into());
         }
         let lacking = |column: &DeclaredColumn| field_of(spec, column).filter(|field| !self.names.contains(field));
         let lacking_helper = spec.columns.declared().iter().filter(|it| !it.stored).find_map(lacking);
-        if let Some(field) = lacking_helper.as_ref().filter(|_| is_export && spec.source.condition.is_some()) {
+        if let Some(field) = lacking_helper.as_ref().filter(|_| may_be_export && spec.source.condition.is_some()) {
             return Some(format!("it looks like an export, and lacks {field:?}, which the table's where may need"));
         }
         let doubt = |column: &DeclaredColumn| {
