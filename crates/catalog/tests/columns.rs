@@ -1,7 +1,12 @@
 //! Changes to columns, as far as other things in the catalog depend on them.
 
-use baton_catalog::{Catalog, Draft, Grant, Op, Refusal, Right, Table, TableOp, UserOp};
-use baton_types::{DeclaredSummary, Format, Interval, LoadId, Offset, TableSpec, scan::Filter, shaping::Decoding};
+use baton_catalog::{Catalog, ClosedDays, Draft, Grant, Op, Refusal, Right, Table, TableOp, UserOp};
+use baton_types::{
+    DeclaredSummary, Format, Interval, LoadId, Offset, Summary, TableSpec,
+    scan::{Expr, Filter},
+    shaping::Decoding,
+    time::DAY,
+};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -127,20 +132,58 @@ fn a_table_gets_the_new_decoding_when_the_upgrade_is_finished_and_its_tail_keeps
     assert!(tails[0].epoch > epoch, "a checkpoint that was made by the old decoding must not be committed");
 }
 
+/// A table of this format whose `cost` has been a long, a double and a string, and which has a summary by it.
+fn widened_twice(format: Format) -> Rig {
+    let mut rig = Rig::new(json!({}));
+    rig.0.format = format;
+    for kind in ["long", "double", "string"] {
+        rig.update(json!([{"name": "cost", "type": kind}]), by_cost()).unwrap();
+    }
+    rig
+}
+
+fn by_cost() -> Value {
+    json!({"summaries": [{"by": ["cost"], "aggregates": ["COUNT(*)"]}]})
+}
+
+fn cost(rig: &Rig) -> Expr {
+    rig.table().spec.columns.find("cost").unwrap().value()
+}
+
 #[test]
-fn a_column_that_an_earlier_release_widened_twice_keeps_the_expression_that_its_summaries_have() {
+fn a_column_that_an_earlier_release_widened_twice_keeps_the_expression_that_its_rolled_up_days_have() {
     let widened = |format| {
-        let mut rig = Rig::new(json!({}));
-        rig.0.format = format;
-        for kind in ["long", "double", "string"] {
-            rig.update(json!([{"name": "cost", "type": kind}]), json!({})).unwrap();
-        }
-        let value = |rig: &Rig| rig.table().spec.columns.find("cost").unwrap().value();
-        let before = value(&rig);
+        let mut rig = widened_twice(format);
+        let (id, before, summaries) = (rig.table().id, cost(&rig), rig.table().physical.summaries.clone());
+        let closing = Arc::make_mut(&mut Arc::make_mut(rig.0.tables.get_mut(&id).unwrap()).closing);
+        closing.closed.push(ClosedDays { days: Interval::new(0, DAY).into(), summaries });
         rig.commit(Op::FinishUpgrade(Format::V0_3_1)).unwrap();
-        rig.update(json!([{"name": "cost", "type": "string"}]), json!({})).unwrap();
-        assert_eq!(value(&rig), before);
+        assert_eq!(cost(&rig), before);
+        rig.update(json!([{"name": "cost", "type": "string"}]), by_cost()).unwrap();
+        assert_eq!(cost(&rig), before);
         format!("{before:?}").contains("ToDouble")
     };
     assert_eq!([Format::V0_3, Format::V0_3_1].map(widened), [false, true]);
+}
+
+#[test]
+fn without_rolled_up_days_such_a_column_and_its_summaries_are_cast_in_steps_once_the_upgrade_is_finished() {
+    let (mut rig, in_steps) = (widened_twice(Format::V0_3), cost(&widened_twice(Format::V0_3_1)));
+    let of_nulls = |value| Arc::new(Summary::groups(Filter::IsNull(value), Vec::new(), []));
+    let mut spec = TableSpec::clone(&rig.table().spec);
+    let (aggregates, condition) = (vec!["COUNT(*)".into()], Some("cost IS NULL".into()));
+    spec.summaries.push(DeclaredSummary {
+        aggregates,
+        condition,
+        compiled: Some(of_nulls(cost(&rig))),
+        ..Default::default()
+    });
+    rig.commit(Op::Table(rig.table().id, TableOp::Update(spec.into()))).unwrap();
+    rig.commit(Op::FinishUpgrade(Format::V0_3)).unwrap();
+    assert_ne!(cost(&rig), in_steps);
+
+    rig.commit(Op::FinishUpgrade(Format::V0_3_1)).unwrap();
+    let summaries = &rig.table().physical.summaries;
+    assert_eq!([&cost(&rig), &summaries[0].definition.keys()[0]], [&in_steps; 2]);
+    assert_eq!(summaries[1].definition, of_nulls(in_steps));
 }
