@@ -9,6 +9,7 @@ expression, so old commits had another effect, and stored summaries no longer ma
 **Fix.** A column is cast in steps only if it was widened for the second time in format 8 (`cast_in_steps`). Others keep their
 expression, and so the values by which they have been summarised, filtered and deleted.
 
-**Test.** `a_column_that_an_earlier_release_widened_twice_keeps_the_expression_that_its_summaries_have` in `catalog/tests/columns.rs`.
+**Test.** `a_column_that_an_earlier_release_widened_twice_keeps_the_expression_that_its_rolled_up_days_have` in `catalog/tests/columns.rs`.
 
-**Cost.** Format 8. A column that was widened twice before then goes on giving `5` for its oldest values and `5.0` for later ones.
+**Cost.** Format 8. A column that was widened twice before then gave `5` for its oldest values and `5.0` for later ones, until
+[a later fix](upgrade_twice_widened_values_differ.md).

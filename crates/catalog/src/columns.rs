@@ -1,9 +1,13 @@
 //! What a table's rows, summaries and grants require of a change to its columns. See `baton_types::shaping` for the change.
 
-use crate::{Catalog, Refusal, Table, commit::require};
+use crate::{
+    Catalog, Refusal, Table, TableOp,
+    commit::{Step, require},
+};
 use baton_types::{
-    Column, ColumnType, TableSpec,
+    Column, ColumnType, Format, TableSpec,
     scan::{Expr, Filter},
+    shaping::DeclaredColumn,
 };
 use std::collections::BTreeSet;
 
@@ -45,12 +49,26 @@ impl Table {
                 "columns: {name:?} has had values too large for a double to hold exactly; widen it to a string instead"
             );
             require!(
-                self.closing.summaries().all(|kept| !kept.definition.depends_on(stored)),
+                !self.is_rolled_up_by(column),
                 Invalid,
                 "columns: rolled-up days have {name:?} only in summaries, which cannot be widened; add a column instead"
             );
         }
         Ok(())
+    }
+
+    /// Whether a summary of the days that have lost their raw rows, or are about to, reads the column.
+    fn is_rolled_up_by(&self, column: &DeclaredColumn) -> bool {
+        self.closing.summaries().any(|kept| kept.definition.depends_on(column.stored_name()))
+    }
+
+    /// Gives one text to each number of the columns that an earlier release widened to a double and then to a string. Like a
+    /// widening, this has their summaries built again, which rolled-up days do not allow.
+    pub(crate) fn cast_in_steps(&mut self, step: &mut Step) -> Result<(), Refusal> {
+        match self.spec.with_casts_in_steps(|column| !self.is_rolled_up_by(column)) {
+            Some(next) if step.format >= Format::V0_3_1 => self.perform(TableOp::Update(next.into()), step),
+            _ => Ok(()),
+        }
     }
 
     /// Refuses to begin rolling up by a widened column. Its key is computed from several stored columns, so no deletion

@@ -446,10 +446,12 @@ impl Catalog {
             Op::ColdScrubbed(table, segment) => self.cold_scrubbed = (table, segment),
             Op::FinishUpgrade(format) => {
                 self.format = self.format.max(format);
-                let step = Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
+                let mut step =
+                    Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
                 for (id, mut table) in self.tables.clone() {
                     if table.spec.decoding < Decoding::of(self.format) {
                         Arc::make_mut(&mut table).upgrade_decoding(&step);
+                        Arc::make_mut(&mut table).cast_in_steps(&mut step)?;
                         self.tables.insert(id, table);
                     }
                 }

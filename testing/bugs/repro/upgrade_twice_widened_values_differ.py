@@ -2,7 +2,7 @@
 """A column that 0.3.0 widened from long to double to string has both `5` and `5.0` for one number, also after the upgrade.
 
 Promise: docs/guides/changing-tables.md: stored rows "are read as if they were CAST to the new type".
-Cause: crates/types/src/shaping/evolution.rs casts in steps only those columns that were widened again in format 8.
+Cause: crates/types/src/shaping/evolution.rs cast in steps only those columns that were widened again in format 8.
 Right: one group. Needs $OLD_BATON, of 0.3.0.
 """
 from _upgrade import *

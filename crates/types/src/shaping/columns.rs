@@ -34,7 +34,7 @@ pub struct DeclaredColumn {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dropped: bool,
     /// Whether the oldest values of a column that was widened twice are cast through the type in between. Earlier releases
-    /// cast them straight to the newest, and the summaries and filters that they stored are found by that expression.
+    /// cast them straight to the newest, and the summaries that rolled-up days have from them are found by that expression.
     #[serde(default, with = "Since0_3_1", skip_serializing_if = "std::ops::Not::not")]
     pub cast_in_steps: bool,
 }

@@ -12,11 +12,11 @@
 use super::{Columns, DeclaredColumn, Decoding};
 use crate::{
     Column, ColumnType, SpecError, Summary, SummaryShape, TIME, TableSpec, Value,
-    scan::{Call, Expr, Filter},
+    scan::{Aggregate, Call, Expr, Filter},
     table::require,
 };
 use serde::Serialize;
-use std::{collections::BTreeSet, ops::Bound};
+use std::{collections::BTreeSet, ops::Bound, sync::Arc};
 
 /// The changes to columns that cannot be undone, by their declared names.
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -142,6 +142,25 @@ impl TableSpec {
         Ok(self)
     }
 
+    /// This definition, in which the columns that an earlier release widened twice are cast in steps, if they `may_change`.
+    /// `None` if there are no such columns.
+    pub fn with_casts_in_steps(&self, may_change: impl Fn(&DeclaredColumn) -> bool) -> Option<Self> {
+        let (mut columns, mut changes) = (Vec::from(self.columns.clone()), Vec::new());
+        for column in columns.iter_mut().filter(|it| it.stored_as.len() > 2 && !it.cast_in_steps && may_change(it)) {
+            let before = column.value();
+            column.cast_in_steps = true;
+            changes.push((before, column.value()));
+        }
+        if changes.is_empty() {
+            return None;
+        }
+        let mut next = Self { columns: columns.into(), ..self.clone() };
+        for compiled in next.summaries.iter_mut().filter_map(|it| it.compiled.as_mut()) {
+            *compiled = Arc::new(Changes(&changes).summary(compiled)?);
+        }
+        Some(next)
+    }
+
     /// The table file as its owner would write it: the reverse of [`Self::succeeding`].
     pub fn as_file(&self) -> Self {
         let mut file =
@@ -169,6 +188,46 @@ impl TableSpec {
         let sorted = sort_by.iter_mut().map(|name| ("sort_by", name));
         sorted.chain(indexes.iter_mut().map(|name| ("indexes", name))).chain(sampled)
     }
+}
+
+/// Pairs of an expression and the one that replaces it. The methods never give `None`, for which `map_children` allows.
+#[derive(Clone, Copy)]
+struct Changes<'a>(&'a [(Expr, Expr)]);
+
+impl Changes<'_> {
+    fn summary(self, summary: &Summary) -> Option<Summary> {
+        let filter = self.filter(&summary.filter)?;
+        let SummaryShape::Groups { keys, aggregates } = summary.shape.clone() else {
+            return Some(Summary { filter, shape: summary.shape.clone() });
+        };
+        map_groups(filter, &keys, aggregates, |it| self.value(it), |it| self.filter(it))
+    }
+
+    fn filter(self, filter: &Filter) -> Option<Filter> {
+        filter.map_children(&mut |it| self.value(it), &mut |it| self.filter(it))
+    }
+
+    fn value(self, value: &Expr) -> Option<Expr> {
+        let changed = self.0.iter().find(|(before, _)| before == value).map(|(_, after)| after.clone());
+        changed.or_else(|| value.map_children(&mut |it| self.value(it), &mut |it| self.filter(it)))
+    }
+}
+
+/// A summary of groups, with the expressions and conditions of its keys and aggregates replaced.
+fn map_groups(
+    filter: Filter,
+    keys: &[Expr],
+    mut aggregates: Vec<Aggregate>,
+    value: impl Fn(&Expr) -> Option<Expr>,
+    condition: impl Fn(&Filter) -> Option<Filter>,
+) -> Option<Summary> {
+    for aggregate in &mut aggregates {
+        aggregate.filter = condition(&aggregate.filter)?;
+        if let Some(argument) = aggregate.function.argument_mut() {
+            *argument = value(argument)?;
+        }
+    }
+    Some(Summary::groups(filter, keys.iter().map(value).collect::<Option<_>>()?, aggregates))
 }
 
 /// The column of the current definition that `column` continues. Applying a table file twice gives the same answer.
@@ -282,17 +341,13 @@ impl Columns {
         let filter = self.declared_filter(&summary.filter)?;
         let declared = |name: &String| Some(self.owner_of(name)?.column());
         match &summary.shape {
-            SummaryShape::Groups { keys, aggregates } => {
-                let keys = keys.iter().map(|key| self.declared_value(key)).collect::<Option<_>>()?;
-                let mut aggregates = aggregates.clone();
-                for aggregate in &mut aggregates {
-                    aggregate.filter = self.declared_filter(&aggregate.filter)?;
-                    if let Some(argument) = aggregate.function.argument_mut() {
-                        *argument = self.declared_value(argument)?;
-                    }
-                }
-                Some(Summary::groups(filter, keys, aggregates))
-            }
+            SummaryShape::Groups { keys, aggregates } => map_groups(
+                filter,
+                keys,
+                aggregates.clone(),
+                |it| self.declared_value(it),
+                |it| self.declared_filter(it),
+            ),
             SummaryShape::Copy { columns, sort_by } => {
                 let columns = columns.iter().map(|it| declared(&it.name)).collect::<Option<_>>()?;
                 Some(Summary::copy(filter, columns, sort_by.iter().map(declared).collect::<Option<_>>()?))
