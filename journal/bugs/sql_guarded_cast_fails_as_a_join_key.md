@@ -14,5 +14,5 @@ hide the error in a row that the guard lets through.
 **Test.** The script, and `crates/sql/tests/sql/cases/subqueries.txt`.
 
 **Cost.** None for a query that succeeds at once. One that fails, rightly or not, runs twice. The second plan may have fewer keys and read more
-rows, and if it is too large, the first error is returned. Estimates get no second try. A condition outside a correlated subquery may not
-guard what is inside it, and a join does not guard a later `WHERE`, as in PostgreSQL.
+rows, and if it is too large, the first error is returned. Estimates get no second try. A cast of an outer column in a correlated
+subquery can still fail with its usual error, if its guard is outside the subquery, or compares the two queries' rows below an aggregate.
