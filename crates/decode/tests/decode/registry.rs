@@ -48,9 +48,9 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
     let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
     let [good, orphan] = [&[][..], &["gone"]].map(|references| registry.add("s", "AVRO", schema, references));
     let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
-    registry.refuse(77, 403);
+    registry.refuse(77_000_000, 403);
     registry.refuse(u32::MAX, 404);
-    let records = [good, orphan, u32::MAX, 77].map(|id| framed(id, &[2]));
+    let records = [good, orphan, u32::MAX, 77_000_000].map(|id| framed(id, &[2]));
 
     assert!(read(&spec, &cache, &records[3..]).await.unwrap_err().contains("403"), "the credentials may be wrong");
     let (_, outcomes) = read(&spec, &cache, &records).await.unwrap();
@@ -58,7 +58,7 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
         "1",
         "its schema 2 cannot be used: it refers to gone",
         "the registry has no schema 4294967295",
-        "its schema 77 cannot be used: the registry gives others",
+        "its schema 77000000 cannot be used: the registry gives others",
     ];
     assert_starts(&outcomes, &reasons);
     registry.fail_with(Some(403));
