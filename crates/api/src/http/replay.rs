@@ -95,5 +95,12 @@ pub async fn discard(access: TableAdmin, Options(Discard { dry_run, before, even
         reply["before"] = files.map(|file| file.at).chain(shown).max().map_or(0, |newest| newest + 1).into();
         return Ok(reply.into());
     }
+    // A dry run's bound comes directly after the time of a file that it counted, and files are in the order of their
+    // commits. Any file behind that one may have been committed since, by a slower clock.
+    let is_unsure = before != Millis::MAX && files.last().is_some_and(|last| last.at + 1 != before);
+    if events.is_none() && is_unsure {
+        return Err(Code::Conflict
+            .because("`before` alone does not tell which of these events the dry run counted; send its `events` too"));
+    }
     access.change_with_reply("discarding the rejected events", TableOp::ForgetRejects(before), reply).await
 }

@@ -217,6 +217,7 @@ fn a_discard_spares_the_events_that_were_rejected_after_its_dry_run() {
 
     // This is the bound that a dry run gives if the clock was far ahead when the event that it counted was rejected.
     reject(2);
+    assert_eq!(discard(&format!("before={}", i64::MAX - 1))["code"], "conflict");
     assert_eq!(discard(&format!("before={}&events=1", i64::MAX))["events"], 1);
     assert_eq!(discard("dry_run=true")["events"], 1);
 }
