@@ -12,4 +12,5 @@ last for 10 s, in which the records of a schema in use pile up for the next chec
 **Test.** `the_records_of_a_schema_that_the_credentials_do_not_cover_wait` in `decode/tests/decode/registry.rs`.
 
 **Cost.** A stray record with a forbidden id holds up its partition for 10 s. The first ten records of a forbidden schema, and all of one
-that a partition gets less than once a second, cannot be told from stray ones. They are rejected, and can be replayed.
+that a partition gets less than once a second, cannot be told from stray ones. They were rejected until
+the fix of `input_registry_forbids_rare_schema`.

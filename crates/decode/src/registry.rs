@@ -24,6 +24,9 @@ const REPLICA_LAG: Duration = Duration::from_secs(1);
 const PERMISSION_LAG: Duration = Duration::from_secs(9);
 /// A forbidden id that more records name is a schema in use that the credentials do not cover, so its records wait.
 const MAX_STRAY_RECORDS: usize = 10;
+/// A registry numbers its schemas in order, while a stray record names any of two billion ids. So a forbidden id this near
+/// to one that the registry has given is a schema in use too, however few records name it.
+const NEAR_IDS: u32 = 50_000;
 /// A schema that is in use is asked for again this often.
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
@@ -154,7 +157,6 @@ impl Registry {
             self.check_again(&connection, due).await;
         }
         schemas.by_id.extend(uses.keys().map(|&id| (id, self.cached(&key(id)))));
-        let uses = &uses;
         for pause in [Duration::ZERO, REPLICA_LAG, PERMISSION_LAG] {
             let missing: Vec<_> = schemas.by_id.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
             let Some(&first) = missing.first() else { break };
@@ -164,9 +166,6 @@ impl Registry {
             let fetch = |id| async move {
                 match self.fetch(connection, id).await {
                     Ok(schema) => Ok((id, Ok(schema))),
-                    Err(Failure::Refused(StatusCode::FORBIDDEN)) if uses[&id] > MAX_STRAY_RECORDS => {
-                        Err(failed(id, explain_status(StatusCode::FORBIDDEN)))
-                    }
                     Err(Failure::Refused(status)) => Ok((id, Err(status))),
                     Err(Failure::Other(why)) => Err(failed(id, why)),
                 }
@@ -188,8 +187,14 @@ impl Registry {
             {
                 return Err(failed(id, explain_status(status)));
             }
-            let is_any_forbidden = refused.iter().any(|(_, status)| *status == StatusCode::FORBIDDEN);
-            if pause == PERMISSION_LAG || pause == REPLICA_LAG && !is_any_forbidden {
+            let forbidden: Vec<_> =
+                refused.iter().filter(|(_, status)| *status == StatusCode::FORBIDDEN).map(|(id, _)| *id).collect();
+            let near = |id: u32| key(id.saturating_sub(NEAR_IDS))..=key(id + NEAR_IDS);
+            let is_in_use = |id: &&u32| uses[*id] > MAX_STRAY_RECORDS || self.has_any(near(**id));
+            if let Some(&id) = forbidden.iter().find(is_in_use) {
+                return Err(failed(id, explain_status(StatusCode::FORBIDDEN)));
+            }
+            if pause == PERMISSION_LAG || pause == REPLICA_LAG && forbidden.is_empty() {
                 let why = |status| format!("the registry gives others, but for this one {}", explain_status(status));
                 schemas.by_id.extend(refused.into_iter().map(|(id, status)| (id, Some(Err(why(status))))));
                 break;
@@ -229,6 +234,10 @@ impl Registry {
             _ => return false,
         };
         matches!(connection.schema(last).await, Ok(Some(_)))
+    }
+
+    fn has_any(&self, keys: RangeInclusive<CacheKey>) -> bool {
+        self.cache.lock().range(keys).next().is_some()
     }
 
     fn cached(&self, key: &CacheKey) -> Option<Compiled> {
