@@ -6,7 +6,7 @@ long as we waited, 100 s.
 **Cause.** A cursor holds its whole result, and nothing ended an idle session.
 
 **Fix.** A session whose portals and statements hold over 256 KiB is closed with an error once it has been idle for a minute and
-another request is refused memory. A client that keeps sending can still hold its cursors.
+another request is refused memory. For a client that keeps sending, see `secure_pg_sync_keeps_cursors`.
 
 **Test.** `an_idle_session_ends_only_if_it_holds_much_and_others_are_refused`.
 

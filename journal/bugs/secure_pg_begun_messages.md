@@ -4,8 +4,7 @@
 
 **Cause.** Once 16 KiB had come, a message reserved memory for all that it announced, and nothing bounded the sum.
 
-**Fix.** Messages that are still arriving take shares as uploads do, of half of the memory for requests. A message that directly
-follows a whole one of its size keeps that one's memory without a share, until its own deadline.
+**Fix.** Messages that are still arriving take shares as uploads do, of half of the memory for requests.
 
 **Test.** The script.
 

@@ -19,6 +19,8 @@ const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 /// The output is flushed once this many bytes are buffered.
 const FLUSH_BYTES: usize = 64 << 10;
+/// The most that is read at once. It bounds what follows a long message in the buffer, for which nothing is reserved.
+const READ_BYTES: u64 = 16 << 10;
 /// An output buffer that has held more than this is given back, so that an idle session takes little.
 const KEPT_OUTPUT_BYTES: usize = 4 << 10;
 /// The memory reserved for a long message, as a multiple of its length. The message is in the input buffer, which may
@@ -98,7 +100,7 @@ impl Link {
 
     async fn read_more(&mut self) -> io::Result<()> {
         self.input.reserve(4 << 10);
-        match self.stream.read_buf(&mut self.input).await? {
+        match (&mut self.stream).take(READ_BYTES).read_buf(&mut self.input).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             _ => Ok(()),
         }
@@ -138,8 +140,9 @@ impl Link {
     }
 
     pub async fn receive(&mut self) -> io::Result<Front> {
-        // The last message has been dealt with. If it was long, the buffer that it grew is given back.
-        if self.held.bytes() > FLUSH_BYTES && self.input.len() < FLUSH_BYTES / INPUT_COPIES {
+        // The last message has been dealt with. If it was long, the buffer that it grew is given back, so that the next
+        // one needs a share of its own.
+        if self.held.bytes() > 0 {
             self.input = BytesMut::from(&self.input[..]);
             self.held.shrink_to(0);
         }

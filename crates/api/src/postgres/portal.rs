@@ -7,9 +7,10 @@ use arrow_array::RecordBatch;
 use arrow_schema::{FieldRef, SchemaRef};
 use baton_pg_catalog::Type;
 use baton_sql::{Rows, pg_catalog::type_of};
-use baton_types::in_flight::Reservation;
+use baton_types::in_flight::{Reservation, SMALL_BYTES};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
+use tokio::time::Instant;
 
 /// What a prepared statement, or a column of its result, takes beside its text.
 const ENTRY_BYTES: usize = 256;
@@ -30,6 +31,8 @@ pub struct Statement {
     /// that is not described itself must match them. The statement shares this with its portals.
     last_described: Arc<Mutex<Option<(SchemaRef, Reservation)>>>,
     pub bytes: usize,
+    /// When it was last parsed or bound.
+    pub used_at: Instant,
     _held: Arc<Reservation>,
 }
 
@@ -45,6 +48,7 @@ impl Statement {
             promised: None,
             last_described: Arc::default(),
             bytes,
+            used_at: Instant::now(),
             _held: held,
         })
     }
@@ -88,6 +92,11 @@ pub struct Portal {
     described: Option<SchemaRef>,
     /// The memory reserved for the portal's statement and arguments, and for its rows until all have been sent.
     held: Reservation,
+    /// When it got its rows, or last had given another [`SMALL_BYTES`] of them. A row now and then is no use.
+    pub used_at: Instant,
+    /// The average size of its rows, and about the bytes of those that it has given since `used_at`.
+    row_bytes: usize,
+    given_bytes: usize,
 }
 
 impl Portal {
@@ -100,6 +109,9 @@ impl Portal {
             rights: None,
             described: None,
             held: Reservation::default(),
+            used_at: Instant::now(),
+            row_bytes: 0,
+            given_bytes: 0,
         };
         portal.held.grow(portal.bytes_without_rows())?;
         Ok(portal)
@@ -146,6 +158,8 @@ impl Portal {
     pub fn fill(&mut self, mut rows: Rows, rights: Option<Rights>) -> Result<(), ApiError> {
         self.held.grow(rows.bytes())?;
         self.held.grow(rows.widest_row() * ROW_COPIES)?;
+        self.row_bytes = rows.bytes().div_ceil(rows.batches.iter().map(RecordBatch::num_rows).sum::<usize>().max(1));
+        self.used_at = Instant::now();
         rows.batches.reverse();
         (self.rows, self.rights) = (Some(rows), rights);
         Ok(())
@@ -173,6 +187,10 @@ impl Portal {
                 batches.push(batch.slice(rows, batch.num_rows() - rows));
                 break;
             }
+        }
+        self.given_bytes += skipped * self.row_bytes;
+        if self.given_bytes >= SMALL_BYTES {
+            (self.used_at, self.given_bytes) = (Instant::now(), 0);
         }
         skipped
     }

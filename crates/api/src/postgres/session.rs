@@ -23,7 +23,7 @@ use pgwire::messages::{
     startup::ParameterStatus,
 };
 use std::{borrow::Cow, collections::BTreeMap, io, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 const MAX_STATEMENTS: usize = 1_000;
@@ -31,7 +31,7 @@ const MAX_STATEMENTS: usize = 1_000;
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
 /// The limit on a session's open portals. It is low because each portal may hold a whole result.
 const MAX_PORTALS: usize = 8;
-/// A session that holds much memory may be idle for this long, whoever else needs it. An export's client has as long.
+/// A session may leave much memory unused for this long, whoever else needs it. An export's client has as long.
 const IDLE_GRACE: Duration = Duration::from_secs(60);
 /// How often such a session then looks whether others are being refused.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,16 +56,39 @@ fn unknown_statement(name: &Name) -> ApiError {
     Code::NotFound.because(format!("there is no prepared statement {:?}", name.as_deref().unwrap_or_default()))
 }
 
-/// Returns once a session that is idle from now on, and holds `bytes`, must give them up. `refusals` counts the requests
-/// that got no memory.
-async fn until_in_the_way(bytes: impl FnOnce() -> usize, refusals: impl Fn() -> usize) {
-    sleep(IDLE_GRACE).await;
-    if bytes() <= in_flight::SMALL_BYTES {
-        return std::future::pending().await;
+/// Watches whether a session keeps unused memory from others. It outlives each wait for a message, since a client may send
+/// any number of those without using what it holds.
+struct IdleWatch {
+    next_check: Instant,
+    /// The count of refused requests when the session was first seen to hold much unused memory, while it still does.
+    refusals_before: Option<usize>,
+}
+
+impl IdleWatch {
+    fn new() -> Self {
+        Self { next_check: Instant::now() + IDLE_GRACE, refusals_before: None }
     }
-    let before = refusals();
-    while refusals() == before {
-        sleep(IDLE_CHECK_INTERVAL).await;
+
+    /// Returns once the session must give up what it holds. `held` gives each part's time of last use and its bytes, and
+    /// `refusals` counts the requests that got no memory.
+    async fn until_in_the_way(&mut self, held: impl Fn() -> Vec<(Instant, usize)>, refusals: impl Fn() -> usize) {
+        loop {
+            sleep_until(self.next_check).await;
+            let (now, mut parts, mut bytes) = (Instant::now(), held(), 0);
+            parts.sort_unstable();
+            let first_beyond = parts.into_iter().find(|(_, more)| {
+                bytes += more;
+                bytes > in_flight::SMALL_BYTES
+            });
+            let due = first_beyond.map_or(now, |(used_at, _)| used_at) + IDLE_GRACE;
+            if due > now {
+                (self.next_check, self.refusals_before) = (due, None);
+            } else if *self.refusals_before.get_or_insert_with(&refusals) == refusals() {
+                self.next_check = now + IDLE_CHECK_INTERVAL;
+            } else {
+                return;
+            }
+        }
     }
 }
 
@@ -106,29 +129,30 @@ impl Session {
         self.runner.settings.end_transaction();
     }
 
-    /// About the memory of its prepared statements and its portals.
-    fn held_bytes(&self) -> usize {
-        let statements = self.statements.values().map(|statement| statement.bytes);
-        statements.chain(self.portals.values().map(Portal::held_bytes)).sum()
+    /// When each prepared statement and portal was last used, and about its memory.
+    fn held(&self) -> Vec<(Instant, usize)> {
+        let statements = self.statements.values().map(|statement| (statement.used_at, statement.bytes));
+        statements.chain(self.portals.values().map(|portal| (portal.used_at, portal.held_bytes()))).collect()
     }
 
     /// Waits for the next message, or ends the session if it has kept its memory from others for too long.
-    async fn receive(&mut self, link: &mut Link) -> io::Result<Front> {
+    async fn receive(&mut self, link: &mut Link, watch: &mut IdleWatch) -> io::Result<Front> {
         tokio::select! {
             biased;
+            () = watch.until_in_the_way(|| self.held(), in_flight::refusals) => {}
             message = link.receive() => return message,
-            () = until_in_the_way(|| self.held_bytes(), in_flight::refusals) => {}
         }
         (self.statements, self.portals) = Default::default();
         let why =
-            "this session was idle for over a minute while its cursors or statements held memory that others needed";
+            "this session's cursors or statements were idle for over a minute, and held memory that others needed";
         link.hang_up(&Code::Overloaded.because(why)).await
     }
 
     pub async fn serve_messages(mut self, mut link: Link, stop: CancellationToken) -> io::Result<()> {
         // After an error, messages are skipped up to the next `Sync`.
         let mut skipping = false;
-        while let Some(message) = stop.run_until_cancelled(self.receive(&mut link)).await.transpose()? {
+        let mut watch = IdleWatch::new();
+        while let Some(message) = stop.run_until_cancelled(self.receive(&mut link, &mut watch)).await.transpose()? {
             let ends_turn = matches!(message, Front::Sync(_) | Front::Query(_));
             let flushes = ends_turn || matches!(message, Front::Flush(_));
             let outcome = match message {
@@ -298,8 +322,9 @@ impl Session {
 
     async fn bind(&mut self, bind: Bind) -> Result<(), Failure> {
         let name = &bind.statement_name;
-        let Statement { types, promised, quantities, .. } =
-            self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
+        let Statement { types, promised, quantities, used_at, .. } =
+            self.statements.get_mut(name).ok_or_else(|| unknown_statement(name))?;
+        *used_at = Instant::now();
         if types.len() < bind.parameters.len() || types.contains(&None) {
             // The client is not told what is found now, so what it was told before stays.
             let told = (promised.clone(), quantities.clone());
@@ -478,14 +503,14 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::time::{Instant, timeout};
+    use tokio::time::timeout;
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_session_ends_only_if_it_holds_much_and_others_are_refused() {
         let ends_after = async |bytes: usize, refused_from: u64, refused_until: u64| {
             let idle = Instant::now();
             let refusals = || idle.elapsed().as_secs().clamp(refused_from, refused_until) as usize;
-            timeout(100 * IDLE_GRACE, until_in_the_way(|| bytes, refusals))
+            timeout(100 * IDLE_GRACE, IdleWatch::new().until_in_the_way(|| vec![(idle, bytes)], refusals))
                 .await
                 .ok()
                 .map(|()| idle.elapsed().as_secs())
@@ -494,5 +519,19 @@ mod tests {
         assert_eq!(ends_after(1 << 20, 500, 501).await, Some(501));
         assert_eq!(ends_after(1 << 20, 0, 30).await, None);
         assert_eq!(ends_after(1 << 10, 0, 1_000).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn messages_keep_a_session_only_if_they_use_what_it_holds() {
+        for is_used in [false, true] {
+            let (start, mut watch) = (Instant::now(), IdleWatch::new());
+            let held = || vec![(Instant::now(), 1 << 20), (if is_used { Instant::now() } else { start }, 1 << 20)];
+            let refusals = || start.elapsed().as_secs() as usize;
+            let between_messages = IDLE_CHECK_INTERVAL / 10;
+            while timeout(between_messages, watch.until_in_the_way(held, refusals)).await.is_err()
+                && start.elapsed() < 3 * IDLE_GRACE
+            {}
+            assert_eq!(start.elapsed().as_secs(), if is_used { 180 } else { 61 });
+        }
     }
 }
