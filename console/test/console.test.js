@@ -345,6 +345,19 @@ test("Table confirms only the draft that it has counted", async () => {
   cluster.run(["table", "drop", "raced", "--yes"]);
 });
 
+test("Table asks before it expires rows that cannot be counted", async () => {
+  await cluster.call("tables", { name: "holed", columns: [{ name: "__time", type: "timestamp" }] });
+  await open("table?table=holed");
+  await page.getByLabel("Keep rows for").fill("30d");
+  await page.route("**/v1/tables/holed?dry_run=true", (route) => route.fulfill({ json: { rows: null } }), { times: 1 });
+  await button("Save").click();
+  await see("This expires all older rows");
+  await button("Save all the same").click();
+  await see("Saved.");
+  assert.equal((await cluster.call("tables/holed")).retention, "30d");
+  cluster.run(["table", "drop", "holed", "--yes"]);
+});
+
 test("Table renames, widens and drops columns, and replays the events that were rejected", async () => {
   const columns = Object.entries({ __time: "timestamp", town: "string", price: "long", junk: "string" });
   await cluster.call("tables", {

@@ -11,8 +11,13 @@ import { Rejected } from "../table/rejected";
 import { TableFile, parseTableFile, tableFileText } from "../table-file";
 import { Card, Field, OnTable, Problem, Select } from "../ui";
 
-/** The reply to the dry run of an update. `rows` would expire. */
-type Losses = { rows: number; rolled_up_rows?: number; dropped_columns?: string[]; widened_columns?: string[] };
+/** The reply to the dry run of an update. `rows` would expire. A count is null if some of its rows cannot be read. */
+type Losses = {
+  rows: number | null;
+  rolled_up_rows?: number | null;
+  dropped_columns?: string[];
+  widened_columns?: string[];
+};
 
 export const EditTable = () => (
   <OnTable>{(table, chooser) => <Latest key={table.name} name={table.name} chooser={chooser} />}</OnTable>
@@ -44,10 +49,15 @@ function Latest({ name, chooser }: { name: string; chooser: ComponentChildren })
 
 /** What must be confirmed of an update. */
 function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_columns: widened }: Losses) {
+  const count = (rows: number | null | undefined, noun: string) =>
+    rows === null
+      ? `all older ${noun}s, which cannot be counted since some are missing`
+      : rows && format.count(rows, noun);
+  const [expired, rolledUp] = [count(rows, "row"), count(rolled_up_rows, "raw row")];
   return [
-    rows && `This expires ${format.count(rows, "row")}.`,
-    rolled_up_rows && `This deletes ${format.count(rolled_up_rows, "raw row")}, and leaves only their summaries.`,
-    (rows || rolled_up_rows) &&
+    expired && `This expires ${expired}.`,
+    rolledUp && `This deletes ${rolledUp}, and leaves only their summaries.`,
+    (expired || rolledUp) &&
       "They can be brought back only until the cluster's --expiry-undo has passed, a day by default.",
     dropped?.length && `This drops ${dropped.join(", ")} for good.`,
     widened?.length && `This widens ${widened.join(", ")}, which cannot be undone.`,

@@ -78,7 +78,7 @@ pub(super) async fn count(
 }
 
 /// The `rows` of a dry run, which are null if some cannot be read. Removing those is the way to recover from their loss.
-fn unless_missing<T: Into<Value>>(counted: Result<T, ApiError>) -> Result<Value, ApiError> {
+pub(super) fn unless_missing<T: Into<Value>>(counted: Result<T, ApiError>) -> Result<Value, ApiError> {
     match counted {
         Err(error) if error.code == Code::MissingData => Ok(Value::Null),
         counted => counted.map(Into::into),

@@ -96,10 +96,10 @@ pub async fn update(
         let now = SystemEnv.now();
         let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&spec, now));
         let mut reply = json!(lasting);
-        reply["rows"] = changes::count(&access, expiring, Filter::TRUE).await?.into();
+        reply["rows"] = changes::unless_missing(changes::count(&access, expiring, Filter::TRUE).await)?;
         if spec.keep_raw_if_shorter_than(&access.table.spec).is_some() {
             let closing = Interval::new(expiring.to.max(access.table.closing.due_before), raw_from(&spec, now));
-            reply["rolled_up_rows"] = changes::count(&access, closing, Filter::TRUE).await?.into();
+            reply["rolled_up_rows"] = changes::unless_missing(changes::count(&access, closing, Filter::TRUE).await)?;
         }
         return Ok(reply.into());
     }
