@@ -327,7 +327,7 @@ paths:
       summary: Deletes the rejected events that are kept
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
-        - {name: before, in: query, description: "From a dry run's reply; events that were rejected since are kept", schema: {type: integer}}
+        - {name: before, in: query, description: "From a dry run's reply; events that were rejected since are kept. Without `events` it gets 409 where that is not certain", schema: {type: integer}}
         - {name: events, in: query, description: "From a dry run's reply; no more than these are deleted", schema: {type: integer}}
       responses: *destroyed
   /v1/tables/{table}/rollback:
@@ -432,7 +432,7 @@ components:
         application/json:
           schema:
             type: object
-            properties: {version: *integer, rows: {type: [integer, "null"]}, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string,
+            properties: {version: *integer, rows: {type: [integer, "null"]}, rolled_up_rows: {type: [integer, "null"]}, interval: *string, from: *integer, to: *integer, reason: *string,
                          still_counted_in: {type: [string, "null"]}, dropped_summaries: {type: array, items: *string}, events: *integer,
                          before: *integer, dropped_columns: {type: array, items: *string}, widened_columns: {type: array, items: *string}}
     Error:
