@@ -13,4 +13,4 @@ of its own. A paused worker is woken if its broker dies, so that it exits.
 `a_long_job_ends_beside_a_dashboard_that_needs_its_memory`.
 
 **Cost.** A query that does not fit beside a long job runs twice, and can wait for that job's doubled run, even past its own
-deadline. Not measured.
+deadline. `broker_dashboard_waits_for_long_job` has made that rarer.

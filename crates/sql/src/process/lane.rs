@@ -5,8 +5,8 @@
 //! killed, and the job starts again later. It is then guaranteed a run twice as long, up to the lane's maximum. Jobs of
 //! similar length do not preempt each other.
 //!
-//! A long query's job may need more than that maximum, so it is paused instead. It *lends* its slot, with the memory that
-//! it does not use, and has it back when the borrower leaves. It is killed only for an ordinary query's job that needs the
+//! A long query's job may need more than that maximum, so it is paused instead. It *lends* its slot, though not the memory
+//! that it holds, and has it back when the borrower leaves. It is killed only for an ordinary query's job that needs the
 //! whole slot, and its runs then double without a maximum.
 
 use parking_lot::Mutex;

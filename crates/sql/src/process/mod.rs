@@ -25,7 +25,7 @@ use datafusion::arrow::array::RecordBatch;
 use lane::{Applicant, Lane, Slot};
 use parking_lot::Mutex;
 use protocol::{Job, Outcome, Request, RowsAnswer, Task};
-use std::{borrow::Cow, path::PathBuf, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc::{self, Receiver},
     time::{Instant, sleep},
@@ -80,13 +80,29 @@ pub(crate) struct Pool {
     heavy: JobClass,
     /// A worker is started only when none is idle, so there are never more of them than slots.
     idle: Mutex<Vec<Child>>,
+    /// The resident memory of each worker that has a job, by its process id, as it was last read.
+    busy_bytes: Mutex<BTreeMap<Option<u32>, usize>>,
 }
 
 /// How one attempt at a job ended.
 enum Attempt {
     Finished(Result<(Outcome, Option<Rows>), QueryError>),
     OutOfMemory,
+    /// It was in a borrowed slot, and did not fit beside the other workers.
+    CrowdedOut,
     Preempted,
+}
+
+/// A worker's entry in [`Pool::busy_bytes`], until this is dropped.
+struct Busy<'a> {
+    pool: &'a Pool,
+    pid: Option<u32>,
+}
+
+impl Drop for Busy<'_> {
+    fn drop(&mut self) {
+        self.pool.busy_bytes.lock().remove(&self.pid);
+    }
 }
 
 /// About what these scans take in memory.
@@ -107,6 +123,7 @@ impl Pool {
             heavy: class(limits.query_memory / 4 * 7, HEAVY_PERCENT, 1, HEAVY_RUN),
             query_memory: limits.query_memory,
             idle: Mutex::default(),
+            busy_bytes: Mutex::default(),
             config,
         }
     }
@@ -212,13 +229,12 @@ impl Pool {
             let now = snapshot.map_or(0, |snapshot| snapshot.now());
             applicant.is_long = is_heavy && snapshot.is_some_and(|snapshot| snapshot.is_long());
             let slot = lane.enter(applicant).await;
-            let memory_limit = memory_limit.saturating_sub(slot.lenders_bytes.unwrap_or(0)).max(MIN_JOB_BYTES);
-            let job = Job { task: task.clone(), now, memory_limit, query_memory: self.query_memory };
+            let job = Job { task: task.clone(), now, memory_limit: *memory_limit, query_memory: self.query_memory };
             let started = Instant::now();
             let host = Host { snapshot, prefetched, shares: None };
             match self.attempt(&job, host, &slot).await? {
                 Attempt::Finished(outcome) => return outcome,
-                Attempt::OutOfMemory if slot.lenders_bytes.is_some() => applicant.needs_whole_slot = true,
+                Attempt::CrowdedOut => applicant.needs_whole_slot = true,
                 Attempt::OutOfMemory if is_heavy => return Err(error::out_of_memory()),
                 Attempt::OutOfMemory => is_heavy = true,
                 Attempt::Preempted => {
@@ -237,14 +253,15 @@ impl Pool {
         let mut child = self.idle_or_new()?;
         let mut cpu = child.cpu_meter();
         let pid = child.pid();
+        let busy = Busy { pool: self, pid };
         let pause = || (Paused::new(pid), child.memory.private_bytes().unwrap_or(0));
         let ended = tokio::select! {
             biased;
             ended = host.serve_job(&mut child.pipes, job) => ended.map(Attempt::Finished),
-            () = watch_memory(&child.memory, resident_limit(job.memory_limit), &mut cpu) => Ok(Attempt::OutOfMemory),
+            ended = self.watch_memory(&busy, &child.memory, job, slot, &mut cpu) => Ok(ended),
             () = slot.until_preempted(pause) => Ok(Attempt::Preempted),
         };
-        drop(cpu);
+        drop((cpu, busy));
         let is_small = || child.memory.private_bytes().is_none_or(|bytes| bytes <= MAX_IDLE_BYTES);
         let had_run_out = if matches!(ended, Ok(Attempt::Finished(_))) && is_small() {
             self.idle.lock().push(child);
@@ -258,6 +275,41 @@ impl Pool {
             Err(Failure::Pipe(error)) => Err(protocol::broken(error)),
             Err(Failure::Query(error)) => Err(error),
         }
+    }
+
+    /// Returns once the worker holds more memory than it may. Meanwhile it charges its CPU time to the user's account.
+    ///
+    /// A job in a borrowed slot is sure only of what the paused job leaves. It may go beyond that for as long as the other
+    /// slots leave enough of the workers' memory unused, so that neither of the two jobs has to wait for the other's end.
+    async fn watch_memory(
+        &self,
+        busy: &Busy<'_>,
+        memory: &MemoryGauge,
+        job: &Job<'_>,
+        slot: &Slot<'_>,
+        cpu: &mut Option<CpuMeter>,
+    ) -> Attempt {
+        let assured = job.memory_limit.saturating_sub(slot.lenders_bytes.unwrap_or(0)).max(MIN_JOB_BYTES);
+        loop {
+            sleep(MEMORY_CHECK_INTERVAL).await;
+            if let Some(cpu) = cpu {
+                cpu.charge();
+            }
+            let bytes = memory.private_bytes().unwrap_or(0);
+            self.busy_bytes.lock().insert(busy.pid, bytes);
+            if bytes > resident_limit(job.memory_limit) {
+                return Attempt::OutOfMemory;
+            }
+            if bytes > resident_limit(assured) && self.resident_bytes() > self.config.memory {
+                return Attempt::CrowdedOut;
+            }
+        }
+    }
+
+    /// What all workers hold together.
+    fn resident_bytes(&self) -> usize {
+        let idle: usize = self.idle.lock().iter().filter_map(|child| child.memory.private_bytes()).sum();
+        idle + self.busy_bytes.lock().values().sum::<usize>()
     }
 
     fn idle_or_new(&self) -> Result<Child, QueryError> {
@@ -274,20 +326,6 @@ impl Pool {
 /// The most that a worker may have resident while it allocates up to `memory_limit`, with an eighth for gaps in its heap.
 fn resident_limit(memory_limit: usize) -> usize {
     memory_limit + memory_limit / 8 + OVERHEAD_BYTES
-}
-
-/// Returns once the process holds more than `limit` bytes. Meanwhile it charges the process's CPU time to the user's
-/// account.
-async fn watch_memory(memory: &MemoryGauge, limit: usize, cpu: &mut Option<CpuMeter>) {
-    loop {
-        sleep(MEMORY_CHECK_INTERVAL).await;
-        if let Some(cpu) = cpu {
-            cpu.charge();
-        }
-        if memory.private_bytes().is_some_and(|bytes| bytes > limit) {
-            return;
-        }
-    }
 }
 
 fn unexpected() -> QueryError {
