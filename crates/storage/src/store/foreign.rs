@@ -25,10 +25,13 @@ impl ForeignObject {
             let schemes = Provider::ALL.map(Provider::scheme).join(", ");
             return Err(StoreError::Failed(format!("{address} is not SCHEME://BUCKET/KEY, with one of {schemes}")));
         };
+        let pattern = key.contains('*').then(|| Pattern::new(&key)).transpose();
+        let pattern =
+            pattern.map_err(|error| StoreError::Failed(format!("{address} is no valid pattern: {}", error.msg)))?;
         let usual = provider.usual_variables();
         let failed = |error: Error| StoreError::Failed(format!("cannot read {address}: {error}; check {usual}"));
         let bucket = provider.connect(&name, &environment()).map_err(failed)?;
-        let mut found = matching(&*bucket, &key, address.ends_with('/')).await.map_err(failed)?;
+        let mut found = matching(&*bucket, &key, pattern, address.ends_with('/')).await.map_err(failed)?;
         if found.is_empty() {
             return Err(StoreError::NotFound(address.into()));
         }
@@ -52,8 +55,12 @@ impl ForeignObject {
     }
 }
 
-async fn matching(bucket: &dyn Bucket, key: &str, is_folder: bool) -> Result<Vec<ObjectMeta>, Error> {
-    let pattern = Pattern::new(key).ok().filter(|_| key.contains('*'));
+async fn matching(
+    bucket: &dyn Bucket,
+    key: &str,
+    pattern: Option<Pattern>,
+    is_folder: bool,
+) -> Result<Vec<ObjectMeta>, Error> {
     if pattern.is_none() && !key.is_empty() && !is_folder {
         match bucket.head(&Path::parse(key)?).await {
             Err(Error::NotFound { .. }) => {}
