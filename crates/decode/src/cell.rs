@@ -164,7 +164,9 @@ impl Input {
             (_, Some(ValueFormat::Epoch(unit)), Value::Long(count)) => Ok(unit.millis(count)),
             (_, Some(ValueFormat::Epoch(unit)), _) => unit.read(&text()).ok_or("a number, as the column's format says"),
             (_, Some(ValueFormat::Pattern(pattern)), _) => {
-                pattern.read(&text(), None).ok_or("a time in the column's format")
+                let is_strict = self.decoding >= Decoding::V0_3_1;
+                let time = if is_strict { pattern.read_strictly(&text()) } else { pattern.read(&text(), None) };
+                time.ok_or("a time in the column's format")
             }
             (_, _, Value::Long(_) | Value::Double(_) | Value::Decimal(_)) => convert::time_of_number(&text()),
             _ => convert::time_of_text_by(self.decoding, &text()),

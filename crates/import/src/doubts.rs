@@ -9,12 +9,15 @@ use arrow_array::{
     cast::AsArray,
     types::{Int64Type, TimestampMillisecondType},
 };
+use arrow_schema::DataType;
 use baton_types::{
     ColumnType, Millis, TIME, TableSpec, Value,
+    convert::PLAUSIBLE_TIMES,
     scan::{Expr, Operator},
-    shaping::DeclaredColumn,
+    shaping::{DeclaredColumn, Origin, PathStep},
+    time_text::Pattern,
 };
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 /// As seconds, the years 2008 to 2039. As milliseconds, twelve days of January 1970.
 const LIKELY_SECONDS: Range<Millis> = 1_200_000_000..2_200_000_000;
@@ -159,8 +162,23 @@ fn are_numbers(
     first_rows(input, &TableSpec { columns, ..spec.clone() }, nulls).is_some_and(|other| other != *rows)
 }
 
-/// A column of times that would take the file's numbers for milliseconds, although they all look like seconds.
-pub fn of_seconds<'a>(input: &Input, spec: &'a TableSpec, nulls: &NullMarkers) -> Option<&'a str> {
+/// The format that these numbers seem to have, if it is not that of milliseconds.
+fn likely_format(numbers: &[i64]) -> Option<&'static str> {
+    if !numbers.is_empty() && numbers.iter().all(|number| LIKELY_SECONDS.contains(number)) {
+        return Some("epoch_s");
+    }
+    ["yyyyMMdd", "yyyyMMddHHmmss"].into_iter().find(|format| {
+        let pattern = Pattern::parse(format).expect("these patterns are valid");
+        let fits = |digits: &String| {
+            digits.len() == format.len()
+                && pattern.read(digits, None).is_some_and(|time| PLAUSIBLE_TIMES.contains(&time))
+        };
+        numbers.iter().map(i64::to_string).filter(fits).count() > numbers.len() / 2
+    })
+}
+
+/// A column of times that would take the file's numbers for milliseconds, and the other format that they look like.
+pub fn of_numbers<'a>(input: &Input, spec: &'a TableSpec, nulls: &NullMarkers) -> Option<(&'a str, &'static str)> {
     // Parquet's times have a unit, and its rows are costly to read.
     let footer = (input.format() == Format::Parquet).then(|| input.parquet_footer().ok()).flatten();
     let has_unit = |field: String| {
@@ -175,12 +193,59 @@ pub fn of_seconds<'a>(input: &Input, spec: &'a TableSpec, nulls: &NullMarkers) -
     };
     let columns: Vec<_> = spec.columns.queryable().filter(lacks_unit).collect();
     let rows = first_rows(input, columns.first().and(Some(spec))?, nulls)?;
-    let has_seconds = |column: &&DeclaredColumn| {
+    let doubt = |column: &'a DeclaredColumn| {
         let times = rows.column_by_name(&column.name).and_then(|it| it.as_primitive_opt::<TimestampMillisecondType>());
         let times: Vec<_> = times.into_iter().flatten().flatten().collect();
-        !times.is_empty()
-            && times.iter().all(|time| LIKELY_SECONDS.contains(time))
-            && are_numbers(input, spec, nulls, column, &rows)
+        let format = likely_format(&times)?;
+        are_numbers(input, spec, nulls, column, &rows).then_some((&*column.name, format))
     };
-    columns.into_iter().find(has_seconds).map(|column| &*column.name)
+    columns.into_iter().find_map(doubt)
+}
+
+/// What a long column would count of the times or dates at `path` in a value of this type.
+fn unit_at(kind: &DataType, path: &[PathStep]) -> Option<&'static str> {
+    use {DataType::*, arrow_schema::TimeUnit};
+    match (kind, path) {
+        (_, [PathStep::Element(_), rest @ ..]) => unit_at(kind, rest),
+        (List(item) | LargeList(item) | FixedSizeList(item, _) | ListView(item) | LargeListView(item), _) => {
+            unit_at(item.data_type(), path)
+        }
+        (Dictionary(_, values), _) => unit_at(values, path),
+        (Struct(fields), [PathStep::Member(name), rest @ ..]) => unit_at(fields.find(name)?.1.data_type(), rest),
+        (Map(entries, _), [_, rest @ ..]) => match entries.data_type() {
+            Struct(key_and_value) => unit_at(key_and_value.get(1)?.data_type(), rest),
+            _ => None,
+        },
+        (Date32, []) => Some("days"),
+        (Timestamp(TimeUnit::Second, _), []) => Some("seconds"),
+        (Timestamp(TimeUnit::Millisecond, _) | Date64, []) => Some("milliseconds"),
+        (Timestamp(TimeUnit::Microsecond, _), []) => Some("microseconds"),
+        (Timestamp(TimeUnit::Nanosecond, _), []) => Some("nanoseconds"),
+        _ => None,
+    }
+}
+
+/// A long column takes a time of Parquet as a count in its file's unit. This fails if the files differ in that.
+pub fn require_same_units(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<()> {
+    let longs = spec.columns.declared().iter().filter(|column| column.kind == ColumnType::Long);
+    let mut first_seen = BTreeMap::new();
+    for input in inputs.iter().filter(|input| input.format() == Format::Parquet) {
+        let record = DataType::Struct(input.parquet_footer()?.schema().fields().clone());
+        for column in longs.clone() {
+            let path = match spec.origin_of(column)? {
+                Origin::Value(path) => path,
+                Origin::Envelope(_) => vec![PathStep::Member(column.name.clone())],
+            };
+            let Some(unit) = unit_at(&record, &path) else { continue };
+            let (first, its_unit) = *first_seen.entry(&column.name).or_insert((&input.name, unit));
+            anyhow::ensure!(
+                unit == its_unit,
+                "the long column {:?} would get times in {its_unit} from {first}, and in {unit} from {}; make it a timestamp, \
+                 or write the files alike",
+                column.name,
+                input.name
+            );
+        }
+    }
+    Ok(())
 }

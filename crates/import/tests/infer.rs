@@ -371,13 +371,16 @@ fn numbers_that_look_like_epoch_seconds_need_a_format() {
         ("a.csv", "__time\n1704067200\n", r#", "format": "epoch_ms""#, false),
         ("a.csv", "__time\n1704067200\n", r#", "format": "epoch_s""#, false),
         ("a.csv", "__time\n1704067200000\n", "", false),
+        ("a.csv", "__time\n20240305\n0\n20240306\n", "", true),
+        ("a.ndjson", "{\"__time\": 20240305080001}\n", "", true),
+        ("a.ndjson", "{\"__time\": \"20240305080001\"}\n", "", false),
         ("a.csv", "__time\n0\n1704067200\n", "", false),
         ("a.csv", "__time\n1970-01-20T00:00:00Z\n", "", false),
     ] {
         let spec = format!(r#"{{"name": "t", "columns": [{{"name": "__time", "type": "timestamp"{format}}}]}}"#);
         let (input, spec) = (Input::open(name.into(), Source::memory(text.into()), None), TableSpec::from_json(&spec));
         assert_eq!(
-            doubts::of_seconds(&input.unwrap(), &spec.unwrap(), &NullMarkers::new(&[])).is_some(),
+            doubts::of_numbers(&input.unwrap(), &spec.unwrap(), &NullMarkers::new(&[])).is_some(),
             is_doubted,
             "{text}"
         );

@@ -14,6 +14,8 @@ use std::{ops::Range, sync::LazyLock};
 
 /// The years 1990 to 2199. A number can be in this range in one unit at most, so its size tells its unit.
 pub const LIKELY_TIMES: Range<Millis> = 631_152_000_000..7_258_118_400_000;
+/// The years 1800 to 2199. A pattern also takes `1/2/27` as a day of the year 27, and `4711` as a year.
+pub const PLAUSIBLE_TIMES: Range<Millis> = -5_364_662_400_000..LIKELY_TIMES.end;
 /// The start of the year 1000. An earlier year in one of [`USUAL_PATTERNS`] is more likely a day or a month.
 const FOUR_DIGIT_YEARS: Millis = -30_610_224_000_000;
 /// The length of the shortest whole date, `2027-1-5`. SQL takes `2027` as a time too, but an event hardly means that.
@@ -40,8 +42,8 @@ static USUAL_PATTERNS: LazyLock<Vec<Pattern>> = LazyLock::new(|| {
 /// What an event's value should have been, to follow the word "expected".
 pub type Expected = &'static str;
 
-/// What a time that is written as a number counts, since 1970.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a time that is written as a number counts, since 1970. Larger units come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TimeUnit {
     Second,
     Milli,
@@ -158,7 +160,7 @@ pub fn time_of_text_by(decoding: Decoding, text: &str) -> Result<Millis, Expecte
     let is_qualified = || [" BC", " BCE", " AM", " PM"].iter().any(|word| text.ends_with(word));
     let time = match DateTime::parse_from_rfc3339(text) {
         Ok(time) => Some(time.timestamp_millis()),
-        Err(_) if decoding >= Decoding::V0_3_1 && is_qualified() => None,
+        Err(_) if decoding >= Decoding::V0_3_1 && (is_qualified() || time_text::is_easily_misread(text)) => None,
         Err(_) if (SHORTEST_DATE_BYTES..=LONGEST_TIME_BYTES).contains(&text.len()) => unusual_time(text),
         Err(_) => None,
     };
@@ -204,6 +206,23 @@ mod tests {
     }
 
     #[test]
+    fn a_pattern_stores_no_event_at_another_time() {
+        for (pattern, text, meant) in [
+            ("yyyy-MM-dd HH:mm z", "2024-11-03 01:30 EDT", Some("2024-11-03T05:30Z")),
+            ("yyyy-MM-dd HH:mm z", "2024-11-03 01:30 EST", Some("2024-11-03T06:30Z")),
+            ("yyyy-MM-dd HH:mm z", "2024-07-01 12:00 MST", Some("2024-07-01T19:00Z")),
+            ("M/d/yyyy H:mm a", "3/5/2024 15:00 PM", Some("2024-03-05T15:00Z")),
+            ("M/d/yyyy H:mm a", "3/5/2024 3:00 PM", None),
+            ("M/d/yyyy H:mm a", "3/5/2024 12:00 AM", None),
+            ("M/d/yyyy", "3/5/24", None),
+            ("M/d/yy", "3/5/24", Some("2024-03-05")),
+        ] {
+            let meant = meant.map(|it| time_of_text(it).unwrap());
+            assert_eq!(Pattern::parse(pattern).unwrap().read_strictly(text), meant, "{text}");
+        }
+    }
+
+    #[test]
     fn the_usual_ways_to_write_a_time() {
         const TIME: Millis = 1_799_049_600_000;
         for number in ["1799049600000", "1799049600000.0", "1799049600.0", "1799049600000000", "1799049600000000999"] {
@@ -214,9 +233,12 @@ mod tests {
             2027-01-04 08:00:00|2027-01-04 08:00|2027-01-04 08:00:00,000|2027-01-04 08:00:00 UTC|2027-01-04 03:00:00-05|\
             2027-01-04 09:00:00 +0100 CET|2027-01-04T09:00+01:00[Europe/Paris]|20270104T080000Z|20270104080000|\
             2027/01/04 08:00:00|Mon, 04 Jan 2027 08:00:00 GMT|04/Jan/2027:00:00:00 -0800|Mon Jan 04 08:00:00 +0000 2027|\
-            1799049600|1799049600000|1799049600000000000";
+            1799049600|1799049600.0|1799049600000|1799049600000000000";
         texts.split('|').for_each(|text| assert_eq!(time_of_text(text), Ok(TIME), "{text}"));
         assert_eq!(["2027-01-04", "20270104"].map(time_of_text), [Ok(TIME - 8 * crate::time::HOUR); 2]);
+        for misread in ["2027-01-04 08-15", "2027-01-04-08:15", "2027-01-04 08.15", "2027-01-04T08:15.30"] {
+            assert!(time_of_text(misread).is_err() && time_of_text_by(Decoding::V0_3, misread).is_ok(), "{misread}");
+        }
         for unclear in ["", "2027", "01/04/2027", "04/01/27", "2027-02-30", "2027-01-04 08:00:00 CET", "123456789"] {
             assert!(time_of_text(unclear).is_err(), "{unclear}");
         }

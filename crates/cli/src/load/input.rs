@@ -81,10 +81,12 @@ pub fn survey(
         );
     }
     // A table's own rows are read without its formats, so no format could settle that.
-    if let Some(column) = (holds != Some(Holds::Rows)).then(|| doubts::of_seconds(input, spec, nulls)).flatten() {
+    if let Some((column, format)) =
+        (holds != Some(Holds::Rows)).then(|| doubts::of_numbers(input, spec, nulls)).flatten()
+    {
         anyhow::bail!(
-            "its times for {column:?} look like epoch seconds, but would be taken for milliseconds in January 1970; give \
-             that column the format epoch_s or epoch_ms in the table file"
+            "its times for {column:?} look like {format}, but would be taken for milliseconds since 1970; give that \
+             column the format {format} or epoch_ms in the table file"
         );
     }
     if input.format() == Format::Ndjson {

@@ -249,7 +249,11 @@ async fn survey(
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
     let (inputs, spec) = (inputs.to_vec(), spec.clone());
-    let (of_nulls, nulls) = input::blocking(move || Ok((nulls.learn(&inputs, &spec), nulls))).await?;
+    let (of_nulls, nulls) = input::blocking(move || {
+        baton_import::doubts::require_same_units(&inputs, &spec)?;
+        Ok((nulls.learn(&inputs, &spec), nulls))
+    })
+    .await?;
     BTreeSet::from_iter(notes.into_iter().flatten().chain(of_nulls)).iter().for_each(|note| infer::note(note));
     Ok((slices.concat(), nulls))
 }

@@ -56,6 +56,10 @@ pub enum InferError {
     UnknownFormat(String),
     #[error("the times in {0} could be {1} or {2}; give their format")]
     Ambiguous(String, String, String),
+    #[error(
+        "only some of the times in {0} are in {1}, and they would be stored in 1970; write all alike, or give their format"
+    )]
+    MixedUnits(String, &'static str),
     #[error("give the fixed time like 2027-01-04 or 2027-01-04T08:00:00Z, and without a time column or its format")]
     BadFixedTime,
     #[error("{0} is not an array in these records, so it cannot be exploded")]
@@ -65,7 +69,7 @@ pub enum InferError {
 impl InferError {
     /// Whether [`Hints`] about the event time would resolve this error.
     pub fn is_about_time(&self) -> bool {
-        matches!(self, Self::NoTime(_) | Self::UnknownFormat(_) | Self::Ambiguous(..))
+        matches!(self, Self::NoTime(_) | Self::UnknownFormat(_) | Self::Ambiguous(..) | Self::MixedUnits(..))
     }
 }
 
@@ -285,6 +289,9 @@ impl<'a> Proposer<'a> {
             (None, [a, b]) => {
                 let [a, b] = [a, b].map(|format| format.name().unwrap_or_default().to_owned());
                 return Err(InferError::Ambiguous(path, a, b));
+            }
+            _ if let Some(other) = leaf.field.times.misread_by(formats.first().copied()) => {
+                return Err(InferError::MixedUnits(path, other));
             }
             // Milliseconds need no format, and without one the column also takes times as text.
             (None, [format]) => format.name().filter(|name| *name != "epoch_ms"),

@@ -2,7 +2,7 @@
 
 use baton_types::{
     Millis,
-    convert::{self, LIKELY_TIMES, TimeUnit},
+    convert::{self, LIKELY_TIMES, PLAUSIBLE_TIMES, TimeUnit},
     time,
     time_text::Pattern,
 };
@@ -56,14 +56,14 @@ impl TimeFormat {
     }
 
     fn read(&self, text: &str) -> Option<Millis> {
-        /// The years 1800 to 2199. A pattern also takes `1/2/27` as a day of the year 27, and `4711` as a year.
-        const PLAUSIBLE: std::ops::Range<Millis> = -5_364_662_400_000..LIKELY_TIMES.end;
         match self {
             Self::Usual if convert::double(text).is_ok() => None,
-            Self::Usual => convert::time_of_text(text).ok().filter(|at| !may_be_a_code(text, PLAUSIBLE.contains(at))),
+            Self::Usual => {
+                convert::time_of_text(text).ok().filter(|at| !may_be_a_code(text, PLAUSIBLE_TIMES.contains(at)))
+            }
             Self::Epoch(_, unit) => unit.read(text).filter(|time| LIKELY_TIMES.contains(time)),
             Self::Pattern(format, _) if self.is_numeric() && text.len() != format.len() => None,
-            Self::Pattern(_, pattern) => pattern.read(text, None).filter(|time| PLAUSIBLE.contains(time)),
+            Self::Pattern(_, pattern) => pattern.read(text, None).filter(|time| PLAUSIBLE_TIMES.contains(time)),
         }
     }
 }
@@ -93,7 +93,8 @@ impl TimeFits {
         let is_hopeless = |fits: u64| self.values - fits > fits + GIVE_UP_AFTER_MISSES;
         if !is_hopeless(self.best_fits) {
             for (i, format) in FORMATS.iter().enumerate() {
-                if !is_hopeless(self.fits.get(i).copied().unwrap_or(0))
+                // Numbers in another unit would be misread, not rejected, so even a few must be found.
+                if (matches!(format, TimeFormat::Epoch(..)) || !is_hopeless(self.fits.get(i).copied().unwrap_or(0)))
                     && let Some(time) = format.read(text)
                 {
                     self.fits.resize(FORMATS.len(), 0);
@@ -117,6 +118,21 @@ impl TimeFits {
     /// How many values the best format fits.
     pub fn best_fits(&self) -> u64 {
         self.best_fits
+    }
+
+    /// The format of some values that a column of this `format` would take for times in 1970, since their unit is larger
+    /// than that of the other times.
+    pub fn misread_by(&self, format: Option<&TimeFormat>) -> Option<&'static str> {
+        let fits_millis =
+            |(it, fits): (&TimeFormat, &u64)| *fits > 0 && matches!(it, TimeFormat::Epoch(_, TimeUnit::Milli));
+        let unit = match format {
+            None if FORMATS.iter().zip(&self.fits).any(fits_millis) => TimeUnit::Milli,
+            Some(TimeFormat::Usual) => TimeUnit::Milli,
+            Some(TimeFormat::Epoch(_, unit)) => *unit,
+            None | Some(TimeFormat::Pattern(..)) => return None,
+        };
+        let is_larger = |it: &TimeFormat| matches!(it, TimeFormat::Epoch(_, other) if *other < unit);
+        FORMATS.iter().zip(&self.fits).find(|(it, fits)| **fits > 0 && is_larger(it))?.0.name()
     }
 
     /// The format that fits the most values. There are two if the values do not tell the day from the month.

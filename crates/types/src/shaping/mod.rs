@@ -29,6 +29,8 @@ pub enum Decoding {
     V0_3,
     /// Kafka's tombstones give no row, an array's numbers keep their digits, a time that ends in `BC` or `PM` is
     /// rejected, a name that is given twice has only its last value, and a registry's schema may import `google/type`.
+    /// A time that is easily misread is rejected, and patterns are read strictly. All of Avro's decimals are numbers, and
+    /// Protobuf's extensions are read.
     V0_3_1,
 }
 

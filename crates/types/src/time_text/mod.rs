@@ -39,6 +39,19 @@ pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
     Some((time, inexact))
 }
 
+/// Whether a text that ISO 8601 reads is more likely a clock's time with other separators: `08-15` would have an offset of 15
+/// hours, and `08.15` would be nine minutes past eight. Only seconds may have a fraction, and only minutes a negative offset.
+pub fn is_easily_misread(text: &str) -> bool {
+    let mut text = Cursor(text.trim());
+    if read_date(&mut text).is_none() || !text.0.starts_with(['T', 't', ' ', '-']) {
+        return false;
+    }
+    let clock = text.0.trim_start_matches(['T', 't', ' ']);
+    let rest = clock.trim_start_matches(|it: char| it.is_ascii_digit() || it == ':');
+    let colons = clock[..clock.len() - rest.len()].matches(':').count();
+    colons < 2 && rest.starts_with(['.', ',']) || colons == 0 && rest.starts_with('-')
+}
+
 /// Takes `2024-03-05`, `2024-W10-2` or `2024-065`.
 fn read_date(text: &mut Cursor) -> Option<NaiveDate> {
     let year = text.digits(4).filter(|digits| digits.len() == 4)?.parse().ok()?;

@@ -35,13 +35,19 @@ const WEEKDAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Frid
 /// The letters of a month or a weekday that make its short name.
 const SHORT_NAME: usize = 3;
 
-/// The abbreviations that Joda reads. Each stands for a zone and not an offset, so `PST` in July is summer time.
-const ABBREVIATIONS: [(&[&str], Tz); 5] = [
-    (&["UTC", "UT", "GMT"], Tz::UTC),
-    (&["EST", "EDT"], Tz::America__New_York),
-    (&["CST", "CDT"], Tz::America__Chicago),
-    (&["MST", "MDT"], Tz::America__Denver),
-    (&["PST", "PDT"], Tz::America__Los_Angeles),
+/// The abbreviations that Joda reads, each with the zone that Joda takes it for, and the hours by which it is ahead of UTC.
+const ABBREVIATIONS: [(&str, Tz, i64); 11] = [
+    ("UTC", Tz::UTC, 0),
+    ("UT", Tz::UTC, 0),
+    ("GMT", Tz::UTC, 0),
+    ("EST", Tz::America__New_York, -5),
+    ("EDT", Tz::America__New_York, -4),
+    ("CST", Tz::America__Chicago, -6),
+    ("CDT", Tz::America__Chicago, -5),
+    ("MST", Tz::America__Denver, -7),
+    ("MDT", Tz::America__Denver, -6),
+    ("PST", Tz::America__Los_Angeles, -8),
+    ("PDT", Tz::America__Los_Angeles, -7),
 ];
 
 /// A field of a time that a pattern's letters can stand for.
@@ -203,7 +209,24 @@ impl Pattern {
     }
 
     /// Reads a time that is written in this pattern. `zone` counts unless the text has a zone or an offset of its own.
+    /// As in Joda, an abbreviation stands for a zone and not an offset, so `PST` in July is summer time.
     pub fn read(&self, text: &str, zone: Option<Tz>) -> Option<Millis> {
+        self.fields(text, zone)?.time()
+    }
+
+    /// Reads an event's time, which must not be stored as another. An abbreviation stands for its offset, `yyyy` needs four
+    /// digits, and AM or PM must agree with the hour.
+    pub fn read_strictly(&self, text: &str) -> Option<Millis> {
+        let fields = self.fields(text, None)?;
+        let halves_differ =
+            fields.hour_of_day.zip(fields.is_afternoon).is_some_and(|(hour, is_pm)| is_pm != (hour >= 12));
+        if fields.has_short_year || halves_differ {
+            return None;
+        }
+        Fields { offset: fields.offset.or(fields.abbreviated_offset), ..fields }.time()
+    }
+
+    fn fields(&self, text: &str, zone: Option<Tz>) -> Option<Fields> {
         let mut text = Cursor(text);
         let mut fields = Fields { zone, ..Fields::default() };
         for (place, part) in self.0.iter().enumerate() {
@@ -215,7 +238,7 @@ impl Pattern {
                 }
             }
         }
-        if text.0.is_empty() { fields.time() } else { None }
+        text.0.is_empty().then_some(fields)
     }
 }
 
@@ -224,19 +247,22 @@ impl Pattern {
 struct Fields {
     year: Option<i32>,
     week_year: Option<i32>,
+    /// The pattern asks for a whole year, and the text has fewer than four digits for it.
+    has_short_year: bool,
     month: Option<u32>,
     week: Option<u32>,
     day_of_year: Option<u32>,
     day: Option<u32>,
     /// Monday is 1.
     weekday: Option<u32>,
-    is_afternoon: bool,
+    is_afternoon: Option<bool>,
     hour_of_day: Option<u32>,
     hour_of_half_day: u32,
     minute: u32,
     second: u32,
     millis: u32,
     offset: Option<Millis>,
+    abbreviated_offset: Option<Millis>,
     zone: Option<Tz>,
 }
 
@@ -244,8 +270,8 @@ impl Fields {
     /// A number may have fewer digits than the pattern has letters, and a name may be short or whole.
     fn read(&mut self, field: Field, count: usize, abuts_number: bool, text: &mut Cursor) -> Option<()> {
         match field {
-            Field::Year => self.year = Some(read_year(text, count, abuts_number)?),
-            Field::WeekYear => self.week_year = Some(read_year(text, count, abuts_number)?),
+            Field::Year => self.year = Some(self.read_year(text, count, abuts_number)?),
+            Field::WeekYear => self.week_year = Some(self.read_year(text, count, abuts_number)?),
             Field::Month => self.month = Some(text.number(2)?),
             Field::MonthName => self.month = Some(read_name(text, &MONTHS)?),
             Field::Week => self.week = Some(text.number(count.max(2))?),
@@ -253,7 +279,7 @@ impl Fields {
             Field::Day => self.day = Some(text.number(count.max(2))?),
             Field::Weekday => self.weekday = Some(text.number(count)?),
             Field::WeekdayName => self.weekday = Some(read_name(text, &WEEKDAYS)?),
-            Field::HalfDay => self.is_afternoon = ["AM", "PM"].into_iter().find(|half| text.word(half))? == "PM",
+            Field::HalfDay => self.is_afternoon = Some(["AM", "PM"].into_iter().find(|half| text.word(half))? == "PM"),
             Field::Hour { first, cycle } => {
                 let hour = text.number(count.max(2)).filter(|hour| (first..first + cycle).contains(hour))? % cycle;
                 if cycle == 24 {
@@ -268,8 +294,8 @@ impl Fields {
             Field::Offset => self.offset = Some(text.offset()?),
             Field::ZoneName => self.zone = Some(read_zone_name(text)?),
             Field::ZoneAbbreviation => {
-                let mut zones = ABBREVIATIONS.into_iter();
-                self.zone = Some(zones.find(|(names, _)| names.iter().any(|name| text.word(name)))?.1);
+                let (_, zone, hours) = ABBREVIATIONS.into_iter().find(|(name, ..)| text.word(name))?;
+                (self.zone, self.abbreviated_offset) = (Some(zone), Some(hours * HOUR));
             }
         }
         Some(())
@@ -297,23 +323,25 @@ impl Fields {
     }
 
     fn time(&self) -> Option<Millis> {
-        let hour = self.hour_of_day.unwrap_or(self.hour_of_half_day + if self.is_afternoon { 12 } else { 0 });
+        let hour =
+            self.hour_of_day.unwrap_or(self.hour_of_half_day + if self.is_afternoon == Some(true) { 12 } else { 0 });
         let wall = self.date()?.and_hms_milli_opt(hour, self.minute, self.second, self.millis)?;
         match self.offset {
             Some(offset) => Some(wall.and_utc().timestamp_millis() - offset),
             None => instant(wall, self.zone),
         }
     }
-}
 
-/// A year has as many digits as there are, unless another number follows at once, as in `yyyyMMdd`.
-fn read_year(text: &mut Cursor, count: usize, abuts_number: bool) -> Option<i32> {
-    let digits = text.digits(if abuts_number { count } else { count.max(YEAR_DIGITS) })?;
-    let year: i32 = digits.parse().ok()?;
-    if count == 2 && digits.len() == 2 {
-        return Some(FIRST_TWO_DIGIT_YEAR + (year - FIRST_TWO_DIGIT_YEAR).rem_euclid(100));
+    /// A year has as many digits as there are, unless another number follows at once, as in `yyyyMMdd`.
+    fn read_year(&mut self, text: &mut Cursor, count: usize, abuts_number: bool) -> Option<i32> {
+        let digits = text.digits(if abuts_number { count } else { count.max(YEAR_DIGITS) })?;
+        let year: i32 = digits.parse().ok()?;
+        if count == 2 && digits.len() == 2 {
+            return Some(FIRST_TWO_DIGIT_YEAR + (year - FIRST_TWO_DIGIT_YEAR).rem_euclid(100));
+        }
+        self.has_short_year |= count > 2 && digits.len() < 4;
+        Some(year)
     }
-    Some(year)
 }
 
 /// The place of the name among `names`, from 1.

@@ -1,0 +1,14 @@
+# One load stored the same Parquet time as three different longs
+
+**How it showed.** Files with milliseconds, microseconds and nanoseconds went into one `long` column, each as its own count.
+
+**Found by** a tester of the clients and of loads.
+
+**Cause.** A `long` column takes a time's count and drops its unit.
+
+**Fix.** A load is refused if its files give a `long` column times in different units. The guide now says that the unit is the file's. Converting to one
+unit would have set new rows apart from those that are stored already, and from a topic's.
+
+**Test.** The script.
+
+**Cost.** A new refusal. A column records no unit, so separate loads are not compared.
