@@ -96,7 +96,7 @@ pub struct Selection {
     nodes: Vec<Node>,
     /// How many nodes the path of `explode` has. Each value at the last is a row.
     exploded_depths: usize,
-    decoding: Decoding,
+    pub decoding: Decoding,
 }
 
 impl Selection {

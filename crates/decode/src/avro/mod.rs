@@ -14,6 +14,7 @@ use crate::{
     value::{Text, Value},
     writer::{Writer, deeper},
 };
+use baton_types::shaping::Decoding;
 use schema::{Type, TypeId};
 use std::{ops::Range, sync::Arc};
 
@@ -87,8 +88,18 @@ impl Walk<'_, '_> {
             Type::Date => Value::Date(self.from.zigzag()?.try_into().map_err(|_| Rejection::expected("a date"))?),
             Type::Time(unit) => Value::Time(self.from.zigzag()?, *unit),
             Type::Bytes(size) => Value::Bytes(Text::in_record(self.bytes(*size)?)),
+            Type::Decimal { size, is_mended: true, .. } if self.to.selection.decoding < Decoding::V0_3_1 => {
+                Value::Bytes(Text::in_record(self.bytes(*size)?))
+            }
+            Type::BigDecimal if !place.is_wanted() || self.to.selection.decoding < Decoding::V0_3_1 => {
+                Value::Bytes(Text::in_record(self.bytes(None)?))
+            }
+            Type::BigDecimal => {
+                let text = big_decimal(&self.to.record[self.bytes(None)?])?;
+                Value::Decimal(self.to.copy(text.as_bytes())?)
+            }
             Type::Decimal { size, .. } | Type::Uuid(size) if !place.is_wanted() => return self.bytes(*size).map(drop),
-            Type::Decimal { size, scale } => {
+            Type::Decimal { size, scale, .. } => {
                 let text = decimal(&self.to.record[self.bytes(*size)?], *scale)?;
                 Value::Decimal(self.to.copy(text.as_bytes())?)
             }
@@ -177,6 +188,21 @@ impl Walk<'_, '_> {
         })?;
         self.to.close_object(open, place);
         Ok(())
+    }
+}
+
+/// Formats a `big-decimal`, whose bytes are those of a decimal and then its scale. A negative scale adds zeros.
+fn big_decimal(bytes: &[u8]) -> Result<String> {
+    let mut from = Reader { bytes, at: 0 };
+    let length = from.zigzag()? as u64;
+    let unscaled = &bytes[from.take(length)?];
+    match from.zigzag()? {
+        _ if !from.is_done() => Err(Rejection::expected("a big-decimal")),
+        scale @ -38..0 => Ok(match decimal(unscaled, 0)? {
+            zero if zero == "0" => zero,
+            digits => digits + &"0".repeat(scale.unsigned_abs() as usize),
+        }),
+        scale => decimal(unscaled, usize::try_from(scale).unwrap_or(usize::MAX)),
     }
 }
 

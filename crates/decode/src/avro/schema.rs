@@ -6,13 +6,15 @@ use apache_avro::{
     schema::{DecimalSchema, InnerDecimalSchema, Name, UuidSchema},
 };
 use baton_types::convert::TimeUnit;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use std::collections::HashMap;
 
 /// The parser keeps a copy of each record with all that is declared in it. This is the most that those copies may take.
 const MAX_COPIED_BYTES: usize = 128 << 20;
 /// About what the parser takes for one JSON value of a schema, beside its text.
 const BYTES_PER_VALUE: usize = 160;
+/// The precision that we give a decimal which the parser would take for plain bytes. Reading needs only the scale.
+const MENDED_PRECISION: usize = i32::MAX as usize;
 
 /// A position in [`AvroSchema::types`].
 pub type TypeId = usize;
@@ -36,7 +38,11 @@ pub enum Type {
     Decimal {
         size: Option<u64>,
         scale: usize,
+        /// Whether the schema's precision does not go with its scale. Releases before 0.3.1 read plain bytes then.
+        is_mended: bool,
     },
+    /// Each value has its own scale.
+    BigDecimal,
     /// A UUID that is written as 16 bytes. A UUID that is written as text is a `String`.
     Uuid(Option<u64>),
     Date,
@@ -79,6 +85,7 @@ fn for_reading(text: &str, copied: &mut usize) -> Result<String, String> {
                 if names.map(str::len).sum::<usize>() > MAX_NAME_BYTES {
                     return Err(format!("a name in it has over {MAX_NAME_BYTES} bytes"));
                 }
+                mend_decimal(members);
                 members.values_mut().try_for_each(strip)
             }
             _ => Ok(()),
@@ -88,6 +95,19 @@ fn for_reading(text: &str, copied: &mut usize) -> Result<String, String> {
     strip(&mut schema)?;
     *copied += copied_bytes(&schema, 0);
     Ok(schema.to_string())
+}
+
+/// Keeps a decimal one although its precision is missing or below its scale, as in Oracle's `NUMBER(2, 4)`. A scale that is
+/// no count of digits becomes one that rejects each value.
+fn mend_decimal(members: &mut Map<String, Value>) {
+    let scale = members.get("scale").map_or(Some(0), Value::as_u64);
+    let precision = members.get("precision").and_then(Value::as_u64);
+    let is_valid = precision.zip(scale).is_some_and(|(precision, scale)| precision >= scale.max(1));
+    if !is_valid && members.get("logicalType").is_some_and(|it| it == "decimal") {
+        let most = MENDED_PRECISION as u64;
+        members.insert("precision".into(), most.into());
+        members.insert("scale".into(), scale.unwrap_or(most).min(most).into());
+    }
 }
 
 /// What the parser's copies of `value` take, if it is inside types of which it makes so many `copies`.
@@ -129,14 +149,18 @@ impl<'a> Builder<'a> {
             Schema::Float => Type::Float,
             Schema::Double => Type::Double,
             Schema::String | Schema::Uuid(UuidSchema::String) => Type::String,
-            Schema::Bytes | Schema::BigDecimal => Type::Bytes(None),
+            Schema::Bytes => Type::Bytes(None),
+            Schema::BigDecimal => Type::BigDecimal,
             Schema::Fixed(fixed) | Schema::Duration(fixed) => Type::Bytes(Some(fixed.size as u64)),
             Schema::Uuid(UuidSchema::Bytes) => Type::Uuid(None),
             Schema::Uuid(UuidSchema::Fixed(fixed)) => Type::Uuid(Some(fixed.size as u64)),
-            Schema::Decimal(DecimalSchema { scale, inner, .. }) => match inner {
-                InnerDecimalSchema::Bytes => Type::Decimal { size: None, scale: *scale },
-                InnerDecimalSchema::Fixed(fixed) => Type::Decimal { size: Some(fixed.size as u64), scale: *scale },
-            },
+            Schema::Decimal(DecimalSchema { precision, scale, inner }) => {
+                let size = match inner {
+                    InnerDecimalSchema::Bytes => None,
+                    InnerDecimalSchema::Fixed(fixed) => Some(fixed.size as u64),
+                };
+                Type::Decimal { size, scale: *scale, is_mended: precision.get() == MENDED_PRECISION }
+            }
             Schema::Date => Type::Date,
             Schema::TimestampMillis | Schema::LocalTimestampMillis => Type::Time(TimeUnit::Milli),
             Schema::TimestampMicros | Schema::LocalTimestampMicros => Type::Time(TimeUnit::Micro),

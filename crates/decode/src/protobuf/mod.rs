@@ -15,7 +15,7 @@ use crate::{
     value::{Text, Value},
     writer::{Writer, deeper},
 };
-use baton_types::convert::TimeUnit;
+use baton_types::{convert::TimeUnit, shaping::Decoding};
 use schema::{Field, Label, Meaning, Message, Type};
 use std::{ops::Range, sync::Arc};
 
@@ -187,13 +187,15 @@ impl Walk<'_, '_> {
     #[inline(always)]
     fn split(&mut self, message: &Message, parts: Range<usize>, depth: usize) -> Result<usize> {
         let (first, mut last_field, mut is_sorted) = (self.entries.len(), 0, true);
-        self.to.count_values(message.fields.len())?;
+        let skipped = if self.to.selection.decoding < Decoding::V0_3_1 { message.extensions } else { 0 };
+        let is_read = |position: &usize| skipped == 0 || !message.fields[*position].is_extension;
+        self.to.count_values(message.fields.len() - skipped)?;
         for part in parts {
             let mut from = self.entries[part].reader(self.to.record);
             while !from.is_done() {
                 let (number, wire) = read_tag(&mut from)?;
                 let entry = read_entry(&mut from, wire, number, depth);
-                let Some(position) = message.position(number) else {
+                let Some(position) = message.position(number).filter(is_read) else {
                     entry?;
                     continue;
                 };

@@ -2,7 +2,8 @@
 
 use crate::{SchemaText, schema::MAX_NAME_BYTES};
 use prost_reflect::{
-    DynamicMessage, EnumDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor, ReflectMessage, Value,
+    DynamicMessage, EnumDescriptor, ExtensionDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor,
+    ReflectMessage, Value,
 };
 use protox::{
     Compiler,
@@ -42,6 +43,8 @@ pub struct Message {
     /// The position in `fields` for each field number below [`DENSE_NUMBERS`].
     dense: Vec<Option<u16>>,
     pub meaning: Meaning,
+    /// How many of the fields are extensions, which releases before 0.3.1 skipped.
+    pub extensions: usize,
 }
 
 /// What a message stands for. Google's well-known types are read as their JSON would have them.
@@ -60,6 +63,7 @@ pub struct Field {
     pub label: Label,
     /// The number of the first field of its `oneof`, if that has others.
     pub oneof: Option<u32>,
+    pub is_extension: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -299,6 +303,11 @@ type Ids = HashMap<String, usize>;
 
 fn message(descriptor: &MessageDescriptor, ids: &Ids, enum_ids: &Ids) -> Message {
     let mut fields: Vec<_> = descriptor.fields().map(|it| field(&it, ids, enum_ids)).collect();
+    let mut uses = HashMap::<String, usize>::new();
+    let extended: Vec<_> = descriptor.extensions().collect();
+    let names = fields.iter().map(|it| it.name.as_str()).chain(extended.iter().map(ExtensionDescriptor::name));
+    names.for_each(|name| *uses.entry(name.into()).or_default() += 1);
+    fields.extend(extended.iter().map(|it| extension(it, uses[it.name()] > 1, ids, enum_ids)));
     fields.sort_by_key(|field| field.number);
     let numbers = 0..fields.last().map_or(0, |last| last.number + 1).min(DENSE_NUMBERS);
     let dense = numbers.map(|number| fields.binary_search_by_key(&number, |it| it.number).ok().map(|it| it as u16));
@@ -307,11 +316,23 @@ fn message(descriptor: &MessageDescriptor, ids: &Ids, enum_ids: &Ids) -> Message
         "google/protobuf/wrappers.proto" | "google/protobuf/struct.proto" => Meaning::Wrapper,
         _ => Meaning::Object,
     };
-    Message { dense: dense.collect(), fields, meaning }
+    Message { dense: dense.collect(), fields, meaning, extensions: extended.len() }
 }
 
-fn field(descriptor: &FieldDescriptor, ids: &Ids, enum_ids: &Ids) -> Field {
-    let kind = match descriptor.kind() {
+/// An extension is a field like any other. If its name is taken, it has the one that Protobuf's JSON gives it.
+fn extension(descriptor: &ExtensionDescriptor, is_name_taken: bool, ids: &Ids, enum_ids: &Ids) -> Field {
+    Field {
+        name: if is_name_taken { descriptor.json_name() } else { descriptor.name() }.into(),
+        number: descriptor.number(),
+        kind: type_of(descriptor.kind(), descriptor.is_group(), ids, enum_ids),
+        label: if descriptor.is_list() { Label::Repeated } else { Label::Optional },
+        oneof: None,
+        is_extension: true,
+    }
+}
+
+fn type_of(kind: Kind, is_group: bool, ids: &Ids, enum_ids: &Ids) -> Type {
+    match kind {
         Kind::Int32 => Type::Int32,
         Kind::Int64 => Type::Int64,
         Kind::Uint32 => Type::Uint32,
@@ -329,9 +350,13 @@ fn field(descriptor: &FieldDescriptor, ids: &Ids, enum_ids: &Ids) -> Field {
         Kind::Double => Type::Double,
         Kind::String => Type::String,
         Kind::Bytes => Type::Bytes,
-        Kind::Message(it) if descriptor.is_group() => Type::Group(ids[it.full_name()]),
+        Kind::Message(it) if is_group => Type::Group(ids[it.full_name()]),
         Kind::Message(it) => Type::Message(ids[it.full_name()]),
-    };
+    }
+}
+
+fn field(descriptor: &FieldDescriptor, ids: &Ids, enum_ids: &Ids) -> Field {
+    let kind = type_of(descriptor.kind(), descriptor.is_group(), ids, enum_ids);
     // A map's entry that lacks its key or its value has the default, in proto2 as well.
     let is_of_entry = descriptor.parent_message().is_map_entry() && !matches!(kind, Type::Message(_));
     let label = if descriptor.is_map() {
@@ -345,5 +370,5 @@ fn field(descriptor: &FieldDescriptor, ids: &Ids, enum_ids: &Ids) -> Field {
     };
     let oneof = descriptor.containing_oneof().filter(|oneof| oneof.fields().len() > 1);
     let oneof = oneof.and_then(|oneof| oneof.fields().map(|it| it.number()).min());
-    Field { name: descriptor.name().into(), number: descriptor.number(), kind, label, oneof }
+    Field { name: descriptor.name().into(), number: descriptor.number(), kind, label, oneof, is_extension: false }
 }
