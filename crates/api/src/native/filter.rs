@@ -6,7 +6,7 @@ use super::{
     unsupported,
 };
 use baton_sql::Parameter;
-use baton_types::{ColumnType, Value, time::DAY};
+use baton_types::{ColumnType, Value, convert, time::DAY};
 use serde::Deserialize;
 use serde_json::Value as Json;
 
@@ -172,11 +172,7 @@ fn literal(value: &Json, kind: ColumnType) -> Result<Option<String>> {
         _ if value.is_array() || value.is_object() => return Err(invalid(format!("{value} is not a single value"))),
         _ if value.is_null() => None,
         ColumnType::String => Some(text(&written)),
-        ColumnType::Boolean => match written.to_lowercase().as_str() {
-            "true" | "1" => Some("true".into()),
-            "false" | "0" => Some("false".into()),
-            _ => None,
-        },
+        ColumnType::Boolean => convert::boolean(&written).ok().map(|boolean| boolean.to_string()),
         _ if let Ok(long) = written.parse::<i64>() => Some(long.to_string()),
         _ => match Parameter::decimal(&written) {
             Some(Parameter::Decimal(digits)) => Some(digits),
@@ -286,6 +282,7 @@ impl Filter {
         let each = |filters: &[Self]| filters.iter().map(|filter| filter.sql(names)).collect::<Result<_>>();
         let value = |name, extraction| Extraction::apply(extraction, names(name)?.scalar()?);
         let string = |name, extraction| value(name, extraction).map(|term| term.to(ColumnType::String).sql);
+        let number = |name| typed(names(name)?, "DOUBLE");
         let listed = |name, extraction: &Option<_>| match names(name)? {
             array if array.kind.element().is_some() && extraction.is_none() => Ok(array),
             other => Extraction::apply(extraction, other.scalar()?),
@@ -308,6 +305,7 @@ impl Filter {
                 let term = match &term.times {
                     Some(times) if is_numeric || has_written_time || times.pattern.is_some() => term,
                     _ if is_numeric => beside_numbers(term),
+                    _ if term.kind == ColumnType::Boolean => term,
                     _ => term.to(ColumnType::String),
                 };
                 between(&term, (lower, *lower_strict), (upper, *upper_strict))?
@@ -371,9 +369,9 @@ impl Filter {
                 };
                 format!("({} IS NOT DISTINCT FROM {})", left.to(kind).sql, right.to(kind).sql)
             }
-            Self::EqualTo { aggregation, value } => compare(&names(aggregation)?, "=", value)?,
-            Self::GreaterThan { aggregation, value } => compare(&names(aggregation)?, ">", value)?,
-            Self::LessThan { aggregation, value } => compare(&names(aggregation)?, "<", value)?,
+            Self::EqualTo { aggregation, value } => compare(&number(aggregation)?, "=", value)?,
+            Self::GreaterThan { aggregation, value } => compare(&number(aggregation)?, ">", value)?,
+            Self::LessThan { aggregation, value } => compare(&number(aggregation)?, "<", value)?,
         })
     }
 }

@@ -67,10 +67,12 @@ pub enum Command {
 }
 
 /// The first words of the statements that have no effect here, each with the tag to reply with.
-const WITHOUT_EFFECT: [(&str, &str); 9] = [
+const WITHOUT_EFFECT: [(&str, &str); 11] = [
     ("savepoint", "SAVEPOINT"),
     ("release", "RELEASE"),
     ("rollback to", "ROLLBACK"),
+    ("rollback work to", "ROLLBACK"),
+    ("rollback transaction to", "ROLLBACK"),
     ("unlisten", "UNLISTEN"),
     ("discard plans", "DISCARD PLANS"),
     ("discard sequences", "DISCARD SEQUENCES"),
@@ -114,8 +116,8 @@ impl Command {
             () if eat(&["set transaction", "set session characteristics"]) => {
                 refuse_isolation(tokens).map(|()| Self::Nothing("SET"))?
             }
-            () if eat(&["commit", "end"]) => Self::End("COMMIT"),
-            () if eat(&["rollback", "abort"]) => Self::End("ROLLBACK"),
+            () if eat(&["commit", "end"]) => refuse_chain(tokens).map(|()| Self::End("COMMIT"))?,
+            () if eat(&["rollback", "abort"]) => refuse_chain(tokens).map(|()| Self::End("ROLLBACK"))?,
             () if eat(&["set local"]) => Self::Set(SettingChange { is_local: true, ..assignment(tokens)? }),
             () if eat(&["set session", "set"]) => Self::Set(assignment(tokens)?),
             () if eat(&["reset all"]) => Self::ResetAll,
@@ -140,6 +142,14 @@ impl Command {
 fn refuse_isolation(mut tokens: Tokens) -> Result<(), ApiError> {
     if tokens.any(|token| token.is("serializable") || token.is("repeatable")) {
         return Err(Code::Unsupported.because("each statement sees the newest data; use READ COMMITTED"));
+    }
+    Ok(())
+}
+
+fn refuse_chain(mut tokens: Tokens) -> Result<(), ApiError> {
+    tokens.eat_any(&["work", "transaction"]);
+    if tokens.eat("and chain") {
+        return Err(Code::Unsupported.because("AND CHAIN is not supported; send BEGIN again"));
     }
     Ok(())
 }

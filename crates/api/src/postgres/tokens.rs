@@ -25,6 +25,9 @@ impl<'a> Token<'a> {
 
     /// The value of the string literal, if this token is one.
     pub fn string(&self) -> Option<String> {
+        if let Some(quote) = dollar_quote(self.text) {
+            return self.text[quote.len()..].strip_suffix(quote).map(Into::into);
+        }
         let inside = |text: &'a str| text.strip_prefix('\'')?.strip_suffix('\'');
         let Some(escaped) = self.text.strip_prefix(['E', 'e']) else {
             return Some(inside(self.text)?.replace("''", "'"));
@@ -79,6 +82,13 @@ fn quoted_length(bytes: &[u8], has_escapes: bool) -> usize {
     bytes.len()
 }
 
+/// The `$$` or `$tag$` that `text` starts with, which opens a string that ends at the next one alike.
+fn dollar_quote(text: &str) -> Option<&str> {
+    let after = text.strip_prefix('$').filter(|after| !after.starts_with(|it: char| it.is_ascii_digit()))?;
+    let tag = after.bytes().take_while(|byte| is_word(*byte) && *byte != b'$').count();
+    after[tag..].starts_with('$').then(|| &text[..tag + 2])
+}
+
 impl<'a> Tokens<'a> {
     pub fn new(text: &'a str) -> Self {
         Self { text, at: 0 }
@@ -119,14 +129,16 @@ impl<'a> Iterator for Tokens<'a> {
     fn next(&mut self) -> Option<Token<'a>> {
         loop {
             let (start, rest) = (self.at, &self.text[self.at..]);
-            let through = |end: &str| rest[2..].find(end).map_or(rest.len(), |at| 2 + at + end.len());
+            let through =
+                |from: usize, end: &str| rest[from..].find(end).map_or(rest.len(), |at| from + at + end.len());
             let (length, is_token) = match rest.as_bytes() {
                 [] => return None,
-                [b'-', b'-', ..] => (through("\n"), false),
-                [b'/', b'*', ..] => (through("*/"), false),
+                [b'-', b'-', ..] => (through(2, "\n"), false),
+                [b'/', b'*', ..] => (through(2, "*/"), false),
                 [space, ..] if space.is_ascii_whitespace() => (1, false),
                 quoted @ [b'\'' | b'"', ..] => (quoted_length(quoted, false), true),
                 [b'E' | b'e', quoted @ ..] if quoted.starts_with(b"'") => (1 + quoted_length(quoted, true), true),
+                _ if let Some(quote) = dollar_quote(rest) => (through(quote.len(), quote), true),
                 bytes => (bytes.iter().take_while(|byte| is_word(**byte)).count().max(1), true),
             };
             self.at += length;
@@ -156,6 +168,8 @@ mod tests {
         let text = r#"; a ';''' ";"; /* ; */ b E'\';é' -- ;
             ; c 'open;"#;
         assert_eq!(statements(text).collect::<Vec<_>>(), [r#"a ';''' ";""#, r"b E'\';é'", "c 'open;"]);
+        let quoted = ["a $$;'$$ $1", "b $x$ $$; $x$ c$d$", "e"];
+        assert_eq!(statements(&quoted.join(";")).collect::<Vec<_>>(), quoted);
     }
 
     proptest::proptest! {
