@@ -38,7 +38,8 @@ pub enum Failure {
     /// There is no portal or cursor of this name. The session goes on. Drivers recognise this error by its own
     /// SQLSTATE.
     NoPortal(String),
-    /// A result does not have the columns that the client was told. The session goes on.
+    /// A result does not have the columns that the client was told, or its parameters were read as types that no longer
+    /// fit. The session goes on.
     ChangedColumns,
     Connection(io::Error),
 }

@@ -9,7 +9,10 @@ use baton_pg_catalog::Type;
 use baton_sql::{Rows, pg_catalog::type_of};
 use baton_types::in_flight::{Reservation, SMALL_BYTES};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicU64},
+};
 use tokio::time::Instant;
 
 /// What a prepared statement, or a column of its result, takes beside its text.
@@ -17,12 +20,24 @@ const ENTRY_BYTES: usize = 256;
 /// A row is copied into a message, and that into the output. Escapes can double it on the way.
 pub const ROW_COPIES: usize = 4;
 
+/// What the inferred types of a statement's parameters go by. A change of a table can make them wrong.
+pub struct Inference {
+    /// The types that the client gave.
+    pub declared: Vec<Option<Type>>,
+    /// The [`super::runner::Runner::definitions_tag`] at which the inferred ones were last found right.
+    pub definitions: AtomicU64,
+}
+
 /// A prepared statement.
 #[derive(Clone)]
 pub struct Statement {
     pub command: Command,
     /// The parameters' types. Until the statement is described, some may be unknown and some missing.
     pub types: Vec<Option<Type>>,
+    /// `None` unless some of those types were inferred. The statement shares this with its portals.
+    pub inference: Option<Arc<Inference>>,
+    /// Whether the client was told those types. It then writes its values by them, so they cannot change unasked.
+    pub are_types_told: bool,
     /// The places of the longs that the client was told to send as `numeric`. See [`super::fractions`].
     pub quantities: BTreeSet<usize>,
     /// The result's columns as the statement was described to the client. Every later result must match them.
@@ -44,6 +59,8 @@ impl Statement {
         Ok(Self {
             command,
             types,
+            inference: None,
+            are_types_told: false,
             quantities: BTreeSet::new(),
             promised: None,
             last_described: Arc::default(),
@@ -58,9 +75,13 @@ impl Statement {
         Self { last_described: Arc::default(), ..self.clone() }
     }
 
+    pub fn told(self) -> Self {
+        Self { are_types_told: true, ..self }
+    }
+
     pub fn described(self, types: Vec<Option<Type>>, promised: Option<SchemaRef>) -> Result<Self, ApiError> {
         let schema_bytes = promised.as_ref().map_or(0, schema_bytes);
-        let held = Arc::new(Reservation::new(self.bytes + ENTRY_BYTES + schema_bytes + size_of_val(&types[..]))?);
+        let held = Arc::new(Reservation::new(self.bytes + ENTRY_BYTES + schema_bytes + 2 * size_of_val(&types[..]))?);
         Ok(Self { types, promised, _held: held, ..self })
     }
 }

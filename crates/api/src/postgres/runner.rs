@@ -13,7 +13,10 @@ use baton_sql::{
     pg_catalog::{Findings, Question, own_type},
 };
 use baton_types::in_flight::Reservation;
-use std::sync::Arc;
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+};
 
 /// The identity of a session's client.
 pub struct Client {
@@ -119,6 +122,13 @@ impl Runner {
             None => self.service.sql(&self.query(&text), &parameters).await.map(|it| (it.value, it.as_of))?,
         };
         Ok((rows, Rights(self.service.authenticator.identify(&self.client.credential, as_of.catalog)?.rights_tag())))
+    }
+
+    /// Changes with the definition of any table, once this broker has heard of that.
+    pub fn definitions_tag(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.service.broker.newest().tables.values().for_each(|table| (table.id, table.declared_at).hash(&mut hasher));
+        hasher.finish()
     }
 
     /// Fails if the client's rights have changed, as far as this broker has heard. That costs no read of the catalog.

@@ -6,7 +6,7 @@ use super::{
     copy,
     fractions::{self, LastFractions},
     link::{Failure, Link},
-    portal::{Portal, Statement},
+    portal::{Inference, Portal, Statement},
     runner::Runner,
     tokens,
     values::{self, BINARY, Cells},
@@ -22,7 +22,13 @@ use pgwire::messages::{
     response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus},
     startup::ParameterStatus,
 };
-use std::{borrow::Cow, collections::BTreeMap, io, time::Duration};
+use std::{
+    borrow::Cow,
+    collections::BTreeMap,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -189,7 +195,8 @@ impl Session {
                 link.unless_disconnected(self.bind(bind)).await?.map(|()| link.send(BindComplete::new()))??
             }
             Front::Describe(it) if it.target_type == b'S' => {
-                let statement = link.unless_disconnected(self.resolve(&it.name)).await??;
+                let statement = link.unless_disconnected(self.resolve(&it.name, true)).await??;
+                let statement = statement.told();
                 let told = fractions::with_numerics(&statement.types, &statement.quantities);
                 link.send(ParameterDescription::new(told.iter().flatten().map(|it| it.id()).collect()))?;
                 match &statement.promised {
@@ -293,10 +300,15 @@ impl Session {
         })
     }
 
-    /// Returns the named statement with its parameters' types and its result's columns filled in.
-    async fn resolve(&self, name: &Name) -> Result<Statement, Failure> {
+    /// Returns the named statement with its parameters' types and its result's columns filled in. Types that were
+    /// inferred before are inferred again if they `may_change`.
+    async fn resolve(&self, name: &Name, may_change: bool) -> Result<Statement, Failure> {
         let statement = self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
-        let mut statement = statement.clone();
+        let (mut statement, definitions) = (statement.clone(), self.runner.definitions_tag());
+        if let Some(inference) = statement.inference.take_if(|_| may_change) {
+            statement.types.clone_from(&inference.declared);
+            statement.quantities.clear();
+        }
         let (types, promised) = match (&statement.command, self.query_of(&statement.command)?) {
             (_, Some(sql)) => {
                 let Description { mut schema, parameters, long_quantities } =
@@ -317,18 +329,39 @@ impl Session {
             (Command::Fetch { cursor, .. }, _) => (Vec::new(), self.cursor(cursor)?.schema().cloned()),
             _ => (statement.types.iter().map(|it| it.or(Some(Type::TEXT))).collect(), None),
         };
+        if statement.inference.is_none() && statement.command.sql().is_some() && types != statement.types {
+            let inference = Inference { declared: statement.types.clone(), definitions: definitions.into() };
+            statement.inference = Some(Arc::new(inference));
+        }
         Ok(statement.described(types, promised)?)
+    }
+
+    /// Fails if a table has changed so that the statement's parameters would now get other types. A time that was read
+    /// as a date would silently select other rows. This must follow a read of the catalog's head, as a query makes.
+    async fn require_same_types(&self, statement: &Statement) -> Result<(), Failure> {
+        let (Some(inference), Some(sql)) = (&statement.inference, statement.command.sql()) else { return Ok(()) };
+        let definitions = self.runner.definitions_tag();
+        if inference.definitions.load(Relaxed) != definitions {
+            if self.runner.describe(sql, &inference.declared).await?.parameters != statement.types {
+                return Err(Failure::ChangedColumns);
+            }
+            inference.definitions.store(definitions, Relaxed);
+        }
+        Ok(())
     }
 
     async fn bind(&mut self, bind: Bind) -> Result<(), Failure> {
         let name = &bind.statement_name;
-        let Statement { types, promised, quantities, used_at, .. } =
+        let Statement { types, promised, quantities, used_at, inference, are_types_told, .. } =
             self.statements.get_mut(name).ok_or_else(|| unknown_statement(name))?;
         *used_at = Instant::now();
-        if types.len() < bind.parameters.len() || types.contains(&None) {
+        let may_change = !*are_types_told;
+        let is_outdated = |it: &Arc<Inference>| it.definitions.load(Relaxed) != self.runner.definitions_tag();
+        let is_inferred_again = may_change && inference.as_ref().is_some_and(is_outdated);
+        if types.len() < bind.parameters.len() || types.contains(&None) || is_inferred_again {
             // The client is not told what is found now, so what it was told before stays.
             let told = (promised.clone(), quantities.clone());
-            let mut resolved = self.resolve(name).await?;
+            let mut resolved = self.resolve(name, may_change).await?;
             (resolved.promised, resolved.quantities) = told;
             self.statements.insert(name.clone(), resolved);
         }
@@ -392,12 +425,13 @@ impl Session {
         Ok(())
     }
 
-    async fn run_query(&mut self, portal: &mut Portal) -> Result<(), ApiError> {
+    async fn run_query(&mut self, portal: &mut Portal) -> Result<(), Failure> {
         let Some(sql) = self.query_of(&portal.statement.command)?.filter(|_| portal.schema().is_none()) else {
             return Ok(());
         };
         let (rows, rights) = self.runner.run(&sql, &portal.arguments).await?;
-        portal.fill(rows, Some(rights))
+        self.require_same_types(&portal.statement).await?;
+        Ok(portal.fill(rows, Some(rights))?)
     }
 
     /// Returns a cursor with its rows. It may also be a portal that was bound and has not run.
@@ -449,6 +483,10 @@ impl Session {
         Ok(Some(match &portal.statement.command {
             Command::Empty | Command::Query(_) | Command::Show(_) | Command::Fetch { .. } => return Ok(None),
             Command::Copy(sql, format) => {
+                if portal.statement.inference.is_some() {
+                    self.runner.service.identify(&self.runner.client.credential).await?;
+                    link.unless_disconnected(self.require_same_types(&portal.statement)).await??;
+                }
                 format!("COPY {}", Box::pin(copy::send(&mut self.runner, sql, &portal.arguments, format, link)).await?)
             }
             Command::Declare { cursor: name, query, is_binary, .. } => {
@@ -458,6 +496,7 @@ impl Session {
                 let formats = if *is_binary { vec![BINARY] } else { Vec::new() };
                 let mut cursor = Portal::new(portal.statement.for_new_cursor(), Vec::new(), formats)?;
                 let (rows, rights) = link.unless_disconnected(self.runner.run(query, &portal.arguments)).await??;
+                link.unless_disconnected(self.require_same_types(&portal.statement)).await??;
                 cursor.fill(rows, Some(rights))?;
                 self.add_portal(Some(name.clone()), cursor)?;
                 "DECLARE CURSOR".into()
