@@ -26,7 +26,8 @@ class Registry(http.server.BaseHTTPRequestHandler):
 
 def main():
     threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", 8081), Registry).serve_forever, daemon=True).start()
-    with Cluster("--threads", "2") as c:
+    # An ingester that takes the partition over has had no schema yet, and so waits at any refusal.
+    with Cluster("--ingesters", "1", "--threads", "2") as c:
         kafka = Kafka(c)
         kafka.create("t")
         c.create("t", {}, source={"kafka": kafka.address, "format": "avro", "registry": "http://127.0.0.1:8081"})
