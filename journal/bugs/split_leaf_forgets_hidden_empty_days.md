@@ -5,8 +5,8 @@ should. When rows came into another gap, the leaf was split, and the first rows 
 
 **Cause.** Only its having 16 spans tells that a leaf may hide empty days. Its parts have fewer, and seemed to have rows in all their days.
 
-**Fix.** Such a leaf is not split. A purge that leaves it fewer than 16 spans still has the same effect. To end that, a job would have to
-read the days of the cells.
+**Fix.** Such a leaf is not split. A purge that left it fewer than 16 spans had the same effect, and was
+[fixed later](life_purged_leaf_forgets_empty_day.md).
 
 **Test.** `no_day_loses_a_declared_summary_in_a_leaf_with_more_gaps_than_the_catalog_knows`.
 

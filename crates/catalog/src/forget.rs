@@ -160,14 +160,16 @@ impl Table {
     /// without rows there, and so has fixed a list for them that lacks a summary which the table now declares.
     pub fn days_left_raw(&self) -> Intervals {
         let gaps = |days| {
-            let filled: Intervals = self.leaves(days).flat_map(|leaf| time_with_rows(&leaf.file.spans)).collect();
+            // Only the spans of summaries are kept to the days that have rows, and every sample's rows are among those.
+            let summaries = self.leaves(days).filter(|leaf| leaf.rolled_up_sample().is_none());
+            let filled: Intervals = summaries.flat_map(|leaf| time_with_rows(&leaf.file.spans)).collect();
             self.rolled_up_days(days).subtract(&filled.widen(&Level::Day.grain()))
         };
         self.days_lacking_a_summary().into_iter().fold(self.partly_expired_days(), |all, days| all.union(&gaps(days)))
     }
 
     /// The days that leaves only reach across, and at which they may be split. A leaf whose spans may hide empty days stays
-    /// whole, since its parts would have few spans, and so would seem to have rows in those days.
+    /// whole, since not all of the days to split it at are known.
     pub fn days_to_split_at(&self) -> Intervals {
         let to_keep_whole = |spans: &Intervals| -> Vec<Interval> {
             if may_hide_empty_days(spans) { vec![spans.hull()] } else { spans.iter().collect() }

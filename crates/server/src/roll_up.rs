@@ -2,7 +2,8 @@
 //!
 //! Every day from a leaf's first to its last keeps the leaf's list of summaries for good. That must not happen to a day
 //! without rows, which may be loaded after further summaries have been declared. The catalog knows a file's time too
-//! roughly to tell those days, so the job looks at the rows.
+//! roughly to tell those days, so the job looks at the rows. When leaves are rewritten it looks at their cells, since their
+//! spans may hide empty days, which the catalog could no longer suspect once a purge or a merge has left fewer spans.
 
 use crate::{
     Server,
@@ -29,17 +30,24 @@ impl Server {
     ) -> Result<Vec<SegmentMeta>, CallError> {
         // All summaries of raw rows are built from the same pieces.
         let pieces = summaries.first().map_or(&[][..], |source| &source.inputs);
-        let days = self.days_to_choose_from(run, pieces, spans).await?;
+        let all_inputs = summaries.iter().flat_map(|source| run.opened.inputs(&source.inputs));
+        let is_of_cells = |input: &Input| input.segment.sections()[input.section].summary().is_some();
+        // A cell that a tombstone hides still shows that its day has had rows.
+        let cells: Vec<_> = all_inputs.filter(is_of_cells).map(|it| Input { hidden: Vec::new(), ..it }).collect();
+        let is_raw = cells.is_empty();
+        let days = self.filled_days(run, if is_raw { run.opened.inputs(pieces) } else { cells }, spans).await?;
         let mut stay_raw = stay_raw.to_vec();
         let leaf = if days.is_empty() {
             self.build_leaf(run, summaries, spans).await?
-        } else {
+        } else if is_raw {
             let (taken, leaf) = self.first_leaf_in(run, &days, summaries, spans).await?;
             samples.iter_mut().for_each(|sample| sample.inputs = within(&sample.inputs, &taken));
             if taken != days {
                 stay_raw.extend(within(pieces, &days.subtract(&taken)));
             }
             leaf
+        } else {
+            self.build_leaf(run, summaries, &spans.intersect(&days).coarsen(SegmentMeta::MAX_SPANS)).await?
         };
         let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, &stay_raw, Cut::Time).await? };
         files.extend(self.store(run.read_at, leaf.into_iter().collect()).await?);
@@ -59,16 +67,14 @@ impl Server {
         Ok(files)
     }
 
-    /// The days in which the pieces have rows. There are none to choose from if they are of leaves, or within one day.
-    async fn days_to_choose_from(
+    /// The days in which the inputs have rows or cells. None are named if `spans` lie within one day.
+    async fn filled_days(
         &self,
         run: &JobContext,
-        pieces: &[SegmentPiece],
+        inputs: Vec<Input>,
         spans: &Intervals,
     ) -> Result<Intervals, CallError> {
-        let inputs = run.opened.inputs(pieces);
-        let is_raw = |input: &Input| input.segment.sections()[input.section].summary().is_none();
-        if !inputs.iter().all(is_raw) || spans.widen(&Level::Day.grain()).hull().length() <= DAY {
+        if spans.widen(&Level::Day.grain()).hull().length() <= DAY {
             return Ok(Intervals::default());
         }
         let rows = inputs.iter().map(|input| input.segment.sections()[input.section].rows()).max().unwrap_or(0);
