@@ -13,4 +13,4 @@ new node.
 **Test.** `a_node_that_knows_deep_storage_for_an_old_copy_stops_those_that_do_not`.
 
 **Cost.** A node that has seen a change confirmed on a copy stops the original too, if it is moved back with its folder. A takeover then
-decides.
+decides. [Since then](durable_rehearsal_folder_stops_live_nodes.md), this holds only for a copy at the original's location.

@@ -331,6 +331,29 @@ async fn a_node_that_knows_deep_storage_for_an_old_copy_stops_those_that_do_not(
 }
 
 #[tokio::test]
+async fn a_node_marks_a_copy_of_the_deep_storage_that_it_ran_on_but_not_the_original_of_that() {
+    for has_run_on_the_copy in [false, true] {
+        let ([original, copy, own], home) = ([(); 3].map(|()| Arc::new(MemoryStore::default())), CatalogHome::Files);
+        let join_at = async |(deep, location): (&Arc<MemoryStore>, &str), folder: &MemoryStore| {
+            JoiningNode { folder, deep: &**deep, location, catalog: Some(&home), founder: Some("a") }.join().await
+        };
+        let identity = join_at((&original, "original"), &MemoryStore::default()).await.unwrap();
+        for path in [original.list(OWNERS).await.unwrap(), original.list("cluster/locations").await.unwrap()].concat() {
+            copy.create(&path, original.get(&path).await.unwrap()).await.unwrap();
+        }
+        let mut places = [(&original, "original"), (&copy, "copy")];
+        places.rotate_left(has_run_on_the_copy.into());
+        let [ahead, behind] = places;
+        join_at(ahead, &own).await.unwrap();
+        confirm_up_to(2, ahead.0.clone(), &identity, own.clone()).await;
+        confirm_up_to(1, behind.0.clone(), &identity, Arc::default()).await;
+
+        assert!(join_at(behind, &own).await.is_err());
+        assert_eq!(join_at(behind, &MemoryStore::default()).await.is_ok(), has_run_on_the_copy);
+    }
+}
+
+#[tokio::test]
 async fn an_empty_catalog_is_refused_though_no_change_was_confirmed() {
     let (deep, home) = (MemoryStore::default(), CatalogHome::Files);
     join(&deep, &home, "a").await.unwrap();

@@ -4,10 +4,11 @@
 //! empty file in deep storage and in the coordinator's own folder. No node starts on a catalog that ends before a note.
 //! Deep storage may go back together with the catalog, so every coordinator and broker also keeps a copy of the newest note
 //! that it has seen there. A deep storage whose notes end before that one has another history, however long it is.
-//! A node that finds so *marks* that deep storage as an old copy, which stops the nodes that do not know better.
+//! A node that finds so *marks* that deep storage as an old copy, which stops the nodes that do not know better. It does not
+//! if its own notes are from a location at which that deep storage has never been: it has then run on a copy itself.
 //! The notes belong to one owner of deep storage, so a takeover is how an operator accepts the loss.
 
-use super::{CatalogAddress, Identity, Mismatch, guard::GuardedStore};
+use super::{CatalogAddress, Identity, LOCATIONS, Mismatch, guard::GuardedStore, join::JoiningNode};
 use crate::{Appended, Read, Sequence, Store, StoreError, sequence::files::highest};
 use async_trait::async_trait;
 use baton_types::Version;
@@ -23,13 +24,16 @@ use tokio::{
     sync::Mutex,
     time::{sleep, timeout},
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A place that takes longer than this is done without, so that changes can be made while deep storage hangs.
-const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Older notes are deleted with one in this many, since that takes a listing.
 const NOTES_PER_CLEANUP: u64 = 16;
 /// The ending of the note that marks an old copy.
 const LOST: &str = ".lost";
+/// The file in a node's folder that names the `--deep-storage` on which it last ran.
+const LAST_LOCATION: &str = "confirmations/location";
 
 /// The highest version that each place has a note of, or 0.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,15 +61,19 @@ impl Notes {
         Ok(Self { deep, own, copied, lost })
     }
 
-    /// Marks deep storage if these notes show that it has gone back, and not only the catalog that ends at `head`. The node
-    /// is refused in any case, so a failure is only logged.
-    pub(super) async fn mark_old_copy(&self, head: Version, deep: &dyn Store, identity: &Identity) {
-        if self.deep < self.copied && self.lost == Version(0) && self.mismatch(head).is_some() {
+    /// Marks the node's deep storage if these notes show that it has gone back, and not only the catalog that ends at `head`.
+    pub(super) async fn mark_old_copy(
+        &self,
+        head: Version,
+        node: &JoiningNode<'_>,
+        identity: &Identity,
+    ) -> Result<(), StoreError> {
+        let lacks_note = self.deep < self.copied && self.lost == Version(0) && self.mismatch(head).is_some();
+        if lacks_note && !comes_from_elsewhere(node).await? {
             let path = format!("{}/{:016}{LOST}", identity.confirmation_folder(), self.copied.0);
-            if let Err(error) = deep.create_unique(&path, Bytes::new()).await {
-                tracing::warn!(%error, "cannot mark deep storage as an old copy");
-            }
+            node.deep.create_unique(&path, Bytes::new()).await?;
         }
+        Ok(())
     }
 
     /// Why a catalog that ends at `head` cannot be the one that the notes were made for, if it cannot.
@@ -80,6 +88,30 @@ impl Notes {
         // Backups leave the notes out, so a deep storage without any proves nothing.
         (self.deep > Version(0) && self.deep < self.copied).then_some(Mismatch::OtherHistory { confirmed: self.copied })
     }
+}
+
+/// The empty file which says that a deep storage, or the one that it was copied from, has been used at this location.
+fn location_path(location: &str) -> String {
+    format!("{LOCATIONS}/{:016x}", xxh3_64(location.as_bytes()))
+}
+
+/// Records in the node's folder, and then in its deep storage, where the notes that it is going to copy are from.
+pub(super) async fn record_location(node: &JoiningNode<'_>) -> Result<(), StoreError> {
+    let path = location_path(node.location);
+    if node.folder.get_if_exists(LAST_LOCATION).await?.is_none_or(|last| last != path) {
+        node.folder.restore(LAST_LOCATION, path.clone().into()).await?;
+    }
+    if !node.deep.list(LOCATIONS).await?.contains(&path) {
+        node.deep.restore(&path, Bytes::new()).await?;
+    }
+    Ok(())
+}
+
+/// Whether the node last ran at a location where its present deep storage has never been. This one is then no earlier state
+/// of that one, though that one may be a copy of this one.
+async fn comes_from_elsewhere(node: &JoiningNode<'_>) -> Result<bool, StoreError> {
+    let Some(last) = node.folder.get_if_exists(LAST_LOCATION).await? else { return Ok(false) };
+    Ok(last != location_path(node.location) && node.deep.list(LOCATIONS).await?.iter().all(|path| last != *path))
 }
 
 fn copies_folder(notes_folder: &str) -> String {

@@ -2,14 +2,14 @@
 
 use super::{
     CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner, checked_line,
-    confirmations::Notes,
+    confirmations::{self, Notes},
     deletions,
     judge::{CatalogFindings, Findings, Verdict, judge},
     pulse::{PULSE_INTERVAL, Pulses},
 };
 use crate::{Store, StoreError, require_atomic_create, store::probe::require_consistency};
 use baton_types::{ClusterId, FileId, Format, Membership};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// A node that is starting, with the places that its settings name.
 pub struct JoiningNode<'a> {
@@ -48,8 +48,11 @@ impl JoiningNode<'_> {
                 // The places are read one after the other, so a founding in between looks like a mismatch, but only once.
                 Err(mismatch) if last_mismatch.as_ref() == Some(&mismatch) => {
                     let lacks_change = matches!(mismatch, Mismatch::LostCommits { .. } | Mismatch::OtherHistory { .. });
-                    if lacks_change && let (Some(owner), Some(catalog)) = (&found.deep, &found.catalog) {
-                        catalog.notes.mark_old_copy(catalog.head, self.deep, owner).await;
+                    if lacks_change
+                        && let (Some(owner), Some(catalog)) = (&found.deep, &found.catalog)
+                        && let Err(error) = catalog.notes.mark_old_copy(catalog.head, self, owner).await
+                    {
+                        tracing::warn!(%error, "cannot mark deep storage as an old copy");
                     }
                     return Err(mismatch.into());
                 }
@@ -148,6 +151,12 @@ impl JoiningNode<'_> {
             && let Err(error) = home.set_identity(self.deep, identity).await
         {
             tracing::warn!(%error, "cannot note the cluster's identity in the catalog");
+        }
+        if self.catalog.is_some() {
+            let recorded = timeout(confirmations::NOTE_TIMEOUT, confirmations::record_location(self)).await;
+            if !matches!(recorded, Ok(Ok(()))) {
+                tracing::warn!(?recorded, "cannot note where deep storage is");
+            }
         }
     }
 }

@@ -4,6 +4,7 @@
 //! deep storage     cluster/owners/N         the record with the highest N names the catalog that owns these files
 //!                  cluster/pulses/TOKEN/    counts that this catalog has reached, if it is in etcd (`pulse`)
 //!                  cluster/deleting/, cluster/spare/   deletions that are under way, and copies against them (`deletions`)
+//!                  cluster/locations/       where these files have been used, before they were copied too (`confirmations`)
 //!                  confirmations/TOKEN/     versions that clients have been told of (`confirmations`)
 //! the catalog      PREFIX/cluster in etcd, or sequence/cluster beside the commits
 //! a node's folder  cluster, and in a coordinator's also confirmations/TOKEN/
@@ -31,6 +32,7 @@ pub const FIRST_SNAPSHOTS: &str = "catalog/snapshots";
 /// The folder of the owners' records. It is never replaced, so it is the [anchor](Store::anchor) of deep storage.
 pub const OWNERS: &str = "cluster/owners";
 const PULSES: &str = "cluster/pulses";
+const LOCATIONS: &str = "cluster/locations";
 const CONFIRMATIONS: &str = "confirmations";
 const IN_FILE_CATALOG: &str = "sequence/cluster";
 const IN_NODE_FOLDER: &str = "cluster";
