@@ -14,6 +14,8 @@ use baton_wire::{CallError, Ingestion, NodeState, NodeStatus, PartitionReport, S
 
 const FULL: &str = "it holds all that its --disk-capacity allows, and is given no more files; add servers or disk, or \
                     shorten a table's keep.local";
+const STUCK_DRAIN: &str = "its drain cannot end, since the servers that could take its segments are full or away; add \
+                           servers or disk, bring those back, or run `baton node undrain`";
 const UNREACHABLE: &str =
     "its heartbeats arrive, but the leading coordinator cannot reach it; check its --advertise and the firewalls";
 
@@ -41,6 +43,7 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             Liveness::Up => NodeState::Up,
         };
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
+        let problem = problem.or_else(|| placement.is_drain_stuck(member.id).then(|| STUCK_DRAIN.into()));
         let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));
         let is_unreachable = member.liveness == Liveness::Lost && members.beat(&member.node.name).is_some();
         let problem = problem.or_else(|| is_unreachable.then(|| UNREACHABLE.into()));

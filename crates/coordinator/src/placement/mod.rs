@@ -535,6 +535,11 @@ impl Placement {
         self.server(server).is_some_and(Server::is_full)
     }
 
+    /// Whether the server is draining, and has a segment that no server can take for now.
+    pub fn is_drain_stuck(&self, server: NodeId) -> bool {
+        self.server(server).is_some_and(|it| it.draining && !it.segments.is_disjoint(&self.stuck))
+    }
+
     pub fn under_replicated(&self, table: TableId) -> u64 {
         self.under_replicated.get(&table).map_or(0, |segments| segments.len() as u64)
     }
