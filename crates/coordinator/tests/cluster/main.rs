@@ -9,7 +9,7 @@ use baton_types::{
     time::{DAY, HOUR},
 };
 use baton_wire::{CallError, NodeState, Propose, TransportExt};
-use rig::{ENDLESS, Rig, START, TABLE, seconds};
+use rig::{COORDINATORS, ENDLESS, Rig, START, TABLE, seconds};
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 use tokio::time::{Instant, sleep};
 
@@ -530,12 +530,11 @@ async fn expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile() {
         let spec = TableSpec { retention, chunk: Span(1_000), ..TableSpec::clone(&rig.table().await.spec) };
         rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
     };
-    // The rows have 400 s left. To the cluster, an outage is time that has passed on every clock while nobody led.
+    // The rows have 400 s left, and no coordinator runs for that long.
     retain(&rig, Some(Span(DAY + 400_000))).await;
-    let leader = rig.leading().await;
-    rig.process(&leader).kill();
-    rig.start(&leader);
-    rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(400_000, Relaxed));
+    COORDINATORS.iter().for_each(|name| rig.process(name).kill());
+    sleep(seconds(400)).await;
+    COORDINATORS.iter().for_each(|name| rig.start(name));
     let is_visible = async || rig.table().await.retained().contains(START - DAY);
     sleep(seconds(150)).await;
     assert!(is_visible().await);

@@ -189,7 +189,7 @@ pub struct Rig {
     replica: Arc<Replica>,
 }
 
-const COORDINATORS: [&str; 3] = ["coordinator-0", "coordinator-1", "coordinator-2"];
+pub const COORDINATORS: [&str; 3] = ["coordinator-0", "coordinator-1", "coordinator-2"];
 
 fn node(name: &str, role: Role) -> Node {
     Node { name: name.into(), role, address: name.into(), zone: String::new() }
