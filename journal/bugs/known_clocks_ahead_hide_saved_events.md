@@ -8,9 +8,8 @@ which is the same wrong on a smaller scale.
 
 **Fix.** A restart goes no further than the leader has run the fast hand. That hand hurries only about what may have been an outage: not
 about a leap that the leader has seen against its monotonic clock, and not about a lag of over a day. Refusing the retention was turned
-down, since it would be refused after every long outage too. What remains is a leap of less than a day with a change of leader during it.
-All that the cluster can read is then the same as after an outage of that length, after which rows must expire, so no rule is right for
-both.
+down, since it would be refused after every long outage too. A leap of less than a day with a change of leader during it was
+[fixed later](known_short_leap_with_new_leader_hides_rows.md).
 
 **Test.** `testing/bugs/repro/known_clocks_ahead_hide_saved_events.py`, and
 `a_leap_that_was_seen_or_is_too_long_for_an_outage_is_not_made_up_for_in_hiding`.

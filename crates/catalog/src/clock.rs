@@ -1,10 +1,9 @@
 //! The time by which a table's rows age. A wall clock can say anything, so it is believed only as far as the time that
 //! coordinators have measured on their monotonic clocks supports it.
 //!
-//! Nobody measures while no coordinator leads, and afterwards an outage looks the same as a wall clock that has jumped.
-//! So the clock has two hands. The one for what can be undone catches up quickly, and the one for the rest very slowly.
-//! The fast hand is slow too about a leap that a coordinator has seen, and about more time than an outage is likely to take,
-//! until new rows bear the wall clock out.
+//! The clock stands while no coordinator leads, and has to catch up afterwards. It has two hands. The one for what can be
+//! undone catches up quickly, and the one for the rest very slowly. The fast hand is slow too about time that the leader's
+//! machine has not measured, and about more time than an outage is likely to take, until new rows bear the wall clock out.
 //! The slow hand runs from the table's creation, when no row can be harmed, and only an operator can put it forward.
 
 use baton_types::{
@@ -32,7 +31,7 @@ const CONTRADICTION: Millis = HOUR;
 /// What a coordinator knows of the wall clock, beside its reading.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WallEvidence {
-    /// What it has gained on the monotonic clock, since it was first read or last confirmed.
+    /// How far it is ahead of the time that has been measured, or that was last confirmed.
     pub leap: Millis,
     /// Whether rows have arrived that are dated at its reading. Their producers' clocks do not leap with the cluster's.
     pub is_confirmed: bool,
@@ -120,7 +119,9 @@ impl PacedClock {
             return Self { measured, wall, ..self }.turned_back();
         }
         let unhurried = follow(self.reversible, wall, IRREVERSIBLE_SLEW_PERCENT).min(wall);
-        let without_leap = if leap > WALL_JITTER { wall.saturating_sub(leap) } else { wall };
+        // The length of a leap is known only to within the jitter.
+        let without_leap =
+            if leap > WALL_JITTER { wall.saturating_sub(leap).saturating_sub(WALL_JITTER) } else { wall };
         let longest_outage = if is_confirmed { Millis::MAX } else { LONGEST_OUTAGE };
         let is_outage = (0..=longest_outage).contains(&without_leap.saturating_sub(unhurried));
         let target = if is_outage { without_leap } else { unhurried };

@@ -1,6 +1,8 @@
 //! What a coordinator has and knows, whether or not it leads.
 
-use crate::{condemned::Garbage, config::Config, members::Members, problems::NodeProblems};
+use crate::{
+    condemned::Garbage, config::Config, measured_time::MeasuredTime, members::Members, problems::NodeProblems,
+};
 use baton_catalog::Replica;
 use baton_log::Log;
 use baton_storage::Store;
@@ -23,6 +25,7 @@ pub(crate) struct Context {
     /// The files that wait for deletion. They are kept across terms, or frequent elections would keep every file for ever.
     pub garbage: Mutex<Garbage>,
     pub node_problems: Mutex<NodeProblems>,
+    pub measured_time: Mutex<MeasuredTime>,
 }
 
 impl Context {

@@ -37,6 +37,7 @@ mod leadership;
 mod loads;
 mod long_queries;
 mod lost_files;
+mod measured_time;
 pub mod members;
 mod partitions;
 pub mod placement;
@@ -70,6 +71,7 @@ use bytes::Bytes;
 use condemned::Garbage;
 use context::Context;
 use leadership::Leadership;
+use measured_time::MeasuredTime;
 use members::Members;
 use parking_lot::Mutex;
 use problems::NodeProblems;
@@ -86,13 +88,14 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Starts sending heartbeats, and standing for election.
+    /// Starts sending heartbeats, and standing for election. `folder` is the node's own.
     pub fn start(
         env: Arc<dyn Env>,
         config: Config,
         transport: Arc<dyn Transport>,
         replica: Arc<Replica>,
         deep: Arc<dyn Store>,
+        folder: Arc<dyn Store>,
         log: Arc<dyn Log>,
     ) -> Arc<Self> {
         let mut coordinators = config.coordinators.clone();
@@ -103,10 +106,27 @@ impl Coordinator {
         let members = Mutex::new(Members::new(config.node.name.clone(), config.repair_grace, Instant::now()));
         let garbage = Mutex::new(Garbage::new(config.garbage_grace, Instant::now()));
         let node_problems = Mutex::new(NodeProblems::new(Instant::now()));
-        let context = Arc::new(Context { env, config, transport, replica, deep, log, members, garbage, node_problems });
+        let measured_time = Mutex::new(MeasuredTime::new(Instant::now(), env.uptime()));
+        let context = Arc::new(Context {
+            env,
+            config,
+            transport,
+            replica,
+            deep,
+            log,
+            members,
+            garbage,
+            node_problems,
+            measured_time,
+        });
         context.env.start(garbage::delete(context.clone()));
         let this = Arc::new(Self { context, leader, leadership: Arc::default() });
-        this.context.env.start(election::run(this.context.clone(), this.leadership.clone()));
+        let (context, leadership) = (this.context.clone(), this.leadership.clone());
+        this.context.env.start(async move {
+            measured_time::restore(&context, &*folder).await;
+            context.env.start(measured_time::follow(context.clone(), folder));
+            election::run(context, leadership).await;
+        });
         this
     }
 

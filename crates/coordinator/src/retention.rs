@@ -52,6 +52,8 @@ const REPLAY_SEGMENTS: u64 = 20_000;
 #[derive(Default)]
 struct Timers {
     clock: Option<RunningClock>,
+    /// The table's time by [`crate::measured_time`] at the last look.
+    measured: Option<Millis>,
     /// When this leader first saw each replacement that can be undone.
     replacements: BTreeMap<Version, Instant>,
 }
@@ -67,8 +69,8 @@ struct RunningClock {
     reference: Reading,
 }
 
-/// The reading of the wall clock from which its leaps are measured: the last one that new rows have confirmed, or else this
-/// leader's first.
+/// The time from which the wall clock's leaps are measured: its last reading that new rows have confirmed, or else the
+/// table's measured time at this leader's first look.
 #[derive(Clone, Copy)]
 struct Reading {
     at: Instant,
@@ -106,8 +108,9 @@ impl Timers {
         let committed = table.expiry.clock?;
         let is_confirmed = self.clock.is_some_and(|running| running.is_shown_late(table, wall));
         let reference = match self.clock {
-            Some(running) if !is_confirmed => running.reference,
-            _ => Reading { at: now, wall, is_confirmed },
+            _ if is_confirmed => Reading { at: now, wall, is_confirmed },
+            Some(running) => running.reference,
+            None => Reading { at: now, wall: self.measured.unwrap_or(committed.reversible_now()), is_confirmed },
         };
         let evidence = reference.evidence(now, wall);
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
@@ -204,6 +207,7 @@ pub(crate) async fn expire(term: Arc<Term>) {
             if !ops.is_empty() {
                 changes.push((table.id, ops));
             }
+            timers.measured = term.measured_time.lock().read(table, now, term.env.now());
             let tick = term
                 .agreed_time()
                 .and_then(|wall| timers.tick(table, catalog.version, now, wall, term.config.expiry_undo));

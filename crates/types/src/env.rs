@@ -24,6 +24,19 @@ pub trait Env: Send + Sync + 'static {
     fn thread_cpu(&self) -> Duration {
         ThreadUsage::now().cpu
     }
+
+    /// The machine's monotonic clock, if its readings can be compared between processes.
+    fn uptime(&self) -> Option<Uptime> {
+        None
+    }
+}
+
+/// How long a machine has run, without the time in which it was suspended. Setting the wall clock does not change it.
+#[derive(Clone, Debug)]
+pub struct Uptime {
+    /// Names this run of this machine. Lengths can be compared only within one.
+    pub boot: String,
+    pub length: Duration,
 }
 
 /// Conveniences over [`Env`].
@@ -91,6 +104,21 @@ impl Env for SystemEnv {
             work();
         });
     }
+
+    fn uptime(&self) -> Option<Uptime> {
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().into();
+        Some(Uptime { boot, length: read_clock(libc::CLOCK_MONOTONIC) })
+    }
+}
+
+fn read_clock(clock: libc::clockid_t) -> Duration {
+    // SAFETY: all zeros is a valid value, and it outlives the call.
+    let time = unsafe {
+        let mut time: libc::timespec = std::mem::zeroed();
+        libc::clock_gettime(clock, &mut time);
+        time
+    };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Makes the calling thread yield to the others on this machine, those of other processes included.
@@ -125,13 +153,7 @@ impl ThreadUsage {
 
     /// The CPU time alone, which takes one system call in place of two.
     pub fn cpu_time() -> Duration {
-        // SAFETY: all zeros is a valid value, and it outlives the call.
-        let cpu = unsafe {
-            let mut cpu: libc::timespec = std::mem::zeroed();
-            libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut cpu);
-            cpu
-        };
-        Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32)
+        read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
     }
 
     pub fn since(self, earlier: Self) -> Self {

@@ -29,7 +29,7 @@ pub mod work_budget;
 
 pub use budget::{Budget, Reservation};
 pub use column_type::ColumnType;
-pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
+pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, Uptime, lower_priority};
 pub use error::{Missing, QueryError};
 pub use format::Format;
 pub use ids::{

@@ -173,7 +173,7 @@ impl Cluster {
             Role::Server => Server::start(env, Scenario::server(dice, node, coordinators), transport, deep, disk, pool),
             Role::Coordinator => {
                 let (config, replica) = (self.scenario.coordinator(dice, node, coordinators), self.replica(&process));
-                Coordinator::start(env, config, transport, replica.await?, deep, self.log(&process))
+                Coordinator::start(env, config, transport, replica.await?, deep, disk, self.log(&process))
             }
             Role::Broker => {
                 let (config, replica) = (self.scenario.broker(dice, node, coordinators), self.replica(&process).await?);

@@ -11,7 +11,7 @@ use baton_scan::{Pool, partitioned::Spill};
 use baton_server::Server;
 use baton_sql::{Engine, Limits};
 use baton_storage::{DirStore, Store, etcd_runtime};
-use baton_types::{Env, Millis, SystemEnv};
+use baton_types::{Env, Millis, SystemEnv, Uptime};
 use baton_wire::{Handler, Leader, Report, Transport};
 use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
@@ -109,7 +109,11 @@ pub async fn start(
             let (replica, deep) = catalog(&env, args, admitted);
             let (location, catalog) = (args.storage.location()?.to_string(), replica.clone());
             env.spawn(admitted.storage().deep.clone().keep_pulsing(location, move || catalog.newest().format).boxed());
-            started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)
+            let folder = Arc::new(DirStore::shared(&args.dir)?);
+            started(
+                Coordinator::start(env, config, transport.clone(), replica, deep, folder, log()),
+                Coordinator::is_ready,
+            )
         }
         Role::Broker => {
             let config = plan.broker(baton_broker::Config::new(node, coordinators));
@@ -172,5 +176,9 @@ impl Env for NodeEnv {
             Some(pool) if !background => drop(pool.spawn_blocking(work)),
             _ => SystemEnv.spawn_compute(background, work),
         }
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        SystemEnv.uptime()
     }
 }

@@ -549,6 +549,31 @@ async fn expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_leader_does_not_take_a_leap_of_all_clocks_for_an_outage() {
+    for (restarted, keep_their_folders) in [(1, true), (3, true), (3, false)] {
+        let mut rig = Rig::new(|_| {}).await;
+        rig.load(3).await;
+        let retention = Some(Span(DAY + 400_000));
+        let spec = TableSpec { retention, chunk: Span(1_000), ..TableSpec::clone(&rig.table().await.spec) };
+        rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
+        let (leader, mut coordinators) = (rig.leading().await, COORDINATORS);
+        coordinators.sort_by_key(|name| *name != leader);
+        for name in &coordinators[..restarted] {
+            rig.process(name).kill();
+            if !keep_their_folders {
+                rig.disks.remove(*name);
+            }
+            rig.start(name);
+        }
+        rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(3_600_000, Relaxed));
+        sleep(seconds(380)).await;
+        assert!(rig.table().await.retained().contains(START - DAY));
+        sleep(seconds(40)).await;
+        assert!(!rig.table().await.retained().contains(START - DAY));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replacement_becomes_final_and_a_new_coordinator_starts_from_a_snapshot() {
     let mut rig = Rig::new(|config| (config.rollback_window, config.snapshot_every) = (seconds(30), 2)).await;
     rig.load(3).await;

@@ -7,7 +7,7 @@ use baton_log::Logs;
 use baton_storage::{MemorySequence, MemoryStore, Store};
 use baton_types::{
     Content, Env, EnvExt, FileId, FileRef, Interval, LoadId, Millis, Offset, Partition, SegmentMeta, TableId,
-    TableSpec, Version, time,
+    TableSpec, Uptime, Version, time,
 };
 use baton_wire::*;
 use bytes::Bytes;
@@ -95,6 +95,10 @@ impl Env for Process {
         tokio::spawn(self.run(task));
     }
 
+    fn uptime(&self) -> Option<Uptime> {
+        Some(Uptime { boot: self.name.clone(), length: self.born.elapsed() })
+    }
+
     fn spawn_compute(&self, _: bool, work: Box<dyn FnOnce() + Send>) {
         if self.network.compute_hangs.load(Relaxed) { std::mem::forget(work) } else { work() }
     }
@@ -116,6 +120,8 @@ impl Transport for Process {
 /// A server's disk. It outlives the process.
 #[derive(Default)]
 pub struct Disk {
+    /// A coordinator's own folder.
+    folder: Arc<MemoryStore>,
     pub files: Mutex<BTreeSet<FileId>>,
     pub loaded: AtomicU64,
     pub full: AtomicBool,
@@ -237,14 +243,22 @@ impl Rig {
         let process = process(&self.network, self.born, name);
         let disk = self.disks.entry(name.into()).or_default().clone();
         let mut handler: Arc<dyn Handler> =
-            Arc::new(Server { disk, deep: self.deep.clone(), process: process.clone() });
+            Arc::new(Server { disk: disk.clone(), deep: self.deep.clone(), process: process.clone() });
         if name.starts_with("coordinator") {
             let mut config = Config::new(node(name, Role::Coordinator), COORDINATORS.map(String::from).into());
             config.job_slots = 0;
             (self.tune)(&mut config);
             let replica = Replica::start(process.clone(), self.sequence.clone(), self.deep.clone());
             let log = Arc::new(Logs::new(process.clone(), None));
-            handler = Coordinator::start(process.clone(), config, process.clone(), replica, self.deep.clone(), log);
+            handler = Coordinator::start(
+                process.clone(),
+                config,
+                process.clone(),
+                replica,
+                self.deep.clone(),
+                disk.folder.clone(),
+                log,
+            );
         } else if name.starts_with("ingester") {
             process.start(ingest(process.clone()));
         } else {
