@@ -5,7 +5,7 @@
 
 use crate::{
     Server,
-    slow_lane::{Allowance, Need, cpu_allowance},
+    slow_lane::{Allowance, Need, Place, cpu_allowance},
     source::OpenSegment,
     summarise::{self, Candidate, Failure, MemoryGrant},
 };
@@ -27,7 +27,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::time::Instant;
 
 /// A summary job gets a thread for each this many rows, so that a large one does not take much longer than a small one.
 const ROWS_A_THREAD: u64 = 8_000_000;
@@ -70,7 +70,9 @@ pub struct JobContext {
     pub memory: u64,
     pub started: Instant,
     /// Its place in the slow lane, once it has needed one.
-    pub slow_place: Mutex<Option<OwnedSemaphorePermit>>,
+    pub(crate) slow_place: Mutex<Option<Place>>,
+    /// Whether it rewrites originals without rows that a deletion's condition hides.
+    pub purges: bool,
     /// The CPU time that the job's steps have taken so far.
     cpu: Mutex<Duration>,
 }
@@ -80,11 +82,14 @@ impl Server {
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
         let _kept = self.segment_cache.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
         let opened = self.open_for_job(request.inputs()).await?;
+        let rewrites =
+            matches!(request.job, Job::Compact { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples);
+        let purges = rewrites && request.inputs().iter().any(|piece| !piece.hidden.is_empty());
         let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
         let (limits, started) = (limits.within(memory), Instant::now());
         let (slow_place, cpu) = Default::default();
-        let run = JobContext { read_at, spec, opened, limits, memory, started, slow_place, cpu };
+        let run = JobContext { read_at, spec, opened, limits, memory, started, slow_place, purges, cpu };
         let mut outputs = match &job {
             Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,

@@ -3,13 +3,19 @@
 //! A step of a job that evaluates expressions, such as a summary's keys or a deletion's condition, may hold the memory
 //! for jobs only for a CPU time that follows from the size of its inputs. If that is not enough, it starts again in the
 //! *slow lane*, which has memory of its own. In both places it ends soon after its job does.
+//!
+//! A step cannot be put aside, and may stay in the lane for an hour. So some of the lane is kept for jobs that purge deleted
+//! rows, which somebody is waiting for.
 
 use crate::{Config, Server, job::JobContext};
 use baton_scan::Input;
 use baton_types::{Budget, QueryError, work_budget};
 use baton_wire::CallError;
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::timeout_at};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout_at,
+};
 
 /// The CPU time that every step may take, and what is added for each row and each decoded byte of its inputs. Ordinary
 /// steps take a tenth of this or less.
@@ -27,14 +33,27 @@ const MIN_PLACES: usize = 4;
 pub(crate) struct SlowLane {
     /// A job has one from its first slow step to its end.
     places: Arc<Semaphore>,
-    /// A step that needs more than all of it runs alone.
-    memory: Budget,
+    /// A job that purges nothing needs one of these too. There is one less of them.
+    other_places: Arc<Semaphore>,
+    /// The memory for jobs that purge, and for the others. A step that needs more than all of one has it alone.
+    purge_memory: Budget,
+    other_memory: Budget,
+}
+
+/// A job's place in the slow lane.
+pub(crate) struct Place {
+    _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
 }
 
 impl SlowLane {
     pub fn new(config: &Config) -> Self {
-        let places = Arc::new(Semaphore::new((config.threads / 2).max(MIN_PLACES)));
-        Self { places, memory: Budget::new(config.job_bytes / 2) }
+        let places = (config.threads / 2).max(MIN_PLACES);
+        Self {
+            places: Arc::new(Semaphore::new(places)),
+            other_places: Arc::new(Semaphore::new(places - 1)),
+            purge_memory: Budget::new(config.job_bytes / 4),
+            other_memory: Budget::new(config.job_bytes / 4),
+        }
     }
 
     /// A job that gets no place fails and is tried again later, since it would keep its slot for as long as it waited.
@@ -43,7 +62,9 @@ impl SlowLane {
         if place.is_none() {
             let is_full =
                 |_| QueryError::Overloaded("its expressions are costly, and the server's slow lane is full".into());
-            *place = Some(self.places.clone().try_acquire_owned().map_err(is_full)?);
+            let take = |places: &Arc<Semaphore>| places.clone().try_acquire_owned().map_err(is_full);
+            let other = if run.purges { None } else { Some(take(&self.other_places)?) };
+            *place = Some(Place { _permits: (take(&self.places)?, other) });
         }
         Ok(())
     }
@@ -100,7 +121,8 @@ impl Server {
         self.slow_lane.admit(run)?;
         metrics::counter!("baton_server_slow_job_steps_total").increment(1);
         let in_lane = async |cpu| {
-            let lane = self.slow_lane.memory.reserve(allowance.memory).await;
+            let memory = if run.purges { &self.slow_lane.purge_memory } else { &self.slow_lane.other_memory };
+            let lane = memory.reserve(allowance.memory).await;
             let work = move || {
                 let _until_done = lane;
                 work()
