@@ -8,10 +8,10 @@ came into the closed gap were rolled up without a summary that the table declare
 **Cause.** Only its having 16 spans tells that a leaf may hide empty days. A purge or a merge took the new leaf's spans from the old ones,
 so there could be fewer that still hid one. The spans of a sample's leaf were believed in the same way.
 
-**Fix.** A job that rewrites leaves reads the days of their cells, and keeps the new spans to those (`server/src/roll_up.rs`). The leaves of
+**Fix.** A job that rewrites leaves reads the days of the new cells, and keeps the new spans to those (`server/src/roll_up.rs`). The leaves of
 samples no longer count as evidence that a day has rows. A leaf in which an earlier release has hidden a day in this way shows it once it is
 next rewritten.
 
 **Test.** `testing/bugs/repro/life_purged_leaf_forgets_empty_day.py`.
 
-**Cost.** A purge or a merge of leaves of several days reads their time columns once more. Not measured.
+**Cost.** A purge or a merge of leaves of several days reads the new leaf's time columns. Not measured.

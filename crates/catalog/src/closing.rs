@@ -189,10 +189,10 @@ impl Table {
         closing.close_before(closing.closed_before, list);
     }
 
-    /// From format 8 on, a day that has lost its last leaf gets the summaries that have been declared meanwhile.
+    /// From format 8 on, a day that has lost its last leaf gets the list that the table file now asks for.
     pub(crate) fn relist_freed_days(&mut self, step: &Step) {
         let has_free_day = |days: Interval| !Intervals::from(days).subtract(&self.rolled_up_days(days)).is_empty();
-        if step.format >= Format::V0_3_1 && self.days_lacking_a_summary().into_iter().any(has_free_day) {
+        if step.format >= Format::V0_3_1 && self.days_with_outdated_list().into_iter().any(has_free_day) {
             self.relist(step.version);
         }
     }

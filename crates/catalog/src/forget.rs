@@ -18,7 +18,7 @@ use baton_types::{
     time::DAY,
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// What a deletion is to do in rolled-up days.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,15 +157,15 @@ impl Table {
     }
 
     /// The days whose raw rows stay though they are due. Either a part of them has expired, or a leaf reaches across them
-    /// without rows there, and so has fixed a list for them that lacks a summary which the table now declares.
+    /// without rows there, and so has fixed a list for them that is outdated. A purge that is pending may yet empty a day.
     pub fn days_left_raw(&self) -> Intervals {
         let gaps = |days| {
             // Only the spans of summaries are kept to the days that have rows, and every sample's rows are among those.
             let summaries = self.leaves(days).filter(|leaf| leaf.rolled_up_sample().is_none());
-            let filled: Intervals = summaries.flat_map(|leaf| time_with_rows(&leaf.file.spans)).collect();
+            let filled: Intervals = summaries.flat_map(|leaf| self.lasting_time(leaf).as_slice().to_vec()).collect();
             self.rolled_up_days(days).subtract(&filled.widen(&Level::Day.grain()))
         };
-        self.days_lacking_a_summary().into_iter().fold(self.partly_expired_days(), |all, days| all.union(&gaps(days)))
+        self.days_with_outdated_list().into_iter().fold(self.partly_expired_days(), |all, days| all.union(&gaps(days)))
     }
 
     /// The days that leaves only reach across, and at which they may be split. A leaf whose spans may hide empty days stays
@@ -178,13 +178,28 @@ impl Table {
         self.rolled_up_days(Interval::ALL).subtract(&whole.widen(&Level::Day.grain()))
     }
 
-    /// The runs of closed days whose list lacks a summary that the table declares.
-    pub(crate) fn days_lacking_a_summary(&self) -> Vec<Interval> {
-        let wanted = self.summaries_to_keep();
-        let lacks_one = |closed: &&ClosedDays| {
-            wanted.iter().any(|wanted| wanted.is_declared && closed.summaries.iter().all(|it| it.id != wanted.id))
+    /// The runs of closed days whose list is not what the table file asks for. What tuning has chosen since does not count.
+    pub(crate) fn days_with_outdated_list(&self) -> Vec<Interval> {
+        let declared = |list: &[KeptSummary]| -> BTreeSet<_> {
+            list.iter().filter(|it| it.is_declared && !it.definition.is_sample()).map(|it| it.id).collect()
         };
-        self.closing.closed.iter().filter(lacks_one).flat_map(|closed| closed.days.iter()).collect()
+        let densest_sample = |list: &[KeptSummary]| list.iter().filter_map(|it| it.definition.sample_level()).min();
+        let count = Summary::groups(Filter::TRUE, Vec::new(), []).id();
+        let is_chosen = |it: &KeptSummary| !it.is_declared && !it.definition.is_sample() && it.id != count;
+        let wanted = self.summaries_to_keep();
+        let is_outdated = |ClosedDays { summaries: list, .. }: &&ClosedDays| {
+            declared(list) != declared(&wanted)
+                || densest_sample(list) != densest_sample(&wanted)
+                || !self.spec.keep.tuned && list.iter().any(is_chosen)
+        };
+        self.closing.closed.iter().filter(is_outdated).flat_map(|closed| closed.days.iter()).collect()
+    }
+
+    /// The time in which a leaf is known to have rows, and to keep some after its next purge.
+    fn lasting_time(&self, leaf: &SegmentEntry) -> Intervals {
+        let deleting = self.tombstones.iter().filter(|it| it.forgetting.is_none()).filter_map(|it| it.over(leaf));
+        let at_risk: Intervals = deleting.map(|hidden| hidden.interval).collect();
+        Intervals::from_iter(time_with_rows(&leaf.file.spans)).subtract(&at_risk)
     }
 
     /// The closed days, with their lists of summaries, that have a leaf in `interval`.

@@ -102,7 +102,9 @@ impl Server {
             }
             Job::SplitLeaf { parts } => self.split_leaf(&run, parts).await,
             Job::Repack { sections, spans } => {
-                self.repack(&run, sections, spans.clone()).and_then(|segment| self.store(read_at, vec![segment])).await
+                let bytes = run.opened.files.values().map(|source| source.segment().decoded_bytes()).sum();
+                let repacked = self.repack(&run, run.opened.inputs(sections), bytes, spans.clone());
+                repacked.and_then(|segment| self.store(read_at, vec![segment])).await
             }
         };
         for source in &samples {
@@ -183,17 +185,16 @@ impl Server {
         Ok(JobInputs { files, panic: OnceLock::new() })
     }
 
-    /// Copies sections of summaries, unchanged, into one segment.
-    async fn repack(
+    /// Copies sections of summaries, unchanged, into one segment. They are from files of so many decoded `bytes`.
+    pub(crate) async fn repack(
         &self,
         run: &JobContext,
-        sections: &[SegmentPiece],
+        inputs: Vec<Input>,
+        bytes: u64,
         spans: Intervals,
     ) -> Result<Segment, CallError> {
         /// A section is checked in one copy, gathered in another, and added to a file that grows by doubling.
         const COPIES: u64 = 4;
-        let inputs = run.opened.inputs(sections);
-        let bytes: u64 = run.opened.files.values().map(|source| source.segment().decoded_bytes()).sum();
         let repack = move || {
             let mut file = SummaryWriter::default();
             inputs.iter().try_for_each(|input| file.push_section(&input.segment.sections()[input.section]))?;

@@ -2,8 +2,8 @@
 //!
 //! Every day from a leaf's first to its last keeps the leaf's list of summaries for good. That must not happen to a day
 //! without rows, which may be loaded after further summaries have been declared. The catalog knows a file's time too
-//! roughly to tell those days, so the job looks at the rows. When leaves are rewritten it looks at their cells, since their
-//! spans may hide empty days, which the catalog could no longer suspect once a purge or a merge has left fewer spans.
+//! roughly to tell those days, so the job looks at the rows. When leaves are rewritten it looks at the new cells, since a
+//! deletion may have emptied a day, and the old spans may hide one that the catalog could no longer suspect in fewer spans.
 
 use crate::{
     Server,
@@ -30,24 +30,23 @@ impl Server {
     ) -> Result<Vec<SegmentMeta>, CallError> {
         // All summaries of raw rows are built from the same pieces.
         let pieces = summaries.first().map_or(&[][..], |source| &source.inputs);
-        let all_inputs = summaries.iter().flat_map(|source| run.opened.inputs(&source.inputs));
-        let is_of_cells = |input: &Input| input.segment.sections()[input.section].summary().is_some();
-        // A cell that a tombstone hides still shows that its day has had rows.
-        let cells: Vec<_> = all_inputs.filter(is_of_cells).map(|it| Input { hidden: Vec::new(), ..it }).collect();
-        let is_raw = cells.is_empty();
-        let days = self.filled_days(run, if is_raw { run.opened.inputs(pieces) } else { cells }, spans).await?;
+        let inputs = run.opened.inputs(pieces);
+        let is_raw = |input: &Input| input.segment.sections()[input.section].summary().is_none();
+        let are_raw = !inputs.is_empty() && inputs.iter().all(is_raw);
+        let days = if are_raw { self.filled_days(run, &inputs, spans).await? } else { Intervals::default() };
         let mut stay_raw = stay_raw.to_vec();
         let leaf = if days.is_empty() {
-            self.build_leaf(run, summaries, spans).await?
-        } else if is_raw {
+            match self.build_leaf(run, summaries, spans).await? {
+                Some(leaf) => Some(self.without_empty_days(run, leaf, spans).await?),
+                None => None,
+            }
+        } else {
             let (taken, leaf) = self.first_leaf_in(run, &days, summaries, spans).await?;
             samples.iter_mut().for_each(|sample| sample.inputs = within(&sample.inputs, &taken));
             if taken != days {
                 stay_raw.extend(within(pieces, &days.subtract(&taken)));
             }
             leaf
-        } else {
-            self.build_leaf(run, summaries, &spans.intersect(&days).coarsen(SegmentMeta::MAX_SPANS)).await?
         };
         let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, &stay_raw, Cut::Time).await? };
         files.extend(self.store(run.read_at, leaf.into_iter().collect()).await?);
@@ -67,19 +66,29 @@ impl Server {
         Ok(files)
     }
 
-    /// The days in which the inputs have rows or cells. None are named if `spans` lie within one day.
-    async fn filled_days(
+    /// The leaf, with its `spans` cut to the days that have cells.
+    async fn without_empty_days(
         &self,
         run: &JobContext,
-        inputs: Vec<Input>,
+        leaf: Segment,
         spans: &Intervals,
-    ) -> Result<Intervals, CallError> {
+    ) -> Result<Segment, CallError> {
+        let sections: Vec<_> = (0..leaf.sections().len()).map(|section| Input::whole(leaf.clone(), section)).collect();
+        let filled = spans.intersect(&self.filled_days(run, &sections, spans).await?);
+        if filled.is_empty() || filled == *spans {
+            return Ok(leaf);
+        }
+        self.repack(run, sections, leaf.decoded_bytes(), filled.coarsen(SegmentMeta::MAX_SPANS)).await
+    }
+
+    /// The days in which the inputs have rows or cells. None are named if `spans` lie within one day.
+    async fn filled_days(&self, run: &JobContext, inputs: &[Input], spans: &Intervals) -> Result<Intervals, CallError> {
         if spans.widen(&Level::Day.grain()).hull().length() <= DAY {
             return Ok(Intervals::default());
         }
         let rows = inputs.iter().map(|input| input.segment.sections()[input.section].rows()).max().unwrap_or(0);
-        let memory = largest_bytes(&inputs) + (rows * size_of::<u32>()) as u64;
-        self.scan_step(run, memory, &inputs, days_with_rows).await?.map_err(failed)
+        let memory = largest_bytes(inputs) + (rows * size_of::<u32>()) as u64;
+        self.scan_step(run, memory, inputs, days_with_rows).await?.map_err(failed)
     }
 
     /// The first consecutive days whose leaf can be built, with that leaf. Days for which it fails are halved, so that one

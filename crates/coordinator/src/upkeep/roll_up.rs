@@ -210,9 +210,10 @@ fn due_for_samples(
 /// Where a segment's unexpired rows start, and the closed days around that which keep the same list of summaries.
 /// Returns `None` if the rows are to stay raw.
 fn first_days(table: &Table, segment: &SegmentEntry, left_raw: &Intervals) -> Option<(Millis, Interval)> {
-    // Only the start of a span is known to have a row, so a span that starts in `left_raw` is passed over whole.
+    // Only the start of a span is known to have a row, so a raw span that starts in `left_raw` is passed over whole.
     let mut spans = segment.file.spans.iter().map(|span| span.intersect(table.kept()));
-    let start = spans.find(|span| !span.is_empty() && !left_raw.contains(span.from))?.from;
+    let is_left = |span: &Interval| !segment.is_rolled_up() && left_raw.contains(span.from);
+    let start = spans.find(|span| !span.is_empty() && !is_left(span))?.from;
     let is_due = segment.is_rolled_up() || start < table.closing.due_before;
     let (days, _) = table.closing.closed_days_at(start).filter(|_| is_due)?;
     if segment.is_rolled_up() {
