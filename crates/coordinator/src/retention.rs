@@ -66,31 +66,59 @@ struct RunningClock {
     read_at: Instant,
     /// The catalog's version at that time.
     version: Version,
-    reference: Reading,
+    /// The table's measured time at this leader's first look.
+    first: Reading,
+    confirmation: Option<Confirmation>,
 }
 
-/// The time from which the wall clock's leaps are measured: its last reading that new rows have confirmed, or else the
-/// table's measured time at this leader's first look.
+/// A time from which the wall clock's leaps are measured.
 #[derive(Clone, Copy)]
 struct Reading {
     at: Instant,
-    wall: Millis,
-    is_confirmed: bool,
+    time: Millis,
 }
 
 impl Reading {
-    fn evidence(self, now: Instant, wall: Millis) -> WallEvidence {
-        let leap = wall.saturating_sub(self.wall).saturating_sub((now - self.at).as_millis() as Millis);
-        WallEvidence { leap, is_confirmed: self.is_confirmed }
+    fn time_at(self, now: Instant) -> Millis {
+        self.time.saturating_add((now - self.at).as_millis() as Millis)
+    }
+}
+
+/// New rows have been dated at the wall clock's reading, and none at the measured time, at each look that found any.
+#[derive(Clone, Copy)]
+struct Confirmation {
+    since: Instant,
+    last: Reading,
+}
+
+impl Confirmation {
+    /// It holds for as long again as rows have been bearing it out, up to a bound. So a stray row does next to nothing.
+    fn holds_at(self, now: Instant) -> bool {
+        now - self.last.at <= (self.last.at - self.since).min(Duration::from_millis(CONFIRMS_WITHIN as u64))
     }
 }
 
 impl RunningClock {
-    /// Whether the clock is far behind `wall`, and the table has got rows of that time since the last look.
-    fn is_shown_late(&self, table: &Table, wall: Millis) -> bool {
-        let present = Interval::new(wall.saturating_sub(CONFIRMS_WITHIN), wall.saturating_add(CONFIRMS_WITHIN));
-        wall.saturating_sub(self.current.reversible_now()) >= NOTABLE_LAG
-            && table.has_gained_rows(self.version, present)
+    /// The confirmation of `wall` after the rows that the table has got since the last look. Only a clock that has been far
+    /// behind needs one, until it has caught up.
+    fn confirmation_at(&self, table: &Table, now: Instant, wall: Millis) -> Option<Confirmation> {
+        let least_lag = if self.confirmation.is_some() { SECOND } else { NOTABLE_LAG };
+        if wall.saturating_sub(self.current.reversible_now()) < least_lag {
+            return None;
+        }
+        let around =
+            |time: Millis| Interval::new(time.saturating_sub(CONFIRMS_WITHIN), time.saturating_add(CONFIRMS_WITHIN));
+        let (present, measured) = (around(wall), around(self.first.time_at(now)));
+        if measured.to <= present.from && table.has_gained_rows(self.version, measured) {
+            None
+        } else if table.has_gained_rows(self.version, present) {
+            Some(Confirmation {
+                since: self.confirmation.map_or(now, |it| it.since),
+                last: Reading { at: now, time: wall },
+            })
+        } else {
+            self.confirmation
+        }
     }
 }
 
@@ -106,13 +134,12 @@ impl Timers {
     /// Advances the table's clock to `now`, and returns the tick that would commit it.
     fn tick(&mut self, table: &Table, version: Version, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
-        let is_confirmed = self.clock.is_some_and(|running| running.is_shown_late(table, wall));
-        let reference = match self.clock {
-            _ if is_confirmed => Reading { at: now, wall, is_confirmed },
-            Some(running) => running.reference,
-            None => Reading { at: now, wall: self.measured.unwrap_or(committed.reversible_now()), is_confirmed },
-        };
-        let evidence = reference.evidence(now, wall);
+        let measured = Reading { at: now, time: self.measured.unwrap_or(committed.reversible_now()) };
+        let first = self.clock.map_or(measured, |running| running.first);
+        let confirmation = self.clock.and_then(|running| running.confirmation_at(table, now, wall));
+        let confirmed = confirmation.filter(|it| it.holds_at(now)).map(|it| it.last);
+        let leap = wall.saturating_sub(confirmed.unwrap_or(first).time_at(now));
+        let evidence = WallEvidence { leap, is_confirmed: confirmed.is_some() };
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
             let elapsed = (now - running.read_at).min(MAX_MEASUREMENT);
             // The wall clock may have jumped since the last look, so both of its readings are held against the rows.
@@ -122,7 +149,7 @@ impl Timers {
             let is_ours = [running.committed, running.current].contains(&committed);
             if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
         });
-        self.clock = Some(RunningClock { committed, current, read_at: now, version, reference });
+        self.clock = Some(RunningClock { committed, current, read_at: now, version, first, confirmation });
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
@@ -330,6 +357,18 @@ mod tests {
                 assert_eq!((clock.reversible_now(), clock.irreversible_now()), (START + gained, START + 10_100));
             }
         }
+    }
+
+    #[test]
+    fn one_row_does_not_keep_a_leap_confirmed() {
+        let (wall, started) = (START + 365 * DAY, Instant::now());
+        let (table, mut timers) = (table_with_row_at(wall), Timers::default());
+        timers.tick(&table, Version(0), started, wall, Duration::ZERO);
+        for second in 1..=100 {
+            let now = started + Duration::from_secs(second);
+            timers.tick(&table, Version(9), now, wall + second as Millis * SECOND, Duration::ZERO);
+        }
+        assert!(timers.clock.unwrap().current.reversible_now() <= START + 102 * SECOND);
     }
 
     #[test]
