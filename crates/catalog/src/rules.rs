@@ -3,7 +3,7 @@
 //! Only the writer of a commit applies them. A replica replays commits that an earlier or a later release accepted, so the checks
 //! that replay makes (`perform` and `sound`) must never become stricter within a format. New limits go here.
 
-use crate::{Catalog, Grant, Op, Refusal, Table, TableOp, UserOp, commit::require, decode, encode};
+use crate::{Catalog, Grant, Op, Refusal, Role, Table, TableOp, UserOp, commit::require, decode, encode};
 use baton_types::{Choices, ColumnType, Content, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
 use bytes::Bytes;
 use serde::Serialize;
@@ -39,6 +39,15 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
                 *format <= Format::NEWEST,
                 Stale,
                 "the leading coordinator still runs {RELEASE}; upgrade it first"
+            );
+            Ok(())
+        }
+        Op::Drain { node, draining: true } => {
+            require!(
+                catalog.nodes.get(node).is_none_or(|it| it.role != Role::Log),
+                Invalid,
+                "the log cannot be drained, since it has the only copy of the newest events; to move it, stop it and start \
+                 it elsewhere with its --dir (docs/guides/log.md)"
             );
             Ok(())
         }

@@ -32,7 +32,10 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
     let node = |member: Member| {
         let holding = placement.holding(member.id);
         let mut tails = catalog.tables.values().flat_map(|table| &table.tails);
-        let is_empty = holding.is_empty && !tails.any(|it| [it.leader, it.follower].contains(&Some(member.id)));
+        // An earlier release may have let the log be drained, which never ends.
+        let is_empty = member.node.role != Role::Log
+            && holding.is_empty
+            && !tails.any(|it| [it.leader, it.follower].contains(&Some(member.id)));
         let holds_data = matches!(member.node.role, Role::Server | Role::Ingester);
         let state = match member.liveness {
             _ if member.draining && is_empty => NodeState::Drained,
