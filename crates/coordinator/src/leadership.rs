@@ -75,7 +75,7 @@ impl Leadership {
         term.spawn(partitions::assign(term.clone(), caught_up.clone()));
         term.spawn(partitions::discover(term.clone()));
         term.spawn(partitions::release_dropped(term.clone()));
-        term.spawn(partitions::release_unknown(term.clone()));
+        term.spawn(partitions::reconcile_log(term.clone()));
         term.spawn(suspects::run(term.clone(), suspects.clone()));
         term.spawn(cold_scrub::run(term.clone()));
         term.spawn(cold_scrub::revisit(term.clone()));

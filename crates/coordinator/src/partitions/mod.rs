@@ -14,7 +14,7 @@ use crate::{
 use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::{LogError, Stream};
-use baton_types::{Format, NodeId, Offset, Partition, Start, TableId};
+use baton_types::{Format, NodeId, Offset, Partition, Start, TableId, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, LogContents, ReleaseLogLater, WatchTails};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -132,8 +132,9 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
 }
 
 /// Has the built-in log delete the events of tables that the catalog does not know, as after a restore. They stay for
-/// `release_after`, like all events that only another backup could need.
-pub(crate) async fn release_unknown(term: Arc<Term>) {
+/// `release_after`, like all events that only another backup could need. Known tables get back the partitions that they
+/// have lost in this way.
+pub(crate) async fn reconcile_log(term: Arc<Term>) {
     let delay = term.config.release_after;
     loop {
         sleep((delay / LISTINGS_PER_DELAY).clamp(DISCOVER_EVERY, LONGEST_LISTING_PAUSE)).await;
@@ -142,6 +143,12 @@ pub(crate) async fn release_unknown(term: Arc<Term>) {
         }
         let Ok(LogContents { log: expected, mut ends }) = term.log.builtin_contents().await else { continue };
         let catalog = term.catalog();
+        ends.sort_unstable();
+        let counts: BTreeMap<_, _> = ends.iter().map(|(table, last, _)| (*table, last.0 + 1)).collect();
+        let regained =
+            counts.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
+        // After a refusal, the next listing tries again.
+        join_all(regained.map(|(table, op)| term.commit(table, vec![op]))).await;
         ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
         if ends.is_empty() {
             continue;
@@ -152,6 +159,14 @@ pub(crate) async fn release_unknown(term: Arc<Term>) {
         let release = |(table, partition, before)| ReleaseLogLater { table, partition, before, expected, delay };
         join_all(ends.into_iter().map(|end| term.log.release_later(release(end)))).await;
     }
+}
+
+/// The update that gives a table the `count` partitions that the built-in log has for it, if it has fewer.
+fn regain(table: &Table, count: u32) -> Option<TableOp> {
+    table.spec.source.builtin_partitions().filter(|_| table.tails.len() < count as usize)?;
+    let mut spec = TableSpec::clone(&table.spec);
+    spec.source.partitions = Some(count);
+    Some(TableOp::UpdateIfUnchanged { spec: spec.into(), declared_at: table.declared_at })
 }
 
 /// What each ingester was told last, so that it is not woken by commits about other partitions.
