@@ -7,7 +7,7 @@ use super::{
     judge::{CatalogFindings, Findings, Verdict, judge},
     pulse::{PULSE_INTERVAL, Pulses},
 };
-use crate::{Store, StoreError, require_atomic_create, store::probe::require_consistency};
+use crate::{Store, StoreError, require_atomic_create, sequence::files::highest, store::probe::require_consistency};
 use baton_types::{ClusterId, FileId, Format, Membership};
 use tokio::time::{sleep, timeout};
 
@@ -204,14 +204,15 @@ impl Takeover {
         let snapshots = known.map_or(FIRST_SNAPSHOTS, |identity| &identity.snapshots).to_owned();
         let token = rand::random();
         let catalog = home.address();
-        // A catalog in files that already owns its deep storage has no rival history there.
-        let stays_in_files = catalog == CatalogAddress::Files
-            && owner.identity.as_ref().is_none_or(|former| former.catalog == CatalogAddress::Files);
+        // A catalog in files that already owns its deep storage has no rival history there, unless it has lost commits.
+        let keeps_snapshots = catalog == CatalogAddress::Files
+            && owner.identity.as_ref().is_none_or(|former| former.catalog == CatalogAddress::Files)
+            && highest(&deep.list(&snapshots).await?) <= home.head(deep).await?;
         let next = Identity {
             membership: Membership { cluster, token },
             generation: owner.generation + 1,
             catalog,
-            snapshots: if stays_in_files { snapshots.clone() } else { format!("{FIRST_SNAPSHOTS}-{token:016x}") },
+            snapshots: if keeps_snapshots { snapshots.clone() } else { format!("{FIRST_SNAPSHOTS}-{token:016x}") },
             made_by: "baton catalog take-over".into(),
             format: known.map_or(Format::OLDEST, |identity| identity.format),
         };
