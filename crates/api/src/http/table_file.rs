@@ -5,6 +5,7 @@ use super::{
     worker::{Done, Task, bad_input},
 };
 use crate::{ApiError, Code, Service};
+use baton_catalog::Table;
 use baton_log::Stream;
 use baton_types::{
     Credentials, Env, Format, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
@@ -56,20 +57,22 @@ pub fn connects_differently(current: &TableSpec, next: &TableSpec) -> bool {
         || !next.credentials.leaves_unchanged(&current.credentials)
 }
 
-/// Turns `source.start` into offsets, for the topics that `current` does not read yet. This happens before the reply, so
-/// that `latest` misses no event which is produced after it.
-pub async fn fix_start(by: &Known, spec: &mut TableSpec, current: Option<&TableSpec>) -> Result<(), ApiError> {
+/// Turns `source.start` into offsets, for the topics that `table` has never read. This happens before the reply, so
+/// that `latest` misses no event which is produced after it. A topic that comes back keeps the start that it had.
+pub async fn fix_start(by: &Known, spec: &mut TableSpec, table: Option<&Table>) -> Result<(), ApiError> {
+    let current = table.map(|it| &*it.spec);
+    let has_partitions = |topic: &str| table.is_some_and(|it| it.partitions_of(topic) > 0);
     let read_already = current.filter(|it| it.source.kafka.is_some()).map_or(&[][..], TableSpec::topics);
     spec.start_offsets = current.map(|it| it.start_offsets.clone()).unwrap_or_default();
     spec.start_topics = current.map(|it| it.start_topics.clone()).unwrap_or_default();
     let topics = spec.topics().to_vec();
-    spec.start_offsets.retain(|topic, _| topics.contains(topic));
-    spec.start_topics.retain(|topic, _| topics.contains(topic));
+    spec.start_offsets.retain(|topic, _| topics.contains(topic) || has_partitions(topic));
+    spec.start_topics.retain(|topic, _| topics.contains(topic) || has_partitions(topic));
     let start = spec.source.start()?;
     if start == Start::Earliest {
         return Ok(());
     }
-    for topic in topics.into_iter().filter(|topic| !read_already.contains(topic)) {
+    for topic in topics.into_iter().filter(|topic| !read_already.contains(topic) && !has_partitions(topic)) {
         if matches!(start, Start::At(time) if time > SystemEnv.now()) {
             return Err(Code::BadRequest.because("source.start: that time has not come yet; use latest"));
         }

@@ -141,7 +141,7 @@ pub async fn update(
     if !mode.leave_unread && (!mode.confirm || confirms_something_else) {
         drained?;
     }
-    table_file::fix_start(&access, &mut spec, Some(&access.table.spec)).await?;
+    table_file::fix_start(&access, &mut spec, Some(&access.table)).await?;
     let reply = access.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await?;
     super::events::prepare(&access.service, &access.table.spec.name).await;
     Ok(reply)
