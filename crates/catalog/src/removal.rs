@@ -6,7 +6,7 @@
 use crate::{Cause, Refusal, Replay, Table, commit::require, encode};
 use baton_types::{Format, Interval, Version, scan::Filter, time};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A table has at most this many removals, whose conditions have at most this many bytes, since they are in every
 /// snapshot. Beyond that, the oldest are merged.
@@ -26,6 +26,8 @@ pub(crate) struct Removal {
     is_merged: bool,
     /// At least the encoded size of `filter`, unless that is true.
     bytes: u64,
+    /// How each of the filter's columns was read from records at the time: see [`baton_types::TableSpec::reading_of`].
+    readings: BTreeSet<(String, u64)>,
 }
 
 /// What a replay must do about the rows in `interval` that match `filter`, of the records that were rejected up to the
@@ -49,8 +51,12 @@ impl Table {
     /// The rules by which a replay has the outcome that its records would have had if they had never been rejected.
     /// Wherever that outcome is not known yet, the records are held back.
     pub fn replay_rules(&self) -> Vec<ReplayRule> {
-        let of_removal = |&Removal { version, covers, interval, ref filter, is_merged, .. }: &Removal| {
+        let of_removal = |&Removal { version, covers, interval, ref filter, is_merged, ref readings, .. }: &Removal| {
             let can_be_undone = self.tombstones.iter().any(|it| it.version == version && it.is_restorable());
+            let is_read_anew = |(column, reading): &&(String, u64)| {
+                self.spec.columns.owner_of(column).is_some() && self.spec.reading_of(column) != *reading
+            };
+            let read_anew: Vec<_> = readings.iter().filter(is_read_anew).map(|(column, _)| column.as_str()).collect();
             let why = if can_be_undone {
                 format!("its time was replaced at version {version}, which can still be undone")
             } else if is_merged {
@@ -60,10 +66,20 @@ impl Table {
                     "the deletion at version {version} may cover it, and a column of its condition has since been \
                      dropped or widened"
                 )
+            } else if !read_anew.is_empty() {
+                format!(
+                    "the deletion at version {version} may cover it, and a column of its condition is now read from \
+                     records in another way; undo that change for the time of the replay"
+                )
+            } else if covers == Version::default() {
+                format!(
+                    "its time was replaced at version {version}, by a load that began before `baton upgrade finish`, and \
+                     perhaps before the event came"
+                )
             } else {
                 return ReplayRule { covers, interval, filter: filter.clone(), action: ReplayAction::LeaveOut };
             };
-            let filter = Arc::new(self.spec.columns.may_hold(filter));
+            let filter = Arc::new(self.spec.columns.may_hold(&regardless_of(filter, &read_anew)));
             ReplayRule { covers, interval, filter, action: ReplayAction::HoldBack(why) }
         };
         let hold = |interval, why| ReplayRule {
@@ -151,7 +167,9 @@ impl Table {
             return;
         }
         let bytes = encode(&filter).len() as u64;
-        self.removals.push_back(Removal { version, covers, interval, filter, is_merged: false, bytes });
+        let columns: BTreeSet<_> = filter.columns().into_iter().map(|column| column.name.clone()).collect();
+        let readings = columns.into_iter().map(|name| (name.clone(), self.spec.reading_of(&name))).collect();
+        self.removals.push_back(Removal { version, covers, interval, filter, is_merged: false, bytes, readings });
         loop {
             let is_too_large = self.removals.iter().map(|it| it.bytes).sum::<u64>() > MAX_BYTES;
             if !is_too_large && self.removals.len() <= MAX_REMOVALS {
@@ -170,7 +188,8 @@ impl Table {
                 (either(Arc::unwrap_or_clone(oldest.filter), &next.filter), oldest.bytes + next.bytes)
             };
             let (covers, filter) = (oldest.covers.max(next.covers), Arc::new(filter));
-            *next = Removal { covers, interval: hull, filter, is_merged: true, bytes, ..*next };
+            let readings = if filter.is_true() { BTreeSet::new() } else { &oldest.readings | &next.readings };
+            *next = Removal { covers, interval: hull, filter, is_merged: true, bytes, readings, ..*next };
         }
     }
 
@@ -185,6 +204,17 @@ impl Table {
             let oldest = self.record_files.iter().map(|it| it.rejected_at).min();
             self.removals.retain(|it| oldest.is_some_and(|oldest| oldest <= it.covers));
         }
+    }
+}
+
+/// A filter that holds wherever this one could, whatever the values of these columns.
+fn regardless_of(filter: &Filter, columns: &[&str]) -> Filter {
+    let each = |parts: &[Filter]| parts.iter().map(|part| regardless_of(part, columns)).collect();
+    match filter {
+        Filter::All(parts) => Filter::All(each(parts)),
+        Filter::Any(parts) => Filter::Any(each(parts)),
+        _ if filter.columns().iter().any(|it| columns.contains(&it.name.as_str())) => Filter::TRUE,
+        _ => filter.clone(),
     }
 }
 

@@ -349,6 +349,18 @@ fn a_replay_gives_the_rows_that_would_be_left_had_the_events_never_been_rejected
 }
 
 #[test]
+fn a_replacement_that_began_before_the_upgrade_was_finished_holds_events_back() {
+    let mut world = World::new();
+    world.catalog.format = baton_types::Format::V0_3;
+    let finish = world.begin(Operation::Replace, "loaded", Version(0)).unwrap();
+    world.reject(NOW);
+    world.catalog.format = baton_types::Format::V0_3_1;
+    finish(&mut world).unwrap();
+    world.change(TableOp::Finalise(world.table().tombstones[0].version)).unwrap();
+    assert!(matches!(world.table().replay_rules()[0].action, ReplayAction::HoldBack(_)));
+}
+
+#[test]
 fn rejected_events_are_held_back_once_their_deletion_has_been_forgotten_among_too_many() {
     let mut world = World::new();
     world.reject(NOW);

@@ -15,6 +15,7 @@ use crate::{
     time_text::Pattern,
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// How deep a record's values may nest, and so the most steps that a path can have.
 pub const MAX_NESTING: usize = 64;
@@ -207,6 +208,29 @@ impl TableSpec {
             || !self.source.decodes_like(&next.source)
             || !self.columns.mapped().eq(next.columns.mapped())
             || self.columns.dropped() != next.columns.dropped()
+    }
+
+    /// A hash of all that decides which of a record's values a stored column gets, apart from its type.
+    pub fn reading_of(&self, stored: &str) -> u64 {
+        let mut columns = Vec::from_iter(self.columns.owner_of(stored));
+        // The list grows by the columns that the formulas of those in it read.
+        let mut next = 0;
+        while let Some(column) = columns.get(next).copied() {
+            next += 1;
+            let Some(formula) = self.formulas.iter().find(|it| it.column.as_ref() == Some(&column.name)) else {
+                continue;
+            };
+            formula.value.for_each_input(&mut |input| {
+                let is_read = |it: &&DeclaredColumn| input.as_column().is_some_and(|read| read.name == it.name);
+                let new: Vec<_> =
+                    self.columns.declared().iter().filter(is_read).filter(|it| !columns.contains(it)).collect();
+                columns.extend(new);
+            });
+        }
+        let readings =
+            columns.iter().map(|it| (it.from.as_deref().unwrap_or(self.field_of(&it.name)), &it.format, &it.sql));
+        let all = (&self.source.explode, &self.source.key_value_lists, Vec::from_iter(readings));
+        xxh3_64(&serde_json::to_vec(&all).expect("they are strings"))
     }
 
     /// Whether both make the same rows of a loaded file.
