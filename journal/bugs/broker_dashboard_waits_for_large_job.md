@@ -1,0 +1,12 @@
+# A dashboard's query waits for a long job that fills the workers' memory (open)
+
+**How it showed.** On a broker of 1 GiB, a window function of 0.2 s and an asynchronous query each need most of the heavy slot. The former gets `deadline`.
+
+**Found by** a check of the fix for [broker_dashboard_waits_for_long_job](broker_dashboard_waits_for_long_job.md).
+
+**Cause.** The two do not fit in the workers' budget together, so one has to give way. The long job is killed only once it has run twice as long as before.
+
+**What was tried.** Lending the other slots' unused memory helps only while the sum fits. With a maximum on the long job's run, it never ended
+([broker_long_query_is_preempted_for_ever](broker_long_query_is_preempted_for_ever.md)). No order of the jobs serves both. A fix needs a paused job's memory to go to disk.
+
+**Test.** The script, which is expected to fail.
