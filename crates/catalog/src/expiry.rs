@@ -200,7 +200,13 @@ impl Table {
 
     /// Where the retained time would start at the time `now`, if the table were declared as `spec`.
     pub fn retained_from(&self, spec: &TableSpec, now: Millis) -> Millis {
-        Rules { spec, ..self.expiry_rules() }.retained_from(now)
+        let mut rules = Rules { spec, ..self.expiry_rules() };
+        // Taking `keep.raw` out reopens the days that have no leaf, and those no longer expire whole.
+        if self.spec.keep.raw.is_some() && spec.keep.raw.is_none() {
+            let rolled_up = self.rolled_up_days(Interval::ALL);
+            rules.closed_end = rolled_up.iter().map(|days| days.to).max().unwrap_or(Interval::ALL.from);
+        }
+        rules.retained_from(now)
     }
 
     /// Whether the tick would do more than record the time.
