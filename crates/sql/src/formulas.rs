@@ -53,18 +53,19 @@ impl Engine {
 
     /// Gives each compiled formula of `spec` the expression that `current` has for the same text over the same types. An
     /// earlier release may have compiled that text otherwise, and an update of something else must not change its meaning.
-    pub async fn keep_earlier_formulas(&self, spec: &mut TableSpec, current: &TableSpec) {
-        if spec.formulas == current.formulas {
-            return;
-        }
-        let Ok(recompiled) = self.compile_formulas(current.clone()).await else { return };
+    pub fn keep_earlier_formulas(spec: &mut TableSpec, current: &TableSpec) {
+        let kind =
+            |table: &TableSpec, name: &str| Some(table.columns.declared().iter().find(|it| it.name == name)?.kind);
+        let has_same_inputs =
+            |formula: &Formula| columns_in(&formula.value).iter().all(|name| kind(spec, name) == kind(current, name));
         let text = |table: &TableSpec, formula: &Formula| match &formula.column {
             Some(name) => table.columns.declared().iter().find(|it| it.name == *name)?.sql.clone(),
             None => table.source.condition.clone(),
         };
         let kept = spec.formulas.iter().map(|new| {
-            let is_unchanged = recompiled.formulas.contains(new) && text(spec, new) == text(current, new);
-            current.formulas.iter().find(|stored| is_unchanged && stored.column == new.column).unwrap_or(new).clone()
+            let is_unchanged = text(spec, new) == text(current, new) && has_same_inputs(new);
+            let stored = current.formulas.iter().find(|stored| stored.column == new.column);
+            stored.filter(|stored| is_unchanged && has_same_inputs(stored)).unwrap_or(new).clone()
         });
         spec.formulas = kept.collect();
     }

@@ -31,7 +31,7 @@ pub async fn compile(
     let spec = service.engine.compile_formulas(spec).await?;
     let mut spec = service.engine.compile_summaries(spec).await?;
     if let Some(current) = current {
-        service.engine.keep_earlier_formulas(&mut spec, current).await;
+        baton_sql::Engine::keep_earlier_formulas(&mut spec, current);
         service.engine.keep_earlier_definitions(&mut spec, current, service.broker.head().await?.format).await;
     }
     Ok(spec)

@@ -115,7 +115,22 @@ async fn an_update_keeps_what_an_earlier_release_compiled_of_an_unchanged_text()
     let current = TableSpec { formulas: earlier.clone(), ..of("SUBSTR(s, 2)").await };
     for (sql, is_kept) in [("SUBSTR(s, 2)", true), ("SUBSTRING(s, 2)", false)] {
         let mut next = of(sql).await;
-        ENGINE.keep_earlier_formulas(&mut next, &current).await;
+        baton_sql::Engine::keep_earlier_formulas(&mut next, &current);
         assert_eq!(next.formulas == earlier, is_kept, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn an_update_keeps_an_earlier_formula_beside_one_that_is_refused_now_unless_its_input_has_changed() {
+    let of = async |sql| table(&[("part", "string", sql)], None).await.unwrap();
+    let earlier = of(r#""substr"(s, 2)"#).await.formulas;
+    for (kind, is_kept) in [(baton_types::ColumnType::String, true), (baton_types::ColumnType::Long, false)] {
+        let mut next = of("SUBSTR(s, 2)").await;
+        let mut columns = Vec::from(next.columns.clone());
+        columns.iter_mut().find(|it| it.name == "s").unwrap().kind = kind;
+        let mut current = TableSpec { formulas: earlier.clone(), columns: columns.into(), ..next.clone() };
+        current.source.condition = Some("NO_SUCH_FUNCTION(s)".into());
+        baton_sql::Engine::keep_earlier_formulas(&mut next, &current);
+        assert_eq!(next.formulas == earlier, is_kept, "{kind}");
     }
 }
