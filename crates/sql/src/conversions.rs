@@ -12,6 +12,7 @@ use crate::{
     error::invalid,
     exact::WIDE_INTEGER,
     functions::{self, conversion::*, time::ROUND_DOWN},
+    nested::JSON,
     values,
 };
 use baton_types::{
@@ -282,12 +283,28 @@ impl ExprPlanner for Operands {
         let converter = Converter { schema, release: self.0 };
         let is_text = |expr: &Expr| converter.kind(expr) == Some(Text);
         let is_spelled = |expr: &Expr, text: &str| spelled(expr).is_some_and(|it| it.eq_ignore_ascii_case(text));
-        let zone = functions::Scalar::of_function(&raw.func).and_then(functions::Scalar::zone);
+        let own = functions::Scalar::of_function(&raw.func);
+        let zone = own.and_then(functions::Scalar::zone);
+        // DataFusion would read a string literal itself: a time in UTC and as nanoseconds, and JSON as its bytes.
+        let read_as = |argument: &mut Expr, kind: DataType| {
+            if is_text(argument) && is_spelled_out(argument) {
+                *argument = cast(mem::take(argument), kind);
+            }
+        };
+        for (place, argument) in raw.args.iter_mut().enumerate() {
+            if own.is_some_and(|it| it.takes_time_at(place)) {
+                read_as(argument, Timestamp.arrow());
+            }
+        }
         let mut takes_text = false;
         match (raw.func.name(), &mut raw.args[..]) {
             ("upper" | "lower" | "btrim" | "ltrim" | "rtrim", _) => takes_text = true,
-            // These functions return one of their arguments, so if one argument is a string, all must be strings.
+            // These functions return one of their arguments, so all must have one type.
             ("coalesce" | "greatest" | "least" | "nullif", arguments) => {
+                let mut kinds = arguments.iter().filter_map(|it| it.get_type(schema).ok());
+                if let Some(kind) = kinds.find(|it| it.is_temporal() && !durations::is_duration(it) || *it == JSON) {
+                    arguments.iter_mut().for_each(|it| read_as(it, kind.clone()));
+                }
                 takes_text = arguments.iter().any(|it| is_text(it) && !spells_number(it));
             }
             (ROUND_DOWN, [seconds]) if !(is_text(seconds) && is_spelled_out(seconds)) => {

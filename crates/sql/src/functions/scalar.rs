@@ -60,6 +60,10 @@ impl Definition {
         Self { takes_nulls: true, ..self }
     }
 
+    fn kind_at(&self, place: usize) -> ColumnType {
+        self.takes[place.min(self.takes.len() - 1)]
+    }
+
     pub const fn with_array_form(self, for_array: fn(&ArrayRef) -> ArrayRef) -> Self {
         Self { for_array: Some(for_array), ..self }
     }
@@ -233,6 +237,10 @@ impl Scalar {
         self.zone
     }
 
+    pub fn takes_time_at(&self, place: usize) -> bool {
+        self.definition.kind_at(place) == ColumnType::Timestamp
+    }
+
     pub fn with<'a>(&self, arguments: &'a [Value]) -> Call<'a> {
         Call { arguments: arguments.iter().map(Argument::from).collect(), zone: self.zone, parsed: RefCell::default() }
     }
@@ -266,7 +274,7 @@ impl ScalarUDFImpl for Scalar {
         use ColumnType::*;
         let Definition { takes, count, any_type, .. } = self.definition;
         let wanted = given.iter().enumerate().map(|(place, given)| match values::nearest_kind(given) {
-            _ if !any_type.contains(&place) => takes[place.min(takes.len() - 1)],
+            _ if !any_type.contains(&place) => self.definition.kind_at(place),
             Boolean => Long,
             own => own,
         });

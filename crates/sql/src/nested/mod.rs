@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 /// The Arrow type that stands for JSON during planning. No other value has this type, and DataFusion casts between it
 /// and strings where they meet.
-const JSON: DataType = DataType::LargeBinary;
+pub const JSON: DataType = DataType::LargeBinary;
 
 fn list_of(element: DataType) -> DataType {
     DataType::new_list(element, true)
