@@ -11,7 +11,10 @@ use crate::{
 use baton_types::{ColumnType, time::DAY};
 use chrono_tz::Tz;
 use datafusion::{
-    arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit},
+    arrow::{
+        compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config},
+        datatypes::{DataType, IntervalMonthDayNano, TimeUnit},
+    },
     common::{DFSchema, ScalarValue},
     error::{DataFusionError, Result},
     logical_expr::{
@@ -24,7 +27,8 @@ use datafusion::{
 };
 
 pub const DURATION: DataType = DataType::Duration(TimeUnit::Millisecond);
-const NANOS_PER_MILLI: i64 = 1_000_000;
+pub const NANOS_PER_MILLI: i64 = 1_000_000;
+const SHORTEST_MONTH: i64 = 28 * DAY;
 
 pub fn is_duration(kind: &DataType) -> bool {
     matches!(kind, DataType::Duration(_) | DataType::Interval(_))
@@ -38,12 +42,22 @@ fn is_time(kind: &DataType) -> bool {
     matches!(kind, DataType::Timestamp(..))
 }
 
+/// Reads the text of an interval, such as `1 day 2 hours`. As in PostgreSQL, a number without a unit is seconds.
+pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
+    Ok(parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second))?)
+}
+
+/// Whether adding the interval can make a time earlier.
+pub fn may_go_back(interval: IntervalMonthDayNano) -> bool {
+    interval.months < 0 || i64::from(interval.months) * SHORTEST_MONTH + fixed_millis(interval, 1) < 0
+}
+
 /// The interval that `expr` spells out, as a literal or as a string that is cast to one.
 fn spelled(expr: &Expr) -> Result<Option<IntervalMonthDayNano>> {
     let value = match expr {
         Expr::Literal(value @ ScalarValue::IntervalMonthDayNano(_), _) => value.clone(),
         Expr::Cast(Cast { expr, field }) if matches!(field.data_type(), DataType::Interval(_)) => match &**expr {
-            Expr::Literal(text @ ScalarValue::Utf8(_), _) => text.cast_to(field.data_type())?,
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => return in_words(text).map(Some),
             _ => return Ok(None),
         },
         _ => return Ok(None),
@@ -56,16 +70,21 @@ fn fixed_millis(interval: IntervalMonthDayNano, sign: i64) -> i64 {
     sign * i64::from(interval.days) * DAY + interval.nanoseconds.saturating_mul(sign).div_euclid(NANOS_PER_MILLI)
 }
 
+/// The interval without its months. A fraction of a millisecond is refused.
+pub fn whole_millis(interval: IntervalMonthDayNano) -> Result<i64> {
+    if interval.nanoseconds % NANOS_PER_MILLI != 0 {
+        return Err(unsupported("an interval that is compared or computed with must be whole milliseconds"));
+    }
+    Ok(fixed_millis(interval, 1))
+}
+
 /// Replaces `expr` if it is an interval that is spelled out, or adds an interval to a time. It must run before the
 /// operands of `expr` are rewritten.
 pub fn lower(expr: Expr, schema: &DFSchema, zone: Option<Tz>) -> Result<Expr> {
     if let Some(interval) = spelled(&expr)? {
-        return match interval {
-            _ if interval.months != 0 => Err(no_fixed_length()),
-            _ if interval.nanoseconds % NANOS_PER_MILLI != 0 => {
-                Err(unsupported("an interval that is compared or computed with must be whole milliseconds"))
-            }
-            _ => Ok(lit(ScalarValue::DurationMillisecond(Some(fixed_millis(interval, 1))))),
+        return match interval.months {
+            0 => Ok(lit(ScalarValue::DurationMillisecond(Some(whole_millis(interval)?)))),
+            _ => Err(no_fixed_length()),
         };
     }
     let shifts = |time, interval| has_type(time, schema, is_time) && has_type(interval, schema, is_duration);

@@ -2,6 +2,7 @@
 //! wrong.
 
 use crate::{
+    durations,
     error::{flow, unsupported},
     values,
 };
@@ -84,7 +85,9 @@ pub fn refuse_offset(window: &WindowFunction) -> Result<()> {
 /// a negative offset, on which DataFusion panics. The plan's types must not be resolved yet.
 pub fn refuse_ranges(plan: &LogicalPlan) -> Result<()> {
     let is_bare = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim().parse::<f64>().is_ok());
-    let is_negative = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim_start().starts_with('-'));
+    let goes_back =
+        |text: &str| text.trim_start().starts_with('-') || durations::in_words(text).is_ok_and(durations::may_go_back);
+    let is_negative = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if goes_back(text));
     let check = |node: &LogicalPlan| {
         let LogicalPlan::Window(node) = node else { return Ok(TreeNodeRecursion::Continue) };
         let is_time = |key: &Expr| key.get_type(node.input.schema()).is_ok_and(|kind| kind.is_temporal());

@@ -284,6 +284,10 @@ impl Rewriter<'_> {
             }
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
+            Expr::Interval(interval) => intervals::spell_out(interval, 1),
+            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Expr::Interval(interval) = &**expr => {
+                intervals::spell_out(interval.clone(), -1)
+            }
             Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Some(digits) = digits(expr) => {
                 self.rewrite(negated(digits))
             }
@@ -378,7 +382,8 @@ impl Rewriter<'_> {
                 return Err(invalid("an interval needs a unit; write it like INTERVAL '2' HOUR"));
             }
             "INTERVAL" if is_string(&value) && to == (DataType::Interval { fields: None, precision: None }) => {
-                return self.expand("INTERVAL $1", [value]);
+                let interval = self.expand("INTERVAL $1", [value])?;
+                return self.rewrite(interval);
             }
             _ => {
                 return Err(unsupported(format!(
@@ -469,6 +474,16 @@ impl Rewriter<'_> {
             {
                 return self.expand("contains_string(fold_case($1), fold_case($2))", [take(value), take(part)]);
             }
+            // As in an interval, a number without a unit is seconds. So a plan is not cached without its parameter's value.
+            ("date_bin" | "time_bucket", [stride, ..]) => match text(stride) {
+                Some(words) if words.trim_end().ends_with(|it: char| it.is_ascii_digit()) => {
+                    **stride = string(format!("{} seconds", words.trim_end()));
+                }
+                None if matches!((&**stride, self.now), (Expr::Value(_), Now::Slot(_))) => {
+                    return Err(unsupported("the length of a bucket must be known"));
+                }
+                _ => {}
+            },
             ("date", [time]) => return self.cast(CastKind::Cast, take(time), DataType::Date),
             ("timestampadd" | "timestampdiff", [first, ..]) => {
                 if let Expr::Identifier(unit) = first {

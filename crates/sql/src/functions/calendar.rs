@@ -1,6 +1,9 @@
 //! Reading times, zones and periods, and moving through the calendar.
 
-use crate::error::{classify, invalid, unsupported};
+use crate::{
+    durations::NANOS_PER_MILLI,
+    error::{classify, invalid, unsupported},
+};
 pub use baton_types::time_text::{parse_time, read_time};
 use baton_types::{
     Grain, Interval, Millis, QueryError,
@@ -173,9 +176,9 @@ impl Length {
         read().ok_or_else(|| invalid(format!("{text:?} is not a period; write it like PT15M, PT1H, P1D or P3M")))
     }
 
-    /// Takes the text of an `INTERVAL`, such as `15 minutes` or `300s`.
+    /// Takes the text of an `INTERVAL`, such as `15 minutes` or `300s`. A number without a unit is months, and stored
+    /// expressions rely on that, so the planner adds the unit.
     pub fn in_words(text: &str) -> Result<Self> {
-        const NANOS_PER_MILLI: i64 = 1_000_000;
         match parse_interval_month_day_nano(text) {
             Ok(it) if it.nanoseconds % NANOS_PER_MILLI == 0 => {
                 let millis = it.nanoseconds / NANOS_PER_MILLI;

@@ -1,9 +1,14 @@
 //! The standard's ways to write an interval, such as `INTERVAL '1 2:30' DAY TO MINUTE` and `n * INTERVAL '1' DAY`.
 
 use super::{Rewriter, string, take};
-use crate::{durations, error::invalid, functions::calendar::Length};
+use crate::{
+    durations::{self, NANOS_PER_MILLI},
+    error::{invalid, unsupported},
+    functions::calendar::Length,
+};
 use baton_types::time::DAY;
 use datafusion::{
+    arrow::datatypes::IntervalMonthDayNano,
     error::Result,
     sql::sqlparser::ast::{self, BinaryOperator, CeilFloorKind, DateTimeField, Expr, Interval, UnaryOperator},
 };
@@ -47,26 +52,32 @@ impl Rewriter<'_> {
                     *expr = self.expand("time_shift($1, $2, $3)", [take(time), period, count])?;
                 }
             }
-            Expr::Interval(interval) => {
-                if let Some(Length { months, millis, .. }) = literal_length(interval)? {
-                    let text = match months {
-                        0 if millis.abs() < DAY => format!("{millis} milliseconds"),
-                        0 => format!("{} days {} milliseconds", millis / DAY, millis % DAY),
-                        _ => format!("{months} months"),
-                    };
-                    *interval = Interval {
-                        value: Box::new(string(text)),
-                        leading_field: None,
-                        leading_precision: None,
-                        last_field: None,
-                        fractional_seconds_precision: None,
-                    };
-                }
-            }
             _ => {}
         }
         Ok(())
     }
+}
+
+/// Writes an interval, times `sign`, in words that DataFusion reads as we do. It would give a sign to the first part alone,
+/// and in a window's frame it would take a last number without a unit for months.
+pub(super) fn spell_out(interval: Interval, sign: i64) -> Result<Expr> {
+    let Some((own_sign, text)) = literal_text(&interval.value) else {
+        return Err(unsupported(
+            "an interval is written like INTERVAL '2 hours', INTERVAL '2' HOUR or INTERVAL n HOUR",
+        ));
+    };
+    // The parser also makes an interval of the offset in `RANGE '5' PRECEDING`, which may be that of a number.
+    if (sign, own_sign, &interval.leading_field) == (1, 1, &None) && text.trim().parse::<f64>().is_ok() {
+        return Ok(Expr::Interval(interval));
+    }
+    let IntervalMonthDayNano { months, days, nanoseconds } = literal(&interval, sign * own_sign, text)?;
+    Ok(Expr::Interval(Interval {
+        value: Box::new(string(format!("{months} months {days} days {nanoseconds} nanoseconds"))),
+        leading_field: None,
+        leading_precision: None,
+        last_field: None,
+        fractional_seconds_precision: None,
+    }))
 }
 
 fn trailing_interval(mut expr: &mut Expr) -> Option<&mut Interval> {
@@ -92,11 +103,10 @@ fn take_multiple(mut expr: &mut Expr) -> Result<Option<(Expr, Length)>> {
     Ok(match expr {
         Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => match (&mut **left, &mut **right) {
             (Expr::Interval(interval), count) | (count, Expr::Interval(interval)) => {
-                let length = match (literal_length(interval)?, literal_text(&interval.value)) {
-                    (None, Some((_, text))) => Some(in_hours(Length::in_words(text)?)),
-                    (length, _) => length,
-                };
-                length.map(|length| (take(count), length))
+                let Some((sign, text)) = literal_text(&interval.value) else { return Ok(None) };
+                let value = literal(interval, sign, text)?;
+                let (months, millis) = (value.months.into(), durations::whole_millis(value)?);
+                Some((take(count), Length { months, millis, ..Length::default() }))
             }
             _ => None,
         },
@@ -126,32 +136,46 @@ fn literal_text(value: &Expr) -> Option<(i64, &str)> {
     }
 }
 
-/// The length of a literal with a unit after it. `None` for others, such as `INTERVAL '1 day'`, which DataFusion reads.
-fn literal_length(interval: &Interval) -> Result<Option<Length>> {
-    let (Some((sign, text)), Some(first)) = (literal_text(&interval.value), &interval.leading_field) else {
-        return Ok(None);
+/// The value of `interval`, whose literal has this text, times `sign`.
+fn literal(interval: &Interval, sign: i64, text: &str) -> Result<IntervalMonthDayNano> {
+    let wrong = || invalid(format!("{interval} is not an interval; write it like INTERVAL '2' HOUR"));
+    let value = match (interval.leading_field.as_ref().map(ToString::to_string), &interval.last_field) {
+        (None, _) => durations::in_words(text)?,
+        (Some(first), Some(last)) => {
+            sum_of_fields(text, |text| split_fields(text, &first, &last.to_string())).ok_or_else(wrong)?
+        }
+        (Some(unit), None) if Length::unit(&unit).is_ok_and(|it| it.months == 0 || !text.contains('.')) => {
+            sum_of_fields(text, |text| Some(vec![(&unit, text)])).ok_or_else(wrong)?
+        }
+        // These are units below a millisecond, and fractions of months.
+        (Some(unit), None) => durations::in_words(&format!("{text} {unit}"))?,
     };
-    let first = first.to_string();
-    let (sign, text) = text.trim().strip_prefix('-').map_or((sign, text.trim()), |text| (-sign, text));
-    let fields = match &interval.last_field {
-        Some(last) => split_fields(text, &first, &last.to_string()),
-        // DataFusion reads these too: units below a millisecond, and fractions of months.
-        None if !Length::unit(&first).is_ok_and(|unit| unit.months == 0 || !text.contains('.')) => return Ok(None),
-        None => Some(vec![(first.as_str(), text)]),
-    };
-    let add = |total: Length, (name, count): (&str, &str)| {
+    if sign < 0 { value.checked_neg().ok_or_else(wrong) } else { Ok(value) }
+}
+
+/// Adds up the units and counts into which `split` cuts a literal. A minus before the first field is that of all.
+fn sum_of_fields<'t>(
+    text: &'t str,
+    split: impl Fn(&'t str) -> Option<Vec<(&'t str, &'t str)>>,
+) -> Option<IntervalMonthDayNano> {
+    let (sign, text) = text.trim().strip_prefix('-').map_or((1, text.trim()), |text| (-1, text));
+    let (mut months, mut millis, mut nanos) = (0, 0, 0);
+    for (name, count) in split(text)? {
         let unit = in_hours(Length::unit(name).ok()?);
-        let (months, millis) = match count.parse::<u32>() {
-            _ if unit.months == 0 => {
-                let millis = (count.parse::<f64>().ok()? * unit.millis as f64).round();
-                (0, (0.0..MAX_FIELD_MILLIS).contains(&millis).then_some(millis as i64)?)
-            }
-            count => (unit.months * i64::from(count.ok()?), 0),
-        };
-        Some(Length { months: total.months + sign * months, millis: total.millis + sign * millis, ..total })
-    };
-    let length = fields.and_then(|fields| fields.into_iter().try_fold(Length::default(), add));
-    length.map(Some).ok_or_else(|| invalid(format!("{interval} is not an interval; write it like INTERVAL '2' HOUR")))
+        if unit.months != 0 {
+            months += unit.months * i64::from(count.parse::<u32>().ok()?);
+            continue;
+        }
+        let product = count.parse::<f64>().ok()? * unit.millis as f64;
+        millis += (0.0..MAX_FIELD_MILLIS).contains(&product).then_some(product.round() as i64)?;
+        // A smaller fraction is only the error of the product.
+        let fraction = product - product.round();
+        if fraction.abs() > 2.0 * f64::EPSILON * product {
+            nanos += (fraction * NANOS_PER_MILLI as f64).round() as i64;
+        }
+    }
+    let (days, nanos) = (millis / DAY, millis % DAY * NANOS_PER_MILLI + nanos);
+    Some(IntervalMonthDayNano::new((sign * months).try_into().ok()?, (sign * days).try_into().ok()?, sign * nanos))
 }
 
 /// Pairs each field from `first` to `last` with its part of `text`.
