@@ -6,17 +6,16 @@
 
 use crate::{
     Dialect, Engine, Options, Statement,
-    functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE, kernel},
+    functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE},
     summary, template,
 };
 use async_trait::async_trait;
 use baton_types::{
-    ColumnType, DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan,
-    TableSpec,
+    DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
     functions::{TEXT_TO_LONG, TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
     json,
     sample::{Need, Sampling},
-    scan::{Call, Expr, Filter, Function, Output, Scan},
+    scan::{Call, Expr, Filter, Output, Scan},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use std::{collections::BTreeSet, sync::Arc};
@@ -55,10 +54,9 @@ impl Translation {
         Some(translation)
     }
 
-    /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits, and each
-    /// `MIN` and `MAX` of a string with that of its sort key as JSON. This needs no text, and so serves the summaries that
-    /// [`text_of`] cannot write as they were written.
-    fn without_text(table: &str, stored: &Summary) -> Option<Self> {
+    /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits. This needs no
+    /// text, and so serves the summaries that [`text_of`] cannot write as they were written.
+    fn of_digits(table: &str, stored: &Summary) -> Option<Self> {
         let mut translation = Self { table: table.into(), ..Self::default() };
         scan_of(stored).walk(&mut |part| {
             if let Expr::Call(call) = part
@@ -67,14 +65,6 @@ impl Translation {
                 translation.add_value(&Expr::Call(Box::new(Call { name: (*exact).into(), ..(**call).clone() })), part);
             }
         });
-        for aggregate in stored.aggregates() {
-            if let Function::Min(value) | Function::Max(value) = &aggregate.function
-                && value.kind() == ColumnType::String
-            {
-                let key = kernel::call(json::SORT_KEY_FUNCTION, vec![value.clone()], ColumnType::String, None);
-                translation.add_value(&key, value);
-            }
-        }
         (!translation.values.is_empty()).then_some(translation)
     }
 
@@ -125,6 +115,21 @@ impl Translation {
         }
     }
 
+    /// Leaves out each part that this release too may have stored, for a text with another meaning. That is for a summary
+    /// whose own text is not known.
+    fn without_ambiguous(mut self) -> Self {
+        for values in [&mut self.values, &mut self.tested] {
+            values.retain(|(now, stored)| {
+                ambiguous_parts(|mut visit| now.walk(&mut visit))
+                    == ambiguous_parts(|mut visit| stored.walk(&mut visit))
+            });
+        }
+        self.conditions.retain(|(now, stored)| {
+            ambiguous_parts(|mut visit| now.walk(&mut visit)) == ambiguous_parts(|mut visit| stored.walk(&mut visit))
+        });
+        self
+    }
+
     /// Leaves out each part that the query has in the earlier dialect too, in which its scans are `earlier`. The query then
     /// does not have the summary's text, but another that has always meant what that text means now.
     fn for_query(self, earlier: &[TableScan]) -> Self {
@@ -143,6 +148,18 @@ impl Translation {
         let scan = Scan { filter: self.filter(&asked.scan.filter, &self.tested)?, ..scan };
         (asked.table == self.table && scan != *asked.scan).then(|| TableScan { scan: Arc::new(scan), ..asked.clone() })
     }
+}
+
+/// The parts in which two texts of this release differ, where an earlier release compiled the first as this one compiles
+/// the second: the sort key in `MAX` of JSON and of its text, and the pattern of `REGEXP_LIKE` and of `~`.
+fn ambiguous_parts<'a>(walk: impl FnOnce(&mut dyn FnMut(&'a Expr))) -> Vec<&'a Expr> {
+    let mut parts = Vec::new();
+    walk(&mut |part| match part {
+        Expr::Call(call) if call.name == json::SORT_KEY_FUNCTION => parts.push(part),
+        Expr::Call(call) if call.name == "regexp_like" => parts.extend(call.arguments.last()),
+        _ => {}
+    });
+    parts
 }
 
 fn pairs<'a, T>(now: &'a [T], stored: &'a [T]) -> Option<impl Iterator<Item = (&'a T, &'a T)>> {
@@ -188,12 +205,12 @@ impl Engine {
     ) -> Result<Vec<Translation>, QueryError> {
         let Some(table) = snapshot.table(table) else { return Ok(Vec::new()) };
         let planned = table.summaries.iter().filter(|text| summary::needs_planner(text, &table));
-        let declared = planned.filter_map(|text| Some((text.clone(), text.definition(&table).ok()??)));
+        let declared = planned.filter_map(|text| Some((text.clone(), text.definition(&table).ok()??, true)));
         let undeclared = snapshot.undeclared_summaries(&table.name);
-        let by_calls: Vec<_> = undeclared.iter().filter_map(|it| Translation::without_text(&table.name, it)).collect();
-        let undeclared = undeclared.into_iter().filter_map(|stored| Some((text_of(&stored, &table)?, stored)));
+        let of_digits: Vec<_> = undeclared.iter().filter_map(|it| Translation::of_digits(&table.name, it)).collect();
+        let undeclared = undeclared.into_iter().filter_map(|stored| Some((text_of(&stored, &table)?, stored, false)));
         let (mut translations, dialect) = (Vec::new(), query.options.dialect);
-        for (text, stored) in declared.chain(undeclared).collect::<Vec<_>>() {
+        for (text, stored, is_declared) in declared.chain(undeclared).collect::<Vec<_>>() {
             for earlier in std::iter::once(Dialect::BATON).chain(Dialect::earlier()) {
                 let old = summary::unless_refused(self.scan_of_summary(&text, &table, earlier, Format::NEWEST).await)?;
                 let is_stored = |scan: &Arc<Scan>| summary::of_scan(scan, &text, &table).is_ok_and(|it| it == *stored);
@@ -203,6 +220,7 @@ impl Engine {
                     && let Some(now) = self.whole_scan_of_summary(&text, &table, now, format).await?
                     && let Some(translation) = Translation::between(&table.name, &now, &old)
                 {
+                    let translation = if is_declared { translation } else { translation.without_ambiguous() };
                     let heeds_sizes = dialect.heeds_sizes && earlier.heeds_sizes;
                     let dialect = Dialect { release: earlier.release, heeds_sizes, ..dialect };
                     let options = Options { dialect, estimate: false, ..query.options };
@@ -213,7 +231,7 @@ impl Engine {
                 break;
             }
         }
-        translations.extend(by_calls);
+        translations.extend(of_digits);
         Ok(translations)
     }
 

@@ -255,21 +255,30 @@ async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
 }
 
 #[tokio::test]
-async fn an_extreme_of_json_is_read_from_an_earlier_summary_that_has_no_text() {
-    let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(NESTED_SPEC).unwrap());
+async fn a_summary_without_a_text_is_not_read_for_what_another_text_stores() {
     let key = "TEXT_TO_EQUAL_LONG(BOOLEAN_TO_DIGIT(JSON_VALUE(ext, '$.a'))) = 1";
-    let summary = serde_json::json!({"by": [key], "aggregates": ["MIN(TO_JSON_STRING(ext))"]});
-    spec.summaries = vec![serde_json::from_value(summary).unwrap()];
-    let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
-    *fixture.undeclared_summaries.lock() = spec.summaries.drain(..).filter_map(|it| it.compiled).collect();
-    *fixture.spec.lock() = spec.into();
-    let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
-    *fixture.failure.lock() = Some(QueryError::RowsGone(vec![missing]));
-    assert!(fixture.run("SELECT MIN(ext) FROM events", &[], Options::default()).await.is_err());
-    let has_key = |it: &baton_types::TableScan| format!("{:?}", it.scan).contains("json_sort_key");
-    let mut tries: Vec<_> = fixture.scans.lock().iter().map(has_key).collect();
-    tries.dedup();
-    assert_eq!(tries, [true, false]);
+    let cases = [
+        (vec![], "MIN(TO_JSON_STRING(ext))", "MIN(ext)"),
+        (vec![key], "MAX(CAST(ext AS VARCHAR))", "MAX(ext)"),
+        (
+            vec![],
+            r"COUNT(*) FILTER (WHERE TO_JSON_STRING(ext) ~ '\d')",
+            r"COUNT(*) FILTER (WHERE REGEXP_LIKE(TO_JSON_STRING(ext), '\d'))",
+        ),
+    ];
+    for (by, stored, asked) in cases {
+        let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(NESTED_SPEC).unwrap());
+        spec.summaries = vec![serde_json::from_value(serde_json::json!({"by": by, "aggregates": [stored]})).unwrap()];
+        let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
+        *fixture.undeclared_summaries.lock() = spec.summaries.drain(..).filter_map(|it| it.compiled).collect();
+        *fixture.spec.lock() = spec.into();
+        let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
+        *fixture.failure.lock() = Some(QueryError::RowsGone(vec![missing]));
+        let answer = fixture.run(&format!("SELECT {asked} FROM events"), &[], Options::default()).await;
+        assert!(matches!(answer, Err(QueryError::RowsGone(_))));
+        let scans = fixture.scans.lock();
+        assert!(scans.iter().all(|it| it.scan == scans[0].scan), "{asked}");
+    }
 }
 
 #[tokio::test]
