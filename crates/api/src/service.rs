@@ -100,6 +100,7 @@ impl<'a> Query<'a> {
             estimate,
             estimate_rows,
             row_limit,
+            later_stages: None,
             dialect: self.dialect,
         }
     }

@@ -114,8 +114,17 @@ impl PlanCache {
         snapshot: &dyn Snapshot,
     ) -> Result<BoundPlan> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
-        let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, .. } = statement.options;
-        let query = Shape { text: statement.sql.to_string(), parameters, zone, allows_estimate, row_limit, dialect };
+        let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, later_stages, .. } =
+            statement.options;
+        let query = Shape {
+            text: statement.sql.to_string(),
+            parameters,
+            zone,
+            allows_estimate,
+            row_limit,
+            dialect,
+            later_stages,
+        };
         let before = work_budget::left();
         let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, may_take_shortcuts, snapshot)?), &[])?;
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })

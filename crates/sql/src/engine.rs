@@ -128,6 +128,7 @@ impl Engine {
         let mut formats = vec![snapshot.format(), Format::NEWEST];
         formats.dedup();
         for format in formats {
+            let options = Options { later_stages: Some(snapshot.format()), ..options };
             let (mut tables, mut next) = (Vec::new(), missing.first().map(|it| it.table.clone()));
             let mut translations = Vec::new();
             // Once one table is answered, it may be another whose rows are gone.

@@ -105,6 +105,9 @@ pub struct Options {
     /// The result ends after so many rows, whatever `LIMIT` the query has.
     pub row_limit: Option<usize>,
     pub dialect: Dialect,
+    /// The format for what a scan computes from its groups, if that is not the snapshot's. The engine sets it when it plans
+    /// for a newer format than the nodes have, since a summary's stored expressions replace only those of the first stage.
+    pub later_stages: Option<Format>,
 }
 
 /// What decides the meaning of a query's text, where that is not the same for all queries.
@@ -141,6 +144,7 @@ impl Default for Options {
             estimate_rows: None,
             row_limit: None,
             dialect: Dialect::BATON,
+            later_stages: None,
         }
     }
 }

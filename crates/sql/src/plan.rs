@@ -138,7 +138,7 @@ impl Planner {
 
     /// Plans a client's own text, in which all literals, all parameters and the current time are known.
     pub fn plan(&self, query: &Shape, may_take_shortcuts: bool, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
-        let _format = FormatGuard::new(snapshot.format(), may_take_shortcuts);
+        let _format = FormatGuard::new(snapshot.format(), query.later_stages, may_take_shortcuts);
         let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_take_shortcuts)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
@@ -147,7 +147,7 @@ impl Planner {
     /// current time, in that order. Returns `None` if anything but a scan's filter needs one of those values, since
     /// knowing the value might then give a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
-        let _format = FormatGuard::new(snapshot.format(), true);
+        let _format = FormatGuard::new(snapshot.format(), shape.later_stages, true);
         let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
@@ -158,8 +158,15 @@ impl Planner {
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
-        let mut query =
-            Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None, dialect: Dialect::BATON };
+        let mut query = Shape {
+            text,
+            parameters,
+            zone: None,
+            allows_estimate: false,
+            row_limit: None,
+            dialect: Dialect::BATON,
+            later_stages: None,
+        };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
         let (inferred, finer) = (logical.get_parameter_types()?, inference::finer_types(&logical)?);
         let infer = |id: String| {

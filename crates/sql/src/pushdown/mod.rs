@@ -173,6 +173,7 @@ impl OperatorChain {
             return if let LogicalPlan::TableScan(scan) = plan { Self::table(scan) } else { None };
         };
         let mut chain = Self::of(input)?;
+        let _format = (chain.grouped || !chain.earlier.is_empty()).then(FormatGuard::for_later_stage);
         let inline = |chain: &Self, expr: &Expr| chain.inline(expr, input.schema());
         match plan {
             LogicalPlan::SubqueryAlias(_) => {}
@@ -307,6 +308,7 @@ impl OperatorChain {
 
     /// Builds the plan that replaces the chain: its scan, and a projection to the columns of `schema`.
     fn finish(mut self, schema: &DFSchema, number: usize) -> Result<LogicalPlan> {
+        let _format = (!self.earlier.is_empty()).then(FormatGuard::for_later_stage);
         let mut columns = std::mem::take(&mut self.columns);
         if !self.grouped {
             columns = columns.into_iter().map(|it| self.row_output(it)).collect::<Result<_>>()?;

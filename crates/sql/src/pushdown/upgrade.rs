@@ -22,12 +22,14 @@ use std::{cell::Cell, ops::Bound::Excluded};
 #[derive(Clone, Copy)]
 struct Target {
     format: Format,
+    /// See [`crate::Options::later_stages`].
+    later_stages: Option<Format>,
     may_substitute: bool,
 }
 
 thread_local! {
     /// Like the work budget, it is thread-local.
-    static TARGET: Cell<Target> = const { Cell::new(Target { format: Format::NEWEST, may_substitute: false }) };
+    static TARGET: Cell<Target> = const { Cell::new(Target { format: Format::NEWEST, later_stages: None, may_substitute: false }) };
 }
 
 /// While this guard lives, the thread pushes down only what the given format can express. The guard holds the previous
@@ -35,8 +37,13 @@ thread_local! {
 pub struct FormatGuard(Target);
 
 impl FormatGuard {
-    pub fn new(format: Format, may_substitute: bool) -> Self {
-        Self(TARGET.replace(Target { format, may_substitute: may_substitute && format < Format::V0_3_1 }))
+    pub fn new(format: Format, later_stages: Option<Format>, may_substitute: bool) -> Self {
+        Self(TARGET.replace(Target { format, later_stages, may_substitute: may_substitute && format < Format::V0_3_1 }))
+    }
+
+    pub(super) fn for_later_stage() -> Self {
+        let target = TARGET.get();
+        Self(TARGET.replace(Target { format: target.later_stages.unwrap_or(target.format), ..target }))
     }
 }
 

@@ -226,7 +226,8 @@ async fn tries_beside(sql: &str, format: Format, [declared, stored]: [serde_json
     let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
     *fixture.failure.lock() = Some(QueryError::RowsGone(vec![missing]));
     assert!(matches!(fixture.run(sql, &[], Options::default()).await, Err(QueryError::RowsGone(_))));
-    let mut tries: Vec<_> = fixture.scans.lock().iter().map(|it| format!("{:?}", it.scan)).collect();
+    let mut tries: Vec<_> =
+        fixture.scans.lock().iter().map(|it| format!("{:?} then {:?}", it.scan, it.stages)).collect();
     tries.dedup();
     tries
 }
@@ -252,6 +253,13 @@ async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
     // The stored key is read only in the place of the whole expression, which nodes lack.
     let of_key = tries("SELECT LOG(2, price), COUNT(*) FROM events GROUP BY 1").await;
     assert!(matches!(&of_key[..], [_, whole, _] if whole.contains("logarithm")), "{of_key:?}");
+}
+
+#[tokio::test]
+async fn during_an_upgrade_the_stages_after_an_earlier_summary_have_only_what_nodes_know() {
+    let sql = "SELECT LOG(2, price), COUNT(*) FROM events GROUP BY 1 ORDER BY LOG(2, COUNT(*)) LIMIT 1";
+    let tries = tries_beside(sql, Format::V0_3, ["LOG(2, price)", r#""log"(2, price)"#].map(summary_by)).await;
+    assert!(!tries.last().unwrap().contains("logarithm") && tries.len() == 3, "{tries:?}");
 }
 
 #[tokio::test]
