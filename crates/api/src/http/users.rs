@@ -27,7 +27,7 @@ pub struct NewGrant {
     table: String,
     rights: Vec<Right>,
     // This shows a user only the rows that pass it. The gain was not measured. It is off because only an admin knows
-    // whose rows are whose, and it is costly: under a filter that passes most rows, raw scans took 2.5 to 27 times as
+    // whose rows are whose, and it is costly: under a filter that passes most rows, raw scans took 2.3 to 28 times as
     // long as before they ran on a copy (docs/performance.md). Set it when tenants share a table. See
     // journal/row-filters.md.
     #[serde(rename = "where")]
