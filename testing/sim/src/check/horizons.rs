@@ -3,7 +3,7 @@
 use super::{Violation, ensure};
 use crate::scenario::EXPIRY_UNDO;
 use baton_catalog::Table;
-use baton_types::Millis;
+use baton_types::{Interval, Intervals, Level, Millis};
 
 pub const CLOCKS: &str = "no clock destroys rows";
 
@@ -20,6 +20,13 @@ pub struct Horizons {
     /// When the end of the closed days moved, and where to.
     closed_before: Vec<(Millis, Millis)>,
     due_before: Option<Millis>,
+    /// The days in which a horizon has stood while the table had no `keep.raw`.
+    cut_without_keep_raw: Intervals,
+}
+
+fn days_cut_by_horizons(table: &Table) -> impl Iterator<Item = Interval> {
+    let horizons = [table.expiry.kept_from, table.expiry.accepted_from, table.expiry.visible_from];
+    horizons.into_iter().filter_map(|horizon| Some(Level::Day.grain().bucket(horizon)).filter(|day| day.from < horizon))
 }
 
 /// Whether a horizon, which moved at these times to these places, has been at least `floor` for the whole undo period.
@@ -30,9 +37,17 @@ fn has_stayed_at_or_above(moves: &[(Millis, Millis)], floor: Millis, now: Millis
 }
 
 impl Horizons {
+    /// The days that may stay raw: a horizon stood in them before the table got `keep.raw`, and one still does.
+    pub fn partly_expired_days(&self, table: &Table) -> Intervals {
+        days_cut_by_horizons(table).collect::<Intervals>().intersect(&self.cut_without_keep_raw)
+    }
+
     /// Takes each version of the table in turn, as soon as any node knows it.
     pub fn check(&mut self, table: &Table, now: Millis) -> Result<(), Violation> {
         let expiry = &table.expiry;
+        if table.spec.keep.raw.is_none() {
+            self.cut_without_keep_raw = self.cut_without_keep_raw.iter().chain(days_cut_by_horizons(table)).collect();
+        }
         if self.visible_from.last().is_none_or(|(_, from)| *from != expiry.visible_from) {
             self.visible_from.push((now, expiry.visible_from));
         }

@@ -5,7 +5,7 @@ use crate::{clients::TABLE, world::World};
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Commit, Op, Table, TableOp};
 use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
-use baton_types::{FileId, Interval, QueryId, Version};
+use baton_types::{FileId, Interval, Intervals, QueryId, Version};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -51,6 +51,10 @@ impl Ledger {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.state.lock().catalog.clone()
+    }
+
+    pub fn partly_expired_days(&self, table: &Table) -> Intervals {
+        self.state.lock().horizons.partly_expired_days(table)
     }
 
     pub fn commits(&self) -> Vec<Commit> {

@@ -13,7 +13,7 @@ use crate::{
 };
 use baton_broker::QueryOptions;
 use baton_catalog::{Role, SegmentEntry};
-use baton_types::{FileId, FileRef, Interval, Intervals, Level, QueryId};
+use baton_types::{FileId, FileRef, Interval, Intervals, QueryId};
 use baton_wire::{Ingestion, NodeState};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -60,10 +60,7 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
         let early = table.retained().from - (cluster.world.now() - retention.0);
         ensure!(early <= 0, CLOCKS, "rows are hidden {early} ms before their time");
     }
-    // A day in which a horizon stood when the table got `keep.raw` stays raw until all of it has been deleted.
-    let horizons = [table.expiry.kept_from, table.expiry.accepted_from, table.expiry.visible_from];
-    let day_cut_by = |horizon| Some(Level::Day.grain().bucket(horizon)).filter(|day| day.from < horizon);
-    let partly_expired: Intervals = horizons.into_iter().filter_map(day_cut_by).collect();
+    let partly_expired = cluster.ledger.partly_expired_days(&table);
     let due = Intervals::from(Interval::new(table.kept().from, table.closing.due_before)).subtract(&partly_expired);
     let is_overdue = |segment: &&Arc<SegmentEntry>| {
         !segment.is_summary() && !table.is_frozen(segment, cluster.ledger.catalog().version)
