@@ -35,6 +35,13 @@ pub(super) enum Fate {
     Unharmed,
 }
 
+impl Fate {
+    /// What this reply says of a node that seemed alive when it was asked.
+    pub fn after<T>(reply: &Result<T, CallError>, casualty: Casualty) -> Self {
+        if matches!(reply, Err(CallError::Unreachable(_))) { Self::Gone(casualty) } else { Self::Unharmed }
+    }
+}
+
 /// The requests for the same pieces that came before an attempt, oldest first.
 pub(super) type Earlier<'e> = &'e [Arc<Exposure>];
 
@@ -90,5 +97,21 @@ impl Round<'_, '_> {
                 None => false,
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::NodeId;
+    use tokio::time::Instant;
+
+    #[test]
+    fn only_a_broken_connection_counts_as_a_node_that_has_gone() {
+        let casualty = Casualty { node: NodeId(1), asked_at: Instant::now() };
+        let after = |reply: Result<(), CallError>| Fate::after(&reply, casualty);
+        assert!(matches!(after(Err(CallError::Unreachable("reset".into()))), Fate::Gone(_)));
+        assert!(matches!(after(Err(CallError::Failed("disk".into()))), Fate::Unharmed));
+        assert!(matches!(after(Ok(())), Fate::Unharmed));
     }
 }

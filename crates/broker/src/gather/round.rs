@@ -295,8 +295,8 @@ impl<'a> Round<'_, 'a> {
         }
         let (seemed_alive, casualty) = (!peer.has_failed(), Casualty { node: target.node, asked_at: Instant::now() });
         let reply = self.request(peer, target, sub_requests).await;
-        let has_gone = seemed_alive && matches!(reply, Err(CallError::Unreachable(_)));
-        (reply, if has_gone { Fate::Gone(casualty) } else { Fate::Unharmed })
+        let fate = if seemed_alive { Fate::after(&reply, casualty) } else { Fate::Unharmed };
+        (reply, fate)
     }
 
     /// Sends one request to one node. Returns a reply that accounts for every piece, or an error.
