@@ -25,7 +25,8 @@ const MARK_TIMEOUT: Duration = Duration::from_secs(MarkStorage::LIFETIME.as_secs
 /// The result of a node's successful check at start-up.
 pub enum Admitted {
     WithStorage(Joined),
-    /// A log node that has not reached deep storage, with the cluster's identity if its folder records one.
+    /// A log node that has not reached its deep storage, with the identity that its folder records. One that was given no
+    /// deep storage has none, and learns it from its coordinators.
     LogAlone(Option<Identity>),
 }
 
@@ -102,10 +103,10 @@ async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
         Role::Ingester | Role::Server | Role::Log => CatalogUse::None,
     };
     if node.role == Role::Log {
-        let remembered = Identity::of_folder(&DirStore::shared(&args.dir)?).await?;
         if args.storage.deep_storage.is_none() {
-            return Ok(Admitted::LogAlone(remembered));
+            return Ok(Admitted::LogAlone(None));
         }
+        let remembered = Identity::of_folder(&DirStore::shared(&args.dir)?).await?;
         if remembered.is_some() {
             return match timeout(LOG_START_TIMEOUT, join(catalog_use, Duration::ZERO)).await {
                 Ok(Ok(joined)) => Ok(Admitted::WithStorage(joined)),
@@ -137,10 +138,10 @@ impl Admitted {
     pub async fn revoked(&self, storage: &Storage) -> anyhow::Error {
         match self {
             Self::WithStorage(joined) => joined.deep.taken_over().await.into(),
-            Self::LogAlone(Some(identity)) if storage.deep_storage.is_some() => {
+            Self::LogAlone(Some(identity)) => {
                 storage.taken_over(identity.clone()).await.map_or_else(|error| error, Into::into)
             }
-            Self::LogAlone(_) => pending().await,
+            Self::LogAlone(None) => pending().await,
         }
     }
 }

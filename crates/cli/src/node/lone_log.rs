@@ -1,7 +1,7 @@
-//! A log node that has never been given `--deep-storage` learns its cluster from its coordinators, and serves no other.
+//! A log node that runs without `--deep-storage` learns its cluster from its coordinators, and serves no other.
 
 use super::Args;
-use baton_storage::{DirStore, Store};
+use baton_storage::{DirStore, Identity, Store};
 use baton_types::Membership;
 use baton_wire::{Credentials, Handler, Tls, membership_of, serve_with};
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
@@ -23,8 +23,11 @@ pub async fn serve(
     handler: Arc<dyn Handler>,
 ) -> anyhow::Result<Infallible> {
     let (folder, listener) = (DirStore::shared(&args.dir)?, listener.into_std()?);
-    let mut served: Option<Membership> =
+    let noted: Option<Membership> =
         folder.get_if_exists(SERVED).await?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+    // The node may have run with deep storage before, and the folder then belongs to the cluster that it joined.
+    let joined = Identity::of_folder(&folder).await?.map(|identity| identity.membership);
+    let mut served = noted.filter(|noted| joined.is_none_or(|joined| joined.cluster == noted.cluster)).or(joined);
     loop {
         let credentials = Credentials { tls: tls.clone(), membership: served };
         let accepting = TcpListener::from_std(listener.try_clone()?)?;
