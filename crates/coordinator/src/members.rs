@@ -224,6 +224,11 @@ impl Members {
         self.heard.get(name).filter(|it| self.clock - it.at < HEARTBEAT_TIMEOUT).map(|it| &it.beat)
     }
 
+    /// The last heartbeat of a node, if it came after `time`.
+    pub(crate) fn beat_after(&self, name: &str, time: Instant) -> Option<&Arc<Heartbeat>> {
+        self.heard.get(name).filter(|it| it.when > time).map(|it| &it.beat)
+    }
+
     fn fresh(&self, now: Instant) -> impl Iterator<Item = &Heard> {
         self.heard.values().filter(move |it| now - it.when < HEARTBEAT_FRESH_FOR)
     }

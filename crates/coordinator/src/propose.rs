@@ -84,13 +84,10 @@ pub(crate) async fn run(
                 None => term.committer.commit(ops).await,
             }
         }
-        Op::FinishUpgrade(format) => {
-            let ready = upgrade::check_nodes(&term.catalog(), &term.members.lock(), format);
-            match ready {
-                Ok(()) => term.committer.commit(ops).await,
-                Err(refusal) => Err(refusal.into()),
-            }
-        }
+        Op::FinishUpgrade(format) => match term.during(upgrade::await_nodes(term, format)).await? {
+            Ok(()) => term.committer.commit(ops).await,
+            Err(refusal) => Err(refusal.into()),
+        },
         _ => term.committer.commit(ops).await,
     };
     let refusal = match outcome {

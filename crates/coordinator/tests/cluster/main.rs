@@ -156,6 +156,15 @@ async fn a_late_copy_of_a_refused_request_is_refused_too_by_any_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_end_of_an_upgrade_does_not_go_by_the_heartbeat_of_a_process_that_has_just_ended() {
+    let rig = Rig::new(|_| {}).await;
+    rig.process("ingester-0").kill();
+    let next = baton_types::Format(baton_types::Format::NEWEST.0 + 1);
+    let refusal = rig.propose(Op::FinishUpgrade(next)).await.unwrap_err().to_string();
+    assert!(refusal.contains("ingester-0 is silent") && refusal.contains("ingester-1 still runs"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn checkpoints_share_commits_and_loads_each_get_their_own() {
     let rig = Rig::new(|_| {}).await;
     let before = rig.catalog().await.version.0;
