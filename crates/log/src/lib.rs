@@ -100,6 +100,9 @@ pub struct AppendOptions {
     pub once: Option<(String, u64)>,
     /// See [`baton_wire::AppendLog::user`].
     pub user: Option<String>,
+    /// Whether the catalog's format is from before producers belonged to users. The `user` is then named only to a log that
+    /// asks for it.
+    pub is_before_upgrade: bool,
     /// See [`baton_wire::AppendLog::saved`].
     pub saved: Option<(LogIdentity, Offset)>,
 }

@@ -14,7 +14,8 @@ pub struct AppendLog {
     /// The producer's name and its sequence number, by which the log recognises a repeated append.
     pub once: Option<(String, u64)>,
     pub records: Bytes,
-    /// The user whose producer `once` names. Before format 8, all users shared their producers.
+    /// The user whose producer `once` names. Before format 8, all users shared their producers. It is empty in a cluster
+    /// without users. A log that has known format 8 answers `once` without a user with [`crate::CallError::Refused`].
     #[serde(with = "Since0_3_1")]
     pub user: Option<String>,
     /// How far the partition has been saved, and in which log. A log that does not go on from there refuses the append.

@@ -69,13 +69,14 @@ pub async fn append(
     if events.len() > MAX_EVENTS {
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
     }
-    let mut options = AppendOptions { once, ..AppendOptions::default() };
-    if by.caller.catalog.format >= Format::V0_3_1 {
+    let user = Some(by.credential.name().map_or_else(String::new, |name| name.to_string()));
+    let is_before_upgrade = by.caller.catalog.format < Format::V0_3_1;
+    let mut options = AppendOptions { once, user, is_before_upgrade, saved: None };
+    if !is_before_upgrade {
         let is_unidentified = table.tails[partition as usize].is_unidentified();
         let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };
         let tail = &identified.tails[partition as usize];
         options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
-        options.user = Some(by.credential.name().map_or_else(String::new, |name| name.to_string()));
     }
     let offsets = by.service.log.append(table.id, Partition(partition), options, events).await?;
     Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())

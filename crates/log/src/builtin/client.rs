@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
 use baton_wire::{
-    AppendLog, Call, FetchLog, IdentifyLog, ListLog, LogContents, LogReply, ReleaseLog, ReleaseLogLater, Transport,
-    TransportExt,
+    AppendLog, Call, CallError, FetchLog, IdentifyLog, ListLog, LogContents, LogReply, ReleaseLog, ReleaseLogLater,
+    Transport, TransportExt,
 };
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
@@ -30,25 +30,36 @@ pub struct Client {
 
 impl Client {
     async fn call<C: Call>(&self, call: C, time_limit: Duration) -> Result<C::Reply, LogError> {
+        self.transport.call(self.address()?, call, time_limit).await.map_err(unavailable)
+    }
+
+    fn address(&self) -> Result<&str, LogError> {
         let none = || LogError::Invalid("this node was given no built-in log; name one, or read from Kafka".into());
-        let reply = self.transport.call(self.address.as_ref().ok_or_else(none)?, call, time_limit).await;
-        reply.map_err(|error| LogError::Unavailable(format!("the built-in log is unavailable: {error}")))
+        self.address.as_deref().ok_or_else(none)
     }
 
     pub async fn append(
         &self,
         table: TableId,
         partition: Partition,
-        AppendOptions { once, user, saved }: AppendOptions,
+        AppendOptions { once, user, is_before_upgrade, saved }: AppendOptions,
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         let records = format::pack(records);
         if records.len() > MAX_APPEND_BYTES {
             return Err(LogError::Invalid(format!("send at most {} MiB of events at once", MAX_APPEND_BYTES >> 20)));
         }
-        self.call(AppendLog { table, partition, once, records, user, saved }, APPEND_TIMEOUT)
-            .await?
-            .map_err(LogError::Invalid)
+        let (address, append) = (self.address()?, AppendLog { table, partition, once, records, user, saved });
+        let send = |append| self.transport.call(address, append, APPEND_TIMEOUT);
+        let reply = if is_before_upgrade {
+            match send(AppendLog { user: None, ..append.clone() }).await {
+                Err(CallError::Refused(_)) => send(append).await,
+                reply => reply,
+            }
+        } else {
+            send(append).await
+        };
+        reply.map_err(unavailable)?.map_err(LogError::Invalid)
     }
 
     pub async fn release(
@@ -77,6 +88,10 @@ impl Client {
         let Place { next: from, log: expected, bookmarks, .. } = from;
         Box::new(BuiltinReader { client: self.clone(), next: FetchLog { table, partition, from, expected }, bookmarks })
     }
+}
+
+fn unavailable(error: CallError) -> LogError {
+    LogError::Unavailable(format!("the built-in log is unavailable: {error}"))
 }
 
 struct BuiltinReader {

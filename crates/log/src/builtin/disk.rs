@@ -172,7 +172,7 @@ impl Disk {
     ) -> Result<(), StoreError> {
         let _writing = self.writing.lock().await;
         let run = self.index.lock().run;
-        self.write(Group { run, entries: Vec::new(), moved }, batches).await
+        self.write(Group { run, entries: Vec::new(), moved, has_users: false }, batches).await
     }
 
     /// Reads one batch, even if compaction has moved it since. Returns `None` if it is damaged or its file is gone.

@@ -33,6 +33,9 @@ pub struct Group {
     /// The batches that compaction has copied here from earlier files. Their bytes follow those of the `entries`.
     #[serde(with = "Since0_3_1")]
     pub moved: Vec<(TablePartition, BatchMeta)>,
+    /// Whether one of the `entries` has a receipt that names its user.
+    #[serde(with = "Since0_3_1")]
+    pub has_users: bool,
 }
 
 /// One append in a group.
@@ -88,6 +91,9 @@ pub struct Index {
     /// The identity of the current run.
     pub run: LogIdentity,
     pub receipts: Receipts,
+    /// Whether a receipt has ever named its user. It stays set if a restore gives the catalog an earlier format.
+    #[serde(with = "Since0_3_1")]
+    pub has_users: bool,
     /// The runs whose offsets still mean what they did, in ascending order.
     runs: VecDeque<LogIdentity>,
     partitions: BTreeMap<TablePartition, PartitionIndex>,
@@ -162,6 +168,7 @@ impl Index {
     /// Adds the next group file, whose batches start at byte `at`.
     pub fn add_file(&mut self, group: Group, mut at: usize) {
         self.run.0 = self.run.0.max(group.run.0);
+        self.has_users |= group.has_users;
         for GroupEntry { partition, once, batch } in group.entries {
             let partition = self.partitions.entry(partition).or_default();
             if partition.runs.back().is_none_or(|(last, _)| last.0 < group.run.0) {

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
+use baton_catalog::Refusal;
 use baton_storage::{Store, StoreError};
 use baton_types::{Budget, Env, EnvExt, Format, Millis, Offsets};
 use baton_wire::{
@@ -83,6 +84,8 @@ struct Append {
     once: Option<AppendId>,
     /// The id that the append would have had before producers belonged to users.
     shared_id: Option<AppendId>,
+    /// Whether it comes from a cluster that has no users.
+    is_anonymous: bool,
     records: u32,
     batch: Bytes,
 }
@@ -153,14 +156,13 @@ impl LogNode {
         let (reply, replied) = oneshot::channel();
         let id = |user| once.as_ref().map(|(producer, sequence)| AppendId::new(partition, user, producer, *sequence));
         let (once, shared_id) = (id(user.as_deref()), user.as_ref().and_then(|_| id(None)));
-        _ = self.queue.send(Queued { append: Append { partition, once, shared_id, records, batch }, reply, _room });
+        let append = Append { partition, once, shared_id, is_anonymous: user.as_deref() == Some(""), records, batch };
+        _ = self.queue.send(Queued { append, reply, _room });
         replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
     }
 
     /// Writes the queued appends in groups, and replies to each once its group is durable.
     async fn commit_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Queued>) {
-        // An append that names its user shows that the upgrade is finished, even before this node has heard of it.
-        let mut has_users = false;
         while let Some(first) = queue.recv().await {
             let next_at = Instant::now() + MIN_GROUP_INTERVAL;
             let mut bytes = first.append.batch.len();
@@ -171,16 +173,12 @@ impl LogNode {
                 bytes += queued.append.batch.len();
                 waiting.push(queued);
             }
-            has_users |= self.has_format(Format::V0_3_1) || waiting.iter().any(|it| it.append.shared_id.is_some());
-            // An append from before the upgrade may have been overtaken by its repeat, whose receipt only the user can find.
-            for overtaken in
-                waiting.extract_if(.., |it| has_users && it.append.once.is_some() && it.append.shared_id.is_none())
-            {
-                _ = overtaken.reply.send(Err(CallError::Failed("an upgrade was finished during this append".into())));
-            }
+            // An append that names its user shows that the upgrade is finished, even before this node has heard of it.
+            let is_upgraded = self.has_format(Format::V0_3_1) || waiting.iter().any(|it| it.append.shared_id.is_some());
             let (outcomes, written) = loop {
                 let _writing = self.disk.writing.lock().await;
-                let (group, batches, outcomes) = plan(&self.disk.index.lock(), waiting.iter().map(|it| &it.append));
+                let appends = waiting.iter().map(|it| &it.append);
+                let (group, batches, outcomes) = plan(&self.disk.index.lock(), appends, is_upgraded);
                 let written = if batches.is_empty() { Ok(()) } else { self.write(group, &batches).await };
                 match written {
                     // An earlier group turns out to have been written, so this one needs other offsets.
@@ -190,7 +188,7 @@ impl LogNode {
             };
             self.grown.send_replace(());
             for (queued, outcome) in waiting.into_iter().zip(outcomes) {
-                _ = queued.reply.send(written.clone().map(|()| outcome));
+                _ = queued.reply.send(written.clone().and(outcome));
             }
             sleep_until(next_at).await;
         }
@@ -293,19 +291,27 @@ impl LogNode {
 fn plan<'a>(
     index: &Index,
     appends: impl Iterator<Item = &'a Append>,
-) -> (Group, Vec<Bytes>, Vec<Result<Offsets, String>>) {
+    is_upgraded: bool,
+) -> (Group, Vec<Bytes>, Vec<AppendOutcome>) {
+    let mut has_users = false;
     let mut entries = Vec::new();
     let mut batches = Vec::new();
     // The partitions' ends and the receipts, as the earlier appends of this group have changed them.
     let mut ends = BTreeMap::new();
     let mut planned = BTreeMap::new();
     let outcomes = appends.map(|append @ &Append { partition, once, records, batch: ref bytes, .. }| {
+        // The append may have been made under its user's name: by a repeat that overtook it at the end of an upgrade, or
+        // before a restore took the catalog back to an earlier format.
+        if once.is_some() && append.shared_id.is_none() && (is_upgraded || index.has_users) {
+            let why = "it knows producers by their users, which only a broker of 0.3.1 or later names";
+            return Err(Refusal::Stale(why.into()).into());
+        }
         let seen = |once| planned.get(&once).cloned().map_or_else(|| index.receipts.seen(once), Seen::At);
         let seen = match once.map_or(Seen::Never, seen) {
-            Seen::Never => seen_before_users(index, append, append.shared_id.map_or(Seen::Never, seen))?,
-            seen => seen,
+            Seen::Never => seen_before_users(index, append, append.shared_id.map_or(Seen::Never, seen)),
+            seen => Ok(seen),
         };
-        match seen {
+        Ok(seen.and_then(|seen| match seen {
             Seen::At(offsets) => Ok(offsets),
             Seen::TooLongAgo => Err("this producer's sequence is too old to tell whether it was appended".into()),
             Seen::Never => {
@@ -316,31 +322,41 @@ fn plan<'a>(
                 if let Some(once) = once {
                     planned.insert(once, batch.first..batch.end());
                 }
+                has_users |= append.shared_id.is_some();
                 entries.push(GroupEntry { partition, once, batch });
                 batches.push(bytes.clone());
                 Ok(batch.first..batch.end())
             }
-        }
+        }))
     });
     let outcomes = outcomes.collect();
-    (Group { run: index.run, entries, moved: Vec::new() }, batches, outcomes)
+    (Group { run: index.run, entries, moved: Vec::new(), has_users }, batches, outcomes)
 }
 
 /// What follows for an append from a receipt that names no user. The upgrade may have fallen between an append and its repeat,
-/// but the receipt may as well be another user's. Only the same events show that it is a repeat.
+/// but the receipt may as well be another user's, if there are users. Then only the same events show that it is a repeat.
 fn seen_before_users(index: &Index, append: &Append, shared: Seen) -> Result<Seen, String> {
-    let is_same = |offsets: &Offsets| {
-        let stored = index.find(append.partition, offsets.start).filter(|stored| stored.batch.end() == offsets.end);
-        stored.map_or(append.records == 0, |stored| stored.batch.checksum == format::checksum(&append.batch))
+    let offsets = match &shared {
+        Seen::At(offsets) if !append.is_anonymous => offsets,
+        _ => return Ok(shared),
     };
-    match shared {
-        Seen::At(offsets) if !is_same(&offsets) => Err(format!(
-            "this producer and sequence, or this Idempotency-Key, appended offsets {} to {} before the last upgrade, \
-             perhaps for another user; if these events are new, send them under another name",
-            offsets.start, offsets.end
-        )),
-        shared => Ok(shared),
-    }
+    let has_same_count = offsets.end.0 - offsets.start.0 == u64::from(append.records);
+    let advice = match index.find(append.partition, offsets.start) {
+        _ if has_same_count && append.records == 0 => return Ok(shared),
+        Some(stored) if has_same_count && stored.batch.checksum == format::checksum(&append.batch) => {
+            return Ok(shared);
+        }
+        None if has_same_count => {
+            "Those events have left the log, so they cannot be compared. If you sent them, they count already, and must \
+             not be sent again; otherwise send yours under another name"
+        }
+        _ => "Those were other events; if these are new, send them under another name",
+    };
+    Err(format!(
+        "this producer and sequence, or this Idempotency-Key, appended offsets {} to {} before the last upgrade, perhaps \
+         for another user. {advice}",
+        offsets.start, offsets.end
+    ))
 }
 
 fn failed(error: StoreError) -> CallError {

@@ -52,7 +52,7 @@ impl Transport for Machine {
 }
 
 fn once_as(user: Option<&str>, producer: &str, sequence: u64) -> AppendOptions {
-    AppendOptions { once: Some((producer.into(), sequence)), user: user.map(String::from), saved: None }
+    AppendOptions { once: Some((producer.into(), sequence)), user: user.map(String::from), ..AppendOptions::default() }
 }
 
 struct Builtin {
@@ -497,6 +497,34 @@ async fn an_append_from_before_the_upgrade_that_its_repeat_has_overtaken_is_refu
     *log.format.lock() = Format::NEWEST;
     log.crash_and_restart().await;
     assert!(is_refused(&log).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_counts_once_after_a_restore_has_taken_the_catalog_back_to_before_the_upgrade() {
+    let mut log = Builtin::start().await;
+    let first = log.append_with(once_as(Some("ann"), "p", 0), events(0..1)).await.unwrap();
+    *log.format.lock() = Format::V0_3;
+    // The first start reads the group, and the second one only a snapshot.
+    for sequence in 1..3 {
+        log.crash_and_restart().await;
+        let as_ann = |sequence| AppendOptions { is_before_upgrade: true, ..once_as(Some("ann"), "p", sequence) };
+        let by_old_broker = log.append_with(once_as(None, "p", 0), events(0..1)).await;
+        assert!(matches!(by_old_broker, Err(LogError::Unavailable(_))));
+        assert_eq!(log.append_with(as_ann(0), events(0..1)).await, Ok(first.clone()));
+        assert_eq!(log.append_with(as_ann(sequence), events(0..1)).await, Ok(Offset(sequence)..Offset(sequence + 1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_users_a_repeat_across_the_upgrade_is_known_after_its_events_are_released() {
+    let log = Builtin::start().await;
+    *log.format.lock() = Format::V0_3;
+    let early = AppendOptions { is_before_upgrade: true, ..once_as(Some(""), "p", 0) };
+    let first = log.append_with(early, events(0..3)).await.unwrap();
+    log.drop_before(0, first.end).await;
+    *log.format.lock() = Format::NEWEST;
+    assert_eq!(log.append_with(once_as(Some(""), "p", 0), events(0..3)).await, Ok(first));
+    assert!(matches!(log.append_with(once_as(Some("bob"), "p", 0), events(3..6)).await, Err(LogError::Invalid(_))));
 }
 
 #[tokio::test(start_paused = true)]
