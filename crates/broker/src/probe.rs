@@ -66,7 +66,7 @@ impl Broker {
             counted.iter().filter(|(_, matches)| *matches == Some(0)).map(|(segment, _)| segment.id()).collect();
         let corrections = search.corrections(filter, &times, &counted).await;
         let no_new_match_until = search.catch_up(filter).await.unwrap_or(catalog.version);
-        Some(Probe { read_at: catalog.version, times, spared, no_new_match_until, corrections })
+        Probe { read_at: catalog.version, times, spared, no_new_match_until, corrections }.fitted_beside(filter)
     }
 
     /// After the deletion at `version` has been committed, searches the events that were saved during its probe.

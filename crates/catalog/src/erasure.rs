@@ -6,8 +6,8 @@
 //! its interval. Either way it hides the same rows.
 
 use crate::{
-    Cause, ClosedDays, Corrections, KeptSummary, Refusal, SegmentEntry, Table, TailPiece, table::Change,
-    tombstone::fence_of,
+    Cause, ClosedDays, Corrections, KeptSummary, Refusal, SegmentEntry, Table, TailPiece, encode,
+    rules::MAX_CHANGE_BYTES, table::Change, tombstone::fence_of,
 };
 use baton_types::{
     Choices, FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Summary, Value, Version,
@@ -26,6 +26,8 @@ const MOST_INTERVALS: usize = 64;
 const MOST_VALUES_JOINED: usize = 128;
 /// How many different unions of lists a thread can give to further pieces.
 const JOINS_REMEMBERED: usize = 64;
+/// What a deletion's change may take beside its condition and its probe: the columns to forget, and the client's receipt.
+const REST_OF_CHANGE_BYTES: usize = 64 << 10;
 
 /// What a search for a deletion's rows has found in one version of the table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +41,21 @@ pub struct Probe {
     pub no_new_match_until: Version,
     /// From [`Table::corrections`].
     pub corrections: Option<Corrections>,
+}
+
+impl Probe {
+    /// As much of the probe as fits into one change with `filter`. A probe must never get its deletion refused.
+    pub fn fitted_beside(mut self, filter: &Filter) -> Option<Self> {
+        let room = MAX_CHANGE_BYTES.saturating_sub(encode(filter).len() + REST_OF_CHANGE_BYTES);
+        let fits = |probe: &Self| encode(probe).len() <= room;
+        if !fits(&self) {
+            self.corrections = None;
+        }
+        if !fits(&self) {
+            self.spared.clear();
+        }
+        Some(self).filter(fits)
+    }
 }
 
 /// Where the rows that a tombstone hides can be.

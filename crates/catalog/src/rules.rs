@@ -13,7 +13,7 @@ const MOST_USERS: usize = 100_000;
 /// So are a table's open loads, each of which keeps an offset for every partition.
 const MOST_OPEN_LOADS: usize = 1_000;
 /// The largest single change. A commit must stay below what etcd takes in one request.
-const MAX_CHANGE_BYTES: usize = 1 << 20;
+pub(crate) const MAX_CHANGE_BYTES: usize = 1 << 20;
 
 /// Encodes a change or a part of one, unless that is too large to be committed.
 pub fn encode_change(change: &impl Serialize) -> Result<Bytes, Refusal> {
