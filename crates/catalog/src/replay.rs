@@ -7,7 +7,7 @@ use crate::{
     Age, Refusal, RejectFile, Table,
     commit::{Step, require},
 };
-use baton_types::{FileId, LoadId, Millis, Version, format::Since0_3_1, shaping::Envelope, time::DAY};
+use baton_types::{FileId, Format, LoadId, Millis, Version, format::Since0_3_1, shaping::Envelope, time::DAY};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ impl RejectedRecord {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordFile {
     pub records: RejectFile,
-    /// When its newest record was first rejected.
+    /// When its newest record was first rejected, by [`Table::date_rejection`].
     pub at: Millis,
     /// The earliest version at which one of its records was last tried. It lets a replay pass over its own leftovers.
     pub tried_at: Version,
@@ -103,7 +103,7 @@ impl Table {
     }
 
     /// The earliest time among the files that have any record beyond the first `events`. The files are in the order of
-    /// their commits, but their times are by the clocks of different nodes.
+    /// their commits, but before format 8 their times were by the clocks of different nodes.
     pub fn earliest_record_after(&self, events: u64) -> Option<Millis> {
         let mut counted = 0;
         let beyond = self.record_files.iter().filter(|file| {
@@ -125,10 +125,21 @@ impl Table {
         Some(batch(days.find(|day| day.len() >= LEAST_FILES_MERGED)?.iter().copied()))
     }
 
-    pub(crate) fn keep_records(&mut self, records: RejectFile, step: &mut Step) -> Result<(), Refusal> {
+    /// The time for records that are rejected in this step. It is later than that of all earlier rejections even if the
+    /// clock has gone back, so a discard of the events before some time never takes one that was committed after them.
+    pub(crate) fn date_rejection(&mut self, step: &Step) -> Millis {
+        if step.format < Format::V0_3_1 {
+            return step.at;
+        }
+        let at = step.at.max(self.rejected_until);
+        self.rejected_until = at.saturating_add(1);
+        at
+    }
+
+    pub(crate) fn keep_records(&mut self, records: RejectFile, at: Millis, step: &mut Step) -> Result<(), Refusal> {
         step.admit_ref(&records.file)?;
         let (rejected_at, age) = (step.version_since_0_3_1(), Age::default());
-        self.record_files.push_back(RecordFile { records, at: step.at, tried_at: step.version, rejected_at, age });
+        self.record_files.push_back(RecordFile { records, at, tried_at: step.version, rejected_at, age });
         let mut bytes = 0u64;
         let kept = self.record_files.iter().rev().take(MAX_FILES).take_while(|it| {
             bytes = bytes.saturating_add(it.records.file.bytes);

@@ -57,6 +57,9 @@ pub struct Table {
     /// The files with the `rejected` records that can still be replayed, oldest first.
     #[serde(with = "Since0_3")]
     pub record_files: Vector<RecordFile>,
+    /// After the time of every rejection so far, by whichever clock. It is 0 before format 8.
+    #[serde(with = "Since0_3_1")]
+    pub(crate) rejected_until: Millis,
     /// The deletions and replacements that came after some of those records, oldest first.
     #[serde(with = "Since0_3_1")]
     pub(crate) removals: Vector<Removal>,
@@ -120,6 +123,7 @@ impl Table {
             earlier_definitions: Vec::new(),
             rejects: Vector::new(),
             record_files: Vector::new(),
+            rejected_until: 0,
             removals: Vector::new(),
             unreadable: Arc::default(),
             rolled_back_at: Version::default(),

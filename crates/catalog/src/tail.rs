@@ -477,8 +477,9 @@ impl Table {
         self.filtered = self.filtered.saturating_add(filtered);
         self.too_old = self.too_old.saturating_add(too_old);
         self.rejected = self.rejected.saturating_add(rejected);
-        if let Some(records) = records {
-            self.keep_records(records, step)?;
+        if records.is_some() || rejects.is_some() {
+            let at = self.date_rejection(step);
+            records.map_or(Ok(()), |records| self.keep_records(records, at, step))?;
         }
         if let Some(rejects) = rejects {
             self.keep_rejects(KeptRejects { rejects, partition, offsets, at: step.at, age: Default::default() }, step)?;
