@@ -11,4 +11,4 @@ unit would have set new rows apart from those that are stored already, and from 
 
 **Test.** The script.
 
-**Cost.** A new refusal. A column records no unit, so separate loads are not compared.
+**Cost.** A new refusal. Separate loads were not compared until the fix of [input_loads_mix_time_units](input_loads_mix_time_units.md).

@@ -12,9 +12,10 @@ use arrow_array::{
 use arrow_schema::DataType;
 use baton_types::{
     ColumnType, Millis, TIME, TableSpec, Value,
-    convert::PLAUSIBLE_TIMES,
+    convert::{LIKELY_TIMES, PLAUSIBLE_TIMES},
     scan::{Expr, Operator},
     shaping::{DeclaredColumn, Origin, PathStep},
+    time::DAY,
     time_text::Pattern,
 };
 use std::{collections::BTreeMap, ops::Range};
@@ -202,8 +203,33 @@ pub fn of_numbers<'a>(input: &Input, spec: &'a TableSpec, nulls: &NullMarkers) -
     columns.into_iter().find_map(doubt)
 }
 
+/// What a long column counts of a time or a date.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Unit {
+    pub name: &'static str,
+    nanos: i64,
+}
+
+impl Unit {
+    const DAYS: Self = Self { name: "days", nanos: DAY * 1_000_000 };
+    const SECONDS: Self = Self { name: "seconds", nanos: 1_000_000_000 };
+    const MILLIS: Self = Self { name: "milliseconds", nanos: 1_000_000 };
+    const MICROS: Self = Self { name: "microseconds", nanos: 1_000 };
+    const NANOS: Self = Self { name: "nanoseconds", nanos: 1 };
+
+    /// Another unit in which most of these counts are likely times, if none is in this one.
+    pub fn contradicted_by(self, counts: &[i64]) -> Option<Self> {
+        let likely_in = |unit: Self| {
+            let millis = |count: &i64| i128::from(*count) * i128::from(unit.nanos) / i128::from(Self::MILLIS.nanos);
+            counts.iter().filter(|count| millis(count).try_into().is_ok_and(|it| LIKELY_TIMES.contains(&it))).count()
+        };
+        let units = [Self::DAYS, Self::SECONDS, Self::MILLIS, Self::MICROS, Self::NANOS];
+        units.into_iter().find(|other| likely_in(*other) > counts.len() / 2).filter(|_| likely_in(self) == 0)
+    }
+}
+
 /// What a long column would count of the times or dates at `path` in a value of this type.
-fn unit_at(kind: &DataType, path: &[PathStep]) -> Option<&'static str> {
+fn unit_at(kind: &DataType, path: &[PathStep]) -> Option<Unit> {
     use {DataType::*, arrow_schema::TimeUnit};
     match (kind, path) {
         (_, [PathStep::Element(_), rest @ ..]) => unit_at(kind, rest),
@@ -216,17 +242,18 @@ fn unit_at(kind: &DataType, path: &[PathStep]) -> Option<&'static str> {
             Struct(key_and_value) => unit_at(key_and_value.get(1)?.data_type(), rest),
             _ => None,
         },
-        (Date32, []) => Some("days"),
-        (Timestamp(TimeUnit::Second, _), []) => Some("seconds"),
-        (Timestamp(TimeUnit::Millisecond, _) | Date64, []) => Some("milliseconds"),
-        (Timestamp(TimeUnit::Microsecond, _), []) => Some("microseconds"),
-        (Timestamp(TimeUnit::Nanosecond, _), []) => Some("nanoseconds"),
+        (Date32, []) => Some(Unit::DAYS),
+        (Timestamp(TimeUnit::Second, _), []) => Some(Unit::SECONDS),
+        (Timestamp(TimeUnit::Millisecond, _) | Date64, []) => Some(Unit::MILLIS),
+        (Timestamp(TimeUnit::Microsecond, _), []) => Some(Unit::MICROS),
+        (Timestamp(TimeUnit::Nanosecond, _), []) => Some(Unit::NANOS),
         _ => None,
     }
 }
 
-/// A long column takes a time of Parquet as a count in its file's unit. This fails if the files differ in that.
-pub fn require_same_units(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<()> {
+/// A long column takes a time of Parquet as a count in its file's unit. This gives the unit of each such column,
+/// and fails if the files differ in it.
+pub fn units_of_long_columns(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<BTreeMap<String, Unit>> {
     let longs = spec.columns.declared().iter().filter(|column| column.kind == ColumnType::Long);
     let mut first_seen = BTreeMap::new();
     for input in inputs.iter().filter(|input| input.format() == Format::Parquet) {
@@ -240,12 +267,14 @@ pub fn require_same_units(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<
             let (first, its_unit) = *first_seen.entry(&column.name).or_insert((&input.name, unit));
             anyhow::ensure!(
                 unit == its_unit,
-                "the long column {:?} would get times in {its_unit} from {first}, and in {unit} from {}; make it a timestamp, \
+                "the long column {:?} would get times in {} from {first}, and in {} from {}; make it a timestamp, \
                  or write the files alike",
                 column.name,
+                its_unit.name,
+                unit.name,
                 input.name
             );
         }
     }
-    Ok(())
+    Ok(first_seen.into_iter().map(|(column, (_, unit))| (column.clone(), unit)).collect())
 }

@@ -29,6 +29,7 @@ pub use cluster::gauges;
 pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
+pub use message::interval;
 pub(crate) use message::{UploadShare, UploadShares};
 pub use takeover::keep_taking_over;
 pub use worker::perform_in_worker;

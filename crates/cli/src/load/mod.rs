@@ -9,6 +9,7 @@ mod create;
 mod gather;
 pub mod input;
 mod plan;
+mod units;
 
 use crate::{
     client::{CHANGE_RETRY_TIMEOUT, Client, Connection, Failure, LOOK_FIRST},
@@ -131,6 +132,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
     let spec = Arc::new(with_stored_formulas(&client, spec).await.map_err(nothing_loaded)?);
     let (slices, nulls) = survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
+    units::require_same(&client, &inputs, &spec, args.replace.as_deref()).await?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
     let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}")?;
@@ -249,11 +251,7 @@ async fn survey(
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
     let (inputs, spec) = (inputs.to_vec(), spec.clone());
-    let (of_nulls, nulls) = input::blocking(move || {
-        baton_import::doubts::require_same_units(&inputs, &spec)?;
-        Ok((nulls.learn(&inputs, &spec), nulls))
-    })
-    .await?;
+    let (of_nulls, nulls) = input::blocking(move || Ok((nulls.learn(&inputs, &spec), nulls))).await?;
     BTreeSet::from_iter(notes.into_iter().flatten().chain(of_nulls)).iter().for_each(|note| infer::note(note));
     Ok((slices.concat(), nulls))
 }
