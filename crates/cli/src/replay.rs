@@ -1,7 +1,7 @@
 //! `baton table replay`: has the broker read a table's rejected events again, batch by batch.
 
 use crate::{
-    client::{Client, Failure},
+    client::{Client, Failure, LOOK_FIRST},
     terminal::{self, count},
 };
 use serde_json::{Value, json};
@@ -15,7 +15,12 @@ pub async fn run(client: &Client, table: &str, yes: bool) -> anyhow::Result<Stri
     let (mut batches, mut up_to) = (Vec::new(), Value::Null);
     loop {
         let batch = next_batch(client, table, &up_to, yes).await.map_err(|failure| {
-            anyhow::anyhow!("{failure}\n{}Run it again for the rest; no event is replayed twice.", report(&batches))
+            let why = failure.to_string().replace(LOOK_FIRST, "; one more batch may have been replayed");
+            let message = format!("{why}\n{}Run it again for the rest; no event is replayed twice.", report(&batches));
+            match failure {
+                Failure::Unknown(_) => Failure::Unknown(message).into(),
+                _ => anyhow::anyhow!(message),
+            }
         })?;
         if batch["done"] == true {
             return Ok(report(&batches));
