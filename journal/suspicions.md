@@ -30,3 +30,4 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **The built-in log forgets a producer** (K33): not changed. It takes 131,072 later appends and then as many other producers, of all users together, since its records hold only a hash of user and producer. The catalog's half is [fixed](bugs/one_user_pushes_out_anothers_keys.md).
 - **What a deletion does not reach** (K35): no bug. A load that ends after a deletion comes after it, as `pairs.rs` checks. A restore goes back by request, and is refused without a takeover. The guides say how long dropped columns' values and the query log's literals stay.
 - **Garbage stays if no coordinator lives for a grace period** (K50): not changed. It costs only room, and ends with the first process that lives for ten minutes. Jobs that are put off, or tried again by a new leader, lose no row either.
+- **A restore revives revoked tokens:** true by reading, since users are part of the catalog, and a restored deep storage knows nothing later. It is what a restore is asked to do, but was said nowhere. The guide and the takeover now say so.

@@ -3,12 +3,14 @@
 use crate::{node::Storage, security::Security, terminal};
 use anyhow::{Context, ensure};
 use baton_catalog::{Catalog, Replica, Snapshots};
-use baton_storage::{CatalogHome, Gap, Takeover};
-use baton_types::{SystemEnv, time};
+use baton_storage::{CatalogHome, Gap, Store, StoreError, Takeover};
+use baton_types::{FileRef, SystemEnv, time};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// How many missing files a message names.
 const FILES_SHOWN: usize = 5;
+const FILES_CHECKED_AT_ONCE: usize = 64;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,10 +66,13 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
         let catalog = replica.head().await.with_context(|| {
             format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
         })?;
-        if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
+        if !args.allow_missing_files {
+            let present = takeover.segments(&*deep).await?;
+            let faults = [missing_files(&catalog, &present), truncated_files(&catalog, &present, &*deep).await?];
+            let faults: String = faults.into_iter().flatten().map(|fault| fault + "\n").collect();
             ensure!(
-                args.allow_missing_files,
-                "{missing}\nNothing was changed. Copy them from the backup, or add --allow-missing-files"
+                faults.is_empty(),
+                "{faults}Nothing was changed. Copy them from the backup, or add --allow-missing-files"
             );
         }
 
@@ -92,6 +97,12 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     snapshots(&takeover.next.snapshots).store(catalog.clone()).await?;
     takeover.commit(&*deep, &home).await?;
     terminal::report(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));
+    if !catalog.users.is_empty() {
+        terminal::report(
+            "Its users, tokens and grants are those of the backup. Before clients can connect, revoke again what you have \
+             revoked since.\n",
+        );
+    }
     // The former owner may have been deleting files until a moment ago.
     if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
         terminal::report(&format!(
@@ -105,10 +116,33 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
 fn missing_files(catalog: &Catalog, present: &[String]) -> Option<String> {
     let absent =
         catalog.files().filter(|file| file.objects().all(|object| present.binary_search(&object.path()).is_err()));
-    let missing = Vec::from_iter(absent.map(|file| file.object().path()).collect::<BTreeSet<_>>());
-    if missing.is_empty() {
-        return None;
-    }
-    let shown = missing[..missing.len().min(FILES_SHOWN)].join(", ");
-    Some(format!("Deep storage lacks {} files that this catalog needs, such as {shown}.", missing.len()))
+    Some(format!("Deep storage lacks {}.", describe(absent.collect())?))
+}
+
+/// Describes the files of `catalog` that are `present` but end too early, as an interrupted copy leaves them.
+async fn truncated_files(catalog: &Catalog, present: &[String], deep: &dyn Store) -> anyhow::Result<Option<String>> {
+    let if_truncated = |file: FileRef| async move {
+        let mut truncated = None;
+        for object in file.objects().filter(|object| present.binary_search(&object.path()).is_ok()) {
+            let end = if object == file.id { file.bytes as usize } else { file.range().end };
+            match deep.get_range(&object.path(), end.saturating_sub(1)..end).await {
+                Ok(last_byte) if last_byte.is_empty() => truncated = Some(file),
+                Err(StoreError::Unreadable(_)) => truncated = Some(file),
+                // One that is not found has a spare copy, which was written whole.
+                Ok(_) | Err(StoreError::NotFound(_)) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(truncated)
+    };
+    let checked = stream::iter(catalog.files()).map(if_truncated).buffer_unordered(FILES_CHECKED_AT_ONCE);
+    let truncated: Vec<_> = checked.try_filter_map(future::ok).try_collect().await?;
+    Ok(describe(truncated).map(|files| format!("Deep storage has only a part of {files}.")))
+}
+
+/// Counts the objects that these files were written to, and names a few. `None` if there are none.
+fn describe(files: Vec<FileRef>) -> Option<String> {
+    let paths = Vec::from_iter(files.iter().map(|file| file.object().path()).collect::<BTreeSet<_>>());
+    let shown = paths[..paths.len().min(FILES_SHOWN)].join(", ");
+    (!paths.is_empty()).then(|| format!("{} files that this catalog needs, such as {shown}", paths.len()))
 }
