@@ -8,11 +8,11 @@ use crate::{
     peers::{Peer, SILENCE_TIMEOUT},
     quarantine::Casualty,
 };
-use baton_types::{QueryError, scan::Progress};
+use baton_types::{NodeId, QueryError, scan::Progress};
 use baton_wire::CallError;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 /// How many nodes one piece may cost.
@@ -22,6 +22,7 @@ const STALLED_IF_SILENT_FOR: Duration = Duration::from_millis(300);
 
 /// One request, and what has become of it.
 pub(super) struct Exposure {
+    pub node: NodeId,
     pub peer: Arc<Peer>,
     pub fate: Mutex<Fate>,
 }
@@ -45,17 +46,21 @@ impl Fate {
 /// The requests for the same pieces that came before an attempt, oldest first.
 pub(super) type Earlier<'e> = &'e [Arc<Exposure>];
 
-/// The nodes that still have one of these requests, and those that went with one.
+/// The nodes that still have one of these requests, and those that went with one. Each counts once, although it may
+/// have been asked for a summary and then for the files below that.
 fn exposed<'e>(earlier: Earlier<'e>) -> (Vec<&'e Arc<Peer>>, Vec<Casualty>) {
-    let (mut pending, mut gone) = (Vec::new(), Vec::new());
+    let (mut pending, mut gone) = (Vec::new(), Vec::<Casualty>::new());
     for exposure in earlier {
         match *exposure.fate.lock() {
-            Fate::Pending => pending.push(&exposure.peer),
+            Fate::Pending => pending.push(exposure),
             Fate::Gone(casualty) => gone.push(casualty),
             Fate::Unharmed => {}
         }
     }
-    (pending, gone)
+    let mut seen = BTreeSet::new();
+    gone.retain(|casualty| seen.insert(casualty.node));
+    pending.retain(|exposure| seen.insert(exposure.node));
+    (pending.into_iter().map(|exposure| &exposure.peer).collect(), gone)
 }
 
 pub(super) fn is_any_exposed(earlier: Earlier) -> bool {

@@ -196,7 +196,7 @@ impl<'a> Round<'_, 'a> {
         sub_requests: &[SubRequest<'a>],
         earlier: Earlier<'_>,
     ) -> Winner<Scanned, Gathered<'a>> {
-        let exposure = Arc::new(Exposure { peer: peer.clone(), fate: Fate::Pending.into() });
+        let exposure = Arc::new(Exposure { node: target.node, peer: peer.clone(), fate: Fate::Pending.into() });
         let mut first = pin!(async {
             let (reply, fate) = self.expose(peer, target, sub_requests, earlier).await;
             *exposure.fate.lock() = fate;
