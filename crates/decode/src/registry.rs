@@ -24,9 +24,12 @@ const REPLICA_LAG: Duration = Duration::from_secs(1);
 const PERMISSION_LAG: Duration = Duration::from_secs(9);
 /// A forbidden id that more records name is a schema in use that the credentials do not cover, so its records wait.
 const MAX_STRAY_RECORDS: usize = 10;
-/// A registry numbers its schemas in order, while a stray record names any of two billion ids. So a forbidden id this near
-/// to one that the registry has given is a schema in use too, however few records name it.
+/// A registry numbers its schemas in order, from 1. So a forbidden id this near to one that the registry has given is most
+/// likely a schema in use too, however few records name it.
 const NEAR_IDS: u32 = 50_000;
+/// A stray record can name such an id as well, and nothing else would get its partition past it. So a few records wait only
+/// until their id has been forbidden for this long.
+const NEAR_ID_TIMEOUT: Duration = Duration::from_secs(300);
 /// A schema that is in use is asked for again this often.
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
@@ -62,6 +65,8 @@ pub struct RegistryError {
 pub struct Registry {
     /// Each schema, and when it was last asked for.
     cache: Mutex<BTreeMap<CacheKey, (Compiled, Instant)>>,
+    /// When each id that is near one in use was first forbidden.
+    forbidden_since: Mutex<BTreeMap<CacheKey, Instant>>,
     /// Held while a schema is compiled, which can take hundreds of megabytes. All partitions meet a new one together.
     compiling: tokio::sync::Mutex<()>,
 }
@@ -190,8 +195,10 @@ impl Registry {
             let forbidden: Vec<_> =
                 refused.iter().filter(|(_, status)| *status == StatusCode::FORBIDDEN).map(|(id, _)| *id).collect();
             let near = |id: u32| key(id.saturating_sub(NEAR_IDS))..=key(id + NEAR_IDS);
-            let is_in_use = |id: &&u32| uses[*id] > MAX_STRAY_RECORDS || self.has_any(near(**id));
-            if let Some(&id) = forbidden.iter().find(is_in_use) {
+            let is_awaited =
+                |id: u32| id > 0 && self.has_any(near(id)) && self.forbidden_for(key(id)) < NEAR_ID_TIMEOUT;
+            // All are looked at, so that their timeouts run together.
+            if let Some(&id) = forbidden.iter().filter(|id| uses[*id] > MAX_STRAY_RECORDS || is_awaited(**id)).min() {
                 return Err(failed(id, explain_status(StatusCode::FORBIDDEN)));
             }
             if pause == PERMISSION_LAG || pause == REPLICA_LAG && forbidden.is_empty() {
@@ -240,6 +247,15 @@ impl Registry {
         self.cache.lock().range(keys).next().is_some()
     }
 
+    /// Notes that the registry forbids a schema, and says for how long it has.
+    fn forbidden_for(&self, key: CacheKey) -> Duration {
+        let mut since = self.forbidden_since.lock();
+        if since.len() >= MAX_CACHED_SCHEMAS && !since.contains_key(&key) {
+            return Duration::MAX;
+        }
+        since.entry(key).or_insert_with(Instant::now).elapsed()
+    }
+
     fn cached(&self, key: &CacheKey) -> Option<Compiled> {
         Some(self.cache.lock().get(key)?.0.clone())
     }
@@ -263,6 +279,7 @@ impl Registry {
     }
 
     fn remember(&self, key: CacheKey, schema: Compiled) {
+        self.forbidden_since.lock().remove(&key);
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_SCHEMAS {
             cache.clear();

@@ -66,6 +66,24 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
 }
 
 #[tokio::test]
+async fn stray_records_that_name_forbidden_ids_near_those_in_use_do_not_wait_for_good() {
+    let (registry, cache) = (SchemaRegistry::start(), Registry::default());
+    let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
+    let good = registry.add("s", "AVRO", schema, &[]);
+    let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
+    registry.refuse(256, 403);
+    registry.refuse(257, 403);
+    let records = [256, 257, good].map(|id| framed(id, &[2]));
+    assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"));
+
+    tokio::time::pause();
+    tokio::time::advance(std::time::Duration::from_secs(300)).await;
+    tokio::time::resume();
+    let (_, outcomes) = read(&spec, &cache, &records).await.unwrap();
+    assert_starts(&outcomes, &["its schema 256 cannot be used", "its schema 257 cannot be used", "1"]);
+}
+
+#[tokio::test]
 async fn the_records_of_a_schema_that_the_credentials_do_not_cover_wait() {
     let (registry, cache) = (SchemaRegistry::start(), Registry::default());
     let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
