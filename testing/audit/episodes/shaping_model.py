@@ -232,9 +232,20 @@ class Contents:
                                        f"not {[row for row in right if row not in got][:3]}")
 
     def replay(self, definition):
+        """A deletion whose `n` was read from other elements may cover any row of the records that it names, so those are held back."""
+        def elements(definition):
+            return definition.array, definition.is_exploded
+
+        in_doubt = {(deletion.partition, seq) for deletion in self.history.deletions for seq in range(deletion.first, deletion.end)
+                    if elements(self.history.definition_at(deletion.version)) != elements(definition)}
+
+        def replayed(record):
+            rows = definition.rows(record)
+            return REJECTED if rows and (rows[0]["part"], rows[0]["seq"]) in in_doubt else rows
+
         for records, all_outcomes in zip(self.history.records, self.outcomes):
             for record, outcomes in zip(records, all_outcomes):
-                outcomes[:] = [definition.rows(record) if rows is REJECTED else rows for rows in outcomes]
+                outcomes[:] = [replayed(record) if rows is REJECTED else rows for rows in outcomes]
 
     def check_reading(self, reading, promise):
         """For a reading of a whole partition, after the last deletion. It rules out the outcomes that do not fit it."""
