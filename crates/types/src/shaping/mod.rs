@@ -227,10 +227,21 @@ impl TableSpec {
                 columns.extend(new);
             });
         }
-        let readings =
-            columns.iter().map(|it| (it.from.as_deref().unwrap_or(self.field_of(&it.name)), &it.format, &it.sql));
-        let all = (&self.source.explode, &self.source.key_value_lists, Vec::from_iter(readings));
-        xxh3_64(&serde_json::to_vec(&all).expect("they are strings"))
+        let readings = columns.iter().map(|it| {
+            (it.from.as_deref().unwrap_or(self.field_of(&it.name)), self.exploded_steps(it), &it.format, &it.sql)
+        });
+        let all = (&self.source.key_value_lists, Vec::from_iter(readings));
+        xxh3_64(&serde_json::to_vec(&all).expect("they are strings and numbers"))
+    }
+
+    /// How many steps of a column's path are on the exploded path too. `None` if it lies beside that, so that every row of a
+    /// record has the same value, whatever is exploded.
+    fn exploded_steps(&self, column: &DeclaredColumn) -> Option<usize> {
+        let (Ok(Origin::Value(path)), Ok(Some(exploded))) = (self.origin_of(column), self.exploded_path()) else {
+            return None;
+        };
+        let shared = path.iter().zip(&exploded).take_while(|(own, exploded)| own == exploded).count();
+        (shared > 0 || path.is_empty() || exploded.is_empty()).then_some(shared)
     }
 
     /// Whether both make the same rows of a loaded file.
