@@ -236,7 +236,7 @@ mod tests {
             1799049600|1799049600.0|1799049600000|1799049600000000000";
         texts.split('|').for_each(|text| assert_eq!(time_of_text(text), Ok(TIME), "{text}"));
         assert_eq!(["2027-01-04", "20270104"].map(time_of_text), [Ok(TIME - 8 * crate::time::HOUR); 2]);
-        for misread in ["2027-01-04 08-15", "2027-01-04-08:15", "2027-01-04 08.15", "2027-01-04T08:15.30"] {
+        for misread in ["2027-01-04 08-15", "2027-01-04T08-15", "2027-01-04 08.15", "2027-01-04T08:15.30"] {
             assert!(time_of_text(misread).is_err() && time_of_text_by(Decoding::V0_3, misread).is_ok(), "{misread}");
         }
         for unclear in ["", "2027", "01/04/2027", "04/01/27", "2027-02-30", "2027-01-04 08:00:00 CET", "123456789"] {
