@@ -234,6 +234,12 @@ fn compare(term: &Term, sign: &str, value: &Json) -> Result<String> {
     Ok(format!("{} {sign} {value}", term.sql))
 }
 
+/// A comparison of `having`. A string is read as a number only if `value` is one.
+fn compare_output(term: Term, sign: &str, value: &Json) -> Result<String> {
+    let given = if literal(value, ColumnType::Double)?.is_some() { "DOUBLE" } else { "STRING" };
+    compare(&typed(term, given)?, sign, value)
+}
+
 fn between(term: &Term, lower: (&Option<Json>, bool), upper: (&Option<Json>, bool)) -> Result<String> {
     let side = |((value, strict), signs): ((&Option<Json>, bool), [&str; 2])| {
         value.as_ref().map(|value| compare(term, signs[usize::from(strict)], value))
@@ -282,7 +288,6 @@ impl Filter {
         let each = |filters: &[Self]| filters.iter().map(|filter| filter.sql(names)).collect::<Result<_>>();
         let value = |name, extraction| Extraction::apply(extraction, names(name)?.scalar()?);
         let string = |name, extraction| value(name, extraction).map(|term| term.to(ColumnType::String).sql);
-        let number = |name| typed(names(name)?, "DOUBLE");
         let listed = |name, extraction: &Option<_>| match names(name)? {
             array if array.kind.element().is_some() && extraction.is_none() => Ok(array),
             other => Extraction::apply(extraction, other.scalar()?),
@@ -369,9 +374,9 @@ impl Filter {
                 };
                 format!("({} IS NOT DISTINCT FROM {})", left.to(kind).sql, right.to(kind).sql)
             }
-            Self::EqualTo { aggregation, value } => compare(&number(aggregation)?, "=", value)?,
-            Self::GreaterThan { aggregation, value } => compare(&number(aggregation)?, ">", value)?,
-            Self::LessThan { aggregation, value } => compare(&number(aggregation)?, "<", value)?,
+            Self::EqualTo { aggregation, value } => compare_output(names(aggregation)?, "=", value)?,
+            Self::GreaterThan { aggregation, value } => compare_output(names(aggregation)?, ">", value)?,
+            Self::LessThan { aggregation, value } => compare_output(names(aggregation)?, "<", value)?,
         })
     }
 }

@@ -79,6 +79,12 @@ fn having_orderings_and_searches_are_druids() {
     let having = json!({"type": "not", "havingSpec": {"type": "greaterThan", "aggregation": "total", "value": 1}});
     let kept = column(&cluster, "total", json!({"dimensions": ["due"], "aggregations": sum, "having": having}));
     assert_eq!(kept, json!([1, null]));
+    for (test, dimension, value, wanted) in
+        [("equalTo", "s", "beta", "beta"), ("lessThan", "due", "2024-03-02", "2024-03-01")]
+    {
+        let having = json!({"type": test, "aggregation": dimension, "value": value});
+        assert_eq!(column(&cluster, dimension, json!({"dimensions": [dimension], "having": having})), json!([wanted]));
+    }
 
     let highest = json!({"type": "inverted", "metric": {"type": "dimension", "ordering": "numeric"}});
     let (_, top) = ask(&cluster, json!({"queryType": "topN", "dimension": "s", "threshold": 4, "metric": highest}));

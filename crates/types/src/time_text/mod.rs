@@ -40,16 +40,17 @@ pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
 }
 
 /// Whether a text that ISO 8601 reads is more likely a clock's time with other separators: `08-15` would have an offset of 15
-/// hours, and `08.15` would be nine minutes past eight. Only seconds may have a fraction, and only minutes a negative offset.
+/// hours, and `08.15` would be nine minutes past eight. Only seconds may have a fraction, and a negative offset after an hour needs
+/// a colon. A date alone may have one, since midnight at `-08:15` is the same instant as 08:15 in UTC.
 pub fn is_easily_misread(text: &str) -> bool {
     let mut text = Cursor(text.trim());
-    if read_date(&mut text).is_none() || !text.0.starts_with(['T', 't', ' ', '-']) {
+    if read_date(&mut text).is_none() || !text.0.starts_with(['T', 't', ' ']) {
         return false;
     }
     let clock = text.0.trim_start_matches(['T', 't', ' ']);
     let rest = clock.trim_start_matches(|it: char| it.is_ascii_digit() || it == ':');
-    let colons = clock[..clock.len() - rest.len()].matches(':').count();
-    colons < 2 && rest.starts_with(['.', ',']) || colons == 0 && rest.starts_with('-')
+    let fields = clock[..clock.len() - rest.len()].split_terminator(':').count();
+    fields < 3 && rest.starts_with(['.', ',']) || fields == 1 && rest.starts_with('-') && !rest.contains(':')
 }
 
 /// Takes `2024-03-05`, `2024-W10-2` or `2024-065`.
