@@ -6,7 +6,7 @@
 
 **Cause.** A forbidden id that at most ten records named was taken for a stray record's.
 
-**Fix.** A registry numbers its schemas in order, while a stray record names any of two billion ids. A forbidden id within 50,000 of one that the
+**Fix.** A registry numbers its schemas in order, while a stray record names any of two billion ids. A forbidden id within 50 of one that the
 registry has given now makes the partition wait, however few records name it.
 
 **Test.** The script, and `the_records_of_a_schema_that_the_credentials_do_not_cover_wait`.

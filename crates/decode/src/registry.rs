@@ -25,8 +25,8 @@ const PERMISSION_LAG: Duration = Duration::from_secs(9);
 /// A forbidden id that more records name is a schema in use that the credentials do not cover, so its records wait.
 const MAX_STRAY_RECORDS: usize = 10;
 /// A registry numbers its schemas in order, from 1. So a forbidden id this near to one that the registry has given is most
-/// likely a schema in use too, however few records name it.
-const NEAR_IDS: u32 = 50_000;
+/// likely a schema in use too, however few records name it. The range is narrow, since stray records often name small ids.
+const NEAR_IDS: u32 = 50;
 /// A stray record can name such an id as well, and nothing else would get its partition past it. So a few records wait only
 /// until their id has been forbidden for this long.
 const NEAR_ID_TIMEOUT: Duration = Duration::from_secs(300);
@@ -195,10 +195,11 @@ impl Registry {
             let forbidden: Vec<_> =
                 refused.iter().filter(|(_, status)| *status == StatusCode::FORBIDDEN).map(|(id, _)| *id).collect();
             let near = |id: u32| key(id.saturating_sub(NEAR_IDS))..=key(id + NEAR_IDS);
-            let is_awaited =
-                |id: u32| id > 0 && self.has_any(near(id)) && self.forbidden_for(key(id)) < NEAR_ID_TIMEOUT;
+            let is_awaited = |id: u32| self.has_any(near(id)) && self.forbidden_for(key(id)) < NEAR_ID_TIMEOUT;
+            // No schema has the id 0, which any record names that starts with five zeros.
+            let is_in_use = |id: u32| id > 0 && (uses[&id] > MAX_STRAY_RECORDS || is_awaited(id));
             // All are looked at, so that their timeouts run together.
-            if let Some(&id) = forbidden.iter().filter(|id| uses[*id] > MAX_STRAY_RECORDS || is_awaited(**id)).min() {
+            if let Some(&id) = forbidden.iter().filter(|id| is_in_use(**id)).min() {
                 return Err(failed(id, explain_status(StatusCode::FORBIDDEN)));
             }
             if pause == PERMISSION_LAG || pause == REPLICA_LAG && forbidden.is_empty() {

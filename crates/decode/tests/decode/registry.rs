@@ -48,9 +48,9 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
     let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
     let [good, orphan] = [&[][..], &["gone"]].map(|references| registry.add("s", "AVRO", schema, references));
     let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
-    registry.refuse(77_000_000, 403);
+    registry.refuse(77, 403);
     registry.refuse(u32::MAX, 404);
-    let records = [good, orphan, u32::MAX, 77_000_000].map(|id| framed(id, &[2]));
+    let records = [good, orphan, u32::MAX, 77].map(|id| framed(id, &[2]));
 
     assert!(read(&spec, &cache, &records[3..]).await.unwrap_err().contains("403"), "the credentials may be wrong");
     let (_, outcomes) = read(&spec, &cache, &records).await.unwrap();
@@ -58,7 +58,7 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
         "1",
         "its schema 2 cannot be used: it refers to gone",
         "the registry has no schema 4294967295",
-        "its schema 77000000 cannot be used: the registry gives others",
+        "its schema 77 cannot be used: the registry gives others",
     ];
     assert_starts(&outcomes, &reasons);
     registry.fail_with(Some(403));
@@ -71,16 +71,16 @@ async fn stray_records_that_name_forbidden_ids_near_those_in_use_do_not_wait_for
     let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
     let good = registry.add("s", "AVRO", schema, &[]);
     let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
-    registry.refuse(256, 403);
-    registry.refuse(257, 403);
-    let records = [256, 257, good].map(|id| framed(id, &[2]));
+    registry.refuse(6, 403);
+    registry.refuse(7, 403);
+    let records = [6, 7, good].map(|id| framed(id, &[2]));
     assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"));
 
     tokio::time::pause();
     tokio::time::advance(std::time::Duration::from_secs(300)).await;
     tokio::time::resume();
     let (_, outcomes) = read(&spec, &cache, &records).await.unwrap();
-    assert_starts(&outcomes, &["its schema 256 cannot be used", "its schema 257 cannot be used", "1"]);
+    assert_starts(&outcomes, &["its schema 6 cannot be used", "its schema 7 cannot be used", "1"]);
 }
 
 #[tokio::test]
@@ -98,6 +98,18 @@ async fn the_records_of_a_schema_that_the_credentials_do_not_cover_wait() {
         let records = vec![framed(id, &[2]); count];
         assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"));
     }
+}
+
+#[tokio::test]
+async fn no_number_of_records_makes_a_partition_wait_for_schema_0() {
+    let registry = SchemaRegistry::start();
+    let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
+    let good = registry.add("s", "AVRO", schema, &[]);
+    let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
+    registry.refuse(0, 403);
+    let mut records = vec![5_i64.to_be_bytes().to_vec(); 11];
+    records.push(framed(good, &[2]));
+    assert_eq!(read(&spec, &Registry::default(), &records).await.unwrap().0, json!([[1]]));
 }
 
 #[tokio::test]
