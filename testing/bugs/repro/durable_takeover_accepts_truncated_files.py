@@ -12,7 +12,7 @@ def main():
     with Cluster(*SMALL, "--compaction", "false") as c:
         c.create("t", {"n": "long"}, tuning="off")
         c.load("t", events(0, 100))
-        (name,) = os.listdir(f"{c.dir}/c/deep/segments")
+        name = c.rows("SELECT * FROM sys.segments WHERE table_name = 't' AND origin = 'load'")[0][1]
         c.append("t", events(100, 10))
         need(until(lambda: count(c) == 110), "the events were not saved")
         back_up(c)
