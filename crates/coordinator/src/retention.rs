@@ -69,6 +69,8 @@ struct RunningClock {
     /// The table's measured time at this leader's first look.
     first: Reading,
     confirmation: Option<Confirmation>,
+    /// When new rows last spoke against the wall clock.
+    contradicted_at: Option<Instant>,
 }
 
 /// A time from which the wall clock's leaps are measured.
@@ -84,7 +86,7 @@ impl Reading {
     }
 }
 
-/// New rows have been dated at the wall clock's reading, and none at the measured time, at each look that found any.
+/// New rows have been dated at the wall clock's reading, and lately none at the measured time.
 #[derive(Clone, Copy)]
 struct Confirmation {
     since: Instant,
@@ -94,11 +96,28 @@ struct Confirmation {
 impl Confirmation {
     /// It holds for as long again as rows have been bearing it out, up to a bound. So a stray row does next to nothing.
     fn holds_at(self, now: Instant) -> bool {
-        now - self.last.at <= (self.last.at - self.since).min(Duration::from_millis(CONFIRMS_WITHIN as u64))
+        now - self.last.at <= (self.last.at - self.since).min(EVIDENCE_LIFETIME)
     }
 }
 
+/// For how long a row speaks for the wall clock, at most, or against it.
+const EVIDENCE_LIFETIME: Duration = Duration::from_millis(CONFIRMS_WITHIN as u64);
+
+/// The times of the rows that agree with a clock which reads `time`.
+fn around(time: Millis) -> Interval {
+    Interval::new(time.saturating_sub(CONFIRMS_WITHIN), time.saturating_add(CONFIRMS_WITHIN))
+}
+
 impl RunningClock {
+    /// When the table last got rows of the measured time while `wall` was well ahead of that, unless that is long ago.
+    fn contradiction_at(&self, table: &Table, now: Instant, wall: Millis) -> Option<Instant> {
+        let measured = around(self.first.time_at(now));
+        if measured.to <= around(wall).from && table.has_gained_rows(self.version, measured) {
+            return Some(now);
+        }
+        self.contradicted_at.filter(|at| now - *at <= EVIDENCE_LIFETIME)
+    }
+
     /// The confirmation of `wall` after the rows that the table has got since the last look. Only a clock that has been far
     /// behind needs one, until it has caught up.
     fn confirmation_at(&self, table: &Table, now: Instant, wall: Millis) -> Option<Confirmation> {
@@ -106,12 +125,7 @@ impl RunningClock {
         if wall.saturating_sub(self.current.reversible_now()) < least_lag {
             return None;
         }
-        let around =
-            |time: Millis| Interval::new(time.saturating_sub(CONFIRMS_WITHIN), time.saturating_add(CONFIRMS_WITHIN));
-        let (present, measured) = (around(wall), around(self.first.time_at(now)));
-        if measured.to <= present.from && table.has_gained_rows(self.version, measured) {
-            None
-        } else if table.has_gained_rows(self.version, present) {
+        if table.has_gained_rows(self.version, around(wall)) {
             Some(Confirmation {
                 since: self.confirmation.map_or(now, |it| it.since),
                 last: Reading { at: now, time: wall },
@@ -136,7 +150,9 @@ impl Timers {
         let committed = table.expiry.clock?;
         let measured = Reading { at: now, time: self.measured.unwrap_or(committed.reversible_now()) };
         let first = self.clock.map_or(measured, |running| running.first);
-        let confirmation = self.clock.and_then(|running| running.confirmation_at(table, now, wall));
+        let contradicted_at = self.clock.and_then(|running| running.contradiction_at(table, now, wall));
+        let uncontradicted = self.clock.filter(|_| contradicted_at.is_none());
+        let confirmation = uncontradicted.and_then(|running| running.confirmation_at(table, now, wall));
         let confirmed = confirmation.filter(|it| it.holds_at(now)).map(|it| it.last);
         let leap = wall.saturating_sub(confirmed.unwrap_or(first).time_at(now));
         let evidence = WallEvidence { leap, is_confirmed: confirmed.is_some() };
@@ -149,7 +165,8 @@ impl Timers {
             let is_ours = [running.committed, running.current].contains(&committed);
             if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
         });
-        self.clock = Some(RunningClock { committed, current, read_at: now, version, first, confirmation });
+        self.clock =
+            Some(RunningClock { committed, current, read_at: now, version, first, confirmation, contradicted_at });
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
