@@ -178,11 +178,11 @@ impl Table {
         self.rolled_up_days(Interval::ALL).subtract(&whole.widen(&Level::Day.grain()))
     }
 
-    /// The runs of closed days whose list is not what the table file asks for. What tuning has chosen since does not count.
+    /// The runs of closed days whose list is not what the table file asks for. What tuning has chosen since does not count,
+    /// unless it has extended declared samples.
     pub(crate) fn days_with_outdated_list(&self) -> Vec<Interval> {
-        let declared = |list: &[KeptSummary]| -> BTreeSet<_> {
-            list.iter().filter(|it| it.is_declared && !it.definition.is_sample()).map(|it| it.id).collect()
-        };
+        let declared =
+            |list: &[KeptSummary]| -> BTreeSet<_> { list.iter().filter(|it| it.is_declared).map(|it| it.id).collect() };
         let densest_sample = |list: &[KeptSummary]| list.iter().filter_map(|it| it.definition.sample_level()).min();
         let count = Summary::groups(Filter::TRUE, Vec::new(), []).id();
         let is_chosen = |it: &KeptSummary| !it.is_declared && !it.definition.is_sample() && it.id != count;
