@@ -189,10 +189,15 @@ impl Table {
         closing.close_before(closing.closed_before, list);
     }
 
-    /// From format 8 on, a day that has lost its last leaf gets the list that the table file now asks for.
+    /// From format 8 on, a day that has lost its last leaf gets the list that the table file now asks for. Without
+    /// `keep.raw` it reopens, so that no later update changes how it expires beyond what [`Self::retained_from`] foresees.
     pub(crate) fn relist_freed_days(&mut self, step: &Step) {
         let has_free_day = |days: Interval| !Intervals::from(days).subtract(&self.rolled_up_days(days)).is_empty();
-        if step.format >= Format::V0_3_1 && self.days_with_outdated_list().into_iter().any(has_free_day) {
+        let outdated = || match self.spec.keep.raw {
+            Some(_) => self.days_with_outdated_list(),
+            None => self.closing.closed.iter().flat_map(|closed| closed.days.iter()).collect(),
+        };
+        if step.format >= Format::V0_3_1 && outdated().into_iter().any(has_free_day) {
             self.relist(step.version);
         }
     }
