@@ -228,6 +228,9 @@ impl Replica {
         for version in older {
             self.snapshots.delete(*version).await?;
         }
+        if oldest_kept > within.start {
+            self.snapshots.delete_former().await?;
+        }
         Ok(oldest_kept)
     }
 

@@ -1,7 +1,7 @@
 //! Whole versions of the catalog in deep storage, from which a replica starts instead of replaying every commit.
 
 use crate::{Catalog, CatalogError, Damaged, codec, replica::with_timeout};
-use baton_storage::{Store, StoreError};
+use baton_storage::{Identity, Store, StoreError};
 use baton_types::{Env, EnvExt, Version, format::FormatError};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
@@ -16,11 +16,24 @@ pub struct Snapshots {
     store: Arc<dyn Store>,
     folder: String,
     newest_allowed: Version,
+    /// The owner of the folder, if it has taken deep storage over.
+    successor: Option<Identity>,
 }
 
 impl Snapshots {
     pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>, folder: &str) -> Self {
-        Self { env, store, folder: folder.into(), newest_allowed: Version(u64::MAX) }
+        Self { env, store, folder: folder.into(), newest_allowed: Version(u64::MAX), successor: None }
+    }
+
+    /// The snapshots of the catalog that owns deep storage.
+    pub fn of_owner(env: Arc<dyn Env>, store: Arc<dyn Store>, owner: &Identity) -> Self {
+        Self { successor: (owner.generation > 1).then(|| owner.clone()), ..Self::new(env, store, &owner.snapshots) }
+    }
+
+    /// Deletes the snapshots of former owners, which may hold erased values.
+    pub(crate) async fn delete_former(&self) -> Result<(), StoreError> {
+        let Some(owner) = &self.successor else { return Ok(()) };
+        owner.delete_former_catalogs(&*self.store).await
     }
 
     /// Disregards the snapshots after `version`.

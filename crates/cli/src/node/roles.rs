@@ -135,7 +135,7 @@ pub async fn start(
 fn catalog(env: &Arc<dyn Env>, args: &Args, admitted: &Admitted) -> (Arc<Replica>, Arc<dyn Store>) {
     let joined = admitted.storage();
     let sequence = joined.catalog.clone().expect("coordinators and brokers open the catalog");
-    let snapshots = Snapshots::new(env.clone(), joined.deep.clone(), &joined.identity.snapshots);
+    let snapshots = Snapshots::of_owner(env.clone(), joined.deep.clone(), &joined.identity);
     let tasks = if args.storage.etcd.is_empty() { Handle::current() } else { etcd_runtime().clone() };
     (Replica::start_with(&NodeEnv { tasks, compute: None }, sequence, snapshots), joined.deep.clone())
 }

@@ -20,11 +20,11 @@ pub mod join;
 mod judge;
 mod pulse;
 
-use crate::{EtcdSequence, Store, StoreError};
+use crate::{EtcdSequence, Store, StoreError, sequence::files::AFTER_GAP};
 use baton_types::{ClusterId, Format, Membership, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The folder of the catalog's snapshots in deep storage, until another catalog takes over.
@@ -52,6 +52,25 @@ pub struct Identity {
     /// The format of this record. Records from before the first release have none.
     #[serde(default)]
     pub format: Format,
+}
+
+impl Identity {
+    /// Deletes what takeovers have left of this owner's predecessors: their snapshots, and the commits that were set aside.
+    pub async fn delete_former_catalogs(&self, deep: &dyn Store) -> Result<(), StoreError> {
+        let mut folders = BTreeSet::from([FIRST_SNAPSHOTS.to_owned(), AFTER_GAP.to_owned()]);
+        for path in deep.list(OWNERS).await? {
+            let owner: Option<Self> = read_checked_line(&deep.get_or_damaged(&path).await?);
+            folders.extend(owner.filter(|it| it.generation < self.generation).map(|it| it.snapshots));
+        }
+        folders.remove(&self.snapshots);
+        for folder in folders {
+            let paths = deep.list(&folder).await?;
+            if !paths.is_empty() {
+                deep.delete_many(&paths).await?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Where a catalog is. A restored copy has the same contents as its original, but another address.

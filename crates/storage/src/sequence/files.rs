@@ -39,7 +39,7 @@ use tokio::time::Instant;
 const COMMITS: &str = "sequence/commits";
 const FLOOR: &str = "sequence/floor";
 /// Where a takeover puts the commits that follow a gap.
-const AFTER_GAP: &str = "sequence/after-gap";
+pub(crate) const AFTER_GAP: &str = "sequence/after-gap";
 /// How many of the newest floor markers a trim keeps. A listing that races with a trim may miss the marker that is
 /// being made, so the ones before it stay.
 const FLOORS_KEPT: usize = 8;
