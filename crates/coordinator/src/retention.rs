@@ -66,6 +66,8 @@ struct RunningClock {
     read_at: Instant,
     /// The catalog's version at that time.
     version: Version,
+    /// The table's revision at that time.
+    declared_at: Version,
     /// The table's measured time at this leader's first look.
     first: Reading,
     confirmation: Option<Confirmation>,
@@ -161,12 +163,22 @@ impl Timers {
             // The wall clock may have jumped since the last look, so both of its readings are held against the rows.
             let judged = |clock| judged_by_new_rows(clock, table, running.version);
             let advanced = judged(judged(running.current).advanced_with(evidence, elapsed.as_millis() as Millis, wall));
+            // A clock that has never ticked can be restarted with the very same readings.
+            let may_be_restarted = committed.measured() == 0 && table.declared_at != running.declared_at;
             // The time during which our own last tick was being committed counts too.
-            let is_ours = [running.committed, running.current].contains(&committed);
+            let is_ours = !may_be_restarted && [running.committed, running.current].contains(&committed);
             if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
         });
-        self.clock =
-            Some(RunningClock { committed, current, read_at: now, version, first, confirmation, contradicted_at });
+        self.clock = Some(RunningClock {
+            committed,
+            current,
+            read_at: now,
+            version,
+            declared_at: table.declared_at,
+            first,
+            confirmation,
+            contradicted_at,
+        });
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
@@ -373,6 +385,21 @@ mod tests {
                 let clock = timers.clock.unwrap().current;
                 assert_eq!((clock.reversible_now(), clock.irreversible_now()), (START + gained, START + 10_100));
             }
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_restarted_with_the_same_readings_measures_anew() {
+        let (started, mut timers) = (Instant::now(), Timers::default());
+        let table = table_with_row_at(START);
+        let mut updated = Table::clone(&table);
+        updated.declared_at = Version(2);
+        for (second, table, version, measured) in
+            [(0, &*table, 1, 0), (5, &*table, 1, 5), (6, &updated, 2, 0), (7, &updated, 2, 1)]
+        {
+            let (now, wall) = (started + Duration::from_secs(second), START + second as Millis * SECOND);
+            timers.tick(table, Version(version), now, wall, Duration::ZERO);
+            assert_eq!(timers.clock.unwrap().current.measured(), measured * SECOND);
         }
     }
 
