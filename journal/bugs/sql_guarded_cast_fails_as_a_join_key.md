@@ -15,4 +15,4 @@ hide the error in a row that the guard lets through.
 
 **Cost.** None for a query that succeeds at once. One that fails, rightly or not, runs twice. The second plan may have fewer keys and read more
 rows, and if it is too large, the first error is returned. Estimates get no second try. A cast of an outer column in a correlated
-subquery [can still fail](sql_guarded_cast_fails_in_a_correlated_subquery.md).
+subquery [needed a fix of its own](sql_guarded_cast_fails_in_a_correlated_subquery.md).

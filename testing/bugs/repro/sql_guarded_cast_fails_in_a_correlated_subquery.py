@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """In a correlated subquery, a cast of an outer column can fail on rows that a condition excludes.
 
-Promise: a condition guards what follows it, as users of PostgreSQL and DuckDB expect. docs/reference/sql.md advises a CASE here.
+Promise: a condition guards what follows it, as users of PostgreSQL and DuckDB expect.
 Cause: crates/sql/src/optimizer/guards.rs copies no guard into a subquery, and an aggregate's subquery needs equalities to become a join.
 Right: the answers below.
 """

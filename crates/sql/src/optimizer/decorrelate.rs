@@ -62,7 +62,8 @@ fn needs_join(term: &Expr) -> bool {
     is_test(term) || matches!(term, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty())
 }
 
-fn has_subquery(expr: &Expr) -> bool {
+/// Whether it has a subquery that becomes a join.
+pub fn has_subquery(expr: &Expr) -> bool {
     expr.exists(|term| Ok(needs_join(term))).unwrap_or(true)
 }
 
@@ -139,7 +140,7 @@ fn lateral(join: Join, names: &AliasGenerator) -> Result<LogicalPlan> {
 }
 
 /// Makes a column of `schema` an outer reference, for use inside a subquery.
-fn as_outer(term: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+pub fn as_outer(term: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let Expr::Column(column) = term else { return Ok(Transformed::no(term)) };
     let (table, field) = schema.qualified_field_from_column(&column)?;
     Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), Column::from((table, field)))))

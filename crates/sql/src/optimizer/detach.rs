@@ -11,7 +11,7 @@ use datafusion::{
     common::{
         Column, DFSchema, NullEquality,
         alias::AliasGenerator,
-        tree_node::{Transformed, TransformedResult, TreeNode},
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::{DataFusionError, Result},
     logical_expr::{
@@ -137,7 +137,31 @@ impl Detached {
 
     /// The values of `rows` that are the same in all partners of one outer row.
     pub fn keys(&self) -> Vec<Expr> {
-        self.ties.iter().filter_map(|tie| Some(as_equality(tie)?.0.clone())).collect()
+        (0..self.ties.len()).filter_map(|place| Some(self.equality(place)?.0.clone())).collect()
+    }
+
+    /// Matches a tie that equates a value of `rows` and one of the outer row, and returns them in that order. The second may
+    /// have earlier ties as its guards, since those hold in all partners.
+    fn equality(&self, place: usize) -> Option<(&Expr, Operator, &Expr)> {
+        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Eq | Operator::IsNotDistinctFrom), right }) =
+            &self.ties[place]
+        else {
+            return None;
+        };
+        let is_outer = |value| self.replace_ties(value, &vec![lit(true); place]).is_ok_and(|it| !it.any_column_refs());
+        [(left, right), (right, left)]
+            .into_iter()
+            .find(|(inner, outer)| inner.any_column_refs() && !inner.contains_outer() && is_outer(outer))
+            .map(|(inner, outer)| (&**inner, *op, &**outer))
+    }
+
+    /// Replaces the first ties, wherever `value` has them, with those at the same places in `new`.
+    fn replace_ties(&self, value: &Expr, new: &[Expr]) -> Result<Expr> {
+        let replace = |term: Expr| match self.ties.iter().zip(new).find(|(tie, _)| **tie == term) {
+            Some((_, new)) => Ok(Transformed::new(new.clone(), true, TreeNodeRecursion::Jump)),
+            None => Ok(Transformed::no(term)),
+        };
+        value.clone().transform_down(replace).data()
     }
 
     /// Rewrites an expression over the subquery's columns, which `schema` names, like [`Self::columns`].
@@ -178,9 +202,9 @@ impl Detached {
 
         let mut columns: Vec<_> = own_keys.iter().map(&mut key).collect();
         let mut ties = Vec::new();
-        for tie in &self.ties {
-            ties.push(match as_equality(tie) {
-                Some((inner, operator, outer)) => binary_expr(key(inner), operator, outer.clone()),
+        for (place, tie) in self.ties.iter().enumerate() {
+            ties.push(match self.equality(place) {
+                Some((inner, operator, outer)) => binary_expr(key(inner), operator, self.replace_ties(outer, &ties)?),
                 None if tie.column_refs().into_iter().all(|it| own_keys.contains(&Expr::Column(it.clone()))) => {
                     let replace = |term: Expr| match term {
                         Expr::Column(_) => Ok(Transformed::yes(key(&term))),
@@ -207,7 +231,7 @@ impl Detached {
 
     /// Partitions by the keys of the ties as well.
     fn window(mut self, window: &Window, names: &AliasGenerator) -> Result<Self> {
-        if self.ties.iter().any(|tie| tie.any_column_refs() && as_equality(tie).is_none()) {
+        if self.ties.iter().enumerate().any(|(place, tie)| tie.any_column_refs() && self.equality(place).is_none()) {
             return Err(refusal("a window unless only equalities tie it to the outer row"));
         }
         let mut calls = self.inline_uncorrelated(&window.window_expr, window.input.schema())?;
@@ -268,20 +292,6 @@ fn has_plain_keys(aggregate: &Aggregate) -> bool {
 fn keeps_first_row(limit: &Limit) -> Result<bool> {
     let bounds = (limit.get_skip_type()?, limit.get_fetch_type()?);
     Ok(matches!(bounds, (SkipType::Literal(0), FetchType::Literal(None | Some(1..)))))
-}
-
-/// Matches an equality of a value of the subquery's rows and one of the outer row, and returns them in that order.
-fn as_equality(tie: &Expr) -> Option<(&Expr, Operator, &Expr)> {
-    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Eq | Operator::IsNotDistinctFrom), right }) = tie
-    else {
-        return None;
-    };
-    let fits =
-        |inner: &Expr, outer: &Expr| inner.any_column_refs() && !inner.contains_outer() && !outer.any_column_refs();
-    [(left, right), (right, left)]
-        .into_iter()
-        .find(|it| fits(it.0, it.1))
-        .map(|(inner, outer)| (&**inner, *op, &**outer))
 }
 
 /// What an aggregate gives for no rows, unless that is null.

@@ -4,8 +4,12 @@
 //! It then meets rows that the guard excludes. If it fails on one, the query is planned again with the guard inside the
 //! cast, as in `CAST(CASE WHEN k = 'n' THEN s END AS BIGINT)`. That costs keys and pushdown, so it is not the first plan.
 
-use super::{condition_of, is_cast_of_string};
-use crate::{bounds, error::spend, functions::kernel, subqueries::is_test};
+use super::{
+    condition_of,
+    decorrelate::{as_outer, has_subquery},
+    is_cast_of_string,
+};
+use crate::{bounds, error::spend, functions::kernel};
 use baton_types::TIME;
 use datafusion::{
     common::{
@@ -15,6 +19,7 @@ use datafusion::{
     error::Result,
     logical_expr::{
         Case, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, binary_expr,
+        expr::{Exists, InSubquery, SetComparison},
         expr_rewriter::NamePreserver,
         lit,
         utils::{merge_schema, split_binary_owned},
@@ -22,13 +27,16 @@ use datafusion::{
 };
 use std::mem;
 
+/// The size limit of one operand's guards that have subqueries. Each holds those before it, so their size can double.
+const MAX_SUBQUERY_GUARD_TERMS: usize = 5_000;
+
 fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
     is_cast_of_string(term, schema) || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()))
 }
 
 /// Whether a value of a `SELECT` list is taken apart, as one with `IN (SELECT ...)` is to make a join.
 fn is_taken_apart(value: &Expr) -> bool {
-    value.exists(|term| Ok(is_test(term))).unwrap_or(true)
+    has_subquery(value) || value.contains_outer()
 }
 
 /// Whether the plan has an expression that may fail, in a place from which it may be moved.
@@ -53,23 +61,77 @@ pub fn may_be_needed(plan: &LogicalPlan) -> Result<bool> {
 
 /// Makes the operands of each expression that may fail null in the rows that the conditions before it have decided.
 pub fn copy_into_operands(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let copy = |mut node: LogicalPlan| {
-        let left = if let LogicalPlan::Join(join) = &node { Some(join.left.schema().clone()) } else { None };
-        let (inputs, names) = (Inputs { schema: merge_schema(&node.inputs()), left }, NamePreserver::new(&node));
-        let mut guards =
-            if let LogicalPlan::Filter(it) = &node { guards_of_inner_joins(&it.input) } else { Vec::new() };
-        if let Some(condition) = condition_of(&mut node) {
-            *condition = inputs.condition(mem::take(condition), &mut guards)?;
-        } else if let LogicalPlan::Projection(projection) = &mut node {
-            for value in projection.expr.iter_mut().filter(|value| is_taken_apart(value)) {
-                *value = names.save(value).restore(inputs.value(mem::take(value), &mut guards)?);
-            }
-        }
-        Ok(Transformed::yes(node))
-    };
-    let plan = plan.transform_up_with_subqueries(copy)?.data;
+    let plan = copy_in(plan, false)?.data;
     bounds::check_plan(&plan)?;
     Ok(plan)
+}
+
+fn copy_in(plan: LogicalPlan, is_grouped: bool) -> Result<Transformed<LogicalPlan>> {
+    let is_input_grouped = match &plan {
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => true,
+        LogicalPlan::Window(_) => true,
+        LogicalPlan::Subquery(_) => false,
+        _ => is_grouped,
+    };
+    let node = plan.map_subqueries(|subquery| copy_in(subquery, false))?.data;
+    let mut node = node.map_children(|input| copy_in(input, is_input_grouped))?.data;
+    let left = if let LogicalPlan::Join(join) = &node { Some(join.left.schema().clone()) } else { None };
+    let preserved_side = match &node {
+        LogicalPlan::Join(Join { join_type: JoinType::Left, .. }) => Some(0),
+        LogicalPlan::Join(Join { join_type: JoinType::Right, .. }) => Some(1),
+        _ => None,
+    };
+    let inputs = Inputs { schema: merge_schema(&node.inputs()), left, preserved_side, is_grouped };
+    let names = NamePreserver::new(&node);
+    let mut guards = if let LogicalPlan::Filter(it) = &node { guards_of_inner_joins(&it.input) } else { Vec::new() };
+    if let Some(condition) = condition_of(&mut node) {
+        *condition = inputs.condition(mem::take(condition), &mut guards)?;
+    } else if let LogicalPlan::Projection(projection) = &mut node {
+        for value in projection.expr.iter_mut().filter(|value| is_taken_apart(value)) {
+            *value = names.save(value).restore(inputs.value(mem::take(value), &mut guards)?);
+        }
+    }
+    Ok(Transformed::yes(node))
+}
+
+/// Copies the outer query's guards into those operands in a subquery that read the outer row. Each guard comes as the
+/// outer query has it, and with its columns as outer references.
+fn copy_into_subquery(subquery: LogicalPlan, guards: &[(&Expr, Expr)]) -> Result<LogicalPlan> {
+    let copy = |node: LogicalPlan| {
+        // In a `LATERAL`, the outer row is another.
+        if matches!(node, LogicalPlan::Subquery(_)) {
+            return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
+        }
+        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
+        // A column of the subquery could be taken for the outer one of the same name.
+        let is_hidden = |guard: &Expr| guard.column_refs().iter().any(|column| schema.has_column(column));
+        let operand = |operand: Expr| {
+            let guards = guards.iter().filter(|it| !is_hidden(it.0)).map(|it| &it.1);
+            let operand = if operand.contains_outer() { null_if_any(operand, guards, &schema)? } else { operand };
+            Ok(Transformed::yes(operand))
+        };
+        let term =
+            |term: Expr| if may_fail(&term, &schema) { term.map_children(operand) } else { Ok(Transformed::no(term)) };
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(term)?.update_data(|expr| name.restore(expr)))
+        })
+    };
+    subquery.transform_down(copy).data()
+}
+
+fn null_if_any<'a>(operand: Expr, guards: impl Iterator<Item = &'a Expr>, schema: &DFSchema) -> Result<Expr> {
+    let null = lit(ScalarValue::try_from(operand.get_type(schema)?)?);
+    let branches: Vec<_> = guards.map(|guard| (Box::new(guard.clone()), Box::new(null.clone()))).collect();
+    let mut terms = 0;
+    for (guard, _) in branches.iter().filter(|(guard, _)| has_subquery(guard)) {
+        guard.apply(|_| {
+            terms += 1;
+            bounds::check(terms <= MAX_SUBQUERY_GUARD_TERMS, "has too many guards")
+                .map(|()| TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(if branches.is_empty() { operand } else { Expr::Case(Case::new(None, branches, Some(operand.into()))) })
 }
 
 /// The `ON` of an inner join guards the `WHERE` above it.
@@ -84,11 +146,18 @@ fn varies(expr: &Expr) -> bool {
     expr.contains_outer() || expr.column_refs().iter().any(|column| column.name != TIME)
 }
 
+type Rewrite = fn(&Inputs, Expr, &mut Vec<Expr>) -> Result<Expr>;
+
 /// The columns that a condition reads.
 struct Inputs {
     schema: DFSchema,
     /// Those of the left side, if the condition is a join's.
     left: Option<DFSchemaRef>,
+    /// For a left or a right join, the place in [`Self::sides`] of the side whose rows are all kept.
+    preserved_side: Option<usize>,
+    /// Whether a total or a window is computed above it. In a correlated subquery that takes equalities between the
+    /// subquery's rows and the outer row, so no guard may mix the two in a side of one. Another equality can guard the outer side.
+    is_grouped: bool,
 }
 
 impl Inputs {
@@ -115,8 +184,8 @@ impl Inputs {
             {
                 let inherited = guards.len();
                 for (when, then) in &mut case.when_then_expr {
-                    let holds = self.condition(*when.clone(), &mut Vec::new())?;
-                    **when = self.condition(mem::take(when), guards)?;
+                    let holds;
+                    (**when, holds) = self.with_guard(mem::take(when), guards, Self::condition)?;
                     guards.push(holds.clone().is_not_true());
                     **then = self.value(mem::take(then), guards)?;
                     guards.pop();
@@ -129,7 +198,10 @@ impl Inputs {
                 Ok(Expr::Case(case))
             }
             term if may_fail(&term, &self.schema) && !guards.is_empty() => self.with_null_operands(term, guards),
-            other => other.map_children(|child| self.value(child, guards).map(Transformed::yes)).data(),
+            other => {
+                let other = other.map_children(|child| self.value(child, guards).map(Transformed::yes))?.data;
+                self.with_guarded_subquery(other, guards).data()
+            }
         }
     }
 
@@ -139,19 +211,42 @@ impl Inputs {
         op: Operator,
         chain: Expr,
         guards: &mut Vec<Expr>,
-        rewrite: fn(&Self, Expr, &mut Vec<Expr>) -> Result<Expr>,
+        rewrite: Rewrite,
         ends_and: fn(Expr) -> Expr,
     ) -> Result<Expr> {
         let (inherited, mut parts) = (guards.len(), Vec::new());
         for part in split_binary_owned(chain, op) {
-            parts.push(rewrite(self, part.clone(), guards)?);
-            if !part.is_volatile() {
-                let part = rewrite(self, part, &mut Vec::new())?;
-                guards.push(if op == Operator::And { ends_and(part) } else { part });
+            let (part, guard) = match self.guards_in_outer_join(&part, guards) {
+                Some(mut usable) => self.with_guard(part, &mut usable, rewrite)?,
+                None => self.with_guard(part, guards, rewrite)?,
+            };
+            if !guard.is_volatile() {
+                guards.push(if op == Operator::And { ends_and(guard) } else { guard });
             }
+            parts.push(part);
         }
         guards.truncate(inherited);
         Ok(parts.into_iter().reduce(|left, right| binary_expr(left, op, right)).unwrap_or_default())
+    }
+
+    /// Gives the rewritten part, and the form in which it guards later ones. That needs no guards of its own, since guards
+    /// are computed in order, unless it has a subquery, whose join is computed for all rows.
+    fn with_guard(&self, part: Expr, guards: &mut Vec<Expr>, rewrite: Rewrite) -> Result<(Expr, Expr)> {
+        let guarded = rewrite(self, part.clone(), guards)?;
+        let guard = if has_subquery(&part) { guarded.clone() } else { rewrite(self, part, &mut Vec::new())? };
+        Ok((guarded, guard))
+    }
+
+    /// In an outer join's `ON`, a part with a subquery becomes a filter of the side that can be null, and so must not read
+    /// the other. It has done its work before the join computes a part that reads the other, itself or through a guard.
+    fn guards_in_outer_join(&self, part: &Expr, guards: &[Expr]) -> Option<Vec<Expr>> {
+        let preserved = self.preserved_side?;
+        let reads_preserved = |expr: &Expr| self.sides(expr)[preserved];
+        if has_subquery(part) {
+            return Some(guards.iter().filter(|guard| !reads_preserved(guard)).cloned().collect());
+        }
+        let stays = reads_preserved(part) || guards.iter().any(|guard| self.sides(guard) == [true; 2]);
+        stays.then(|| guards.iter().filter(|guard| !has_subquery(guard)).cloned().collect())
     }
 
     fn with_null_operands(&self, term: Expr, guards: &[Expr]) -> Result<Expr> {
@@ -160,19 +255,40 @@ impl Inputs {
         let are_related = guards.iter().any(|guard| self.sides(guard) == [true; 2]);
         let guard = |operand: Expr| {
             let operand = self.value(operand, &mut Vec::new())?;
+            let operand = operand.transform_up(|term| self.with_guarded_subquery(term, guards))?.data;
+            if !varies(&operand) {
+                return Ok(Transformed::yes(operand));
+            }
             let own = self.sides(&operand);
             let matters = |guard: &&Expr| are_related || self.sides(guard) != own.map(|reads| !reads);
-            let null = lit(ScalarValue::try_from(operand.get_type(&self.schema)?)?);
-            let branch = |guard: &Expr| (Box::new(guard.clone()), Box::new(null.clone()));
-            let branches: Vec<_> = guards.iter().filter(matters).map(branch).collect();
-            let is_guarded = varies(&operand) && !branches.is_empty();
-            Ok(Transformed::yes(if is_guarded {
-                Expr::Case(Case::new(None, branches, Some(operand.into())))
-            } else {
-                operand
-            }))
+            let (reads_outer, reads_inner) = (operand.contains_outer(), operand.any_column_refs());
+            let fits = |guard: &&Expr| match (self.is_grouped, reads_outer, reads_inner) {
+                (true, false, _) => !guard.contains_outer(),
+                (true, true, false) => guard.contains_outer(),
+                _ => true,
+            };
+            null_if_any(operand, guards.iter().filter(matters).filter(fits), &self.schema).map(Transformed::yes)
         };
         term.map_children(guard).data()
+    }
+
+    fn with_guarded_subquery(&self, mut term: Expr, guards: &[Expr]) -> Result<Transformed<Expr>> {
+        let (Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. })) = &mut term
+        else {
+            return Ok(Transformed::no(term));
+        };
+        // The others would tie a subquery to the query two levels above it, and it could then not become a join.
+        let usable = guards.iter().filter(|guard| !guard.contains_outer() && !has_subquery(guard));
+        let outer = |guard: &Expr| guard.clone().transform_up(|term| as_outer(term, &self.schema)).data();
+        let guards = usable.map(|guard| Ok((guard, outer(guard)?))).collect::<Result<Vec<_>>>()?;
+        if !guards.is_empty() {
+            subquery.subquery = copy_into_subquery((*subquery.subquery).clone(), &guards)?.into();
+            subquery.outer_ref_columns = subquery.subquery.all_out_ref_exprs();
+        }
+        Ok(Transformed::yes(term))
     }
 
     /// Whether it reads the left side of the join, and the right.
