@@ -18,6 +18,7 @@ mod formulas;
 mod json;
 mod key_values;
 mod protobuf;
+mod references;
 mod registry;
 mod rejection;
 mod schema;

@@ -6,6 +6,7 @@
 
 use crate::{
     SchemaText, Schemas,
+    references::{Imports, Reference, References, TOO_MANY},
     schema::{Compiled, MAX_IMPORTS, Schema, schema_id},
 };
 use baton_types::{Credentials, EnvExt, MAX_SCHEMA_BYTES, RecordFormat, Source, SystemEnv};
@@ -13,7 +14,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::{Certificate, Client, StatusCode, Url, redirect};
 use serde::Deserialize;
-use std::{collections::BTreeMap, error::Error, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    error::Error,
+    ops::RangeInclusive,
+    time::Duration,
+};
 use tokio::time::{Instant, timeout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,6 +54,8 @@ const REFUSALS: [StatusCode; 5] = [
 /// The size limit of a registry's reply. It exceeds a schema's, since the reply has the schema as an escaped JSON
 /// string.
 const MAX_REPLY_BYTES: usize = 4 * MAX_SCHEMA_BYTES;
+/// How many versions of each import the references of one schema may lead to, on average.
+const VERSIONS_PER_IMPORT: usize = 4;
 /// The cache is emptied when it holds this many entries, which bounds its memory. A registry's schema takes two: one by its
 /// id, and one by its text.
 const MAX_CACHED_SCHEMAS: usize = 2_000;
@@ -90,13 +98,6 @@ struct Reply {
     #[serde(rename = "schemaType")]
     schema_type: Option<String>,
     references: Option<Vec<Reference>>,
-}
-
-#[derive(Deserialize)]
-struct Reference {
-    name: String,
-    subject: String,
-    version: i64,
 }
 
 #[derive(Deserialize)]
@@ -225,10 +226,24 @@ impl Registry {
         schema
     }
 
+    async fn compile_registered(&self, format: RecordFormat, main: &str, references: &References) -> Compiled {
+        let compile = |imports: Imports| async move {
+            self.compile_once(format, SchemaText { main: main.into(), imports: imports? }).await
+        };
+        let (earlier, newest) = (references.earlier_imports(), references.imports(format));
+        if earlier == newest {
+            return compile(newest).await;
+        }
+        match [compile(earlier).await, compile(newest).await] {
+            [Err(_), Err(why)] => Err(why),
+            both => Ok(Schema::ByDecoding(both.into())),
+        }
+    }
+
     /// Fetches and compiles a schema. Returns `None` if the registry has no such id.
     async fn fetch(&self, connection: &Connection<'_>, id: u32) -> Result<Option<Compiled>, Failure> {
         Ok(match connection.schema(id).await? {
-            Some(Ok((format, text))) => Some(self.compile_once(format, text).await),
+            Some(Ok((format, main, references))) => Some(self.compile_registered(format, &main, &references).await),
             Some(Err(why)) => Some(Err(why)),
             None => None,
         })
@@ -290,7 +305,7 @@ impl Registry {
 }
 
 /// A schema as the registry has it, or why records that name it are rejected.
-type Registered = Result<(RecordFormat, SchemaText), String>;
+type Registered = Result<(RecordFormat, String, References), String>;
 
 struct Connection<'a> {
     client: Client,
@@ -353,28 +368,27 @@ impl<'a> Connection<'a> {
             Some("PROTOBUF") => RecordFormat::Protobuf,
             Some(_) => return Ok(Some(Err("it is neither Avro nor Protobuf".into()))),
         };
-        let mut text = SchemaText { main: reply.schema, ..SchemaText::default() };
-        let mut wanted = reply.references.unwrap_or_default();
-        while let Some(Reference { name, subject, version }) = wanted.pop() {
-            if text.imports.contains_key(&name) {
+        let mut references = References { own: reply.references.unwrap_or_default(), fetched: BTreeMap::new() };
+        let (mut wanted, mut asked, mut bytes) = (references.own.clone(), BTreeSet::new(), 0);
+        while let Some(reference) = wanted.pop() {
+            if !asked.insert(reference.clone()) {
                 continue;
             }
-            let bytes: usize = text.imports.values().map(String::len).sum();
-            if text.imports.len() >= MAX_IMPORTS || bytes > MAX_SCHEMA_BYTES {
-                return Ok(Some(Err("it refers to too many other schemas".into())));
+            if asked.len() > VERSIONS_PER_IMPORT * MAX_IMPORTS || bytes > VERSIONS_PER_IMPORT * MAX_SCHEMA_BYTES {
+                return Ok(Some(Err(TOO_MANY.into())));
             }
-            let path = ["subjects", &subject, "versions", &version.to_string()];
+            let path = ["subjects", &reference.subject, "versions", &reference.version.to_string()];
             let mut reply = self.get(&path, None).await.map_err(Failure::of_reference)?;
             if reply.is_none() {
                 // A registry keeps a deleted version until it is deleted for good.
                 reply = self.get(&path, Some("deleted=true")).await.map_err(Failure::of_reference)?;
             }
-            let Some(reply) = reply else {
-                return Ok(Some(Err(format!("it refers to {subject}, which the registry lacks"))));
-            };
-            wanted.extend(reply.references.into_iter().flatten());
-            text.imports.insert(name, reply.schema);
+            if let Some(Reply { schema, references: further, .. }) = reply {
+                bytes += schema.len();
+                wanted.extend(further.iter().flatten().cloned());
+                references.fetched.insert(reference, (schema, further.unwrap_or_default()));
+            }
         }
-        Ok(Some(Ok((format, text))))
+        Ok(Some(Ok((format, reply.schema, references))))
     }
 }

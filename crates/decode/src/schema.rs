@@ -52,6 +52,8 @@ impl SchemaText {
 pub enum Schema {
     Avro(Arc<AvroSchema>),
     Protobuf(Arc<ProtobufSchema>),
+    /// A registry's schema with the imports that releases before 0.3.1 chose for it, and with those that later ones choose.
+    ByDecoding(Arc<[Compiled; 2]>),
 }
 
 impl Schema {
@@ -118,6 +120,7 @@ pub fn decoder(source: &Source, schemas: &Schemas, decoding: Decoding) -> Result
             let message = message.ok_or_else(|| SpecError("source.message: the schema has no such message".into()))?;
             Box::new(ProtobufDecoder::new(schema, Root::Known(message)))
         }
+        Schema::ByDecoding(_) => unreachable!("a table file has one text for each import"),
     })
 }
 
@@ -132,6 +135,10 @@ struct ByRegistry(HashMap<u32, Result<Box<dyn Decoder>, Rejection>>);
 impl ByRegistry {
     fn new(format: RecordFormat, schemas: &Schemas, decoding: Decoding) -> Self {
         let decoder = |id, schema: Option<Compiled>| -> Result<Box<dyn Decoder>, _> {
+            let schema = match schema {
+                Some(Ok(Schema::ByDecoding(both))) => Some(both[usize::from(decoding >= Decoding::V0_3_1)].clone()),
+                other => other,
+            };
             match (format, schema) {
                 (RecordFormat::Avro, Some(Ok(Schema::Avro(schema)))) => Ok(Box::new(AvroDecoder::new(schema))),
                 (RecordFormat::Protobuf, Some(Ok(Schema::Protobuf(schema)))) => {

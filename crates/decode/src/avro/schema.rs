@@ -6,7 +6,7 @@ use apache_avro::{
     schema::{DecimalSchema, InnerDecimalSchema, Name, UuidSchema},
 };
 use baton_types::convert::TimeUnit;
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use std::collections::HashMap;
 
 /// The parser keeps a copy of each record with all that is declared in it. This is the most that those copies may take.
@@ -85,6 +85,8 @@ fn for_reading(text: &str, copied: &mut usize) -> Result<String, String> {
                 if names.map(str::len).sum::<usize>() > MAX_NAME_BYTES {
                     return Err(format!("a name in it has over {MAX_NAME_BYTES} bytes"));
                 }
+                let fields = members.get_mut("fields").and_then(Value::as_array_mut).into_iter().flatten();
+                fields.filter_map(Value::as_object_mut).for_each(move_decimal_into_type);
                 mend_decimal(members);
                 members.values_mut().try_for_each(strip)
             }
@@ -107,6 +109,24 @@ fn mend_decimal(members: &mut Map<String, Value>) {
         let most = MENDED_PRECISION as u64;
         members.insert("precision".into(), most.into());
         members.insert("scale".into(), scale.unwrap_or(most).min(most).into());
+    }
+}
+
+/// Makes decimals of a field's plain bytes if `logicalType` stands beside its type, where the parser would ignore it.
+fn move_decimal_into_type(field: &mut Map<String, Value>) {
+    let Some(logical) = field.get("logicalType").filter(|it| *it == "decimal" || *it == "big-decimal") else { return };
+    let scale = if logical == "decimal" { field.get("scale").cloned().unwrap_or(0.into()) } else { Value::Null };
+    // It has no precision, and so is mended.
+    let decimal = json!({"type": "bytes", "logicalType": logical, "scale": scale});
+    let variants = match field.get_mut("type") {
+        Some(Value::Array(variants)) => &mut variants[..],
+        other => other.map(std::slice::from_mut).unwrap_or_default(),
+    };
+    for variant in variants {
+        let name = variant.get("type").unwrap_or(variant);
+        if name == "bytes" && variant.get("logicalType").is_none() {
+            *variant = decimal.clone();
+        }
     }
 }
 

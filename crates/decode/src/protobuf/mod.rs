@@ -182,12 +182,18 @@ struct Walk<'a, 'w> {
 }
 
 impl Walk<'_, '_> {
+    /// Whether the record is read as if its schema declared no extensions, as releases before 0.3.1 did.
+    #[inline(always)]
+    fn skips_extensions(&self) -> bool {
+        self.to.selection.decoding < Decoding::V0_3_1
+    }
+
     /// Splits a message into entries, in the order of its fields, and returns where they start. It is made of the entries
     /// `parts`, since a message that occurs several times is merged.
     #[inline(always)]
     fn split(&mut self, message: &Message, parts: Range<usize>, depth: usize) -> Result<usize> {
         let (first, mut last_field, mut is_sorted) = (self.entries.len(), 0, true);
-        let skipped = if self.to.selection.decoding < Decoding::V0_3_1 { message.extensions } else { 0 };
+        let skipped = if self.skips_extensions() { message.extensions } else { 0 };
         let is_read = |position: &usize| skipped == 0 || !message.fields[*position].is_extension;
         self.to.count_values(message.fields.len() - skipped)?;
         for part in parts {
@@ -262,7 +268,8 @@ impl Walk<'_, '_> {
         for (position, field) in fields.iter().enumerate() {
             let (member, entries) = (self.places.get(first + position).under(place), self.entries_of(position, next));
             next = entries.end;
-            if member.is_wanted() && !(entries.is_empty() && field.label == Label::Optional) {
+            let is_absent = || field.label == Label::Optional || field.is_extension && self.skips_extensions();
+            if member.is_wanted() && !(entries.is_empty() && is_absent()) {
                 self.to.name(place, &field.name)?;
                 self.field(field, entries, member, depth).map_err(|rejection| rejection.within(&field.name))?;
             }

@@ -63,3 +63,26 @@ fn a_registry_need_not_give_googles_common_types() {
         table(&["v long from=price.units"], json!({"kafka": "k:1", "format": "protobuf", "registry": "http://r"}));
     assert_eq!(by_each(&spec, &schemas, Record::of(&[0, 0, 0, 0, 1, 0, 0x12, 2, 0x10, 7])), ["rejected", "7"]);
 }
+
+#[test]
+fn the_older_decoding_knows_no_extensions() {
+    let schema = "syntax = 'proto2'; message M { optional int64 t = 1; optional N v = 2; }
+        message N { extensions 1 to 9; } extend N { repeated int32 many = 1; optional int32 one = 2; }";
+    let source = json!({"kafka": "k:1", "format": "protobuf", "schema": schema, "message": "M"});
+    for (column, expected) in
+        [("v json", ["{}", r#"{"many":[7,8],"one":9}"#]), ("v long[] from=v.many", ["null", "[7,8]"])]
+    {
+        let record = Record::of(&[8, 0, 0x12, 6, 8, 7, 8, 8, 0x10, 9]);
+        assert_eq!(by_each(&table(&[column], source.clone()), &Schemas::default(), record), expected);
+    }
+}
+
+#[test]
+fn a_decimal_may_be_declared_beside_its_type() {
+    for (kind, record) in [(json!("bytes"), &b"\0\x021"[..]), (json!(["null", {"type": "bytes"}]), b"\0\x02\x021")] {
+        let decimal = json!({"name": "v", "type": kind, "logicalType": "decimal", "precision": 9, "scale": 2});
+        let schema = json!({"type": "record", "name": "R", "fields": [{"name": "t", "type": "long"}, decimal]});
+        let spec = table(&["v double"], json!({"kafka": "k:1", "format": "avro", "schema": schema.to_string()}));
+        assert_eq!(by_each(&spec, &Schemas::default(), Record::of(record)), ["1.0", "0.49"]);
+    }
+}
