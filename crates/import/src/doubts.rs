@@ -1,5 +1,6 @@
 //! Whether a file's first values could be meant otherwise than the table would read them. A load then asks.
 
+use crate::infer::times::{FORMATS, TimeFormat};
 use crate::{
     input::{Fields, Format, Input, NullMarkers, field_of, is_moved},
     sample::Sample,
@@ -12,11 +13,10 @@ use arrow_array::{
 use arrow_schema::DataType;
 use baton_types::{
     ColumnType, Millis, TIME, TableSpec, Value,
-    convert::{LIKELY_TIMES, PLAUSIBLE_TIMES},
+    convert::LIKELY_TIMES,
     scan::{Expr, Operator},
     shaping::{DeclaredColumn, Origin, PathStep},
     time::DAY,
-    time_text::Pattern,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -165,17 +165,12 @@ fn are_numbers(
 
 /// The format that these numbers seem to have, if it is not that of milliseconds.
 fn likely_format(numbers: &[i64]) -> Option<&'static str> {
-    if !numbers.is_empty() && numbers.iter().all(|number| LIKELY_SECONDS.contains(number)) {
-        return Some("epoch_s");
-    }
-    ["yyyyMMdd", "yyyyMMddHHmmss"].into_iter().find(|format| {
-        let pattern = Pattern::parse(format).expect("these patterns are valid");
-        let fits = |digits: &String| {
-            digits.len() == format.len()
-                && pattern.read(digits, None).is_some_and(|time| PLAUSIBLE_TIMES.contains(&time))
-        };
-        numbers.iter().map(i64::to_string).filter(fits).count() > numbers.len() / 2
-    })
+    let fit_most = |format: &&TimeFormat| {
+        numbers.iter().filter(|number| format.read(&number.to_string()).is_some()).count() > numbers.len() / 2
+    };
+    let are_seconds = !numbers.is_empty() && numbers.iter().all(|number| LIKELY_SECONDS.contains(number));
+    let date = FORMATS.iter().filter(|format| format.is_compact_date()).find(fit_most);
+    date.and_then(TimeFormat::name).or(are_seconds.then_some("epoch_s"))
 }
 
 /// A column of times that would take the file's numbers for milliseconds, and the other format that they look like.

@@ -372,6 +372,7 @@ fn numbers_that_look_like_epoch_seconds_need_a_format() {
         ("a.csv", "__time\n1704067200\n", r#", "format": "epoch_s""#, false),
         ("a.csv", "__time\n1704067200000\n", "", false),
         ("a.csv", "__time\n20240305\n0\n20240306\n", "", true),
+        ("a.csv", "__time\n202403050815\n", "", true),
         ("a.ndjson", "{\"__time\": 20240305080001}\n", "", true),
         ("a.ndjson", "{\"__time\": \"20240305080001\"}\n", "", false),
         ("a.csv", "__time\n0\n1704067200\n", "", false),

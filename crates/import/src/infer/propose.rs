@@ -57,7 +57,7 @@ pub enum InferError {
     #[error("the times in {0} could be {1} or {2}; give their format")]
     Ambiguous(String, String, String),
     #[error(
-        "only some of the times in {0} are in {1}, and they would be stored in 1970; write all alike, or give their format"
+        "only some of the times in {0} are in {1}, and they would be stored as other times; write all alike, or give their format"
     )]
     MixedUnits(String, &'static str),
     #[error("give the fixed time like 2027-01-04 or 2027-01-04T08:00:00Z, and without a time column or its format")]
@@ -117,7 +117,8 @@ impl Leaf<'_> {
         if let Some(kind) = self.declared_time() {
             return Some((false, !self.is_always_there, kind == ColumnType::Date));
         }
-        let format = *self.time_formats(FEWEST_TIMES_SHARE).first()?;
+        // A month such as 202403 must not be preferred to the day beside it.
+        let format = *self.time_formats(FEWEST_TIMES_SHARE).first().filter(|it| it.name() != Some("yyyyMM"))?;
         let is_doubtful = format.is_numeric() && !is_named_like_a_time(&self.path());
         // Any number of ten digits could be seconds, and any of four a year. Milliseconds are seldom anything else.
         (!is_doubtful || format.name() == Some("epoch_ms")).then_some(())?;
@@ -284,13 +285,14 @@ impl<'a> Proposer<'a> {
         };
         let leaf = self.leaves.remove(chosen);
         let (path, formats) = (leaf.path(), leaf.time_formats(FEWEST_TIMES_SHARE));
+        let is_text = leaf.field.is_quoted && !leaf.field.is_unquoted;
         let format = match (time_format, &formats[..]) {
             (Some(given), _) => Some(given.as_str()),
             (None, [a, b]) => {
                 let [a, b] = [a, b].map(|format| format.name().unwrap_or_default().to_owned());
                 return Err(InferError::Ambiguous(path, a, b));
             }
-            _ if let Some(other) = leaf.field.times.misread_by(formats.first().copied()) => {
+            _ if let Some(other) = leaf.field.times.misread_by(formats.first().copied(), is_text) => {
                 return Err(InferError::MixedUnits(path, other));
             }
             // Milliseconds need no format, and without one the column also takes times as text.
@@ -345,7 +347,7 @@ impl<'a> Proposer<'a> {
             [format] if !format.is_numeric() => {
                 (if field.times.has_clock { ColumnType::Timestamp } else { ColumnType::Date }, format.name())
             }
-            [_, _] => {
+            [format, _] if !format.is_numeric() => {
                 self.notes.push(format!("{path} stays text, since its dates do not tell the day from the month."));
                 (kind, None)
             }

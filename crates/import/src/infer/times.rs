@@ -12,6 +12,9 @@ use std::sync::LazyLock;
 /// That makes a field of other values cheap, and yet a few bad values do not hide a field of times.
 const GIVE_UP_AFTER_MISSES: u64 = 20;
 
+/// Its times have as many digits as epoch seconds.
+const HOURS: &str = "yyyyMMddHH";
+
 pub enum TimeFormat {
     /// Whatever a column without a `format` reads from text, such as ISO 8601.
     Usual,
@@ -29,8 +32,9 @@ pub static FORMATS: LazyLock<Vec<TimeFormat>> = LazyLock::new(|| {
     let either_way = ["/", ".", "-"].into_iter().flat_map(|it| [format!("M{it}d{it}yyyy"), format!("d{it}M{it}yyyy")]);
     let dates = either_way.chain(["yyyy/M/d", "MMM d yyyy", "MMM d, yyyy", "d MMM yyyy"].map(String::from));
     let clocks = ["", " H:mm", " H:mm:ss", " h:mm a", " h:mm:ss a"];
-    let patterns = dates.flat_map(|date| clocks.map(|clock| format!("{date}{clock}")));
-    let patterns = ["yyyyMMdd", "yyyyMMddHHmmss", "yyyy-MM", "yyyy"].map(String::from).into_iter().chain(patterns);
+    let spelled = dates.flat_map(|date| clocks.map(|clock| format!("{date}{clock}")));
+    let patterns = ["yyyyMM", "yyyyMMdd", HOURS, "yyyyMMddHHmm", "yyyyMMddHHmmss", "yyyy-MM", "yyyy"];
+    let patterns = patterns.map(String::from).into_iter().chain(spelled);
     let pattern = |text: String| {
         let pattern = Pattern::parse(&text).expect("these patterns are valid");
         TimeFormat::Pattern(text, pattern)
@@ -55,7 +59,12 @@ impl TimeFormat {
             || self.name().is_some_and(|it| it == "yyyy-MM" || it.chars().all(|it| it.is_ascii_alphabetic()))
     }
 
-    fn read(&self, text: &str) -> Option<Millis> {
+    /// Whether it writes a date as one number, which a column without a `format` takes for milliseconds.
+    pub fn is_compact_date(&self) -> bool {
+        self.name().is_some_and(|it| it.starts_with("yyyyMM"))
+    }
+
+    pub fn read(&self, text: &str) -> Option<Millis> {
         match self {
             Self::Usual if convert::double(text).is_ok() => None,
             Self::Usual => {
@@ -63,6 +72,10 @@ impl TimeFormat {
             }
             Self::Epoch(_, unit) => unit.read(text).filter(|time| LIKELY_TIMES.contains(time)),
             Self::Pattern(format, _) if self.is_numeric() && text.len() != format.len() => None,
+            // Otherwise epoch seconds of the years 2027 to 2033 would be taken for hours.
+            Self::Pattern(format, pattern) if format == HOURS => {
+                pattern.read(text, None).filter(|time| LIKELY_TIMES.contains(time))
+            }
             Self::Pattern(_, pattern) => pattern.read(text, None).filter(|time| PLAUSIBLE_TIMES.contains(time)),
         }
     }
@@ -94,7 +107,8 @@ impl TimeFits {
         if !is_hopeless(self.best_fits) {
             for (i, format) in FORMATS.iter().enumerate() {
                 // Numbers in another unit would be misread, not rejected, so even a few must be found.
-                if (matches!(format, TimeFormat::Epoch(..)) || !is_hopeless(self.fits.get(i).copied().unwrap_or(0)))
+                let may_be_misread = matches!(format, TimeFormat::Epoch(..)) || format.is_compact_date();
+                if (may_be_misread || !is_hopeless(self.fits.get(i).copied().unwrap_or(0)))
                     && let Some(time) = format.read(text)
                 {
                     self.fits.resize(FORMATS.len(), 0);
@@ -120,9 +134,9 @@ impl TimeFits {
         self.best_fits
     }
 
-    /// The format of some values that a column of this `format` would take for times in 1970, since their unit is larger
-    /// than that of the other times.
-    pub fn misread_by(&self, format: Option<&TimeFormat>) -> Option<&'static str> {
+    /// The format of some values that a column of this `format` would take for other times, since they are dates or their
+    /// unit is larger than that of the other times. Without a format, a date that `is_text` is read rightly.
+    pub fn misread_by(&self, format: Option<&TimeFormat>, is_text: bool) -> Option<&'static str> {
         let fits_millis =
             |(it, fits): (&TimeFormat, &u64)| *fits > 0 && matches!(it, TimeFormat::Epoch(_, TimeUnit::Milli));
         let unit = match format {
@@ -132,10 +146,13 @@ impl TimeFits {
             None | Some(TimeFormat::Pattern(..)) => return None,
         };
         let is_larger = |it: &TimeFormat| matches!(it, TimeFormat::Epoch(_, other) if *other < unit);
-        FORMATS.iter().zip(&self.fits).find(|(it, fits)| **fits > 0 && is_larger(it))?.0.name()
+        let takes_dates = is_text && unit == TimeUnit::Milli;
+        let is_date = |it: &TimeFormat| it.is_compact_date() && it.name() != Some(HOURS) && !takes_dates;
+        FORMATS.iter().zip(&self.fits).find(|(it, fits)| **fits > 0 && (is_larger(it) || is_date(it)))?.0.name()
     }
 
-    /// The format that fits the most values. There are two if the values do not tell the day from the month.
+    /// The format that fits the most values. There are two if the values do not tell the day from the month, or hours
+    /// from epoch seconds.
     pub fn best(&self) -> Vec<&'static TimeFormat> {
         let best = FORMATS.iter().zip(&self.fits).filter(|(_, fits)| **fits == self.best_fits);
         let mut best: Vec<_> = best.map(|(format, _)| format).collect();
@@ -145,6 +162,10 @@ impl TimeFits {
         match best.iter().find(|it| starts(it, ["d/M", "d.M", "d-M"])) {
             Some(day_first) if starts(best[0], ["M/d", "M.d", "M-d"]) => best = vec![best[0], day_first],
             _ => best.truncate(1),
+        }
+        if best.first().is_some_and(|it| it.name() == Some("epoch_s")) {
+            let are_hours = |(it, fits): &(&TimeFormat, &u64)| it.name() == Some(HOURS) && **fits > self.best_fits / 2;
+            best.extend(FORMATS.iter().zip(&self.fits).find(are_hours).map(|(hours, _)| hours));
         }
         best
     }
