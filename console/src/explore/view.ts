@@ -88,6 +88,16 @@ export function readView(fields: URLSearchParams, table: Table): View {
   };
 }
 
+/** The fields of an address that filter by a column that the table does not offer, as after a rename. */
+export function unknownFilters(fields: URLSearchParams, table: Table) {
+  const names = dimensionsOf(table).map(({ name }) => name);
+  return [...new Set(fields.keys())].flatMap((field) => {
+    const kind = FILTER_KINDS.find((it) => field.startsWith(`${it}.`));
+    const column = field.slice(field.indexOf(".") + 1);
+    return kind && !names.includes(column) ? [{ field, column }] : [];
+  });
+}
+
 export const valuesOf = ({ filters }: View, column: string, kind: FilterKind) =>
   filters.find((it) => it.column === column && it.kind === kind)?.values ?? [];
 

@@ -14,7 +14,7 @@ import {
   SplitPicker,
 } from "../explore/controls";
 import { Charts, SplitTable, TopList } from "../explore/panels";
-import { dimensionsOf, readView, setLists } from "../explore/view";
+import { dimensionsOf, readView, setLists, unknownFilters } from "../explore/view";
 import { useAddress, useExact, useLoad } from "../hooks";
 import { Rejecting } from "../rejecting";
 import { Check, Estimated, OnTable, Partial, Problem } from "../ui";
@@ -27,11 +27,30 @@ export const Explore = () => (
   <OnTable>{(table, chooser) => <Opening key={table.name} {...{ table, chooser }} />}</OnTable>
 );
 
-/** Finds a range for an address that names none. */
+/** Finds a range for an address that names none. It shows no numbers while a filter cannot be applied. */
 function Opening({ table, chooser }: Props) {
-  const { range: given } = readView(useAddress().fields, table);
+  const { fields, change } = useAddress();
+  const { range: given } = readView(fields, table);
   const found = useLoad(async (signal) => given ?? openingRange(table.name, signal), [!given]);
   const range = given ?? (found.error ? "1h" : found.value);
+  const unknown = unknownFilters(fields, table);
+  if (unknown.length) {
+    const columns = [...new Set(unknown.map((it) => it.column))].join(", ");
+    return (
+      <div class="stack">
+        <div class="toolbar">{chooser}</div>
+        <div class="notice bad" role="alert">
+          <span class="message">
+            This address filters by {columns}, but {table.name} has no such column to filter by. It may have been
+            renamed or dropped.
+          </span>
+          <button onClick={() => change(Object.fromEntries(unknown.map((it) => [it.field, []])))}>
+            Go on without it
+          </button>
+        </div>
+      </div>
+    );
+  }
   return range ? <Dashboard {...{ table, chooser, range }} /> : null;
 }
 
