@@ -33,6 +33,7 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(60);
 /// For how long a broker tries to store and commit a query's outcome. Its lease lapses after about as long.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const RIGHTS_CHANGED: &str = "your rights have changed since the query began; run it again";
 
 /// Records a long query in the catalog, and pins the version that `by` was authenticated in. Returns the query's lease,
 /// and the reply for the client of an asynchronous query.
@@ -155,10 +156,19 @@ fn find<'a>(by: &'a Known, name: &str) -> Result<(QueryId, &'a LongQuery), ApiEr
     Ok((id, query))
 }
 
+/// Whether the caller may still be told what the query has read. That includes its error, which can quote a value.
+fn may_see_outcome(by: &Known, query: &LongQuery) -> bool {
+    by.caller.is_admin() || by.caller.rights_tag() == query.owner.rights
+}
+
 pub async fn show(by: Known, Name(name): Name) -> Reply {
-    Ok(axum::Json(match &find(&by, &name)?.1.state {
+    let (_, query) = find(&by, &name)?;
+    Ok(axum::Json(match &query.state {
         QueryState::Running(thousandths) => json!({"state": "running", "progress": f64::from(*thousandths) / 1e3}),
         QueryState::Done(_) => json!({"state": "done", "progress": 1.0}),
+        QueryState::Failed { .. } if !may_see_outcome(&by, query) => {
+            json!({"state": "failed", "code": Code::Forbidden.name(), "message": RIGHTS_CHANGED})
+        }
         QueryState::Failed { code, message } => json!({"state": "failed", "code": code, "message": message}),
     }))
 }
@@ -166,15 +176,13 @@ pub async fn show(by: Known, Name(name): Name) -> Reply {
 pub async fn result(by: Known, Name(name): Name) -> Result<Response, ApiError> {
     let (id, query) = find(&by, &name)?;
     let stored = match &query.state {
-        QueryState::Done(stored) => stored,
         QueryState::Running(_) => return Err(Code::Conflict.because("the query is still running")),
+        _ if !may_see_outcome(&by, query) => return Err(Code::Forbidden.because(RIGHTS_CHANGED)),
+        QueryState::Done(stored) => stored,
         QueryState::Failed { code, message } => {
             return Err(Code::named(code).unwrap_or(Code::Internal).because(message));
         }
     };
-    if !by.caller.is_admin() && by.caller.rights_tag() != query.owner.rights {
-        return Err(Code::Forbidden.because("your rights have changed since the query began; run it again"));
-    }
     Ok(message::respond("application/json", fetch(&by.service, &query.result_path(id, stored), stored).await?))
 }
 
