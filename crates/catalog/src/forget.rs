@@ -7,7 +7,7 @@
 //! there, if tuning chose one whose definition lists an erased value.
 
 use crate::{
-    ClosedDays, Closing, KeptSummary, Probe, Refusal, SegmentEntry, Table, Tombstone,
+    Catalog, ClosedDays, Closing, KeptSummary, Probe, Refusal, SegmentEntry, Table, Tombstone,
     closing::day_of,
     commit::{Step, require},
 };
@@ -73,6 +73,54 @@ fn reads_any(filter: &Filter, columns: &[String]) -> bool {
     let mut reads = false;
     filter.for_each_input(&mut |input| reads |= is_among(input, columns));
     reads
+}
+
+/// Whether a condition holds in the rows in which `columns` are null, if that is sure.
+fn holds_for_nulls(filter: &Filter, columns: &[String]) -> Option<bool> {
+    let decided_by = |parts: &[Filter], decisive: bool| {
+        let each: Vec<_> = parts.iter().map(|part| holds_for_nulls(part, columns)).collect();
+        if each.contains(&Some(decisive)) { Some(decisive) } else { (!each.contains(&None)).then_some(!decisive) }
+    };
+    match filter {
+        Filter::All(parts) => decided_by(parts, false),
+        Filter::Any(parts) => decided_by(parts, true),
+        Filter::Not(inner) => holds_for_nulls(inner, columns).map(|holds| !holds),
+        Filter::IsNull(value) => is_among(value, columns).then_some(true),
+        Filter::In(value, _) | Filter::Range(value, ..) | Filter::Like { value, .. } => {
+            is_among(value, columns).then_some(false)
+        }
+        Filter::Equal(a, b) | Filter::Less(a, b) => (is_among(a, columns) || is_among(b, columns)).then_some(false),
+        Filter::Restricted { .. } => None,
+    }
+}
+
+/// Whether making `columns` null in a row may change a condition's outcome to `outcome`.
+fn may_turn(filter: &Filter, columns: &[String], outcome: bool) -> bool {
+    let by_a_part = || match filter {
+        Filter::All(parts) | Filter::Any(parts) => parts.iter().any(|part| may_turn(part, columns, outcome)),
+        Filter::Not(inner) => may_turn(inner, columns, !outcome),
+        _ => reads_any(filter, columns),
+    };
+    holds_for_nulls(filter, columns) != Some(!outcome) && by_a_part()
+}
+
+impl Catalog {
+    /// Refuses to forget `columns` in closed days if the nulls could show a user rows that a row filter hides.
+    pub fn check_forgetting(&self, table: &Table, interval: Interval, columns: &[String]) -> Result<(), Refusal> {
+        let meets_closed_days = table.closing.closed.iter().any(|closed| closed.days.meets(&interval.into()));
+        for (name, user) in self.users.iter().filter(|_| meets_closed_days) {
+            let Some((text, filter)) = user.tables.get(&table.spec.name).and_then(|it| it.rows.as_ref()) else {
+                continue;
+            };
+            require!(
+                !may_turn(filter, columns, true),
+                Invalid,
+                "user {name} may read only the rows where {text}, and could see hidden rows once their values are null; \
+                 first revoke that, or make it exclude nulls"
+            );
+        }
+        Ok(())
+    }
 }
 
 fn holds_any(summary: &Summary, columns: &[String]) -> bool {

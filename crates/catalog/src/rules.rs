@@ -99,6 +99,9 @@ fn check_rolled_up_days(format: Format, table: &Table, op: &TableOp) -> Result<(
 
 fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), Refusal> {
     check_rolled_up_days(catalog.format, table, op)?;
+    if let TableOp::Forget { interval, forget, .. } = op {
+        catalog.check_forgetting(table, *interval, &forget.columns)?;
+    }
     match op {
         // The new definition is based on one that has been replaced, so `perform` has the better reason to refuse it.
         TableOp::UpdateIfUnchanged { declared_at, .. } if *declared_at != table.declared_at => Ok(()),

@@ -160,6 +160,7 @@ async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filt
         json!({"still_counted_in": still_counted_in.map(|it| it.to_string()), "dropped_summaries": dropped})
     };
     let mut reply = describe(&judge(&access.table)?);
+    access.caller.catalog.check_forgetting(&access.table, interval, &forget.columns).map_err(CallError::from)?;
     if mode.dry_run {
         let rolled_up =
             if forget.columns.is_empty() { Intervals::default() } else { access.table.rolled_up_days(interval) };
