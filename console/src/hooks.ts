@@ -1,28 +1,35 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { get, type ApiError, type Table } from "./api";
+import { ApiError, get, type Table } from "./api";
 
-/** `stale`: the value is from before a failure, or answers an earlier question. */
+/** `stale`: the value is from before a failure or an overdue refresh, or answers an earlier question. */
 export type Loaded<T> = { value?: T; error?: ApiError; stale?: boolean };
 
 /** However slow the cluster is, a page leaves it alone for this many times as long as the last refresh took. */
 const REST = 4;
+/** A refresh is overdue once it has taken this much longer than the one before it. */
+const OVERDUE_MS = 15_000;
 
 /** Loads whenever `key` changes, and again about `every` milliseconds while the tab can be seen. */
 export function useLoad<T>(load: (signal: AbortSignal) => Promise<T>, key: unknown[], every?: number): Loaded<T> {
   const [state, setState] = useState<Loaded<T>>({});
   useEffect(() => {
     const stop = new AbortController();
-    let timer: number | undefined, value: T | undefined;
+    let timer: number | undefined, value: T | undefined, took: number | undefined;
     const later = (ms: number) => (timer = window.setTimeout(() => (document.hidden ? later(500) : refresh()), ms));
     const refresh = async () => {
       const started = performance.now();
+      const error = new ApiError("timeout", "The broker is slow to answer, so this may be out of date.");
+      if (took !== undefined)
+        timer = window.setTimeout(() => setState({ value, error, stale: true }), took + OVERDUE_MS);
       const next = await load(stop.signal).then(
         (loaded) => ({ value: (value = loaded) }),
         (error) => ({ value, error, stale: true }),
       );
       if (stop.signal.aborted) return;
+      clearTimeout(timer);
+      took = performance.now() - started;
       setState(next);
-      if (every) later(Math.max(every, Math.min(REST * (performance.now() - started), 30_000)));
+      if (every) later(Math.max(every, Math.min(REST * took, 30_000)));
     };
     setState(({ value }) => ({ value, stale: true }));
     refresh();
