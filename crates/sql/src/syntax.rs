@@ -361,7 +361,7 @@ fn expression(expr: &Expr) -> Result<()> {
         Expr::BinaryOp { left, op, right } if is_comparison(op) => unchained([left, right]),
         Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => unchained([left, right]),
         Expr::IsNull(operand) | Expr::IsNotNull(operand) => unchained([operand]),
-        Expr::BinaryOp { left: _, op, right: _ } => operator(op),
+        Expr::BinaryOp { left, op, right } => operator(op).and_then(|()| apart_from_concatenation(op, [left, right])),
         Expr::AnyOp { left, compare_op, right: _, is_some: _ } | Expr::AllOp { left, compare_op, right: _ }
             if is_comparison(compare_op) =>
         {
@@ -399,6 +399,17 @@ fn operator(operator: &BinaryOperator) -> Result<()> {
         _ => "",
     };
     Err(unsupported(format!("there is no operator {operator}{advice}")))
+}
+
+/// Refuses arithmetic on the result of a `||` that is not in brackets. The parser takes `'Q' || n + 1` for that, as Druid
+/// does, while PostgreSQL adds first.
+fn apart_from_concatenation(operator: &BinaryOperator, operands: [&Expr; 2]) -> Result<()> {
+    use BinaryOperator::*;
+    let joins = |operand: &&Expr| matches!(operand, Expr::BinaryOp { op: StringConcat, .. });
+    if matches!(operator, Plus | Minus | Multiply | Divide | Modulo) && operands.iter().any(joins) {
+        return Err(invalid(format!("SQLs differ in whether || or {operator} comes first; write brackets")));
+    }
+    Ok(())
 }
 
 /// Refuses a comparison of the result of another, unless that is in brackets or is compared with `TRUE` or `FALSE`.
