@@ -3,18 +3,20 @@
 use super::{
     JSON,
     calls::{self, TypedFunction},
-    dates, element_of, is_nested, lowered_type, shown_kind,
+    dates, element_of, is_nested,
+    json_text::is_json_text,
+    lowered_type, shown_kind,
     typed::{self, Typed, read_scalar},
 };
 use crate::{
     catalog::{PlanSource, SourceKind},
     error::{invalid, unsupported},
-    functions::{APPROX_DISTINCT, NAMED},
+    functions::{self, APPROX_DISTINCT, NAMED},
     pushdown::project_as,
 };
 use baton_types::{
     ColumnType, Format,
-    functions::{TEXT_TO_NUMBER, through_doubles},
+    functions::{TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
     json,
 };
 use chrono_tz::Tz;
@@ -28,7 +30,8 @@ use datafusion::{
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{
         Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Subquery,
-        TryCast, Union, WindowFrameBound, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema,
+        TryCast, Union, WindowFrameBound, cast, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema,
+        when,
     },
 };
 use std::{mem, sync::Arc};
@@ -61,7 +64,9 @@ pub fn lower(plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(Lo
         return Ok((plan, kinds));
     }
     let plan = if release >= Format::V0_3_1 { plan.transform_up_with_subqueries(json_extremes)?.data } else { plan };
-    let plan = plan.transform_down_up_with_subqueries(lower_expressions, |node| lower_schema(node, zone))?.data;
+    let plan = plan
+        .transform_down_up_with_subqueries(|node| lower_expressions(node, release), |node| lower_schema(node, zone))?
+        .data;
     let plan = move_dates(plan, |place| kinds[place] == ColumnType::Date, zone, None)?;
     Ok((plan, kinds))
 }
@@ -139,9 +144,11 @@ fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 
 /// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have their nested
 /// types.
-fn lower_expressions(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+fn lower_expressions(mut node: LogicalPlan, release: Format) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&node.inputs());
-    let lowering = Lowering(&schema);
+    let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
+    let inputs: Vec<_> = inputs.iter().collect();
+    let lowering = Lowering { schema: &schema, inputs: (release >= Format::V0_3_1).then_some(&inputs) };
     match &mut node {
         LogicalPlan::Unnest(unnest) => {
             let listed = |column| match unnest.exec_columns.contains(&column) {
@@ -213,20 +220,31 @@ fn unordered_json() -> DataFusionError {
 
 /// Lowers expressions over columns of these types.
 #[derive(Clone, Copy)]
-struct Lowering<'a>(&'a DFSchema);
+struct Lowering<'a> {
+    schema: &'a DFSchema,
+    /// The plans that give those columns. Releases before 0.3.1 did not look into them.
+    inputs: Option<&'a [&'a LogicalPlan]>,
+}
 
 impl Lowering<'_> {
     fn typed(self, expr: Expr) -> Result<Typed> {
-        let kind = expr.get_type(self.0)?;
+        let kind = expr.get_type(self.schema)?;
         Ok(Typed::new(self.expr(expr)?, kind))
     }
 
     fn is_array(self, expr: &Expr) -> bool {
-        expr.get_type(self.0).is_ok_and(|kind| element_of(&kind).is_some())
+        expr.get_type(self.schema).is_ok_and(|kind| element_of(&kind).is_some())
     }
 
     fn is_json(self, expr: &Expr) -> bool {
-        expr.get_type(self.0).is_ok_and(|kind| shown_kind(&kind) == ColumnType::Json)
+        expr.get_type(self.schema).is_ok_and(|kind| shown_kind(&kind) == ColumnType::Json)
+    }
+
+    fn is_json_value(self, expr: &Expr) -> bool {
+        match self.inputs {
+            Some(inputs) => is_json_text(expr, inputs),
+            None => matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION),
+        }
     }
 
     fn children(self, expr: Expr) -> Result<Expr> {
@@ -248,7 +266,7 @@ impl Lowering<'_> {
                 if call.name() == NAMED
                     && let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) =
                         &call.args[0]
-                    && is_json_value(value)
+                    && self.is_json_value(value)
                     && matches!(field.data_type(), DataType::Int64 | DataType::Boolean) =>
             {
                 call.args[0] = read_scalar(self.expr((**value).clone())?, field.data_type());
@@ -256,10 +274,14 @@ impl Lowering<'_> {
             }
             // As in Druid, a JSON boolean is 1 or 0 beside a number.
             Expr::ScalarFunction(call)
-                if TEXT_TO_NUMBER.contains(&through_doubles(call.name())) && is_json_value(&call.args[0]) =>
+                if TEXT_TO_NUMBER.contains(&through_doubles(call.name())) && self.is_json_value(&call.args[0]) =>
             {
                 call.args[0] = typed::call(json::BOOLEAN_DIGIT_FUNCTION, [self.expr(mem::take(&mut call.args[0]))?]);
-                return Ok(expr);
+                let cuts_fraction = (call.name() == WITH_ALL_DIGITS[0].1).then(|| call.args[0].clone());
+                return match cuts_fraction {
+                    Some(text) => failing_on_fraction(expr, text),
+                    None => Ok(expr),
+                };
             }
             Expr::ScalarFunction(call)
                 if matches!(call.name(), "greatest" | "least") && call.args.iter().any(|it| self.is_json(it)) =>
@@ -268,8 +290,8 @@ impl Lowering<'_> {
             }
             Expr::ScalarFunction(call) => self.check_arguments(call.name(), &call.args)?,
             Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
-                let (from, to) = (value.get_type(self.0)?, field.data_type());
-                if is_json_value(value) && *to == DataType::Float64 {
+                let (from, to) = (value.get_type(self.schema)?, field.data_type());
+                if self.is_json_value(value) && *to == DataType::Float64 {
                     return Ok(read_scalar(self.expr(mem::take(value))?, to));
                 }
                 if is_nested(&from) || is_nested(to) {
@@ -312,7 +334,7 @@ impl Lowering<'_> {
                 self.mark_sort_keys(&mut window.params.order_by);
                 // DataFusion leaves the default's type as it is, and a string's text is not canonical text.
                 if let ("lag" | "lead", [value, _, default]) = (window.fun.name(), &mut window.params.args[..])
-                    && let kind = value.get_type(self.0)?
+                    && let kind = value.get_type(self.schema)?
                     && is_nested(&kind)
                 {
                     *default = Expr::Cast(Cast::new(Box::new(mem::take(default)), kind));
@@ -384,8 +406,13 @@ impl Lowering<'_> {
     }
 }
 
-fn is_json_value(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
+/// Arithmetic has read `text` as this `long`, before it was known to be JSON. Its type can no longer change.
+fn failing_on_fraction(long: Expr, text: Expr) -> Result<Expr> {
+    let [floor, ceiling] = [1, 2].map(|place| functions::call(WITH_ALL_DIGITS[place].1, None, vec![text.clone()]));
+    let has_fraction = floor.lt(ceiling);
+    // DataFusion reports a cast of a constant that fails, even in a branch that is never taken.
+    let failing = cast(when(has_fraction.clone(), text).end()?, DataType::Int64);
+    when(has_fraction, failing).otherwise(long)
 }
 
 /// No query can write a list or JSON as a literal, but DataFusion makes nulls of those types.
