@@ -9,7 +9,8 @@ summary that reads the column.
 
 **Why it stays.** Such a day has one cell for the long 5 and the string `'5'`, and no rows, so no fix can tell them apart. Reading only the
 raw days anew would make them disagree with the rolled-up ones, and refusing those would lose the only copy of their data. So the whole column
-keeps its values. `TRY_CAST(v AS DOUBLE)` gives one group.
+keeps its values. `TRY_CAST(v AS DOUBLE)` gives one group. A column that
+[a row filter reads](upgrade_finish_changes_values_under_row_filter.md) keeps them too.
 
 **Test.** The script, which is expected to fail.
 

@@ -8,8 +8,9 @@ rows and as `5.0` in later ones, so `GROUP BY` gave two groups.
 **Cause.** That release casts each stored column straight to the newest type.
 
 **Fix.** The commit that finishes the upgrade updates such a table, so that the column and its declared summaries are cast in steps.
-Earlier commits keep their effect. Stored deletions and row filters keep their expressions, and so their rows. Like a widening, this cannot be
-done to a column that rolled-up days use, [which stays open](upgrade_rolled_up_twice_widened_values_differ.md).
+Earlier commits keep their effect. Stored deletions keep their expressions, and so their rows. Like a widening, this cannot be
+done to a column that rolled-up days use, [which stays open](upgrade_rolled_up_twice_widened_values_differ.md), or
+[that a row filter reads](upgrade_finish_changes_values_under_row_filter.md).
 
 **Test.** The script, and two tests in `catalog/tests/columns.rs`.
 

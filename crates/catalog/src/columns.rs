@@ -63,9 +63,10 @@ impl Table {
     }
 
     /// Gives one text to each number of the columns that an earlier release widened to a double and then to a string. Like a
-    /// widening, this has their summaries built again, which rolled-up days do not allow.
-    pub(crate) fn cast_in_steps(&mut self, step: &mut Step) -> Result<(), Refusal> {
-        match self.spec.with_casts_in_steps(|column| !self.is_rolled_up_by(column)) {
+    /// widening, this is not done to a column that rolled-up days use, or that is among the `filtered` of row filters.
+    pub(crate) fn cast_in_steps(&mut self, filtered: &[Column], step: &mut Step) -> Result<(), Refusal> {
+        let is_filtered = |column: &DeclaredColumn| column.stored_as.iter().any(|it| filtered.contains(it));
+        match self.spec.with_casts_in_steps(|column| !self.is_rolled_up_by(column) && !is_filtered(column)) {
             Some(next) if step.format >= Format::V0_3_1 => self.perform(TableOp::Update(next.into()), step),
             _ => Ok(()),
         }

@@ -451,7 +451,9 @@ impl Catalog {
                 for (id, mut table) in self.tables.clone() {
                     if table.spec.decoding < Decoding::of(self.format) {
                         Arc::make_mut(&mut table).upgrade_decoding(&step);
-                        Arc::make_mut(&mut table).cast_in_steps(&mut step)?;
+                        let filtered: Vec<_> =
+                            self.row_filters(&table.spec.name).flat_map(|it| it.columns()).cloned().collect();
+                        Arc::make_mut(&mut table).cast_in_steps(&filtered, &mut step)?;
                         self.tables.insert(id, table);
                     }
                 }

@@ -187,3 +187,13 @@ fn without_rolled_up_days_such_a_column_and_its_summaries_are_cast_in_steps_once
     assert_eq!([&cost(&rig), &summaries[0].definition.keys()[0]], [&in_steps; 2]);
     assert_eq!(summaries[1].definition, of_nulls(in_steps));
 }
+
+#[test]
+fn such_a_column_keeps_its_values_if_a_row_filter_reads_it() {
+    let mut rig = widened_twice(Format::V0_3);
+    rig.commit(Op::User("u".into(), UserOp::Create([0; 32]))).unwrap();
+    rig.grant(rig.is_null("cost")).unwrap();
+    let before = cost(&rig);
+    rig.commit(Op::FinishUpgrade(Format::V0_3_1)).unwrap();
+    assert_eq!(cost(&rig), before);
+}
