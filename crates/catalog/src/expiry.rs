@@ -180,6 +180,14 @@ impl Table {
         Interval::new(self.expiry.kept_from, Interval::ALL.to)
     }
 
+    /// Whether a file touches the part of `time` that has expired, and can be brought back.
+    pub fn may_have_hidden_rows_in(&self, time: Interval) -> bool {
+        let hidden = time.intersect(Interval::new(self.expiry.kept_from, self.expiry.visible_from));
+        let in_tails = self.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
+        let mut files = self.timeline.children(None, hidden).map(|it| &it.file).chain(in_tails);
+        !hidden.is_empty() && files.any(|file| file.spans.overlaps(hidden))
+    }
+
     fn expiry_rules(&self) -> Rules<'_> {
         // A leaf cannot lose a part of a day.
         let for_leaves = |border| {

@@ -7,7 +7,7 @@ use super::{
     message::{IfMatch, Json, Options, Reply},
     table_file,
 };
-use crate::Code;
+use crate::{ApiError, Code};
 use axum::{http::header, response::IntoResponse};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_catalog::{Op, TableOp, Tail, raw_from};
@@ -96,10 +96,12 @@ pub async fn update(
         let now = SystemEnv.now();
         let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&spec, now));
         let mut reply = json!(lasting);
-        reply["rows"] = changes::unless_missing(changes::count(&access, expiring, Filter::TRUE).await)?;
+        // Rows that the present retention has expired by the true time are no consequence of the update.
+        let retained = Interval::new(access.table.retained_from(&access.table.spec, now), expiring.to);
+        reply["rows"] = count_unless_hidden(&access, expiring, retained).await?;
         if spec.keep_raw_if_shorter_than(&access.table.spec).is_some() {
             let closing = Interval::new(expiring.to.max(access.table.closing.due_before), raw_from(&spec, now));
-            reply["rolled_up_rows"] = changes::unless_missing(changes::count(&access, closing, Filter::TRUE).await)?;
+            reply["rolled_up_rows"] = count_unless_hidden(&access, closing, closing).await?;
         }
         return Ok(reply.into());
     }
@@ -145,6 +147,14 @@ pub async fn update(
     let reply = access.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await?;
     super::events::prepare(&access.service, &access.table.spec.name).await;
     Ok(reply)
+}
+
+/// A dry run's count of the rows in `time`. It is null if `at_stake` has hidden rows that could come back, which no query counts.
+async fn count_unless_hidden(access: &TableAdmin, time: Interval, at_stake: Interval) -> Result<Value, ApiError> {
+    if access.table.may_have_hidden_rows_in(at_stake) {
+        return Ok(Value::Null);
+    }
+    changes::unless_missing(changes::count(access, time, Filter::TRUE).await)
 }
 
 #[derive(serde::Deserialize)]
