@@ -8,6 +8,7 @@
 mod busy;
 mod corrections;
 mod exchange;
+mod former_rows;
 mod gather;
 mod lease;
 mod memory;

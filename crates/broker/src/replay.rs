@@ -1,14 +1,17 @@
 //! Reads a table's rejected records by its present definition, and stages their rows as a load.
 
-use crate::{Broker, UPLOAD_COPIES, rejects::fetch};
+use crate::{Broker, UPLOAD_COPIES, former_rows::FormerRows, rejects::fetch};
 use baton_catalog::{
-    Op, RecordFile, Refusal, RejectFile, RejectedRecord, Replay, ReplayAction, ReplayRule, Table, TableOp,
+    FormerReading, Op, RecordFile, Refusal, RejectFile, RejectedRecord, Replay, ReplayAction, ReplayRule, Table,
+    TableOp,
 };
 use baton_decode::{Outcome, Record, Registry, Schemas, Shaper};
 use baton_holder::DeepStore;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{EnvExt, Format, HiddenRows, LoadId, Millis, OFFSET, Offset, Reservation, TableSpec, Version};
+use baton_types::{
+    EnvExt, Format, HiddenRows, LoadId, Millis, OFFSET, Offset, Reservation, SpecError, TableSpec, Version,
+};
 use baton_wire::CallError;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
@@ -23,6 +26,10 @@ const RECORD_COPIES: u64 = 4;
 /// Rows are written once they take this much memory, or half of what an upload may have if that is less.
 const FILE_BYTES: u64 = 32 << 20;
 const MAY_BE_A_TOMBSTONE: &str = "it is empty, and the release that kept it did not note whether it was a tombstone";
+const IS_READ_OTHERWISE: &str = "the table now reads it in another way than when it was rejected, and that decides whether \
+    a deletion or a replacement covers it; undo that change for the time of the replay";
+
+pub(crate) type BatchError = Box<dyn Error + Send + Sync>;
 
 /// One batch of a replay. Nothing has changed until `replay` is committed.
 pub struct StagedReplay {
@@ -96,6 +103,7 @@ impl Broker {
         let newest =
             head.tables.get(&table.id).ok_or_else(|| Refusal::NotFound("the table has been dropped".into()))?;
         let (rules, accepted_from) = (newest.replay_rules(), newest.expiry.accepted_from);
+        let formers = newest.former_readings.clone();
         let file_bytes = FILE_BYTES.min(self.max_upload_bytes() / 2);
         let input_bytes: u64 = inputs.iter().map(|it| it.records.file.bytes).sum();
         let mut memory = self.uploads.reserve(RECORD_COPIES * input_bytes + UPLOAD_COPIES * file_bytes).await;
@@ -124,7 +132,7 @@ impl Broker {
         let schemas = schemas.map_err(|error| CallError::Failed(error.to_string()))?;
 
         waiting.make_contiguous().sort_by_key(|record| record.rejected_at);
-        let mut batch = ReplayBatch { spec, schemas, accepted_from, rules, waiting, tally: Tally::default() };
+        let mut batch = ReplayBatch { spec, schemas, accepted_from, rules, formers, waiting, tally: Tally::default() };
         let (mut files, mut rows, mut all_files) = (0, 0, None);
         while !batch.waiting.is_empty() {
             let uploads;
@@ -171,6 +179,7 @@ struct ReplayBatch {
     /// Rows with an earlier time are too old.
     accepted_from: Millis,
     rules: Vec<ReplayRule>,
+    formers: Vec<FormerReading>,
     /// In the order of their rejection.
     waiting: VecDeque<RejectedRecord>,
     tally: Tally,
@@ -189,17 +198,13 @@ struct Tally {
 
 impl ReplayBatch {
     /// Takes at least one waiting record, and more until their rows have `most_bytes`. Gives the files of those rows.
-    fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Segment>, Box<dyn Error + Send + Sync>> {
+    fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Segment>, BatchError> {
         // A row's offset is the position of its record in `taken`.
         let mut rows = Rows::with_offsets(&self.spec);
-        let mut of_kafka = Shaper::new(&self.spec, &rows, &self.schemas)?;
-        let mut of_builtin_log = Shaper::for_files(&self.spec, &rows)?;
+        let mut shape = shaping(&self.spec, &rows, &self.schemas, self.accepted_from)?;
         let mut taken = Vec::new();
         while let Some(kept) = self.waiting.pop_front() {
-            let shaper = if kept.is_from_kafka { &mut of_kafka } else { &mut of_builtin_log };
-            let (offset, envelope) = (Offset(taken.len() as u64), kept.envelope.as_ref());
-            let record = Record { offset, envelope, accepted_from: self.accepted_from, ..Record::of(&kept.payload) };
-            taken.push((shaper.push(&mut rows, record), kept));
+            taken.push((shape(&mut rows, taken.len(), &kept), kept));
             if rows.memory() as u64 >= most_bytes {
                 break;
             }
@@ -214,16 +219,26 @@ impl ReplayBatch {
             let below = Some(Offset(covered as u64));
             HiddenRows { interval: rule.interval, below, filter: rule.filter.clone(), blank: Vec::new() }
         };
+        let records = taken.iter().map(|(_, record)| record).collect();
+        let mut former_rows = FormerRows::new(&self.formers, &self.spec, &self.schemas, records);
         let mut left_out = Vec::new();
         for rule in &self.rules {
+            let matched_formerly = former_rows.judge(rule)?;
             match &rule.action {
-                ReplayAction::LeaveOut => left_out.push(hidden(rule)),
+                ReplayAction::LeaveOut => {
+                    left_out.push(hidden(rule));
+                    for segment in shaped.iter().filter(|_| !matched_formerly.is_empty()) {
+                        let rows = judge_rows(segment, vec![hidden(rule)])?.into_iter();
+                        let disputed = rows.filter(|(record, matches)| matched_formerly.get(record) == Some(&!matches));
+                        held.extend(disputed.map(|(record, _)| (record, IS_READ_OTHERWISE)));
+                    }
+                }
                 ReplayAction::HoldBack(why) => {
+                    let filter = Arc::new(self.spec.columns.may_hold(&rule.filter));
                     for segment in &shaped {
-                        let rows = judge_rows(segment, vec![hidden(rule)])?;
-                        held.extend(
-                            rows.into_iter().filter(|(_, is_hidden)| *is_hidden).map(|(record, _)| (record, &**why)),
-                        );
+                        let rows = judge_rows(segment, vec![HiddenRows { filter: filter.clone(), ..hidden(rule) }])?;
+                        let may_match = |(record, matches): &_| *matches || matched_formerly.get(record) == Some(&true);
+                        held.extend(rows.into_iter().filter(may_match).map(|(record, _)| (record, &**why)));
                     }
                 }
             }
@@ -245,8 +260,23 @@ impl ReplayBatch {
     }
 }
 
+/// A function that adds a record's rows to `rows`, with the record's position as their offset.
+pub(crate) fn shaping(
+    spec: &TableSpec,
+    rows: &Rows,
+    schemas: &Schemas,
+    accepted_from: Millis,
+) -> Result<impl FnMut(&mut Rows, usize, &RejectedRecord) -> Outcome + use<>, SpecError> {
+    let (mut of_kafka, mut of_builtin_log) = (Shaper::new(spec, rows, schemas)?, Shaper::for_files(spec, rows)?);
+    Ok(move |rows: &mut Rows, position: usize, kept: &RejectedRecord| {
+        let shaper = if kept.is_from_kafka { &mut of_kafka } else { &mut of_builtin_log };
+        let (offset, envelope) = (Offset(position as u64), kept.envelope.as_ref());
+        shaper.push(rows, Record { offset, envelope, accepted_from, ..Record::of(&kept.payload) })
+    })
+}
+
 /// For each row of the segment, its offset and whether it is hidden.
-fn judge_rows(segment: &Segment, hidden: Vec<HiddenRows>) -> Result<Vec<(usize, bool)>, ScanError> {
+pub(crate) fn judge_rows(segment: &Segment, hidden: Vec<HiddenRows>) -> Result<Vec<(usize, bool)>, ScanError> {
     let visible = visible_rows(&Input { hidden, ..Input::whole(segment.clone(), 0) })?;
     let section = &segment.sections()[0];
     let offsets = section.column(OFFSET)?.expect("the rows were written with offsets");
@@ -306,7 +336,8 @@ mod tests {
             rejected_at: Version(at),
         };
         let (waiting, tally) = ([0, 7].map(empty).into(), Tally::default());
-        let mut batch = ReplayBatch { spec, schemas, accepted_from: Millis::MIN, rules: Vec::new(), waiting, tally };
+        let (rules, formers) = (Vec::new(), Vec::new());
+        let mut batch = ReplayBatch { spec, schemas, accepted_from: Millis::MIN, rules, formers, waiting, tally };
         let files = batch.next_files(FILE_BYTES).unwrap();
         assert_eq!((files.len(), batch.tally.accepted, batch.tally.rejected), (1, 1, vec![empty(0)]));
     }

@@ -61,7 +61,7 @@ pub use physical::{Coverage, KeptSummary, Physical};
 pub use plan::{CatchUp, PlannedSegment, ScanPlan, SegmentPiece, TailPiece};
 pub use receipt::{Receipt, RequestKey};
 pub use rejects::{KeptRejects, RejectFile};
-pub use removal::{ReplayAction, ReplayRule};
+pub use removal::{FormerReading, ReplayAction, ReplayRule};
 pub use replay::{RecordFile, RejectedRecord, Replay};
 pub use replica::{CatalogError, Replica};
 pub use rules::{check_stored_filter, encode_change};

@@ -1,17 +1,23 @@
 //! The deletions and replacements that kept rejected records have missed, which a replay applies to their rows.
 //!
 //! A tombstone reaches only stored rows, and goes once they have been rewritten. A [`Removal`] stays for as long as the
-//! table keeps a record that was rejected before it.
+//! table keeps a record that was rejected before it. So does a [`FormerReading`], which tells whose row the record would have been.
 
-use crate::{Cause, Refusal, Replay, Table, commit::require, encode};
-use baton_types::{Format, Interval, Version, scan::Filter, time};
+use crate::{
+    Cause, Refusal, Replay, Table,
+    commit::{Step, require},
+    encode,
+};
+use baton_types::{Format, Interval, TableSpec, Version, scan::Filter, time};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 /// A table has at most this many removals, whose conditions have at most this many bytes, since they are in every
 /// snapshot. Beyond that, the oldest are merged.
 const MAX_REMOVALS: usize = 1_000;
 const MAX_BYTES: u64 = 4 << 20;
+/// It has at most this many former readings, which have as many bytes. Beyond that, the oldest are forgotten.
+const MAX_FORMER_READINGS: usize = 100;
 
 /// One deletion or replacement, or several old ones that have been merged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,8 +32,15 @@ pub(crate) struct Removal {
     is_merged: bool,
     /// At least the encoded size of `filter`, unless that is true.
     bytes: u64,
-    /// How each of the filter's columns was read from records at the time: see [`baton_types::TableSpec::reading_of`].
-    readings: BTreeSet<(String, u64)>,
+}
+
+/// A definition that an update has replaced by one that reads records in another way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerReading {
+    /// The version that replaced it.
+    pub until: Version,
+    /// `None` if it has been forgotten, with all before it.
+    pub spec: Option<Arc<TableSpec>>,
 }
 
 /// What a replay must do about the rows in `interval` that match `filter`, of the records that were rejected up to the
@@ -36,6 +49,7 @@ pub(crate) struct Removal {
 pub struct ReplayRule {
     pub covers: Version,
     pub interval: Interval,
+    /// With [`ReplayAction::HoldBack`], it may read columns that have since been dropped or widened.
     pub filter: Arc<Filter>,
     pub action: ReplayAction,
 }
@@ -51,12 +65,8 @@ impl Table {
     /// The rules by which a replay has the outcome that its records would have had if they had never been rejected.
     /// Wherever that outcome is not known yet, the records are held back.
     pub fn replay_rules(&self) -> Vec<ReplayRule> {
-        let of_removal = |&Removal { version, covers, interval, ref filter, is_merged, ref readings, .. }: &Removal| {
+        let of_removal = |&Removal { version, covers, interval, ref filter, is_merged, .. }: &Removal| {
             let can_be_undone = self.tombstones.iter().any(|it| it.version == version && it.is_restorable());
-            let is_read_anew = |(column, reading): &&(String, u64)| {
-                self.spec.columns.owner_of(column).is_some() && self.spec.reading_of(column) != *reading
-            };
-            let read_anew: Vec<_> = readings.iter().filter(is_read_anew).map(|(column, _)| column.as_str()).collect();
             let why = if can_be_undone {
                 format!("its time was replaced at version {version}, which can still be undone")
             } else if is_merged {
@@ -66,11 +76,6 @@ impl Table {
                     "the deletion at version {version} may cover it, and a column of its condition has since been \
                      dropped or widened"
                 )
-            } else if !read_anew.is_empty() {
-                format!(
-                    "the deletion at version {version} may cover it, and a column of its condition is now read from \
-                     records in another way; undo that change for the time of the replay"
-                )
             } else if covers == Version::default() {
                 format!(
                     "its time was replaced at version {version}, by a load that began before `baton upgrade finish`, and \
@@ -79,8 +84,7 @@ impl Table {
             } else {
                 return ReplayRule { covers, interval, filter: filter.clone(), action: ReplayAction::LeaveOut };
             };
-            let filter = Arc::new(self.spec.columns.may_hold(&regardless_of(filter, &read_anew)));
-            ReplayRule { covers, interval, filter, action: ReplayAction::HoldBack(why) }
+            ReplayRule { covers, interval, filter: filter.clone(), action: ReplayAction::HoldBack(why) }
         };
         let hold = |interval, why| ReplayRule {
             covers: Version(u64::MAX),
@@ -97,6 +101,13 @@ impl Table {
             rules.push(hold(hidden, format!("rows before {border} have expired by a clock that may be ahead")));
         }
         rules.extend(self.removals.iter().map(of_removal));
+        if let Some(forgotten) = self.former_readings.first().filter(|it| it.spec.is_none())
+            && let Some(covers) = self.removals.iter().map(|it| it.covers).max()
+        {
+            let why =
+                "a deletion or a replacement may cover it, and the table has been changed too often since to tell";
+            rules.push(ReplayRule { covers: covers.min(forgotten.until), ..hold(Interval::ALL, why.into()) });
+        }
         rules
     }
 
@@ -167,9 +178,7 @@ impl Table {
             return;
         }
         let bytes = encode(&filter).len() as u64;
-        let columns: BTreeSet<_> = filter.columns().into_iter().map(|column| column.name.clone()).collect();
-        let readings = columns.into_iter().map(|name| (name.clone(), self.spec.reading_of(&name))).collect();
-        self.removals.push_back(Removal { version, covers, interval, filter, is_merged: false, bytes, readings });
+        self.removals.push_back(Removal { version, covers, interval, filter, is_merged: false, bytes });
         loop {
             let is_too_large = self.removals.iter().map(|it| it.bytes).sum::<u64>() > MAX_BYTES;
             if !is_too_large && self.removals.len() <= MAX_REMOVALS {
@@ -188,8 +197,24 @@ impl Table {
                 (either(Arc::unwrap_or_clone(oldest.filter), &next.filter), oldest.bytes + next.bytes)
             };
             let (covers, filter) = (oldest.covers.max(next.covers), Arc::new(filter));
-            let readings = if filter.is_true() { BTreeSet::new() } else { &oldest.readings | &next.readings };
-            *next = Removal { covers, interval: hull, filter, is_merged: true, bytes, readings, ..*next };
+            *next = Removal { covers, interval: hull, filter, is_merged: true, bytes, ..*next };
+        }
+    }
+
+    /// Remembers the present definition, which is about to be replaced, if the table keeps rejected records.
+    pub(crate) fn note_former_reading(&mut self, step: &Step) {
+        if step.format < Format::V0_3_1 || self.record_files.is_empty() {
+            return;
+        }
+        self.former_readings.push(FormerReading { until: step.version, spec: Some(self.spec.clone()) });
+        let mut bytes = 0;
+        let kept = self.former_readings.iter().rev().take(MAX_FORMER_READINGS).take_while(|it| {
+            bytes += encode(it).len() as u64;
+            bytes <= MAX_BYTES
+        });
+        if let Some(newest_forgotten) = self.former_readings.len().checked_sub(kept.count() + 1) {
+            self.former_readings.drain(..newest_forgotten);
+            self.former_readings[0].spec = None;
         }
     }
 
@@ -198,23 +223,14 @@ impl Table {
         self.removals.retain(|it| it.version != version || it.is_merged);
     }
 
-    /// Forgets the removals that cover no kept record.
+    /// Forgets the removals and the former readings that concern no kept record.
     pub(crate) fn tidy_removals(&mut self) {
-        if !self.removals.is_empty() {
+        if !self.removals.is_empty() || !self.former_readings.is_empty() {
             let oldest = self.record_files.iter().map(|it| it.rejected_at).min();
-            self.removals.retain(|it| oldest.is_some_and(|oldest| oldest <= it.covers));
+            let has_record_by = |version| oldest.is_some_and(|oldest| oldest <= version);
+            self.removals.retain(|it| has_record_by(it.covers));
+            self.former_readings.retain(|it| has_record_by(it.until));
         }
-    }
-}
-
-/// A filter that holds wherever this one could, whatever the values of these columns.
-fn regardless_of(filter: &Filter, columns: &[&str]) -> Filter {
-    let each = |parts: &[Filter]| parts.iter().map(|part| regardless_of(part, columns)).collect();
-    match filter {
-        Filter::All(parts) => Filter::All(each(parts)),
-        Filter::Any(parts) => Filter::Any(each(parts)),
-        _ if filter.columns().iter().any(|it| columns.contains(&it.name.as_str())) => Filter::TRUE,
-        _ => filter.clone(),
     }
 }
 

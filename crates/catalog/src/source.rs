@@ -167,6 +167,9 @@ impl Table {
         if next.source != self.spec.source || is_reshaped {
             self.restart_readers();
         }
+        if is_reshaped {
+            self.note_former_reading(step);
+        }
         // While nodes of release 0.2 may replay this commit, it must leave nothing that they do not keep.
         if step.format < Format::V0_3 {
             return;

@@ -5,7 +5,7 @@ use crate::{
     SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
-    removal::Removal,
+    removal::{FormerReading, Removal},
 };
 use baton_types::{
     Content, FileId, FileRef, Format, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta,
@@ -63,6 +63,9 @@ pub struct Table {
     /// The deletions and replacements that came after some of those records, oldest first.
     #[serde(with = "Since0_3_1")]
     pub(crate) removals: Vector<Removal>,
+    /// The definitions that have been replaced since the oldest of those records was rejected, oldest first.
+    #[serde(with = "Since0_3_1")]
+    pub former_readings: Vec<FormerReading>,
     /// The cold segments that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
@@ -125,6 +128,7 @@ impl Table {
             record_files: Vector::new(),
             rejected_until: 0,
             removals: Vector::new(),
+            former_readings: Vec::new(),
             unreadable: Arc::default(),
             rolled_back_at: Version::default(),
             changes: Changes::default(),

@@ -376,6 +376,20 @@ fn rejected_events_are_held_back_once_their_deletion_has_been_forgotten_among_to
 }
 
 #[test]
+fn rejected_events_are_held_back_once_the_definition_that_rejected_them_has_been_forgotten() {
+    let mut world = World::new();
+    world.reject(NOW);
+    world.change(TableOp::Delete { interval: Interval::new(0, DAY), filter: is_user(PERSON), probe: None }).unwrap();
+    for update in 1..=110 {
+        world.update(|spec| spec.source.time_field = Some(format!("time{update}"))).unwrap();
+        let is_held = world.table().replay_rules().iter().any(|it| it.action != ReplayAction::LeaveOut);
+        assert_eq!((is_held, world.table().former_readings.len()), (update > 100, update.min(101)));
+    }
+    world.change(TableOp::ForgetRejects(Millis::MAX)).unwrap();
+    assert_eq!(world.table().former_readings, []);
+}
+
+#[test]
 fn rejected_events_are_kept_for_seven_measured_days_whatever_the_wall_clock_says() {
     for (stamp, later) in [(0, 365 * DAY), (365 * DAY, 0), (-365 * DAY, 0)] {
         let mut world = World::new();

@@ -4,7 +4,7 @@
 Promise: docs/guides/changing-tables.md, "A replay leaves out the rows that a deletion or a replacement would have removed, had their
 events not been rejected. So it does not bring back an erased person". The same page advises "Once your producers use the new name,
 change `from`".
-Cause: `Table::replay_rules` in catalog/src/removal.rs doubts a removal only if a column was dropped or widened (`are_current`). The
+Cause: `Table::replay_rules` in catalog/src/removal.rs doubted a removal only if a column was dropped or widened (`are_current`). The
 kept record is shaped by the present definition, in which the column is null or another value, so the stored condition misses it.
 The other way round, a condition such as `IS NULL` then matches, and events that no deletion covered are discarded.
 Right: such events are judged by the definition of the deletion's time, or held back.

@@ -7,7 +7,7 @@ pub use columns::{Columns, DeclaredColumn};
 pub use evolution::LastingChanges;
 
 use crate::{
-    ColumnType, Format, Millis, SpecError, TIME, TableSpec,
+    Column, ColumnType, Format, Millis, SpecError, TIME, TableSpec, Value,
     convert::TimeUnit,
     json::{self, Step},
     scan::Expr,
@@ -15,7 +15,7 @@ use crate::{
     time_text::Pattern,
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use std::collections::BTreeSet;
 
 /// How deep a record's values may nest, and so the most steps that a path can have.
 pub const MAX_NESTING: usize = 64;
@@ -210,38 +210,32 @@ impl TableSpec {
             || self.columns.dropped() != next.columns.dropped()
     }
 
-    /// A hash of all that decides which of a record's values a stored column gets, apart from its type.
-    pub fn reading_of(&self, stored: &str) -> u64 {
-        let mut columns = Vec::from_iter(self.columns.owner_of(stored));
-        // The list grows by the columns that the formulas of those in it read.
-        let mut next = 0;
-        while let Some(column) = columns.get(next).copied() {
-            next += 1;
-            let Some(formula) = self.formulas.iter().find(|it| it.column.as_ref() == Some(&column.name)) else {
-                continue;
-            };
-            formula.value.for_each_input(&mut |input| {
-                let is_read = |it: &&DeclaredColumn| input.as_column().is_some_and(|read| read.name == it.name);
-                let new: Vec<_> =
-                    self.columns.declared().iter().filter(is_read).filter(|it| !columns.contains(it)).collect();
-                columns.extend(new);
-            });
-        }
-        let readings = columns.iter().map(|it| {
-            (it.from.as_deref().unwrap_or(self.field_of(&it.name)), self.exploded_steps(it), &it.format, &it.sql)
-        });
-        let all = (&self.source.key_value_lists, Vec::from_iter(readings));
-        xxh3_64(&serde_json::to_vec(&all).expect("they are strings and numbers"))
-    }
-
-    /// How many steps of a column's path are on the exploded path too. `None` if it lies beside that, so that every row of a
-    /// record has the same value, whatever is exploded.
-    fn exploded_steps(&self, column: &DeclaredColumn) -> Option<usize> {
-        let (Ok(Origin::Value(path)), Ok(Some(exploded))) = (self.origin_of(column), self.exploded_path()) else {
+    /// The definition that gives these stored columns the same values, and reads nothing that they do not need. Unless they
+    /// need `__time`, it is 0. `None` if this definition fills none of them.
+    pub fn reading_only(&self, stored: &BTreeSet<String>) -> Option<Self> {
+        let mut needed: BTreeSet<_> = stored.iter().filter_map(|it| Some(&*self.columns.owner_of(it)?.name)).collect();
+        if needed.is_empty() {
             return None;
-        };
-        let shared = path.iter().zip(&exploded).take_while(|(own, exploded)| own == exploded).count();
-        (shared > 0 || path.is_empty() || exploded.is_empty()).then_some(shared)
+        }
+        // A formula reads only the results of those before it.
+        let mut formulas = Vec::new();
+        for formula in self.formulas.iter().rev() {
+            if formula.column.as_deref().is_some_and(|it| needed.contains(it)) {
+                formula.value.for_each_input(&mut |it| needed.extend([it.as_column().map_or(TIME, |it| &it.name)]));
+                formulas.insert(0, formula.clone());
+            }
+        }
+        let mut columns: Columns =
+            self.columns.declared().iter().filter(|it| needed.contains(&*it.name)).cloned().collect();
+        let mut source = self.source.clone();
+        source.condition = None;
+        if !needed.contains(TIME) {
+            let time = Column { name: TIME.into(), kind: ColumnType::Timestamp };
+            formulas.push(Formula { column: Some(TIME.into()), value: Expr::Literal(Value::Long(0), time.kind) });
+            columns.push(DeclaredColumn { sql: Some("0".into()), ..time.into() });
+            source.time_field = None;
+        }
+        Some(Self { columns, source, formulas, sort_by: Vec::new(), indexes: Vec::new(), ..self.clone() })
     }
 
     /// Whether both make the same rows of a loaded file.
