@@ -201,8 +201,9 @@ class Contents:
         self.history = history
         # By partition and offset, the outcomes that fit what was seen. Beside an update, a record without rows may have been
         # rejected by one definition or filtered by the other. Every other record has one outcome.
-        self.outcomes = [[[definition.rows(record) for definition in definitions] for record, definitions in zip(records, history.explain(partition))]
-                         for partition, records in enumerate(history.records)]
+        self.readers = [history.explain(partition) for partition in range(PARTITIONS)]  # The definition of each outcome.
+        self.outcomes = [[[definition.rows(record) for definition in definitions] for record, definitions in zip(records, readers)]
+                         for records, readers in zip(history.records, self.readers)]
         self.rows = [row for records in self.outcomes for outcomes in records for row in outcomes[0] or []]
         names = {"__time", "seq", "v", "total", *(extra.added_by for definition in history.definitions for extra in definition.extras)}
         self.columns = {name: np.array([as_number(row.get(name)) for row in self.rows]) for name in names}
@@ -232,20 +233,24 @@ class Contents:
                                        f"not {[row for row in right if row not in got][:3]}")
 
     def replay(self, definition):
-        """A deletion whose `n` was read from other elements may cover any row of the records that it names, so those are held back."""
+        """A record is held back if it is now read from other elements, and a deletion's verdict on one of its rows is not that on
+        the rows that it would have had. Those are by the first definition since its rejection that finds an element."""
         def elements(definition):
             return definition.array, definition.is_exploded
 
-        in_doubt = {(deletion.partition, seq) for deletion in self.history.deletions for seq in range(deletion.first, deletion.end)
-                    if elements(self.history.definition_at(deletion.version)) != elements(definition)}
+        def replayed(record, rejecter):
+            if not (rows := definition.rows(record)):
+                return rows
+            former = next(it for it in self.history.definitions[rejecter.number:] if record.get(it.array) or not it.is_exploded)
+            former_ns = [element["n"] for element in record.get(former.array, [])[:None if former.is_exploded else 1]]
+            deleted_ns = [it.n for it in self.history.deletions if it.partition == rows[0]["part"] and it.first <= rows[0]["seq"] < it.end]
+            is_disputed = any((row["n"] == n) != (n in former_ns) for row in rows for n in deleted_ns)
+            return REJECTED if is_disputed and elements(former) != elements(definition) else rows
 
-        def replayed(record):
-            rows = definition.rows(record)
-            return REJECTED if rows and (rows[0]["part"], rows[0]["seq"]) in in_doubt else rows
-
-        for records, all_outcomes in zip(self.history.records, self.outcomes):
-            for record, outcomes in zip(records, all_outcomes):
-                outcomes[:] = [replayed(record) if rows is REJECTED else rows for rows in outcomes]
+        for of_partition in zip(self.history.records, self.outcomes, self.readers):
+            for record, outcomes, readers in zip(*of_partition):
+                if REJECTED in outcomes:
+                    outcomes[:] = [replayed(record, reader) if rows is REJECTED else rows for rows, reader in zip(outcomes, readers, strict=True)]
 
     def check_reading(self, reading, promise):
         """For a reading of a whole partition, after the last deletion. It rules out the outcomes that do not fit it."""
@@ -258,12 +263,14 @@ class Contents:
             outcomes[:] = fitting
 
     def check_counts(self, status):
-        without_rows = [outcomes for records in self.outcomes for outcomes in records if not outcomes[0]]
-        least, most = (sum(which(rows is REJECTED for rows in outcomes) for outcomes in without_rows) for which in (all, any))
+        def bounds(is_counted):
+            return [sum(which(map(is_counted, outcomes)) for records in self.outcomes for outcomes in records) for which in (all, any)]
+
+        without_rows, (least, most) = bounds(lambda rows: not rows), bounds(lambda rows: rows is REJECTED)
         rejected, filtered, replayable = status["rejected"], status["filtered"], status["replayable"]
-        require(rejected + filtered == len(without_rows) and least <= rejected <= most and replayable == rejected, "stored-or-counted",
-                f"{len(without_rows)} records gave no row, of which {least} to {most} are invalid, but the status counts {filtered} as filtered, "
-                f"{rejected} as rejected and {replayable} as replayable")
+        require(without_rows[0] <= rejected + filtered <= without_rows[1] and least <= rejected <= most and replayable == rejected, "stored-or-counted",
+                f"{without_rows[0]} to {without_rows[1]} records gave no row, of which {least} to {most} are invalid, but the status counts "
+                f"{filtered} as filtered, {rejected} as rejected and {replayable} as replayable")
 
 
 def as_number(value):
