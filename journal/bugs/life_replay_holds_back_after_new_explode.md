@@ -9,6 +9,7 @@ came with the fix of [life_replay_after_new_from_brings_erased_back](life_replay
 
 **Fix.** It counts only for a column whose path shares steps with the exploded one. The audit's deletions also name a column within the
 array, so its model now says exactly which records are held back for that, and requires all others to be replayed.
+[A later fix](life_replay_misses_earlier_or_indirect_reading.md) compares the deletion's answers instead of the paths.
 
 **Test.** The script, and the audit.
 
