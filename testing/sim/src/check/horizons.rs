@@ -37,6 +37,11 @@ fn has_stayed_at_or_above(moves: &[(Millis, Millis)], floor: Millis, now: Millis
 }
 
 impl Horizons {
+    /// Takes the table after a commit during which it had no `keep.raw`, if only between two of its operations.
+    pub fn note_without_keep_raw(&mut self, table: &Table) {
+        self.cut_without_keep_raw = self.cut_without_keep_raw.iter().chain(days_cut_by_horizons(table)).collect();
+    }
+
     /// The days that may stay raw: a horizon stood in them before the table got `keep.raw`, and one still does.
     pub fn partly_expired_days(&self, table: &Table) -> Intervals {
         days_cut_by_horizons(table).collect::<Intervals>().intersect(&self.cut_without_keep_raw)
@@ -45,9 +50,6 @@ impl Horizons {
     /// Takes each version of the table in turn, as soon as any node knows it.
     pub fn check(&mut self, table: &Table, now: Millis) -> Result<(), Violation> {
         let expiry = &table.expiry;
-        if table.spec.keep.raw.is_none() {
-            self.cut_without_keep_raw = self.cut_without_keep_raw.iter().chain(days_cut_by_horizons(table)).collect();
-        }
         if self.visible_from.last().is_none_or(|(_, from)| *from != expiry.visible_from) {
             self.visible_from.push((now, expiry.visible_from));
         }

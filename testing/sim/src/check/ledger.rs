@@ -80,6 +80,15 @@ impl Ledger {
             self.world.count(name(op));
         }
         if let Some(table) = state.catalog.table(TABLE).cloned() {
+            let updates = commit.ops.iter().filter_map(|op| match op {
+                Op::Table(id, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) if *id == table.id => {
+                    Some(spec)
+                }
+                _ => None,
+            });
+            if before.iter().map(|it| &it.spec).chain(updates).any(|spec| spec.keep.raw.is_none()) {
+                state.horizons.note_without_keep_raw(&table);
+            }
             state.horizons.check(&table, self.world.now())?;
             before.inspect(|before| self.count_expiry(before, &table));
         }
