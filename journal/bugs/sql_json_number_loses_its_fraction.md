@@ -11,4 +11,4 @@ type by then, so beside a long it fails on a fraction, and whole numbers keep al
 
 **Test.** The script, and `crates/sql/tests/sql/cases/nested.txt`.
 
-**Cost.** A new error, which `RETURNING DOUBLE` avoids, and more work for each row in such arithmetic. It holds once the upgrade is finished.
+**Cost.** A new error, which `RETURNING DOUBLE` avoids, and more work for each row in such arithmetic. Summaries of earlier releases keep their meaning.

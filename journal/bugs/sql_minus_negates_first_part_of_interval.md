@@ -15,7 +15,5 @@ value. A number without a unit is seconds everywhere in a query's text and param
 **Test.** `testing/bugs/repro/sql_minus_negates_first_part_of_interval.py` and `crates/sql/tests/sql/cases/durations.txt`.
 
 **Cost.** A multiple of a fraction of a millisecond is refused, and so is `INTERVAL ('1 day' + '2 days')`. A query whose `DATE_BIN` has a
-parameter for its length is planned each time. An earlier release's summary of a misread interval is read only by a query that writes
-the length that it was taken for, and the next update of its table compiles it anew for later days.
-A length that `DATE_BIN` takes from a column is still months if it has no unit, since stored
-expressions call that function.
+parameter for its length is planned each time.
+[Earlier summaries](upgrade_summary_of_misread_interval_unreadable.md) and [computed lengths](sql_bucket_of_a_number_is_months.md) needed fixes of their own.

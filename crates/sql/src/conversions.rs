@@ -287,7 +287,7 @@ impl ExprPlanner for Operands {
         let zone = own.and_then(functions::Scalar::zone);
         // DataFusion would read a string literal itself: a time in UTC and as nanoseconds, and JSON as its bytes.
         let read_as = |argument: &mut Expr, kind: DataType| {
-            if is_text(argument) && is_spelled_out(argument) {
+            if self.0 >= Format::V0_3_1 && is_text(argument) && is_spelled_out(argument) {
                 *argument = cast(mem::take(argument), kind);
             }
         };
@@ -310,6 +310,18 @@ impl ExprPlanner for Operands {
             (ROUND_DOWN, [seconds]) if !(is_text(seconds) && is_spelled_out(seconds)) => {
                 return converter.time_of_seconds(mem::take(seconds), zone).map(PlannerResult::Planned);
             }
+            // These functions take a number without a unit for months. A string that is spelled out has got its unit.
+            ("date_bin" | "time_bucket", [length, ..]) if self.0 >= Format::V0_3_1 => match length.get_type(schema) {
+                Ok(kind) if kind.is_numeric() => {
+                    return Err(invalid("the length of a bucket needs a unit; write it like INTERVAL '5' MINUTE"));
+                }
+                Ok(DataType::Utf8) if !is_spelled_out(length) => {
+                    let in_seconds = functions::call("concat", None, vec![length.clone(), lit(" seconds")]);
+                    let is_number = call(TEXT_TO_LONG, length.clone()).is_not_null();
+                    *length = either(is_number, in_seconds, Some(mem::take(length)));
+                }
+                _ => {}
+            },
             ("time_extract", [length, field])
                 if length.get_type(schema).is_ok_and(|it| durations::is_duration(&it)) =>
             {

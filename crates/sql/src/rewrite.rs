@@ -284,8 +284,12 @@ impl Rewriter<'_> {
             }
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
+            Expr::Interval(interval) if self.dialect.release < Format::V0_3_1 => intervals::as_earlier(interval),
             Expr::Interval(interval) => intervals::spell_out(interval, 1),
-            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Expr::Interval(interval) = &**expr => {
+            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr }
+                if self.dialect.release >= Format::V0_3_1
+                    && let Expr::Interval(interval) = &**expr =>
+            {
                 intervals::spell_out(interval.clone(), -1)
             }
             Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Some(digits) = digits(expr) => {
@@ -475,7 +479,7 @@ impl Rewriter<'_> {
                 return self.expand("contains_string(fold_case($1), fold_case($2))", [take(value), take(part)]);
             }
             // As in an interval, a number without a unit is seconds. So a plan is not cached without its parameter's value.
-            ("date_bin" | "time_bucket", [stride, ..]) => match text(stride) {
+            ("date_bin" | "time_bucket", [stride, ..]) if is_current => match text(stride) {
                 Some(words) if words.trim_end().ends_with(|it: char| it.is_ascii_digit()) => {
                     **stride = string(format!("{} seconds", words.trim_end()));
                 }
