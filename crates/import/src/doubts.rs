@@ -12,8 +12,8 @@ use arrow_array::{
 };
 use arrow_schema::DataType;
 use baton_types::{
-    ColumnType, Millis, TIME, TableSpec, Value,
-    convert::LIKELY_TIMES,
+    ColumnType, Interval, Millis, TIME, TableSpec, Value,
+    convert::PLAUSIBLE_TIMES,
     scan::{Expr, Operator},
     shaping::{DeclaredColumn, Origin, PathStep},
     time::DAY,
@@ -212,14 +212,24 @@ impl Unit {
     const MICROS: Self = Self { name: "microseconds", nanos: 1_000 };
     const NANOS: Self = Self { name: "nanoseconds", nanos: 1 };
 
-    /// Another unit in which most of these counts are likely times, if none is in this one.
-    pub fn contradicted_by(self, counts: &[i64]) -> Option<Self> {
-        let likely_in = |unit: Self| {
-            let millis = |count: &i64| i128::from(*count) * i128::from(unit.nanos) / i128::from(Self::MILLIS.nanos);
-            counts.iter().filter(|count| millis(count).try_into().is_ok_and(|it| LIKELY_TIMES.contains(&it))).count()
+    /// The unit in which a count is a plausible time, or else the last day of 9999, which stands for no end.
+    fn of_count(count: i64) -> Option<Self> {
+        // Any count is near 1970 in a smaller unit than its own.
+        const NEAR_1970: Millis = PLAUSIBLE_TIMES.end / 1_000;
+        let first_that = |fits: fn(Millis) -> bool| {
+            let millis = |unit: &Self| i128::from(count) * i128::from(unit.nanos) / i128::from(Self::MILLIS.nanos);
+            let units = [Self::DAYS, Self::SECONDS, Self::MILLIS, Self::MICROS, Self::NANOS];
+            units.into_iter().find(|unit| millis(unit).try_into().is_ok_and(fits))
         };
-        let units = [Self::DAYS, Self::SECONDS, Self::MILLIS, Self::MICROS, Self::NANOS];
-        units.into_iter().find(|other| likely_in(*other) > counts.len() / 2).filter(|_| likely_in(self) == 0)
+        first_that(|time| (Interval::ALL.to - DAY..Interval::ALL.to).contains(&time))
+            .or_else(|| first_that(|time| PLAUSIBLE_TIMES.contains(&time) && time.abs() > NEAR_1970))
+    }
+
+    /// Another unit in which most of these counts seem to be, if none seems to be in this one.
+    pub fn contradicted_by(self, counts: &[i64]) -> Option<Self> {
+        let units: Vec<_> = counts.iter().filter_map(|count| Self::of_count(*count)).collect();
+        let is_of_most = |unit: &Self| units.iter().filter(|it| *it == unit).count() > counts.len() / 2;
+        units.iter().copied().find(is_of_most).filter(|_| !units.contains(&self))
     }
 }
 

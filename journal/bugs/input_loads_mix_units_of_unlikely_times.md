@@ -1,0 +1,13 @@
+# Separate loads mixed the units of dates of birth
+
+**How it showed.** Milliseconds and then microseconds were loaded into a `long` column whose times were mostly before 1990, or were 9999-12-31.
+
+**Found by** a review of [the fix for separate loads](input_loads_mix_time_units.md).
+
+**Cause.** A stored value told its unit only from 1990 to 2199.
+
+**Fix.** It does so from 1800 on, except within 84 days of the start of 1970, and on the last day of 9999.
+
+**Test.** The script.
+
+**Cost.** More refusals. A column that holds only times after 2199, other than that day, can be taken for one of a smaller unit.
