@@ -13,3 +13,4 @@ stored expression.
 **Test.** The script, which needs 0.3.0, and `an_update_keeps_an_interval_as_an_earlier_release_read_it`.
 
 **Cost.** Such a summary keeps its earlier meaning until its text is changed, as the guide to roll-up says.
+A time with a zone's name is now refused in any query, so a summary whose text has one is read by a query that writes that time in UTC.

@@ -16,7 +16,7 @@ KEYS = {
     "control": "t - INTERVAL '5 hours 30 minutes'",
     "minus": "t + -INTERVAL '5 hours 30 minutes'",
     "quarters": "DATE_BIN('3', t)",
-    "origin": "TIME_FLOOR(t, 'P1D', '2024-01-01 03:00:00 America/New_York')",
+    "least": "t > LEAST('2024-01-01', TIMESTAMP '2025-01-01')",
 }
 
 
