@@ -25,7 +25,7 @@ def attempt(adds_partitions):
         need(restore(c).returncode == 0, "the takeover failed")
         need(until(lambda: (count(c) or 0) >= 300, 60), "the restored cluster reads nothing again")
         is_said = lambda: (it := status_of(c)).get("problem") or any(p["state"] == "stopped" for p in it.get("partitions", [])) or c.call("/v1/status")[1].get("problems")
-        until(lambda: count(c) == 500 or is_said(), 60, 0.5)
+        until(lambda: count(c) == 500 or is_said(), 20, 0.5)
         return count(c), is_said(), status_of(c).get("lag")
 
 
