@@ -8,8 +8,9 @@ with no lag, stop or problem.
 **Cause.** Only the table file has the number of partitions, and the restore took that back.
 
 **Fix.** The leader already lists the log's partitions to find those of unknown tables. It now also raises a known table's `source.partitions`
-to what the log has.
+to what the log has. It lists at the start of its term, and again a second after a listing or a commit that failed. At first it slept for 15 s before
+each try, so one failure broke the guide's promise.
 
 **Test.** `testing/bugs/repro/durable_restore_hides_added_partitions.py`.
 
-**Cost.** The events count up to 15 s after the cluster has a leader. Until `baton upgrade finish` the log cannot be listed, so nothing changes.
+**Cost.** While the log is down, the leader asks it once a second. Until `baton upgrade finish` the log cannot be listed, so nothing changes.

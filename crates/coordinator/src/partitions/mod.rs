@@ -35,7 +35,7 @@ const DISCOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_EVERY: Duration = Duration::from_secs(60);
 /// The built-in log is searched for unknown tables this many times in each `release_after`.
 const LISTINGS_PER_DELAY: u32 = 8;
-/// The longest pause between two of those searches. Each term begins with such a pause.
+/// The longest pause between two of those searches. Each term begins with one, and one that fails is repeated soon.
 const LONGEST_LISTING_PAUSE: Duration = Duration::from_secs(15);
 /// How long an ingester's request for its assignments is kept if nothing changes. It is well below the request's timeout.
 const LONG_POLL: Duration = Duration::from_secs(1);
@@ -135,30 +135,32 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
 /// `release_after`, like all events that only another backup could need. Known tables get back the partitions that they
 /// have lost in this way.
 pub(crate) async fn reconcile_log(term: Arc<Term>) {
-    let delay = term.config.release_after;
+    let pause = (term.config.release_after / LISTINGS_PER_DELAY).clamp(DISCOVER_EVERY, LONGEST_LISTING_PAUSE);
     loop {
-        sleep((delay / LISTINGS_PER_DELAY).clamp(DISCOVER_EVERY, LONGEST_LISTING_PAUSE)).await;
-        if term.catalog().format < Format::V0_3_1 {
-            continue;
-        }
-        let Ok(LogContents { log: expected, mut ends }) = term.log.builtin_contents().await else { continue };
-        let catalog = term.catalog();
-        ends.sort_unstable();
-        let counts: BTreeMap<_, _> = ends.iter().map(|(table, last, _)| (*table, last.0 + 1)).collect();
-        let regained =
-            counts.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
-        // After a refusal, the next listing tries again.
-        join_all(regained.map(|(table, op)| term.commit(table, vec![op]))).await;
-        ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
-        if ends.is_empty() {
-            continue;
-        }
+        sleep(if reconcile_log_once(&term).await { pause } else { DISCOVER_EVERY }).await;
+    }
+}
+
+/// Returns whether the log could be listed, and every table got its partitions back.
+async fn reconcile_log_once(term: &Term) -> bool {
+    if term.catalog().format < Format::V0_3_1 {
+        return false;
+    }
+    let Ok(LogContents { log: expected, mut ends }) = term.log.builtin_contents().await else { return false };
+    let (catalog, delay) = (term.catalog(), term.config.release_after);
+    ends.sort_unstable();
+    let counts: BTreeMap<_, _> = ends.iter().map(|(table, last, _)| (*table, last.0 + 1)).collect();
+    let regained = counts.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
+    let commits = join_all(regained.map(|(table, op)| term.commit(table, vec![op]))).await;
+    ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
+    if !ends.is_empty() {
         // Another leader may have created a table. A head that is read after the listing has each one that took an append.
-        let Ok(head) = term.replica.head().await else { continue };
+        let Ok(head) = term.replica.head().await else { return false };
         ends.retain(|(table, ..)| !head.tables.contains_key(table));
         let release = |(table, partition, before)| ReleaseLogLater { table, partition, before, expected, delay };
         join_all(ends.into_iter().map(|end| term.log.release_later(release(end)))).await;
     }
+    commits.iter().all(Result::is_ok)
 }
 
 /// The update that gives a table the `count` partitions that the built-in log has for it, if it has fewer.
