@@ -10,7 +10,7 @@ use super::{
 use crate::{ApiError, Code};
 use axum::{http::header, response::IntoResponse};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use baton_catalog::{Op, TableOp, Tail, raw_from};
+use baton_catalog::{Op, Right, TableOp, Tail, raw_from};
 use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, format, scan::Filter, shaping::LastingChanges};
 use baton_wire::CallError;
 use serde_json::{Value, json};
@@ -32,7 +32,11 @@ pub struct ShowMode {
     formulas: bool,
 }
 
-pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> impl IntoResponse {
+pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> Result<impl IntoResponse, ApiError> {
+    // Tuning goes by everybody's queries. It is shown to those who write files, or who can read it in `sys` anyway.
+    if mode.tuned_layout && !access.caller.reads_whole(&access.table.spec.name) {
+        access.caller.rows(&access.table.spec.name, Right::Write)?;
+    }
     let spec = match mode {
         ShowMode { formulas: true, .. } => {
             json!({"formulas": BASE64_STANDARD.encode(format::encode(&access.table.physical.spec.formulas))})
@@ -40,7 +44,7 @@ pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> impl
         ShowMode { tuned_layout: true, .. } => json!(access.table.physical.spec),
         _ => json!(access.table.spec.as_file()),
     };
-    ([(header::ETAG, format!("\"{}\"", access.table.declared_at))], axum::Json(spec))
+    Ok(([(header::ETAG, format!("\"{}\"", access.table.declared_at))], axum::Json(spec)))
 }
 
 pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
