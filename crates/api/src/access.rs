@@ -109,6 +109,18 @@ impl Caller {
         self.is_admin().then_some(()).ok_or_else(|| Code::Forbidden.because("only an admin of the cluster may do this"))
     }
 
+    /// Fails unless the caller may still change the cluster and `table` in every way that `earlier` could.
+    pub fn require_rights_of(&self, earlier: &Self, table: Option<&str>) -> Result<(), ApiError> {
+        if earlier.is_admin() {
+            return self.require_admin();
+        }
+        let Some(table) = table else { return Ok(()) };
+        for right in [Right::Write, Right::Admin].into_iter().filter(|right| earlier.rows(table, *right).is_ok()) {
+            self.rows(table, right)?;
+        }
+        Ok(())
+    }
+
     /// The owners whose queries this caller may see and cancel.
     pub fn oversees(&self) -> Owners {
         self.user.as_ref().map_or(Owners::All, |(_, user)| Owners::Token(user.token_hash))

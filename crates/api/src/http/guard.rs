@@ -82,6 +82,8 @@ pub struct Known {
     pub credential: Credential,
     pub caller: Caller,
     keyed: Option<KeyedRequest>,
+    /// The table that the path names.
+    table_name: Option<String>,
 }
 
 impl FromRequestParts<Arc<Service>> for Known {
@@ -90,7 +92,8 @@ impl FromRequestParts<Arc<Service>> for Known {
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
         let credential = credential(&parts.headers).unwrap_or_default();
         let keyed = parts.extensions.get().cloned();
-        Ok(Self { caller: service.identify(&credential).await?, service: service.clone(), credential, keyed })
+        let caller = service.identify(&credential).await?;
+        Ok(Self { caller, service: service.clone(), credential, keyed, table_name: None })
     }
 }
 
@@ -148,7 +151,7 @@ impl<N: Need> FromRequestParts<Arc<Service>> for TableAccess<N> {
         if N::RIGHT.is_some() || !by.caller.knows(&name) {
             by.caller.rows(&name, N::RIGHT.unwrap_or(Right::Read))?;
         }
-        Ok(Self { table: by.table(&name)?, by, need: PhantomData })
+        Ok(Self { table: by.table(&name)?, by: Known { table_name: Some(name), ..by }, need: PhantomData })
     }
 }
 
@@ -158,6 +161,17 @@ impl Known {
         self.caller.catalog.table(name).cloned().ok_or_else(unknown)
     }
 
+    /// Fails if the caller has lost a right that let the request in. Those were checked when its headers came, and the
+    /// client decides how much later its body comes.
+    pub async fn confirm_rights(&self) -> Result<(), ApiError> {
+        // Only a user's rights can be revoked.
+        if self.caller.catalog.users.is_empty() {
+            return Ok(());
+        }
+        let now = self.service.identify(&self.credential).await?;
+        now.require_rights_of(&self.caller, self.table_name.as_deref())
+    }
+
     pub async fn commit(&self, what: &str, op: Op) -> Reply {
         self.commit_with_reply(what, op, json!({})).await
     }
@@ -165,6 +179,7 @@ impl Known {
     /// Every change to the catalog goes through here, and so is logged with who asked for it. `reply` is what the
     /// client is told beside the version. It is fixed before the commit, so that a repeated request is told the same.
     pub async fn commit_with_reply(&self, what: &str, op: Op, mut reply: Value) -> Reply {
+        self.confirm_rights().await?;
         let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply, super::idempotency::sender(self)));
         let version = self.service.broker.propose_with(op, receipt).await?;
         tracing::info!(user = self.credential.name().map(|name| &**name), %version, "{what}");

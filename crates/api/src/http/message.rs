@@ -134,7 +134,19 @@ impl UploadShare {
 }
 
 /// Reads the body of an append or an upload, once it has begun to arrive and there is room for `copies` copies of it.
+/// It fails if the sender has lost its rights meanwhile.
 pub async fn read_upload(
+    by: &Known,
+    copies: u64,
+    body: Body,
+    limit: usize,
+) -> Result<(Bytes, baton_types::Reservation), ApiError> {
+    let upload = receive_upload(by, copies, body, limit).await?;
+    by.confirm_rights().await?;
+    Ok(upload)
+}
+
+async fn receive_upload(
     by: &Known,
     copies: u64,
     mut body: Body,

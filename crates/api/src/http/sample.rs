@@ -35,6 +35,7 @@ pub async fn latest_records(
 }
 
 pub async fn sample(Admin(by): Admin, Json(source): Json<Source>) -> Reply {
+    by.confirm_rights().await?;
     let (_, records, schemas) = latest_records(&by, &source).await?;
     let decode = move || {
         let (mut events, mut unreadable, mut room) = (Vec::new(), Vec::new(), MAX_BYTES);
