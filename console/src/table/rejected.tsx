@@ -11,7 +11,7 @@ const REFRESH_INTERVAL_MS = 5_000;
 const TRIES = 5;
 const REASONS = `SELECT reason, MIN(event) FROM sys.rejected WHERE table_name = ? GROUP BY 1 ORDER BY COUNT(*) DESC LIMIT 5`;
 
-type Count = "accepted" | "rows" | "filtered" | "too_old" | "rejected" | "lost";
+type Count = "accepted" | "rows" | "deleted" | "filtered" | "too_old" | "rejected" | "lost";
 type Batch = Record<Count, number> & { done: boolean; up_to: number; reason: string | null };
 
 async function replayBatch(table: string, up_to?: number) {
@@ -96,6 +96,7 @@ function Report({ batches, isRunning }: { batches: Batch[]; isRunning?: boolean 
     <div class={`notice ${total("rejected") || total("lost") ? "warn" : "good"}`} role="status">
       {isRunning ? "So far replayed" : "Replayed"} {format.count(total("accepted"), "event")}, which gave{" "}
       {format.count(total("rows"), "row")}.{say("filtered", "event", "Without a row")}
+      {say("deleted", "row", "Left out as deleted or replaced")}
       {say("too_old", "row", "Older than the retention")}
       {say("lost", "event", "Lost from deep storage")}
       {say("rejected", "event", "Rejected again, and kept")} {reason && <code>{reason}</code>}
