@@ -40,6 +40,7 @@ outside it, so a one-day backfill does not cost the month its summary. Jobs late
 
 Streamed files keep each row's offset until their first compaction, so that a fence can cut through them. The catalog
 refuses a compaction that would forget offsets above a fence which it has not applied (`Table::is_frozen`).
+Such a file can still be purged, by [a job that keeps its offsets](bugs/life_open_replacement_holds_up_erasure.md).
 
 ## What it costs
 

@@ -259,6 +259,12 @@ pub enum TableOp {
         partitions: Vec<Partition>,
         log: LogIdentity,
     },
+    /// Swaps a seal of the timeline for files with its visible rows, which have kept their offsets.
+    PurgeSeal {
+        read_at: Version,
+        input: FileId,
+        outputs: Vec<SegmentMeta>,
+    },
 }
 
 /// Why an op changed nothing.

@@ -82,6 +82,11 @@ impl Reach {
         self.spared.binary_search(&host).is_ok()
     }
 
+    /// Notes that a raw file has no hidden row.
+    pub(crate) fn spare(&mut self, file: FileId) {
+        self.spared.insert(self.spared.partition_point(|it| *it < file), file);
+    }
+
     /// Whether some of these offsets lie below the tombstone's fence and were not seen by its probe.
     pub(crate) fn has_unprobed(&self, fence: &[Offset], partition: Partition, offsets: &Offsets) -> bool {
         offsets.start.max(fence_of(&self.probed, partition)) < offsets.end.min(fence_of(fence, partition))

@@ -329,22 +329,29 @@ impl Table {
     /// Whether a job that read the table at `read_at` must not merge this raw segment or leaf with others, because a
     /// replacement or a tombstone still needs to tell its rows apart.
     pub fn is_frozen(&self, segment: &SegmentEntry, read_at: Version) -> bool {
-        // Compaction forgets offsets, so it must not take in rows above a fence that it has not applied.
-        let crosses = |interval: Interval, fence: &[Offset]| match &segment.origin {
-            Origin::Stream { partition, offsets } => {
-                segment.file.spans.overlaps(interval) && offsets.end > fence_of(fence, *partition)
-            }
-            _ => false,
-        };
-        let by_tombstone = |tombstone: &Arc<Tombstone>| match &tombstone.cause {
-            _ if tombstone.version > read_at => crosses(tombstone.interval, &tombstone.fence),
+        self.is_frozen_by_tombstone(segment, read_at) || self.replacements_that_spare(segment).next().is_some()
+    }
+
+    fn is_frozen_by_tombstone(&self, segment: &SegmentEntry, read_at: Version) -> bool {
+        self.tombstones.iter().any(|tombstone| match &tombstone.cause {
+            _ if tombstone.version > read_at => is_above_fence(segment, tombstone.interval, &tombstone.fence),
             Cause::Restorable { added } => {
                 tombstone.over(segment).is_some() || added.binary_search(&segment.id()).is_ok()
             }
             Cause::Replaced | Cause::Deleted | Cause::Expired => false,
-        };
-        self.tombstones.iter().any(by_tombstone)
-            || self.loads.values().any(|load| load.replace.is_some_and(|interval| crosses(interval, &load.fence)))
+        })
+    }
+
+    /// The open replacements that will have to spare some of the segment's rows, by their offsets.
+    fn replacements_that_spare(&self, segment: &SegmentEntry) -> impl Iterator<Item = &Load> {
+        self.loads.values().filter(|load| load.replace.is_some_and(|it| is_above_fence(segment, it, &load.fence)))
+    }
+
+    /// Whether only open replacements freeze the segment, so that [`crate::TableOp::PurgeSeal`] can rewrite it. A
+    /// replacement that knows when it began shows that the cluster's format has that operation.
+    pub fn is_purged_as_seal(&self, segment: &SegmentEntry, read_at: Version) -> bool {
+        self.replacements_that_spare(segment).any(|load| load.began != Version::default())
+            && !self.is_frozen_by_tombstone(segment, read_at)
     }
 
     /// The segments that a job read, if they are distinct, current, and were in the table as the job saw it.
@@ -378,6 +385,44 @@ impl Table {
         let inputs = self.job_inputs(read_at, inputs, step)?;
         step.admit(&outputs)?;
         require!(inputs.iter().all(|segment| !self.is_frozen(segment, read_at)), Stale, "a replacement is in the way");
+        let rewrites = inputs.iter().map(|segment| segment.rewrites()).max().unwrap_or(0).saturating_add(1);
+        self.swap_rows(read_at, &inputs, outputs, Origin::Compacted { rewrites, shard }, step)
+    }
+
+    /// As [`Self::compact`] for one seal, whose outputs are seals too. So an erasure need not wait for a replacement to end.
+    pub(crate) fn purge_seal(
+        &mut self,
+        read_at: Version,
+        input: FileId,
+        outputs: Vec<SegmentMeta>,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let inputs = self.job_inputs(read_at, &[input], step)?;
+        step.admit(&outputs)?;
+        let origin = inputs[0].origin.clone();
+        require!(matches!(origin, Origin::Stream { .. }), Invalid, "{input} is not a seal");
+        require!(!self.is_frozen_by_tombstone(&inputs[0], read_at), Stale, "a replacement is in the way");
+        let ids: Vec<_> = outputs.iter().map(|file| file.file.id).collect();
+        self.swap_rows(read_at, &inputs, outputs, origin, step)?;
+        // A tombstone goes by a seal's offsets and not by its age, so it must be told that the job has applied it.
+        for id in ids {
+            let output = self.timeline.current(id)?;
+            for tombstone in self.tombstones.iter_mut().filter(|it| it.version <= read_at && it.over(&output).is_some())
+            {
+                Arc::make_mut(tombstone).reach.spare(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn swap_rows(
+        &mut self,
+        read_at: Version,
+        inputs: &[Arc<SegmentEntry>],
+        outputs: Vec<SegmentMeta>,
+        origin: Origin,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
         let files = || inputs.iter().map(|segment| &segment.file).chain(&outputs);
         require!(files().all(|file| matches!(file.content, Content::Rows { .. })), Invalid, "only rows are compacted");
         let had: u64 = inputs.iter().map(|segment| segment.file.rows()).sum();
@@ -394,9 +439,7 @@ impl Table {
         let split: BTreeSet<_> = chains.iter().flatten().copied().filter(|id| !is_common(id)).collect();
         inputs.iter().map(|segment| segment.id()).chain(split).try_for_each(|id| self.retire(id, step))?;
 
-        let rewrites = inputs.iter().map(|segment| segment.rewrites()).max().unwrap_or(0).saturating_add(1);
-        let segment =
-            |file| SegmentEntry { parent, ..SegmentEntry::new(file, Origin::Compacted { rewrites, shard }, read_at) };
+        let segment = |file| SegmentEntry { parent, ..SegmentEntry::new(file, origin.clone(), read_at) };
         outputs.into_iter().try_for_each(|file| self.timeline.insert(segment(file)))?;
         // Each summary's spans must go on holding its children's, or a search by time could miss a child.
         let mut below = parent;
@@ -412,5 +455,16 @@ impl Table {
             below = node.parent;
         }
         Ok(())
+    }
+}
+
+/// Whether the segment may have rows in `interval` that lie above the fence. Compaction forgets offsets, so it must not
+/// take in such rows before it has applied that fence.
+fn is_above_fence(segment: &SegmentEntry, interval: Interval, fence: &[Offset]) -> bool {
+    match &segment.origin {
+        Origin::Stream { partition, offsets } => {
+            segment.file.spans.overlaps(interval) && offsets.end > fence_of(fence, *partition)
+        }
+        _ => false,
     }
 }

@@ -280,6 +280,7 @@ impl Table {
             TableOp::Compact { read_at, inputs, outputs, shards } => {
                 self.compact(read_at, &inputs, outputs, shards, step)
             }
+            TableOp::PurgeSeal { read_at, input, outputs } => self.purge_seal(read_at, input, outputs, step),
             TableOp::Summarise { read_at, tried, covers, absorbs, file } => {
                 self.summarise(read_at, &tried, &covers, &absorbs, file, step)
             }

@@ -210,6 +210,17 @@ impl World {
         self.pending.push(op);
     }
 
+    /// Rewrites a seal that an open replacement has frozen, if there is one. Returns whether there was.
+    fn start_seal_purge(&mut self) -> bool {
+        let (table, read_at) = (self.table(), self.catalog.version);
+        let seals: Vec<_> = table.timeline.iter().filter(|it| table.is_purged_as_seal(it, read_at)).collect();
+        let Some(seal) = seals.choose(&mut self.random) else { return false };
+        let rows = table.rows_of(seal, &table.kept().into()).map_or_else(Vec::new, |piece| self.read(&piece, None));
+        let outputs = rows.chunks(3).map(|rows| self.write(rows.to_vec(), None)).collect();
+        self.pending.push(TableOp::PurgeSeal { read_at, input: seal.id(), outputs });
+        true
+    }
+
     /// Attaches a summary to a summary or a copy to a raw segment, or repacks some of a segment's files.
     fn start_attachment(&mut self) {
         let (table, read_at) = (self.table(), self.catalog.version);
@@ -343,6 +354,20 @@ impl World {
 
 #[test]
 fn every_plan_has_each_visible_row_once() {
+    check_histories(World::step);
+}
+
+#[test]
+fn seals_that_are_purged_under_open_replacements_keep_each_visible_row() {
+    let mut purges = 0;
+    check_histories(|world| {
+        world.step();
+        purges += usize::from(world.random.random_bool(0.3) && world.start_seal_purge());
+    });
+    assert!(purges > 100, "only {purges} seals were purged");
+}
+
+fn check_histories(mut take_step: impl FnMut(&mut World)) {
     for seed in 0..400 {
         let (random, catalog) = (StdRng::seed_from_u64(seed), Catalog::default());
         let mut world = World {
@@ -355,7 +380,7 @@ fn every_plan_has_each_visible_row_once() {
         };
         assert!(world.commit(Op::CreateTable(Arc::new(TableSpec::from_json(SPEC).unwrap()))));
         for step in 0..250 {
-            world.step();
+            take_step(&mut world);
             let kept = world.table().kept();
             world.facts.retain(|fact| kept.contains(fact.row.time));
             if step % 50 == 0 {

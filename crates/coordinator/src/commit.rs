@@ -134,7 +134,7 @@ fn is_upkeep(op: &Op) -> bool {
         op,
         Op::RaiseFloor(_)
             | Op::Table(_, MergeCheckpoints(_) | Seal { .. } | Handoff { .. } | Compact { .. } | Summarise { .. })
-            | Op::Table(_, Place { .. } | Attach { .. } | Tick(_) | Tidy)
+            | Op::Table(_, PurgeSeal { .. } | Place { .. } | Attach { .. } | Tick(_) | Tidy)
     )
 }
 

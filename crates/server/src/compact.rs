@@ -108,7 +108,7 @@ impl Server {
             let memory = if outgrew_guess { run.memory } else { guess.min(run.memory) };
             let (selected, rows) = (selection.clone(), slice.clone());
             let (spec, limits, split) = (spec.clone(), run.limits, split.clone());
-            match self.step(run, memory, move || selected.write(&spec, rows, limits, split, memory)).await? {
+            match self.step(run, memory, move || selected.write(&spec, rows, limits, cut, split, memory)).await? {
                 (Ok(segments), _until_stored) => {
                     segments.iter().for_each(&mut written);
                     files.extend(self.store(run.read_at, segments).await?);
@@ -177,10 +177,11 @@ impl Selection {
         spec: &TableSpec,
         slice: Range<u64>,
         limits: FileLimits,
+        cut: Cut,
         split: Split,
         memory: u64,
     ) -> Result<Vec<Segment>, Error> {
-        let mut rows = Rows::new(spec);
+        let mut rows = if cut == Cut::Seal { Rows::with_offsets(spec) } else { Rows::new(spec) };
         for (input, range) in self.input_ranges(&slice) {
             let selected = match &input.rows {
                 Some(rows) => Some(rows[range.start as usize..range.end as usize].to_vec()),

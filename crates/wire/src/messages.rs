@@ -622,6 +622,8 @@ pub enum Cut {
     Key,
     /// Nowhere, if the rows fit one file. They are sorted by the key across all their time, as a second copy needs.
     Nowhere,
+    /// In time. The rows keep their offsets, so that the outputs can take the place of a seal.
+    Seal,
 }
 
 /// Where the rows for one summary of a rolled-up leaf come from.

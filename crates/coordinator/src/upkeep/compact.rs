@@ -73,10 +73,15 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
         tasks.extend(dense.map(|run| cutting("shard", run, Cut::Key)));
     }
 
+    let purge = |segment: &SegmentEntry, task| UpkeepTask { is_deferred: erase::may_wait(context, segment), ..task };
+    for &seal in siblings.iter().filter(|it| table.is_purged_as_seal(it, version) && context.needs_purge(it)) {
+        tasks.push(purge(seal, cutting("purge", &[seal], Cut::Seal)));
+    }
+
     let taken: std::collections::BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
     for segment in raw().filter(|segment| !taken.contains(&segment.id())) {
         if context.needs_purge(segment) {
-            tasks.push(UpkeepTask { is_deferred: erase::may_wait(context, segment), ..task("purge", &[segment]) });
+            tasks.push(purge(segment, task("purge", &[segment])));
         } else if policy.compaction && needs_sorting(context, segment) {
             tasks.push(UpkeepTask { is_paced: true, ..task("sort", &[segment]) });
         } else if policy.compaction && segment.rewrites() == 0 && splits(size(segment)) {

@@ -370,6 +370,9 @@ impl UpkeepTask {
         let (read_at, inputs, host) = (self.read_at, self.locks.clone(), self.locks[0]);
         Some(match (self.work.clone(), outputs.first().cloned()) {
             (Work::Sample, _) => return None,
+            (Work::Compact { cut: Cut::Seal }, _) => {
+                TableOp::PurgeSeal { read_at, input: host, outputs: outputs.clone() }
+            }
             (Work::Compact { cut }, _) => {
                 TableOp::Compact { read_at, inputs, outputs: outputs.clone(), shards: cut == Cut::Key }
             }

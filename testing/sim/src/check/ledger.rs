@@ -173,6 +173,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Tick(_) => "ops: ticks",
             TableOp::Compact { shards: true, .. } => "ops: shardings",
             TableOp::Compact { .. } => "ops: compactions",
+            TableOp::PurgeSeal { .. } => "ops: purges of seals under open replacements",
             TableOp::Summarise { .. } => "ops: summaries",
             TableOp::Tune { .. } => "ops: choices of tuning",
             TableOp::Attach { file: Some(_), .. } => "ops: attachments",
