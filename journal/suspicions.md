@@ -31,3 +31,4 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **What a deletion does not reach** (K35): no bug. A load that ends after a deletion comes after it, as `pairs.rs` checks. A restore goes back by request, and is refused without a takeover. The guides say how long dropped columns' values and the query log's literals stay.
 - **Garbage stays if no coordinator lives for a grace period** (K50): not changed. It costs only room, and ends with the first process that lives for ten minutes. Jobs that are put off, or tried again by a new leader, lose no row either.
 - **A restore revives revoked tokens:** true by reading, since users are part of the catalog, and a restored deep storage knows nothing later. It is what a restore is asked to do, but was said nowhere. The guide and the takeover now say so.
+- **Over ten stray records with one forbidden schema id stall their partition:** true by reading, and what promise K4 requires. Nothing tells them from sound records whose schema the credentials do not cover yet. Nothing is lost, the status says why, and the wait ends when the registry answers for that id. The README's limits say so.
