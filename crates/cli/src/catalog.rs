@@ -94,6 +94,7 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
         terminal::report("The later commits have been put back.\n");
     }
     let catalog = approved?;
+    takeover.announce(&*deep).await?;
     snapshots(&takeover.next.snapshots).store(catalog.clone()).await?;
     takeover.commit(&*deep, &home).await?;
     terminal::report(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));

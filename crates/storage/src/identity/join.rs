@@ -1,7 +1,8 @@
 //! Founding a cluster, joining one, and handing its deep storage to another catalog.
 
 use super::{
-    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner, checked_line,
+    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner, TAKEOVERS,
+    checked_line,
     confirmations::{self, Notes},
     deletions,
     judge::{CatalogFindings, Findings, Verdict, judge},
@@ -222,6 +223,11 @@ impl Takeover {
     /// The sorted paths of the segments that the new owner will be able to read.
     pub async fn segments(&self, deep: &dyn Store) -> Result<Vec<String>, StoreError> {
         deletions::list_segments(deep, 1..=self.next.generation).await
+    }
+
+    /// Records the folder `next.snapshots` before anything is put there, so that it can be found if the takeover fails.
+    pub async fn announce(&self, deep: &dyn Store) -> Result<(), StoreError> {
+        deep.create_unique(&format!("{TAKEOVERS}/{:016x}", self.next.membership.token), checked_line(&self.next)).await
     }
 
     /// Carries the takeover out. From its first write on, the former owner's nodes begin no deletion. If it fails

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! deep storage     cluster/owners/N         the record with the highest N names the catalog that owns these files
+//!                  cluster/takeovers/TOKEN  the record that a takeover meant to add, whether or not it got that far
 //!                  cluster/pulses/TOKEN/    counts that this catalog has reached, if it is in etcd (`pulse`)
 //!                  cluster/deleting/, cluster/spare/   deletions that are under way, and copies against them (`deletions`)
 //!                  cluster/locations/       where these files have been used, before they were copied too (`confirmations`)
@@ -31,6 +32,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const FIRST_SNAPSHOTS: &str = "catalog/snapshots";
 /// The folder of the owners' records. It is never replaced, so it is the [anchor](Store::anchor) of deep storage.
 pub const OWNERS: &str = "cluster/owners";
+const TAKEOVERS: &str = "cluster/takeovers";
 const PULSES: &str = "cluster/pulses";
 const LOCATIONS: &str = "cluster/locations";
 const CONFIRMATIONS: &str = "confirmations";
@@ -56,11 +58,12 @@ pub struct Identity {
 
 impl Identity {
     /// Deletes what takeovers have left of this owner's predecessors: their snapshots, and the commits that were set aside.
+    /// The snapshots of takeovers that failed go too.
     pub async fn delete_former_catalogs(&self, deep: &dyn Store) -> Result<(), StoreError> {
         let mut folders = BTreeSet::from([FIRST_SNAPSHOTS.to_owned(), AFTER_GAP.to_owned()]);
-        for path in deep.list(OWNERS).await? {
+        for path in [deep.list(OWNERS).await?, deep.list(TAKEOVERS).await?].concat() {
             let owner: Option<Self> = read_checked_line(&deep.get_or_damaged(&path).await?);
-            folders.extend(owner.filter(|it| it.generation < self.generation).map(|it| it.snapshots));
+            folders.extend(owner.filter(|it| it.generation <= self.generation).map(|it| it.snapshots));
         }
         folders.remove(&self.snapshots);
         for folder in folders {
