@@ -79,22 +79,24 @@ impl Authenticator {
 
     pub fn identify(&self, credential: &Credential, catalog: Arc<Catalog>) -> Result<Caller, ApiError> {
         if self.is_open(&catalog) {
-            return Ok(Caller { user: None, catalog });
+            return Ok(Caller { name: None, user: None, catalog });
         }
         let refusal = || Code::Unauthenticated.because("send a valid token, as a bearer or as the user's password");
         let (name, given) = credential.0.as_ref().ok_or_else(refusal)?;
         let matches = |hash: &[u8; 32]| constant_time::verify_slices_are_equal(hash, given).is_ok();
         if self.admin.as_ref().is_some_and(matches) {
-            return Ok(Caller { user: None, catalog });
+            return Ok(Caller { name: Some(ADMIN.into()), user: None, catalog });
         }
         let user = catalog.users.get(&**name).filter(|user| matches(&user.token_hash)).ok_or_else(refusal)?.clone();
-        Ok(Caller { user: (!user.is_cluster_admin()).then(|| (name.clone(), user)), catalog })
+        Ok(Caller { name: Some(name.clone()), user: (!user.is_cluster_admin()).then(|| (name.clone(), user)), catalog })
     }
 }
 
 /// An authenticated client, with the catalog version that its rights were read from.
 #[derive(Clone)]
 pub struct Caller {
+    /// Whose token the client has, whatever name it gave. `None` in a cluster without users.
+    pub name: Option<Arc<str>>,
     /// The user's name and rights. `None` stands for an admin of the cluster, who may do everything.
     user: Option<(Arc<str>, Arc<User>)>,
     pub catalog: Arc<Catalog>,
@@ -171,5 +173,20 @@ impl Caller {
     /// Whether the caller has any right on `table`, and so may know the table's definition and offsets.
     pub fn knows(&self, table: &str) -> bool {
         [Right::Read, Right::Write].into_iter().any(|right| self.rows(table, right).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_caller_is_named_by_its_token_and_not_by_its_claim() {
+        for claimed in [None, Some(""), Some("root")] {
+            let credential = Credential::new(claimed, "a.secret");
+            let name = |admin| Authenticator::new(admin).identify(&credential, Arc::default()).unwrap().name;
+            assert_eq!(name(Some("a.secret")).as_deref(), Some(ADMIN));
+            assert_eq!(name(None), None);
+        }
     }
 }

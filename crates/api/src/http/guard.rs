@@ -182,7 +182,7 @@ impl Known {
         self.confirm_rights().await?;
         let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply, super::idempotency::sender(self)));
         let version = self.service.broker.propose_with(op, receipt).await?;
-        tracing::info!(user = self.credential.name().map(|name| &**name), %version, "{what}");
+        tracing::info!(user = self.caller.name.as_deref(), %version, "{what}");
         reply["version"] = version.0.into();
         Ok(reply.into())
     }

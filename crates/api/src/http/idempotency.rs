@@ -64,7 +64,7 @@ pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>
 
 /// The [`Receipt::sender`] of this user's requests.
 pub fn sender(by: &Known) -> Option<u64> {
-    let hashed = hash(&[by.credential.name().map_or("", |name| name).as_bytes()]);
+    let hashed = hash(&[by.caller.name.as_deref().unwrap_or_default().as_bytes()]);
     hashed.first_chunk().copied().map(u64::from_le_bytes).filter(|_| by.caller.catalog.format >= Format::V0_3_1)
 }
 

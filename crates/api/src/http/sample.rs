@@ -27,7 +27,7 @@ pub async fn latest_records(
         return Err(Code::BadRequest.because(r#"give "kafka": "HOST:PORT" and "topic": "NAME""#));
     };
     source.validate()?;
-    tracing::info!(user = by.credential.name().map(|name| &**name), kafka, topic, "a sample of a topic");
+    tracing::info!(user = by.caller.name.as_deref(), kafka, topic, "a sample of a topic");
     let records = by.service.log.sample(&Stream::of_source(source, topic, true), MAX_EVENTS).await;
     let records = records.map_err(|error| Code::Unavailable.because(error))?;
     let schemas = Registry::default().schemas(source, records.iter().map(|(payload, _)| &payload[..])).await;
