@@ -11,7 +11,7 @@ use crate::{
     comparisons, decimals, durations,
     error::invalid,
     exact::WIDE_INTEGER,
-    functions::{self, conversion::*, time::ROUND_DOWN},
+    functions::{self, TYPED_CASE, conversion::*, time::ROUND_DOWN},
     nested::JSON,
     values,
 };
@@ -22,10 +22,10 @@ use baton_types::{
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, IntervalUnit},
-    common::{DFSchema, ScalarValue},
+    common::{DFSchema, ScalarValue, tree_node::TreeNodeRecursion},
     error::Result,
     logical_expr::{
-        Case, Expr, ExprSchemable, Operator, binary_expr, cast, lit,
+        Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
         planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr},
         try_cast,
     },
@@ -222,6 +222,21 @@ impl Converter<'_> {
         }
     }
 
+    /// Reads the strings among the results of a `CASE` as numbers, if each spells one and the other results are numbers.
+    fn read_quoted_numbers(self, case: &mut Case) {
+        let thens = case.when_then_expr.iter_mut().map(|(_, then)| then);
+        let results: Vec<_> = thens.chain(&mut case.else_expr).collect();
+        let kinds: Vec<_> = results.iter().map(|it| (self.kind(it), spells_number(it))).collect();
+        if !has_quoted_numbers(&kinds) {
+            return;
+        }
+        for result in results {
+            let Some(digits) = spelled(result) else { continue };
+            let is_double = digits.contains(['.', 'e', 'E']) || kinds.contains(&(Some(Double), false));
+            **result = cast(lit(digits.trim()), if is_double { Double } else { Long }.arrow());
+        }
+    }
+
     /// `TO_TIMESTAMP` of seconds since 1970. A string that is not a number is read as a time.
     fn time_of_seconds(self, seconds: Expr, zone: Option<Tz>) -> Result<Expr> {
         let time = |millis| call("millis_to_timestamp", cast(millis, Long.arrow()));
@@ -307,6 +322,12 @@ impl ExprPlanner for Operands {
                 }
                 takes_text = arguments.iter().any(|it| is_text(it) && !spells_number(it));
             }
+            (TYPED_CASE, [value]) => {
+                if let Expr::Case(case) = value {
+                    converter.read_quoted_numbers(case);
+                }
+                return Ok(PlannerResult::Planned(mem::take(value)));
+            }
             (ROUND_DOWN, [seconds]) if !(is_text(seconds) && is_spelled_out(seconds)) => {
                 return converter.time_of_seconds(mem::take(seconds), zone).map(PlannerResult::Planned);
             }
@@ -358,4 +379,42 @@ fn spelled(expr: &Expr) -> Option<&str> {
 
 fn spells_number(expr: &Expr) -> bool {
     spelled(expr).and_then(number).is_some()
+}
+
+/// Whether values that must have one type mix numbers with strings, all of which spell numbers. Each value is given by its
+/// type, and by whether it is such a string.
+fn has_quoted_numbers(values: &[(Option<ColumnType>, bool)]) -> bool {
+    values.iter().any(|(kind, _)| comparisons::is_number(*kind))
+        && values.iter().any(|(_, is_quoted)| *is_quoted)
+        && !values.contains(&(Some(Text), false))
+}
+
+/// Refuses a `UNION` whose numbers would become text because a branch has a number in quotes. It is too late to read that
+/// as a number, since whatever uses the column has been planned for a string.
+pub fn refuse_quoted_numbers(plan: &LogicalPlan) -> Result<()> {
+    fn is_quoted(branch: &LogicalPlan, place: usize) -> bool {
+        match branch {
+            LogicalPlan::Projection(it) => spells_number(&it.expr[place].clone().unalias()),
+            LogicalPlan::Union(_) | LogicalPlan::Distinct(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => {
+                branch.inputs().into_iter().all(|input| is_quoted(input, place))
+            }
+            _ => false,
+        }
+    }
+    let check = |node: &LogicalPlan| {
+        let LogicalPlan::Union(union) = node else { return Ok(TreeNodeRecursion::Continue) };
+        for (place, field) in union.schema.fields().iter().enumerate().filter(|(_, it)| it.data_type().is_string()) {
+            let of = |branch: &LogicalPlan| {
+                (values::kind(branch.schema().field(place).data_type()), is_quoted(branch, place))
+            };
+            if has_quoted_numbers(&node.inputs().into_iter().map(of).collect::<Vec<_>>()) {
+                return Err(invalid(format!(
+                    "the column {} of a UNION has numbers, and a number in quotes; leave out the quotes, or CAST it",
+                    field.name()
+                )));
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(check).map(drop)
 }

@@ -68,9 +68,20 @@ pub fn prefix(parser: &mut Parser) -> Option<Parsed> {
     })
 }
 
-/// Reads `&&`, `[NOT] BETWEEN SYMMETRIC` or `ASYMMETRIC` after `value`, if that is what follows.
+/// The test that the next token stands for, if it is PostgreSQL's `ISNULL` or `NOTNULL`.
+pub fn null_test(parser: &Parser) -> Option<fn(Box<Expr>) -> Expr> {
+    let Token::Word(word) = &parser.peek_token_ref().token else { return None };
+    let is = |name: &str| word.quote_style.is_none() && word.value.eq_ignore_ascii_case(name);
+    if is("ISNULL") { Some(Expr::IsNull) } else { is("NOTNULL").then_some(Expr::IsNotNull) }
+}
+
+/// Reads `ISNULL`, `NOTNULL`, `&&`, `[NOT] BETWEEN SYMMETRIC` or `ASYMMETRIC` after `value`, if that is what follows.
 pub fn infix(parser: &mut Parser, value: &Expr) -> Option<Parsed> {
     use Keyword::{ASYMMETRIC, BETWEEN, NOT, SYMMETRIC};
+    if let Some(test) = null_test(parser) {
+        parser.advance_token();
+        return Some(Ok(test(value.clone().into())));
+    }
     if parser.consume_token(&Token::Overlap) {
         let other = parser.parse_subexpr(crate::parse::Baton.prec_value(Precedence::PgOther));
         return Some(other.map(|other| call(crate::nested::calls::OVERLAPS, [value.clone(), other])));

@@ -11,7 +11,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::{
         ast::{Expr, Query, SetExpr, TableFactor, TableWithJoins},
-        dialect::Dialect,
+        dialect::{Dialect, Precedence},
         keywords::Keyword,
         parser::{Parser, ParserError},
         tokenizer::{Token, TokenWithSpan, Tokenizer},
@@ -59,6 +59,10 @@ impl Dialect for Baton {
 
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, _precedence: u8) -> Option<Result<Expr, ParserError>> {
         grammar::infix(parser, left)
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        grammar::null_test(parser).map(|_| Ok(self.prec_value(Precedence::Is)))
     }
 
     fn supports_filter_during_aggregation(&self) -> bool {

@@ -6,7 +6,7 @@
 use crate::{
     Description, Dialect, aggregate_names, bounds,
     catalog::{NameResolver, PlanSource},
-    comparisons,
+    comparisons, conversions,
     cost::Cost,
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
@@ -329,6 +329,7 @@ impl Planner {
     fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
+        conversions::refuse_quoted_numbers(&plan)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, release)?)?;
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();

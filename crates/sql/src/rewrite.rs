@@ -10,7 +10,7 @@ use crate::{
     Dialect, Parameter, bounds,
     decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
-    functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP},
+    functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP, TYPED_CASE},
     grammar, nested, parse,
     shape::Argument,
 };
@@ -106,7 +106,7 @@ pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, dialec
     let mut rewriter = Rewriter { parameters, now, dialect, depth: 0, copied: 0 };
     // These come first, so that all later steps treat them as the plain literals of the same values.
     visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr))).break_value().map_or(Ok(()), Err)?;
-    nested::syntax::apply(tree)?;
+    nested::syntax::apply(tree, dialect)?;
     tree.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
@@ -312,7 +312,8 @@ impl Rewriter<'_> {
                 for operand in operands(&mut other).into_iter().filter(|operand| is_operation(operand)) {
                     *operand = self.expand("named($1, '')", [take(operand)])?;
                 }
-                Ok(other)
+                let needs_types = self.dialect.release >= Format::V0_3_1 && has_string_result(&other);
+                Ok(if needs_types { grammar::call(TYPED_CASE, [other]) } else { other })
             }
         }
     }
@@ -674,18 +675,24 @@ fn is_string(expr: &Expr) -> bool {
     text(expr).is_some()
 }
 
+/// Whether `expr` is a `CASE` that spells out a string as one of its results.
+fn has_string_result(expr: &Expr) -> bool {
+    let Expr::Case { conditions, else_result, .. } = expr else { return false };
+    conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()).any(is_string)
+}
+
 /// Whether a replacement has two digits after a `$`.
 fn names_late_group(replacement: &str) -> bool {
     replacement.as_bytes().windows(3).any(|it| it[0] == b'$' && it[1..].iter().all(u8::is_ascii_digit))
 }
 
-/// The meaning of PostgreSQL's operators of regular expressions.
+/// The meaning of PostgreSQL's operators of regular expressions, in which a dot also matches a line break.
 fn regexp_operator(operator: &BinaryOperator) -> Option<&'static str> {
     Some(match operator {
-        BinaryOperator::PGRegexMatch => "regexp_like($1, $2)",
-        BinaryOperator::PGRegexNotMatch => "NOT regexp_like($1, $2)",
-        BinaryOperator::PGRegexIMatch => "regexp_like($1, concat('(?i)', $2))",
-        BinaryOperator::PGRegexNotIMatch => "NOT regexp_like($1, concat('(?i)', $2))",
+        BinaryOperator::PGRegexMatch => "regexp_like($1, concat('(?s)', $2))",
+        BinaryOperator::PGRegexNotMatch => "NOT regexp_like($1, concat('(?s)', $2))",
+        BinaryOperator::PGRegexIMatch => "regexp_like($1, concat('(?is)', $2))",
+        BinaryOperator::PGRegexNotIMatch => "NOT regexp_like($1, concat('(?is)', $2))",
         _ => return None,
     })
 }

@@ -116,8 +116,8 @@ enum PreviousToken {
     /// A function whose first argument is a time to be read if it is a string and a template follows.
     TemplateTimeParser,
     InInterval,
-    /// A function that returns one of its arguments, whose type depends on whether a string spells a number.
-    Picker,
+    /// A word after which the planner looks into a string: whether one of several results spells a number, or at a path.
+    Inspector,
     /// The word `TIMESTAMP` or `DATE`, which started here.
     Timestamp(usize),
     Date(usize),
@@ -204,7 +204,9 @@ impl Lexer<'_> {
                         at = self.number_end(at)?;
                         sql[start + 1..at].parse::<usize>().ok()?.checked_sub(1)?
                     };
-                    if !here.in_where || outer.iter().chain([&here]).any(|it| it.opened_after == PreviousToken::Picker)
+                    if !here.in_where
+                        || after == PreviousToken::Inspector
+                        || outer.iter().chain([&here]).any(|it| it.opened_after == PreviousToken::Inspector)
                     {
                         self.inspected.insert(place);
                     }
@@ -321,7 +323,8 @@ fn keyword(word: &str, start: usize, after: PreviousToken, in_where: &mut bool) 
         b"TIME_PARSE" | b"MILLIS_TO_TIMESTAMP" | b"CAST" => return PreviousToken::TimeParser,
         b"TO_TIMESTAMP" | b"TO_DATE" => return PreviousToken::TemplateTimeParser,
         b"TIME_IN_INTERVAL" => return PreviousToken::InInterval,
-        b"COALESCE" | b"NVL" | b"IFNULL" | b"NULLIF" | b"GREATEST" | b"LEAST" => return PreviousToken::Picker,
+        b"COALESCE" | b"NVL" | b"IFNULL" | b"NULLIF" | b"GREATEST" | b"LEAST" | b"THEN" | b"ELSE" | b"JSON_VALUE"
+        | b"JSON_QUERY" | b"JSON_QUERY_ARRAY" | b"JSON_KEYS" => return PreviousToken::Inspector,
         b"TIMESTAMP" => return PreviousToken::Timestamp(start),
         b"DATE" => return PreviousToken::Date(start),
         b"WHERE" => *in_where = after != PreviousToken::Open, // not an aggregate's FILTER (WHERE ...)

@@ -49,8 +49,9 @@ pub const FUNCTIONS: &[Definition] = &[
         let arrays = elements(c.text(0));
         if arrays.clone().all(|it| it == json::NULL) { Ok(Value::Null) } else { array(arrays.flat_map(elements)) }
     }),
-    // The second argument of the next three functions names the elements' type.
+    // The second argument of the next four functions names the elements' type.
     define("array_convert", &[Text, Text], 2..=2, Text, convert),
+    define("array_cast", &[Text, Text], 2..=2, Text, cast),
     define("array_sort_key", &[Text, Text], 2..=2, Text, |c| {
         let kind = element_type(c)?;
         let key: String = elements(c.text(0)).map(|element| sort_key(element, kind)).collect();
@@ -126,6 +127,16 @@ fn convert(call: &Call) -> Result<Value> {
         Some(elements) => array(elements.map(converted)),
         None if json::scalar_text(text).is_some() => array([converted(text)]),
         None => Ok(Value::Null),
+    }
+}
+
+/// Like [`convert`], but fails on what does not convert.
+fn cast(call: &Call) -> Result<Value> {
+    let (text, kind) = (call.text(0), element_type(call)?);
+    let misfits = |element: &&str| *element != json::NULL && json::to_value(element, kind) == Value::Null;
+    match json::elements(text).map_or_else(|| Some(text).filter(misfits), |mut all| all.find(misfits)) {
+        Some(misfit) => Err(invalid(format!("{misfit:.200} is not a {kind}; TRY_CAST gives null instead"))),
+        None => convert(call),
     }
 }
 

@@ -60,6 +60,8 @@ pub const WHOLE: [&str; 4] = ["floor", "ceil", "round", "trunc"];
 /// DataFusion leaves casts and brackets out of names, and so would mistake `SUM(x)` for `SUM(CAST(x AS DOUBLE))`. A call of
 /// this keeps the names apart until they are fixed.
 pub const NAMED: &str = "named";
+/// DataFusion shows a call to [`conversions`] as it is planned, but not a `CASE`. So a `CASE` is put into a call of this.
+pub const TYPED_CASE: &str = "typed_case";
 
 /// The functions that do not depend on a query's time zone, by name and alias, and our extensions of DataFusion's
 /// planner. The functions that we define row by row are found with [`scalar()`].
@@ -90,7 +92,7 @@ impl Library {
         let first = |(name, arguments)| {
             Arc::new(ScalarUDF::from(FirstArgument(name, Signature::any(arguments, Volatility::Immutable))))
         };
-        let labels = MARKS.iter().map(|(name, _)| (*name, 1)).chain([(NAMED, 2)]).map(first);
+        let labels = MARKS.iter().map(|(name, _)| (*name, 1)).chain([(NAMED, 2), (TYPED_CASE, 1)]).map(first);
         let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
         let planners = |release| {

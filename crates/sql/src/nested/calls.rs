@@ -20,6 +20,7 @@ use std::{any::Any, sync::Arc};
 /// Calls that only [`super::syntax`] and [`super::lower`] write.
 pub const MAKE_ARRAY: &str = "make_array";
 pub const CAST_TO_ARRAY: &str = "cast_to_array";
+pub const TRY_CAST_TO_ARRAY: &str = "try_cast_to_array";
 pub const CAST_TO_JSON: &str = "cast_to_json";
 pub const HAS_ALL: &str = "array_has_all";
 pub const OVERLAPS: &str = "arrays_overlap";
@@ -58,6 +59,8 @@ struct Form {
 const fn form(names: &'static str, takes: &'static str, lower: fn(Vec<Typed>) -> Option<Typed>) -> Form {
     Form { names, takes, lower }
 }
+
+const CASTABLE: &str = "a scalar, an array, JSON, or a string in braces whose elements have the type";
 
 const FORMS: &[Form] = &[
     form(MAKE_ARRAY, "elements of one type", make_array),
@@ -132,11 +135,8 @@ const FORMS: &[Form] = &[
     form("mv_filter_none", "(array, array)", |arguments| of_two("mv_filter_none", arguments)),
     form(TO_ARRAY, "(array)", |arguments| own_array(only(arguments)?)),
     form("array_to_mv", "(array)", |arguments| Some(Typed::new(only(arguments)?.array(&Utf8)?, list_of(Utf8)))),
-    form(CAST_TO_ARRAY, "a scalar, an array, JSON, or a string in braces whose elements have the type", |arguments| {
-        let [value, example] = exactly(arguments)?;
-        let element = as_element(&example.kind);
-        Some(Typed::new(value.read_array_literal(&element)?.array(&element)?, list_of(element)))
-    }),
+    form(CAST_TO_ARRAY, CASTABLE, |arguments| cast_to_array(arguments, Typed::array_or_error)),
+    form(TRY_CAST_TO_ARRAY, CASTABLE, |arguments| cast_to_array(arguments, Typed::array)),
     form(OF_LIST, "(list)", |arguments| {
         let Typed { expr, kind } = only(arguments)?;
         let element = as_element(element_of(&kind)?);
@@ -201,6 +201,12 @@ fn call_or(without_arguments: &str, name: &str, arguments: Vec<Expr>) -> Expr {
 fn own_array(value: Typed) -> Option<Typed> {
     let element = Some(value.element()).filter(|it| !it.is_null()).unwrap_or(Utf8);
     Some(Typed::new(value.array(&element)?, list_of(element)))
+}
+
+fn cast_to_array(arguments: Vec<Typed>, convert: fn(Typed, &DataType) -> Option<Expr>) -> Option<Typed> {
+    let [value, example] = exactly(arguments)?;
+    let element = as_element(&example.kind);
+    Some(Typed::new(convert(value.read_array_literal(&element)?, &element)?, list_of(element)))
 }
 
 fn make_array(elements: Vec<Typed>) -> Option<Typed> {
@@ -309,7 +315,8 @@ impl TypedFunction {
         let is_misread = if self.name == "any_equals" { DataType::is_numeric } else { DataType::is_floating };
         let has_time = has(DataType::is_temporal);
         if has(DataType::is_string)
-            && (compares && (has_time || has(is_misread)) || self.name == CAST_TO_ARRAY && has_time)
+            && (compares && (has_time || has(is_misread))
+                || [CAST_TO_ARRAY, TRY_CAST_TO_ARRAY].contains(&self.name) && has_time)
         {
             return Err(invalid(
                 "an array's strings are not read as times or numbers here; use IN, or = ANY of a list",

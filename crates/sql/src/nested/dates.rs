@@ -9,8 +9,8 @@ use baton_types::ColumnType;
 use chrono_tz::Tz;
 use datafusion::logical_expr::{Case, Expr, LogicalPlan, cast, lit, utils::grouping_set_to_exprlist};
 
-/// The aggregates that return one of the values of their first argument, and so return a date for a date.
-const PICKING_AGGREGATES: [&str; 4] = ["min", "max", "first_value", "last_value"];
+/// The aggregates and window functions that return one of the values of their first argument, and so a date for a date.
+const PICKING: [&str; 7] = ["min", "max", "first_value", "last_value", "nth_value", "lag", "lead"];
 
 /// Converts a day's midnight in the zone `from` to the same day's midnight in the zone `to`.
 pub fn move_midnight(midnight: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
@@ -32,11 +32,16 @@ pub fn move_midnight(midnight: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
 pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
     let passes_on = |expr: &Expr, input: &LogicalPlan| {
         let value = match expr.clone().unalias() {
-            Expr::AggregateFunction(mut call) if PICKING_AGGREGATES.contains(&call.func.name()) => {
+            Expr::AggregateFunction(mut call) if PICKING.contains(&call.func.name()) => call.params.args.swap_remove(0),
+            // A third argument is a default, which may be any time.
+            Expr::WindowFunction(mut call) if PICKING.contains(&call.fun.name()) && call.params.args.len() < 3 => {
                 call.params.args.swap_remove(0)
             }
             other => other,
         };
+        if let Expr::ScalarSubquery(it) = &value {
+            return is_date(&it.subquery, 0);
+        }
         let place = value.try_as_col().and_then(|column| input.schema().maybe_index_of_column(column));
         place.is_some_and(|place| is_date(input, place))
     };
@@ -55,6 +60,10 @@ pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
             };
             value.is_some_and(|value| passes_on(value, &it.input))
         }
+        LogicalPlan::Window(it) if let Some(call) = place.checked_sub(it.input.schema().fields().len()) => {
+            passes_on(&it.window_expr[call], &it.input)
+        }
+        LogicalPlan::Subquery(it) => is_date(&it.subquery, place),
         LogicalPlan::Union(union) => union.inputs.iter().all(|input| is_date(input, place)),
         LogicalPlan::SubqueryAlias(it) => is_date(&it.input, place),
         _ => {

@@ -1,14 +1,16 @@
 //! The syntax of arrays and JSON, as plain calls of the functions in [`calls`].
 
 use super::calls::{
-    CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED,
+    CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, TRY_CAST_TO_ARRAY,
+    UNNESTED,
 };
 use super::literals;
 use crate::{
+    Dialect,
     error::{flow, invalid, unsupported},
     parse,
 };
-use baton_types::json;
+use baton_types::{Format, json};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
@@ -27,6 +29,9 @@ use std::{mem, ops::ControlFlow};
 /// These take a number, so a `JSON_VALUE` that is their first argument is read as one.
 const NUMERIC_FUNCTIONS: [&str; 8] =
     ["abs", "approx_quantile", "approx_quantile_ds", "avg", "round", "stddev", "sum", "variance"];
+
+/// The second argument of these is a path.
+const PATH_FUNCTIONS: [&str; 4] = [json::VALUE_FUNCTION, "json_query", "json_query_array", "json_keys"];
 
 /// Turns `JSON_OBJECT(KEY k VALUE v, k: v)` into `JSON_OBJECT(k, v, k, v)`, which the parser knows.
 pub fn list_members(tokens: &mut Vec<TokenWithSpan>) {
@@ -64,17 +69,17 @@ pub fn list_members(tokens: &mut Vec<TokenWithSpan>) {
     });
 }
 
-pub fn apply(tree: &mut impl VisitMut) -> Result<()> {
-    tree.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)
+pub fn apply(tree: &mut impl VisitMut, dialect: Dialect) -> Result<()> {
+    tree.visit(&mut Rewriter(dialect)).break_value().map_or(Ok(()), Err)
 }
 
-struct Rewriter;
+struct Rewriter(Dialect);
 
 impl VisitorMut for Rewriter {
     type Break = DataFusionError;
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
-        flow(rewrite(expr))
+        flow(rewrite(expr, self.0))
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Self::Break> {
@@ -112,12 +117,12 @@ fn first_argument(arguments: &mut [FunctionArg]) -> Option<&mut Expr> {
     if let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = arguments.first_mut()? { Some(first) } else { None }
 }
 
-fn rewrite(expr: &mut Expr) -> Result<()> {
+fn rewrite(expr: &mut Expr, dialect: Dialect) -> Result<()> {
     use BinaryOperator::{ArrowAt, AtArrow, Divide, Eq, Minus, Modulo, Multiply, NotEq, Plus};
     match expr {
         Expr::Array(written) => *expr = array(mem::take(&mut written.elem)),
-        Expr::Cast { expr: value, data_type, .. } if is_nested(data_type) => {
-            *expr = cast(take(value), data_type.clone())
+        Expr::Cast { kind, expr: value, data_type, .. } if is_nested(data_type) => {
+            *expr = cast(kind.clone(), take(value), data_type.clone(), dialect)?
         }
         Expr::CompoundFieldAccess { root, access_chain } => *expr = subscripts(take(root), mem::take(access_chain))?,
         Expr::AnyOp { left, compare_op: Eq, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
@@ -135,7 +140,7 @@ fn rewrite(expr: &mut Expr) -> Result<()> {
             read_as_number(right);
         }
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
-        Expr::Function(_) => rewrite_call(expr),
+        Expr::Function(_) => rewrite_call(expr, dialect)?,
         _ => {}
     }
     Ok(())
@@ -191,19 +196,41 @@ fn is_nested(kind: &DataType) -> bool {
     matches!(kind, DataType::JSON | DataType::JSONB) || element_type(kind).is_some()
 }
 
-fn cast(value: Expr, to: DataType) -> Expr {
-    match element_type(&to) {
-        // Each string is read by itself, since inside an array a time is only its milliseconds.
-        Some(time @ (DataType::Date | DataType::Timestamp(..)))
-            if let Some(elements) = written_elements(&value).or_else(|| spelled_elements(&value)) =>
-        {
-            array(elements.into_iter().map(|element| cast(element, time.clone())).collect())
+fn is_time(kind: &DataType) -> bool {
+    matches!(kind, DataType::Date | DataType::Timestamp(..))
+}
+
+fn scalar_cast(kind: CastKind, value: Expr, to: DataType) -> Expr {
+    Expr::Cast { kind, expr: value.into(), data_type: to, format: None }
+}
+
+fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Result<Expr> {
+    let is_current = dialect.release >= Format::V0_3_1;
+    // Before 0.3.1, a cast to an array made null of what did not fit, and `TRY_CAST` was no different.
+    let kind = if is_current { kind } else { CastKind::Cast };
+    let tries = matches!(kind, CastKind::TryCast | CastKind::SafeCast);
+    let Some(element) = element_type(&to) else {
+        let to_json = if tries { "try_parse_json" } else { CAST_TO_JSON };
+        return Ok(if is_nested(&to) { call(to_json, [value]) } else { scalar_cast(kind, value, to) });
+    };
+    let has_size = is_current && dialect.heeds_sizes && element.to_string().contains('(');
+    // Each element is cast by itself, since an array has no sizes, and inside it a time is only its milliseconds.
+    if (has_size || is_time(element))
+        && let Some(elements) = written_elements(&value).or_else(|| spelled_elements(&value))
+    {
+        let elements = elements.into_iter().map(|it| cast(kind.clone(), it, element.clone(), dialect));
+        value = array(elements.collect::<Result<_>>()?);
+        if is_time(element) {
+            return Ok(value);
         }
-        // The second argument is a null that serves only to carry the elements' type.
-        Some(element) => call(CAST_TO_ARRAY, [value, cast(Expr::value(Value::Null), element.clone())]),
-        None if is_nested(&to) => call(CAST_TO_JSON, [value]),
-        None => Expr::Cast { kind: CastKind::Cast, expr: value.into(), data_type: to, format: None },
+    } else if has_size
+        && !matches!(value, Expr::Value(ValueWithSpan { value: Value::Null | Value::Placeholder(_), .. }))
+    {
+        return Err(unsupported(format!("only an array that is written out can be cast to {to}; leave out the size")));
     }
+    // The second argument is a null that serves only to carry the elements' type.
+    let example = cast(CastKind::Cast, Expr::value(Value::Null), element.clone(), dialect)?;
+    Ok(call(if tries || !is_current { TRY_CAST_TO_ARRAY } else { CAST_TO_ARRAY }, [value, example]))
 }
 
 /// `JSON_VALUE` without `RETURNING` gives a string, except where only a number will do.
@@ -211,14 +238,21 @@ fn read_as_number(expr: &mut Expr) {
     match expr {
         Expr::Nested(inner) => read_as_number(inner),
         Expr::Function(function) if is_named(&function.name, json::VALUE_FUNCTION) => {
-            *expr = cast(take(expr), DataType::DoublePrecision);
+            *expr = scalar_cast(CastKind::Cast, take(expr), DataType::DoublePrecision);
         }
         _ => {}
     }
 }
 
-fn rewrite_call(expr: &mut Expr) {
-    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else { return };
+fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else { return Ok(()) };
+    let is_current = dialect.release >= Format::V0_3_1;
+    if is_current
+        && PATH_FUNCTIONS.iter().any(|it| is_named(name, it))
+        && let Some(path) = list.args.get_mut(1..).and_then(first_argument)
+    {
+        check_path(path)?;
+    }
     let is_concat = is_named(name, "array_concat_agg");
     if is_named(name, json::VALUE_FUNCTION)
         && let [FunctionArgumentClause::JsonReturningClause(returning)] = &list.clauses[..]
@@ -228,7 +262,9 @@ fn rewrite_call(expr: &mut Expr) {
         if is_nested(&kind) {
             *name = ObjectName::from(vec![Ident::new("json_query")]);
         }
-        *expr = cast(take(expr), kind);
+        // A cast of `JSON_VALUE` to a number or a boolean never fails.
+        let may_fail = is_time(&kind) && is_current || element_type(&kind).is_some();
+        *expr = cast(if may_fail { CastKind::TryCast } else { CastKind::Cast }, take(expr), kind, dialect)?;
     } else if is_concat || is_named(name, "array_agg") {
         // Druid's second argument bounds the result's size. Here the query's memory does.
         list.args.truncate(1);
@@ -247,6 +283,21 @@ fn rewrite_call(expr: &mut Expr) {
         } else if NUMERIC_FUNCTIONS.iter().any(|numeric| is_named(name, numeric)) {
             read_as_number(first);
         }
+    }
+    Ok(())
+}
+
+fn check_path(path: &Expr) -> Result<()> {
+    match path {
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => check_path(inner),
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. })
+            if json::Path::has_unsupported_syntax(text) =>
+        {
+            Err(unsupported(format!(
+                "a path has no methods, filters, wildcards or operators; if {text:?} has such a name, write it like $['a name']"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -114,6 +114,16 @@ impl Typed {
         self.to(&list_of(element.clone()))
     }
 
+    /// Like [`Self::array`], but an element that does not convert is an error, and not a null.
+    pub fn array_or_error(self, element: &DataType) -> Option<Expr> {
+        let own = self.element();
+        let always_fits = own.is_null() || common_element(&own, element).as_ref() == Some(element);
+        if always_fits || is_nested(element) {
+            return self.array(element);
+        }
+        Some(call("array_cast", [self.json(), element_name(element)]))
+    }
+
     /// For an array or JSON, returns a string that sorts as the value does. Any other value is returned unchanged.
     pub fn sort_key(self) -> Expr {
         match element_of(&self.kind) {

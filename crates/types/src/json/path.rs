@@ -40,6 +40,34 @@ impl Path {
         Some(self.to_string()).filter(|text| Self::parse(text).as_ref() == Some(self))
     }
 
+    /// Whether a name without quotes in `text` looks like a part of JSONPath that we lack: a method, a filter, a wildcard or
+    /// an operator. Parsing takes it for a member's name, as stored paths need.
+    pub fn has_unsupported_syntax(text: &str) -> bool {
+        const METHODS_WITH_ARGUMENTS: [&str; 6] =
+            ["datetime", "decimal", "time", "time_tz", "timestamp", "timestamp_tz"];
+        const OPERATORS: [&str; 14] =
+            ["+", "-", "*", "/", "%", "==", "!=", "<>", "<", "<=", ">", ">=", "like_regex", "starts"];
+        let is_unsupported = |name: &str| {
+            let dense = name.replace(char::is_whitespace, "");
+            dense.ends_with("()")
+                || name.split_once('(').is_some_and(|(method, _)| METHODS_WITH_ARGUMENTS.contains(&method))
+                || dense.contains("?(")
+                || name.starts_with(['*', '\'', '"'])
+                || name.trim() != name
+                || name.split(' ').skip(1).any(|word| OPERATORS.contains(&word))
+        };
+        let mut rest = text.strip_prefix('$').unwrap_or_default();
+        while let Some((_, after)) = Step::parse(rest) {
+            let step = &rest[..rest.len() - after.len()];
+            let is_quoted = step.starts_with(".\"") && step.ends_with('"');
+            if !is_quoted && !step.starts_with(".[") && step.strip_prefix('.').is_some_and(is_unsupported) {
+                return true;
+            }
+            rest = after;
+        }
+        false
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let mut rest = text.strip_prefix('$')?;
         let mut steps = Vec::new();

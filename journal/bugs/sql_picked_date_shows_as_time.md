@@ -1,0 +1,13 @@
+# A date from a window or a scalar subquery showed as a time
+
+**How it showed.** With Tokyo's zone, `MAX(d) OVER ()` and `(SELECT MAX(d) FROM t)` gave 15:00Z of the day before.
+
+**Found by** a tester of the grammar.
+
+**Cause.** `is_date` in `crates/sql/src/nested/dates.rs` followed a column through aggregates, but not through windows or subqueries.
+
+**Fix.** It follows those too. `LAG` and `LEAD` with a default stay times, since the default need not be a midnight.
+
+**Test.** `testing/bugs/repro/sql_picked_date_shows_as_time.py` and `crates/sql/tests/sql/cases/nested.txt`.
+
+**Cost.** Clients see another type for those columns.
