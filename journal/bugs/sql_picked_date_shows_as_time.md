@@ -6,7 +6,8 @@
 
 **Cause.** `is_date` in `crates/sql/src/nested/dates.rs` followed a column through aggregates, but not through windows or subqueries.
 
-**Fix.** It follows those too. `LAG` and `LEAD` with a default stay times, since the default need not be a midnight.
+**Fix.** It follows those too, the outer row of a subquery, and whatever picks among dates and nulls, such as `CASE`, `COALESCE` and `LATEST_BY`.
+A pick between a date and a literal stays a time, since the literal need not be a midnight.
 
 **Test.** `testing/bugs/repro/sql_picked_date_shows_as_time.py` and `crates/sql/tests/sql/cases/nested.txt`.
 

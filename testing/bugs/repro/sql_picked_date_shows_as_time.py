@@ -14,6 +14,9 @@ QUERIES = [
     "SELECT (SELECT MAX(d) FROM t)",
     "SELECT (SELECT MAX(u.d) FROM t u WHERE u.__time = t.__time) FROM t",
     "SELECT MAX((SELECT MIN(d) FROM t)) FROM t",
+    "SELECT x FROM t, LATERAL (SELECT t.d AS x) u",
+    "SELECT LATEST_BY(d, __time) FROM t",
+    "SELECT MAX(CASE WHEN d IS NULL THEN NULL ELSE COALESCE(d, d) END) FROM t",
 ]
 
 

@@ -3,11 +3,14 @@
 
 use crate::{
     catalog::{PlanSource, SourceKind},
-    functions,
+    functions::{self, NAMED},
 };
 use baton_types::ColumnType;
 use chrono_tz::Tz;
-use datafusion::logical_expr::{Case, Expr, LogicalPlan, cast, lit, utils::grouping_set_to_exprlist};
+use datafusion::{
+    common::{Column, ScalarValue},
+    logical_expr::{Case, Expr, LogicalPlan, cast, lit, utils::grouping_set_to_exprlist},
+};
 
 /// The aggregates and window functions that return one of the values of their first argument, and so a date for a date.
 const PICKING: [&str; 7] = ["min", "max", "first_value", "last_value", "nth_value", "lag", "lead"];
@@ -30,21 +33,47 @@ pub fn move_midnight(midnight: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
 /// Whether a column of the plan only passes on the values of a table's column of dates. It is then shown as a date, and
 /// whatever is computed from a date is shown as a time.
 pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
-    let passes_on = |expr: &Expr, input: &LogicalPlan| {
-        let value = match expr.clone().unalias() {
-            Expr::AggregateFunction(mut call) if PICKING.contains(&call.func.name()) => call.params.args.swap_remove(0),
-            // A third argument is a default, which may be any time.
-            Expr::WindowFunction(mut call) if PICKING.contains(&call.fun.name()) && call.params.args.len() < 3 => {
-                call.params.args.swap_remove(0)
-            }
-            other => other,
+    holds_dates(plan, place, None)
+}
+
+/// Whether `expr` is a date among the columns of `input`, or picks one. `outer` gives the row around a subquery.
+fn picks_date(expr: &Expr, input: &LogicalPlan, outer: Option<&LogicalPlan>) -> bool {
+    let picks = |value: &Expr| picks_date(value, input, outer);
+    let picks_all = |values: Vec<&Expr>| {
+        let is_null = |value: &Expr| match value {
+            Expr::Cast(it) => it.expr.as_literal().is_some_and(ScalarValue::is_null),
+            other => other.as_literal().is_some_and(ScalarValue::is_null),
         };
-        if let Expr::ScalarSubquery(it) = &value {
-            return is_date(&it.subquery, 0);
-        }
-        let place = value.try_as_col().and_then(|column| input.schema().maybe_index_of_column(column));
-        place.is_some_and(|place| is_date(input, place))
+        let mut values = values.into_iter().filter(|value| !is_null(value)).peekable();
+        values.peek().is_some() && values.all(picks)
     };
+    let is_date_in = |plan: &LogicalPlan, column, outer| {
+        plan.schema().maybe_index_of_column(column).is_some_and(|place| holds_dates(plan, place, outer))
+    };
+    match expr {
+        Expr::Alias(it) => picks(&it.expr),
+        Expr::Column(column) => is_date_in(input, column, outer),
+        Expr::OuterReferenceColumn(_, column) => outer.is_some_and(|outer| is_date_in(outer, column, None)),
+        Expr::ScalarSubquery(it) => holds_dates(&it.subquery, 0, Some(input)),
+        Expr::Case(it) => {
+            picks_all(it.when_then_expr.iter().map(|(_, then)| &**then).chain(it.else_expr.as_deref()).collect())
+        }
+        Expr::ScalarFunction(call) => match call.name() {
+            "coalesce" | "greatest" | "least" => picks_all(call.args.iter().collect()),
+            name => matches!(name, "nullif" | NAMED) && picks(&call.args[0]),
+        },
+        Expr::AggregateFunction(call) => PICKING.contains(&call.func.name()) && picks(&call.params.args[0]),
+        // A third argument is a default.
+        Expr::WindowFunction(call) if PICKING.contains(&call.fun.name()) => {
+            picks_all(call.params.args.iter().step_by(2).collect())
+        }
+        _ => false,
+    }
+}
+
+fn holds_dates(plan: &LogicalPlan, place: usize, outer: Option<&LogicalPlan>) -> bool {
+    let passes_on = |expr: &Expr, input: &LogicalPlan| picks_date(expr, input, outer);
+    let column = || Column::from(plan.schema().qualified_field(place));
     match plan {
         LogicalPlan::TableScan(scan) => PlanSource::of(scan).is_some_and(|source| {
             let SourceKind::Table(table) = &source.origin else { return false };
@@ -63,12 +92,13 @@ pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
         LogicalPlan::Window(it) if let Some(call) = place.checked_sub(it.input.schema().fields().len()) => {
             passes_on(&it.window_expr[call], &it.input)
         }
-        LogicalPlan::Subquery(it) => is_date(&it.subquery, place),
-        LogicalPlan::Union(union) => union.inputs.iter().all(|input| is_date(input, place)),
-        LogicalPlan::SubqueryAlias(it) => is_date(&it.input, place),
-        _ => {
-            let column = Expr::Column(plan.schema().qualified_field(place).into());
-            plan.inputs().into_iter().any(|input| passes_on(&column, input))
+        LogicalPlan::Subquery(it) => holds_dates(&it.subquery, place, outer),
+        LogicalPlan::Union(union) => union.inputs.iter().all(|input| holds_dates(input, place, outer)),
+        LogicalPlan::SubqueryAlias(it) => holds_dates(&it.input, place, outer),
+        // The right side of a `LATERAL` join reads the row of the left.
+        LogicalPlan::Join(it) if let Some(place) = it.right.schema().maybe_index_of_column(&column()) => {
+            holds_dates(&it.right, place, Some(&it.left))
         }
+        _ => plan.inputs().into_iter().any(|input| passes_on(&Expr::Column(column()), input)),
     }
 }
