@@ -51,6 +51,13 @@ pub async fn serve(
     }
 }
 
+/// Deletes the note of whom the log has served. After it has joined with deep storage, the folder's identity is newer.
+pub async fn forget_served(args: &Args) {
+    if let Err(error) = async { DirStore::shared(&args.dir)?.delete(SERVED).await.map_err(anyhow::Error::from) }.await {
+        tracing::warn!(%error, "cannot delete the cluster's former identity from this node's folder");
+    }
+}
+
 /// Returns once a coordinator has another membership than the one that is `served`, and none has that one.
 async fn other_membership(args: &Args, has_tls: bool, served: Option<Membership>) -> Membership {
     loop {

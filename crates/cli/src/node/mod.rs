@@ -163,6 +163,9 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let admit = admission::admit(&node, &args, node_tls.clone());
         let Some(admitted) = stop.run_until_cancelled(admit).await else { return Ok(()) };
         let admitted = admitted?;
+        if role == Role::Log && matches!(admitted, admission::Admitted::WithStorage(_)) {
+            lone_log::forget_served(&args).await;
+        }
         let credentials = Credentials { tls: node_tls, membership: admitted.membership() };
         let misfit = admission::misfit(node.clone(), &args, credentials.clone(), &admitted);
         let transport = TcpTransport::new(credentials.clone()).reporting(move || expiries.problem());
