@@ -27,6 +27,7 @@ use datafusion::{
 };
 
 pub const DURATION: DataType = DataType::Duration(TimeUnit::Millisecond);
+const NANOS_PER_MICRO: i64 = 1_000;
 pub const NANOS_PER_MILLI: i64 = 1_000_000;
 const SHORTEST_MONTH: i64 = 28 * DAY;
 
@@ -44,7 +45,16 @@ fn is_time(kind: &DataType) -> bool {
 
 /// Reads the text of an interval, such as `1 day 2 hours`. As in PostgreSQL, a number without a unit is seconds.
 pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
-    Ok(parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second))?)
+    let mut interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second))?;
+    if text.contains('.') {
+        interval.nanoseconds = round_to_micros(interval.nanoseconds);
+    }
+    Ok(interval)
+}
+
+/// As in PostgreSQL, a decimal fraction of a unit is rounded to microseconds, so that 0.333333333333 days are 8 hours.
+pub fn round_to_micros(nanos: i64) -> i64 {
+    nanos.saturating_add(nanos.signum() * NANOS_PER_MICRO / 2) / NANOS_PER_MICRO * NANOS_PER_MICRO
 }
 
 /// Whether adding the interval can make a time earlier.

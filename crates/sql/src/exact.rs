@@ -24,7 +24,7 @@ use datafusion::{
     error::Result,
     functions_aggregate::count::count_udaf,
     logical_expr::{
-        AggregateUDF, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union, Window,
+        AggregateUDF, BinaryExpr, Case, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union, Window,
         WindowFrameBound::{Following, Preceding},
         WindowFrameUnits, WindowFunctionDefinition, cast,
         expr::{WindowFunction, WindowFunctionParams},
@@ -139,6 +139,20 @@ impl Rewriter<'_> {
                 let whole = call.args.swap_remove(0);
                 if call.name() == "floor" { self.epoch_bucket(&whole).unwrap_or(whole) } else { whole }
             }
+            Expr::ScalarFunction(mut call) if call.name() == "nullif" => match &mut call.args[..] {
+                // The result is the written time without its fraction, but the comparison is with all of it.
+                [value, unless] if is_written_time(value) && !is_written_time(unless) => {
+                    let is_equal = self.round(value.clone(), ROUND_NEVER).eq(std::mem::take(unless));
+                    let null = lit(ScalarValue::try_from(value.get_type(self.schema)?)?);
+                    let branches = vec![(is_equal.into(), null.into())];
+                    Expr::Case(Case::new(None, branches, Some(std::mem::take(value).into())))
+                }
+                [value, unless] if !is_written_time(value) => {
+                    *unless = self.round(std::mem::take(unless), ROUND_NEVER);
+                    Expr::ScalarFunction(call)
+                }
+                _ => Expr::ScalarFunction(call),
+            },
             Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), false)?,
             Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), true)?,
             Expr::Negative(value) if self.is_long(&value)? => self.call("subtract", vec![lit(0_i64), *value]),

@@ -208,7 +208,7 @@ fn sum_of_fields<'t>(
         // A smaller fraction is only the error of the product.
         let fraction = product - product.round();
         if fraction.abs() > 2.0 * f64::EPSILON * product {
-            nanos += (fraction * NANOS_PER_MILLI as f64).round() as i64;
+            nanos += durations::round_to_micros((fraction * NANOS_PER_MILLI as f64).round() as i64);
         }
     }
     let (days, nanos) = (millis / DAY, millis % DAY * NANOS_PER_MILLI + nanos);
