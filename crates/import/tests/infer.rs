@@ -85,6 +85,18 @@ fn a_column_gets_the_narrowest_type_that_loses_nothing() {
 }
 
 #[test]
+fn numbers_among_times_are_refused_whatever_their_share_and_order() {
+    for stray in ["20240305", "2024030508", "202403050815", "1709625600"] {
+        for count in [2, 30, 70] {
+            let (times, strays) = ("2024-03-04T08:00:00Z\n".repeat(100 - count), format!("{stray}\n").repeat(count));
+            for cells in [format!("{times}{strays}"), format!("{strays}{times}")] {
+                assert!(refusal("a.csv", format!("__time\n{cells}")).contains("only some of the times"), "{cells}");
+            }
+        }
+    }
+}
+
+#[test]
 fn the_event_time_is_the_first_field_that_holds_times() {
     let time = |csv: &str| describe("a.csv", csv)[0].split(", ").next().unwrap().replace("__time timestamp ", "");
     assert_eq!(time("a,b\n2027-01-04T08:00:00Z,2027-01-05T08:00:00Z"), "a");

@@ -106,9 +106,10 @@ impl TimeFits {
         let is_hopeless = |fits: u64| self.values - fits > fits + GIVE_UP_AFTER_MISSES;
         if !is_hopeless(self.best_fits) {
             for (i, format) in FORMATS.iter().enumerate() {
-                // Numbers in another unit would be misread, not rejected, so even a few must be found.
-                let may_be_misread = matches!(format, TimeFormat::Epoch(..)) || format.is_compact_date();
-                if (may_be_misread || !is_hopeless(self.fits.get(i).copied().unwrap_or(0)))
+                // A mix of these would be misread, not rejected, so even a few of each must be found.
+                let may_be_mixed =
+                    matches!(format, TimeFormat::Usual | TimeFormat::Epoch(..)) || format.is_compact_date();
+                if (may_be_mixed || !is_hopeless(self.fits.get(i).copied().unwrap_or(0)))
                     && let Some(time) = format.read(text)
                 {
                     self.fits.resize(FORMATS.len(), 0);
@@ -137,10 +138,11 @@ impl TimeFits {
     /// The format of some values that a column of this `format` would take for other times, since they are dates or their
     /// unit is larger than that of the other times. Without a format, a date that `is_text` is read rightly.
     pub fn misread_by(&self, format: Option<&TimeFormat>, is_text: bool) -> Option<&'static str> {
-        let fits_millis =
-            |(it, fits): (&TimeFormat, &u64)| *fits > 0 && matches!(it, TimeFormat::Epoch(_, TimeUnit::Milli));
+        let needs_no_format = |(it, fits): (&TimeFormat, &u64)| {
+            *fits > 0 && matches!(it, TimeFormat::Usual | TimeFormat::Epoch(_, TimeUnit::Milli))
+        };
         let unit = match format {
-            None if FORMATS.iter().zip(&self.fits).any(fits_millis) => TimeUnit::Milli,
+            None if FORMATS.iter().zip(&self.fits).any(needs_no_format) => TimeUnit::Milli,
             Some(TimeFormat::Usual) => TimeUnit::Milli,
             Some(TimeFormat::Epoch(_, unit)) => *unit,
             None | Some(TimeFormat::Pattern(..)) => return None,
