@@ -86,7 +86,9 @@ impl Ledger {
                 }
                 _ => None,
             });
-            if before.iter().map(|it| &it.spec).chain(updates).any(|spec| spec.keep.raw.is_none()) {
+            let has_ticked = commit.ops.iter().any(|op| matches!(op, Op::Table(_, TableOp::Tick(_))));
+            let earlier = before.iter().filter(|_| has_ticked).map(|it| &it.spec);
+            if earlier.chain(updates).chain([&table.spec]).any(|spec| spec.keep.raw.is_none()) {
                 state.horizons.note_without_keep_raw(&table);
             }
             state.horizons.check(&table, self.world.now())?;
