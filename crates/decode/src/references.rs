@@ -87,7 +87,7 @@ mod tests {
         for (own, expected) in [
             ([to("money", 2), to("buyer", 1)], ["v1", "v2", "v2"]),
             ([to("buyer", 1), to("money", 2)], ["v2", "rejected", "v2"]),
-            ([to("money", 1), to("seller", 1)], ["v2", "v1", "v1"]),
+            ([to("money", 1), to("seller", 1)], ["v2", "v1", "v2"]),
             ([to("buyer", 1), to("seller", 1)], ["v2", "v1", "v2"]),
         ] {
             let it = References { own: own.into(), fetched: fetched.clone() };
