@@ -7,8 +7,8 @@ Avro's values changed places.
 
 **Cause.** The first text for a name was kept, and the references were taken from the last to the first.
 
-**Fix.** All versions are fetched, and `decode/src/references.rs` chooses. Protobuf takes the version that the schema itself names, or else the
-newest. Avro takes the first in the order of Confluent's clients, and rejects the record if the schema itself names another text.
+**Fix.** All versions are fetched, and `decode/src/references.rs` chooses. Protobuf takes the newest version (see
+`input_registry_older_own_reference_loses_fields`). Avro takes the first in the order of Confluent's clients, and rejects the record if the schema itself names another text.
 
 **Test.** The script, and `of_several_versions_the_one_that_wrote_the_record_is_taken`.
 

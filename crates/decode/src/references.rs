@@ -30,8 +30,10 @@ impl References {
             // Fields have numbers, so one version can read another. The newest is likely to have the most of them.
             return self.walk(true, |reference| {
                 let is_namesake = |other: &&Reference| other.name == reference.name;
-                let newest = || self.fetched.keys().filter(is_namesake).max_by_key(|other| other.version);
-                self.own.iter().find(is_namesake).or_else(newest).unwrap_or(reference)
+                // The versions of two subjects do not compare, so the subject that the schema itself names comes first.
+                let own = self.own.iter().find(is_namesake);
+                let rank = |other: &&Reference| (own.is_some_and(|own| own.subject == other.subject), other.version);
+                self.fetched.keys().chain(own).filter(is_namesake).max_by_key(rank).unwrap_or(reference)
             });
         }
         // Avro can be read only by the very version that wrote it. Confluent's clients take the first that they meet. If the
