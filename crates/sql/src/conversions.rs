@@ -12,7 +12,7 @@ use crate::{
     error::invalid,
     exact::WIDE_INTEGER,
     functions::{self, TYPED_CASE, conversion::*, time::ROUND_DOWN},
-    nested::JSON,
+    nested::{JSON, json_text::Scope},
     values,
 };
 use baton_types::{
@@ -94,6 +94,11 @@ impl Converter<'_> {
         values::kind(&expr.get_type(self.schema).ok()?)
     }
 
+    /// Whether `text` shows by itself that it comes from `JSON_VALUE`. The origins of columns are not known yet.
+    fn is_json_text(self, text: &Expr) -> bool {
+        self.release >= Format::V0_3_1 && Scope { schema: self.schema, inputs: &[], outer: &[] }.is_json_text(text)
+    }
+
     /// A string as a double, or null if it is not a finite number.
     fn double(self, text: Expr) -> Expr {
         if is_json_value(&text) || self.release < Format::V0_3_1 {
@@ -123,6 +128,8 @@ impl Converter<'_> {
             (Long, _) if is_equality => call(TEXT_TO_EQUAL_LONG, text),
             (Long, GtEq | Lt) => call(TEXT_TO_LONG_FLOOR, text),
             (Long, LtEq | Gt) => call(TEXT_TO_LONG_CEIL, text),
+            // As a bare `JSON_VALUE` is. Sums and remainders stay longs, in which ids and times keep all their digits.
+            (Long, Multiply) if self.is_json_text(&text) => try_cast(text, Double.arrow()),
             (Long, _) => self.long(text),
             _ if is_equality => call(TEXT_TO_EQUAL_DOUBLE, text),
             _ => self.double(text),

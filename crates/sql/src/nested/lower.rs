@@ -4,7 +4,7 @@ use super::{
     JSON,
     calls::{self, TypedFunction},
     dates, element_of, is_nested,
-    json_text::is_json_text,
+    json_text::{Scope, outer_json_columns},
     lowered_type, shown_kind,
     typed::{self, Typed, read_scalar},
 };
@@ -23,7 +23,7 @@ use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef, Schema},
     common::{
-        DFSchema, DFSchemaRef, ScalarValue,
+        Column, DFSchema, DFSchemaRef, ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::{DataFusionError, Result},
@@ -64,8 +64,12 @@ pub fn lower(plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(Lo
         return Ok((plan, kinds));
     }
     let plan = if release >= Format::V0_3_1 { plan.transform_up_with_subqueries(json_extremes)?.data } else { plan };
+    let outer = outer_json_columns(&plan)?;
     let plan = plan
-        .transform_down_up_with_subqueries(|node| lower_expressions(node, release), |node| lower_schema(node, zone))?
+        .transform_down_up_with_subqueries(
+            |node| lower_expressions(node, &outer, release),
+            |node| lower_schema(node, zone),
+        )?
         .data;
     let plan = move_dates(plan, |place| kinds[place] == ColumnType::Date, zone, None)?;
     Ok((plan, kinds))
@@ -144,11 +148,12 @@ fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 
 /// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have their nested
 /// types.
-fn lower_expressions(mut node: LogicalPlan, release: Format) -> Result<Transformed<LogicalPlan>> {
+fn lower_expressions(mut node: LogicalPlan, outer: &[Column], release: Format) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&node.inputs());
     let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
     let inputs: Vec<_> = inputs.iter().collect();
-    let lowering = Lowering { schema: &schema, inputs: (release >= Format::V0_3_1).then_some(&inputs) };
+    let scope = (release >= Format::V0_3_1).then_some(Scope { schema: &schema, inputs: &inputs, outer });
+    let lowering = Lowering { schema: &schema, scope };
     match &mut node {
         LogicalPlan::Unnest(unnest) => {
             let listed = |column| match unnest.exec_columns.contains(&column) {
@@ -222,8 +227,8 @@ fn unordered_json() -> DataFusionError {
 #[derive(Clone, Copy)]
 struct Lowering<'a> {
     schema: &'a DFSchema,
-    /// The plans that give those columns. Releases before 0.3.1 did not look into them.
-    inputs: Option<&'a [&'a LogicalPlan]>,
+    /// Where those columns come from. Releases before 0.3.1 did not ask.
+    scope: Option<Scope<'a>>,
 }
 
 impl Lowering<'_> {
@@ -241,8 +246,8 @@ impl Lowering<'_> {
     }
 
     fn is_json_value(self, expr: &Expr) -> bool {
-        match self.inputs {
-            Some(inputs) => is_json_text(expr, inputs),
+        match self.scope {
+            Some(scope) => scope.is_json_text(expr),
             None => matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION),
         }
     }

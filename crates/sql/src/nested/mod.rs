@@ -7,7 +7,7 @@
 
 pub mod calls;
 pub mod dates;
-mod json_text;
+pub mod json_text;
 pub mod lists;
 pub mod literals;
 pub mod lower;
