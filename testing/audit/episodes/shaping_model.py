@@ -234,7 +234,7 @@ class Contents:
 
     def replay(self, definition):
         """A record is held back if it is now read from other elements, and a deletion's verdict on one of its rows is not that on
-        the rows that it would have had. Those are by the first definition since its rejection that finds an element."""
+        each of the rows that it would have had. Those are by the first definition since its rejection that finds an element."""
         def elements(definition):
             return definition.array, definition.is_exploded
 
@@ -242,9 +242,9 @@ class Contents:
             if not (rows := definition.rows(record)):
                 return rows
             former = next(it for it in self.history.definitions[rejecter.number:] if record.get(it.array) or not it.is_exploded)
-            former_ns = [element["n"] for element in record.get(former.array, [])[:None if former.is_exploded else 1]]
+            former_ns = [element["n"] for element in record.get(former.array, [])[:None if former.is_exploded else 1]] or [None]
             deleted_ns = [it.n for it in self.history.deletions if it.partition == rows[0]["part"] and it.first <= rows[0]["seq"] < it.end]
-            is_disputed = any((row["n"] == n) != (n in former_ns) for row in rows for n in deleted_ns)
+            is_disputed = any((row["n"] == n) != (former_n == n) for row in rows for former_n in former_ns for n in deleted_ns)
             return REJECTED if is_disputed and elements(former) != elements(definition) else rows
 
         for of_partition in zip(self.history.records, self.outcomes, self.readers):
