@@ -5,7 +5,7 @@ use baton_catalog::{
     FormerReading, Op, RecordFile, Refusal, RejectFile, RejectedRecord, Replay, ReplayAction, ReplayRule, Table,
     TableOp,
 };
-use baton_decode::{Outcome, Record, Registry, Schemas, Shaper};
+use baton_decode::{Numbering, Outcome, Record, Registry, Schemas, Shaper};
 use baton_holder::DeepStore;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Segment, Split};
@@ -199,9 +199,9 @@ struct Tally {
 impl ReplayBatch {
     /// Takes at least one waiting record, and more until their rows have `most_bytes`. Gives the files of those rows.
     fn next_files(&mut self, most_bytes: u64) -> Result<Vec<Segment>, BatchError> {
-        // A row's offset is the position of its record in `taken`.
+        // A row's offset is its `RowId`, with the position of its record in `taken`.
         let mut rows = Rows::with_offsets(&self.spec);
-        let mut shape = shaping(&self.spec, &rows, &self.schemas, self.accepted_from)?;
+        let mut shape = shaping(&self.spec, &rows, &self.schemas, self.accepted_from, Numbering::Elements)?;
         let mut taken = Vec::new();
         while let Some(kept) = self.waiting.pop_front() {
             taken.push((shape(&mut rows, taken.len(), &kept), kept));
@@ -216,37 +216,40 @@ impl ReplayBatch {
         drop(rows);
         let hidden = |rule: &ReplayRule| {
             let covered = taken.partition_point(|(_, record)| record.rejected_at <= rule.covers);
-            let below = Some(Offset(covered as u64));
+            let below = Some(RowId::first_of(covered).offset());
             HiddenRows { interval: rule.interval, below, filter: rule.filter.clone(), blank: Vec::new() }
         };
         let records = taken.iter().map(|(_, record)| record).collect();
-        let mut former_rows = FormerRows::new(&self.formers, &self.spec, &self.schemas, records);
+        let mut former_rows = FormerRows::new(&self.formers, &self.spec, &self.schemas, records, &shaped)?;
         let mut left_out = Vec::new();
         for rule in &self.rules {
-            let matched_formerly = former_rows.judge(rule)?;
+            let formerly = former_rows.judge(rule)?;
             match &rule.action {
                 ReplayAction::LeaveOut => {
                     left_out.push(hidden(rule));
-                    for segment in shaped.iter().filter(|_| !matched_formerly.is_empty()) {
+                    for segment in shaped.iter().filter(|_| !formerly.is_empty()) {
                         let rows = judge_rows(segment, vec![hidden(rule)])?.into_iter();
-                        let disputed = rows.filter(|(record, matches)| matched_formerly.get(record) == Some(&!matches));
-                        held.extend(disputed.map(|(record, _)| (record, IS_READ_OTHERWISE)));
+                        let disputed =
+                            rows.filter(|(row, matches)| formerly.get(row).is_some_and(|it| it.may_be(!matches)));
+                        held.extend(disputed.map(|(row, _)| (row.record, IS_READ_OTHERWISE)));
                     }
                 }
                 ReplayAction::HoldBack(why) => {
                     let filter = Arc::new(self.spec.columns.may_hold(&rule.filter));
                     for segment in &shaped {
                         let rows = judge_rows(segment, vec![HiddenRows { filter: filter.clone(), ..hidden(rule) }])?;
-                        let may_match = |(record, matches): &_| *matches || matched_formerly.get(record) == Some(&true);
-                        held.extend(rows.into_iter().filter(may_match).map(|(record, _)| (record, &**why)));
+                        let may_match =
+                            |(row, matches): &_| *matches || formerly.get(row).is_some_and(|it| it.may_be(true));
+                        held.extend(rows.into_iter().filter(may_match).map(|(row, _)| (row.record, &**why)));
                     }
                 }
             }
         }
         for segment in &shaped {
             let rows = (0..).zip(judge_rows(segment, left_out.clone())?);
-            let (deleted, kept): (Vec<_>, Vec<_>) =
-                rows.filter(|(_, (record, _))| !held.contains_key(record)).partition(|(_, (_, is_hidden))| *is_hidden);
+            let (deleted, kept): (Vec<_>, Vec<_>) = rows
+                .filter(|(_, (row, _))| !held.contains_key(&row.record))
+                .partition(|(_, (_, is_hidden))| *is_hidden);
             self.tally.deleted += deleted.len() as u64;
             kept_rows.push_section(segment, 0, Some(kept.into_iter().map(|(row, _)| row).collect()))?;
         }
@@ -260,28 +263,53 @@ impl ReplayBatch {
     }
 }
 
-/// A function that adds a record's rows to `rows`, with the record's position as their offset.
+/// The positions of a row's record among those that are shaped together, and of its element in that record.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RowId {
+    pub record: usize,
+    element: u32,
+}
+
+impl RowId {
+    pub fn first_of(record: usize) -> Self {
+        Self { record, element: 0 }
+    }
+
+    fn offset(self) -> Offset {
+        Offset((self.record as u64) << u32::BITS | u64::from(self.element))
+    }
+
+    /// Those of a segment that was written of what [`shaping`] added, in its order.
+    pub fn all_in(segment: &Segment) -> Result<Vec<Self>, ScanError> {
+        let section = &segment.sections()[0];
+        let offsets = section.column(OFFSET)?.expect("the rows were written with offsets");
+        let offsets = (0..section.rows()).map(|row| offsets.get(row).expect("each row has one") as u64);
+        Ok(offsets.map(|it| Self { record: (it >> u32::BITS) as usize, element: it as u32 }).collect())
+    }
+}
+
+/// A function that adds the rows of the record at a position to `rows`, each with its [`RowId`] as its offset.
 pub(crate) fn shaping(
     spec: &TableSpec,
     rows: &Rows,
     schemas: &Schemas,
     accepted_from: Millis,
+    numbering: Numbering,
 ) -> Result<impl FnMut(&mut Rows, usize, &RejectedRecord) -> Outcome + use<>, SpecError> {
-    let (mut of_kafka, mut of_builtin_log) = (Shaper::new(spec, rows, schemas)?, Shaper::for_files(spec, rows)?);
+    let mut of_kafka = Shaper::new(spec, rows, schemas)?.numbered(numbering);
+    let mut of_builtin_log = Shaper::for_files(spec, rows)?.numbered(numbering);
     Ok(move |rows: &mut Rows, position: usize, kept: &RejectedRecord| {
         let shaper = if kept.is_from_kafka { &mut of_kafka } else { &mut of_builtin_log };
-        let (offset, envelope) = (Offset(position as u64), kept.envelope.as_ref());
+        let (offset, envelope) = (RowId::first_of(position).offset(), kept.envelope.as_ref());
         shaper.push(rows, Record { offset, envelope, accepted_from, ..Record::of(&kept.payload) })
     })
 }
 
-/// For each row of the segment, its offset and whether it is hidden.
-pub(crate) fn judge_rows(segment: &Segment, hidden: Vec<HiddenRows>) -> Result<Vec<(usize, bool)>, ScanError> {
+/// For each row of the segment, which it is and whether it is hidden.
+pub(crate) fn judge_rows(segment: &Segment, hidden: Vec<HiddenRows>) -> Result<Vec<(RowId, bool)>, ScanError> {
     let visible = visible_rows(&Input { hidden, ..Input::whole(segment.clone(), 0) })?;
-    let section = &segment.sections()[0];
-    let offsets = section.column(OFFSET)?.expect("the rows were written with offsets");
     let is_hidden = |row: usize| visible.as_ref().is_some_and(|it| it.binary_search(&(row as u32)).is_err());
-    Ok((0..section.rows()).map(|row| (offsets.get(row).expect("each row has one") as usize, is_hidden(row))).collect())
+    Ok(RowId::all_in(segment)?.into_iter().enumerate().map(|(row, id)| (id, is_hidden(row))).collect())
 }
 
 /// Writes files of at most `most_bytes` when decoded, or of one row. Their size cannot be told before they are written.

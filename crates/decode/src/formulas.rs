@@ -208,6 +208,9 @@ impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
                     }
                 }
             }
+            Err(_) if self.stage.spares_other_rows && first != last => {
+                rows.chunks(rows.len().div_ceil(2)).for_each(|half| self.run(half));
+            }
             Err(error) if first_record == last_record => {
                 self.stage.reject(first, Rejection::new(error).within(&self.formula.label));
             }

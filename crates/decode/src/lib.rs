@@ -32,7 +32,7 @@ pub use json::is_meant_as_json;
 pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;
 pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema};
-pub use shaper::{Outcome, Record, Shaper, push_json};
+pub use shaper::{Numbering, Outcome, Record, Shaper, push_json};
 pub use value::most_memory;
 
 /// The size limit of one record. A larger record is rejected.

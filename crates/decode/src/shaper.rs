@@ -62,6 +62,15 @@ impl Outcome {
     }
 }
 
+/// How a [`Shaper`] tells a record's rows apart, for those who compare what two definitions make of each element.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Numbering {
+    /// A row's offset is its record's plus the position of its element.
+    Elements,
+    /// So it is, and the rows that can be read are added even if another has their record rejected.
+    ReadableElements,
+}
+
 /// Turns one table's records into rows. Building one resolves paths and formulas, so reuse it for many records.
 pub struct Shaper {
     decoder: Box<dyn Decoder>,
@@ -82,6 +91,8 @@ struct Table {
     time_label: String,
     stage: Stage,
     accepted: RowBuffer,
+    /// If not, all rows of a record have its offset.
+    is_numbered: bool,
 }
 
 impl Shaper {
@@ -102,6 +113,13 @@ impl Shaper {
     /// As [`Self::for_files`], for rows that are never rebuilt from a log, and so get the newest decoding.
     pub fn for_loads(spec: &TableSpec, rows: &Rows) -> std::result::Result<Self, SpecError> {
         Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, Provenance::Load)? })
+    }
+
+    /// Gives each row of a record an offset of its own.
+    pub fn numbered(mut self, numbering: Numbering) -> Self {
+        self.table.is_numbered = true;
+        self.table.stage.spares_other_rows = numbering == Numbering::ReadableElements;
+        self
     }
 
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
@@ -219,6 +237,7 @@ impl Table {
             time_label,
             stage: Stage::default(),
             accepted: RowBuffer::for_rows(rows),
+            is_numbered: false,
         })
     }
 
@@ -289,10 +308,12 @@ impl Table {
         stage.end_record(first_cell, read, selection.exploded_depths() > 0, allowance);
     }
 
-    /// Accepts all the rows of the staged record at `position`, or none. They are to be appended to `rows`.
+    /// Accepts all the rows of the staged record at `position`, or none, unless the stage spares the readable ones. They
+    /// are to be appended to `rows`.
     #[inline(never)]
     fn accept(&mut self, rows: &Rows, position: usize, record: &Record) -> Result<Outcome> {
         self.stage.records[position].rejection.take().map_or(Ok(()), Err)?;
+        let mut checked = self.stage.records[position].spared_from.take().map_or(Ok(()), Err);
         let record_at = self.stage.scratch.len() as u32;
         self.stage.scratch.extend_from_slice(record.payload);
         let (to, stage, staged) = (&mut self.accepted, &self.stage, self.stage.records[position].rows.clone());
@@ -301,14 +322,14 @@ impl Table {
             Cell::Long(time) => Ok(time),
             _ => Err(Rejection::new("missing").within(&self.time_label)),
         };
+        let check = |row| match stage.cells_of(row).iter().find(|it| matches!(it.1, Cell::Fault(_))) {
+            Some((_, Cell::Fault(fault))) => Err(stage.faults[*fault].clone()),
+            _ => time_of(row).map(drop),
+        };
         if staged.len() > 1 || !stage.faults.is_empty() {
-            for row in kept.clone() {
-                if let Some((_, Cell::Fault(fault))) =
-                    stage.cells_of(row).iter().find(|it| matches!(it.1, Cell::Fault(_)))
-                {
-                    return Err(stage.faults[*fault].clone());
-                }
-                time_of(row)?;
+            checked = checked.and_then(|()| kept.clone().try_for_each(check));
+            if !stage.spares_other_rows {
+                checked.clone()?;
             }
         }
         rows.make_room(to.rows() + staged.len()).map_err(Rejection::new)?;
@@ -319,7 +340,7 @@ impl Table {
             Cell::Text(text) => RowValue::Text(text.in_scratch(record_at)),
         };
         let (mut rows, mut too_old) = (0, 0);
-        for row in kept {
+        for row in kept.filter(|row| checked.is_ok() || check(*row).is_ok()) {
             if time_of(row)? < record.accepted_from {
                 too_old += 1;
                 continue;
@@ -332,10 +353,11 @@ impl Table {
             for (field, cell) in self.formulas.stored_cells(row) {
                 to.set(field, value_of(cell));
             }
-            to.end_row(record.offset, (row - staged.start) as u64);
+            let element = (row - staged.start) as u64;
+            to.end_row(Offset(record.offset.0 + if self.is_numbered { element } else { 0 }), element);
             rows += 1;
         }
-        Ok(if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
+        checked.map(|()| if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
     }
 }
 

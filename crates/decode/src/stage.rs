@@ -13,6 +13,8 @@ const HASHED_BYTES_PER_BYTE: usize = 8;
 /// The buffers for one batch of records. They are reused, to avoid allocating for each record.
 #[derive(Default)]
 pub struct Stage {
+    /// Whether a row that is rejected leaves its record's other rows alive.
+    pub spares_other_rows: bool,
     pub records: Vec<StagedRecord>,
     pub rows: Vec<StagedRow>,
     /// The rows' cells, each with the position of its input. An input that a row lacks is null. If a row has an input
@@ -40,6 +42,8 @@ pub struct Scope {
 }
 
 pub struct StagedRecord {
+    /// The first rejection of one of its rows, if the stage spares the others.
+    pub spared_from: Option<Rejection>,
     pub rows: Range<usize>,
     pub rejection: Option<Rejection>,
     /// What is left of the record's allowance for its computed columns.
@@ -76,11 +80,21 @@ impl Stage {
         });
         self.tokens.clear();
         self.scopes.clear();
-        self.records.push(StagedRecord { rows: first_row..self.rows.len(), rejection: staged.err(), allowance });
+        self.records.push(StagedRecord {
+            rows: first_row..self.rows.len(),
+            rejection: staged.err(),
+            spared_from: None,
+            allowance,
+        });
     }
 
     pub fn add_record_without_rows(&mut self, allowance: Allowance) {
-        self.records.push(StagedRecord { rows: self.rows.len()..self.rows.len(), rejection: None, allowance });
+        self.records.push(StagedRecord {
+            rows: self.rows.len()..self.rows.len(),
+            rejection: None,
+            spared_from: None,
+            allowance,
+        });
     }
 
     #[inline]
@@ -150,6 +164,9 @@ impl Stage {
 
     /// Rejects the row's record, unless that has happened already.
     pub fn reject(&mut self, row: usize, rejection: Rejection) {
-        self.records[self.rows[row].record].rejection.get_or_insert(rejection);
+        let StagedRow { record, is_filtered, .. } = &mut self.rows[row];
+        let record = &mut self.records[*record];
+        *is_filtered |= self.spares_other_rows;
+        if self.spares_other_rows { &mut record.spared_from } else { &mut record.rejection }.get_or_insert(rejection);
     }
 }
