@@ -6,8 +6,8 @@
 
 **Cause.** A stored value told its unit only from 1990 to 2199.
 
-**Fix.** It does so from 1800 on, except within 84 days of the start of 1970, and on the last day of 9999.
+**Fix.** It does so from 1800 on, except [near 1970](input_one_placeholder_time_lets_units_mix.md), and on the last day of 9999.
 
 **Test.** The script.
 
-**Cost.** More refusals. A column that holds only times after 2199, other than that day, can be taken for one of a smaller unit.
+**Cost.** More refusals.

@@ -214,8 +214,8 @@ impl Unit {
 
     /// The unit in which a count is a plausible time, or else the last day of 9999, which stands for no end.
     fn of_count(count: i64) -> Option<Self> {
-        // Any count is near 1970 in a smaller unit than its own.
-        const NEAR_1970: Millis = PLAUSIBLE_TIMES.end / 1_000;
+        // The count of any time, even in the year 1 or 9999, is this near 1970 in a smaller unit than its own.
+        const NEAR_1970: Millis = Interval::ALL.to / 1_000;
         let first_that = |fits: fn(Millis) -> bool| {
             let millis = |unit: &Self| i128::from(count) * i128::from(unit.nanos) / i128::from(Self::MILLIS.nanos);
             let units = [Self::DAYS, Self::SECONDS, Self::MILLIS, Self::MICROS, Self::NANOS];
@@ -225,10 +225,10 @@ impl Unit {
             .or_else(|| first_that(|time| PLAUSIBLE_TIMES.contains(&time) && time.abs() > NEAR_1970))
     }
 
-    /// Another unit in which most of these counts seem to be, if none seems to be in this one.
+    /// Another unit in which most of the counts that tell their unit seem to be, if none seems to be in this one.
     pub fn contradicted_by(self, counts: &[i64]) -> Option<Self> {
         let units: Vec<_> = counts.iter().filter_map(|count| Self::of_count(*count)).collect();
-        let is_of_most = |unit: &Self| units.iter().filter(|it| *it == unit).count() > counts.len() / 2;
+        let is_of_most = |unit: &Self| units.iter().filter(|it| *it == unit).count() > units.len() / 2;
         units.iter().copied().find(is_of_most).filter(|_| !units.contains(&self))
     }
 }
