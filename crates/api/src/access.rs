@@ -8,12 +8,9 @@ use aws_lc_rs::{constant_time, digest};
 use baton_broker::Quota;
 use baton_catalog::{Catalog, Grant, Right, User};
 use baton_types::{QueryError, scan::Filter};
-use baton_wire::Owners;
+use baton_wire::{ADMIN, Owners};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-
-/// The user whose token is in the brokers' `--admin-token-file`, and not in the catalog.
-pub const ADMIN: &str = "admin";
 
 /// The user name and the token's SHA-256 hash that a client presented. The default value means that it presented none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -18,7 +18,8 @@ mod running;
 mod service;
 mod view;
 
-pub use access::{ADMIN, Authenticator, Caller, Credential, new_token};
+pub use access::{Authenticator, Caller, Credential, new_token};
+pub use baton_wire::ADMIN;
 pub use encode::csv_string;
 pub use error::{ApiError, Code, MAY_YET_HAPPEN};
 pub use service::{Query, Service};

@@ -4,6 +4,9 @@ use baton_types::{AccountId, Millis, QueryId, cpu_usage};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
+/// The user whose token is in the brokers' `--admin-token-file`, and not in the catalog.
+pub const ADMIN: &str = "admin";
+
 /// Asks a server, an ingester or a broker what users with limits have used there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetUsage {

@@ -75,7 +75,7 @@ pub async fn create(Admin(by): Admin, Json(NewUser { name }): Json<NewUser>) -> 
     if !(1..=64).contains(&name.len()) || !name.starts_with(char::is_alphanumeric) || !name.chars().all(plain) {
         return Err(Code::BadRequest.because("name: use a letter or digit, then up to 63 of those or of _ - . @"));
     }
-    if name == access::ADMIN {
+    if name == crate::ADMIN {
         return Err(Code::BadRequest.because("name: admin is the user of --admin-token-file; choose another"));
     }
     issue(&by, name, UserOp::Create).await

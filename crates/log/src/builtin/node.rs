@@ -13,7 +13,7 @@ use baton_catalog::Refusal;
 use baton_storage::{Store, StoreError};
 use baton_types::{Budget, Env, EnvExt, Format, Millis, Offsets};
 use baton_wire::{
-    AppendLog, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents, LogReply, Ping, ReleaseLog,
+    ADMIN, AppendLog, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents, LogReply, Ping, ReleaseLog,
     ReleaseLogLater, Request, answer,
 };
 use bytes::Bytes;
@@ -155,7 +155,9 @@ impl LogNode {
         let partition = (table, partition);
         let (reply, replied) = oneshot::channel();
         let id = |user| once.as_ref().map(|(producer, sequence)| AppendId::new(partition, user, producer, *sequence));
-        let (once, shared_id) = (id(user.as_deref()), user.as_ref().and_then(|_| id(None)));
+        // Without users everybody is the admin, so a repeat is still known once the brokers ask for the admin's token.
+        let owner = user.as_deref().map(|user| if user.is_empty() { ADMIN } else { user });
+        let (once, shared_id) = (id(owner), user.as_ref().and_then(|_| id(None)));
         let append = Append { partition, once, shared_id, is_anonymous: user.as_deref() == Some(""), records, batch };
         _ = self.queue.send(Queued { append, reply, _room });
         replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
