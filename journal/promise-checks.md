@@ -182,6 +182,50 @@ PostgreSQL's protocol caused no panic and no internal error.
 
 Still not tried: E10's 7 days and 1 GiB, L3's 24 hours, F6's timings, M7's jobs and seals, P18 in a browser, X8, a long run on a quiet machine, and the simulation.
 
+## 8545908
+
+Bare names are runs of `scripts/check-promises 130000`, with the upgrade from 665e1bf. Together they made 746 faults and judged 62,618 answers, of which none was wrong.
+
+| Run | Outcome |
+|---|---|
+| `audit-services` | **Failed** at its first start, before any node ran, since Kafka's jars had not been fetched. It passed with them, on the same seed |
+| `faults-tls` | **Could not tell,** where the check was wrong. It planted an ignored row filter at the very end of the grant, when the former right could still hold. With the plant 1 ms later, the same record passes |
+| `direct-3` | **Failed** K6, where the check was wrong. After removing one topic, it at once required an event of another, for which nothing waits. The rest passed |
+| `clauses-upgrade` | **Failed** N8, by a real bug: `upgrade_finish_trusts_former_process` |
+| The other 17 runs | Passed |
+| `testing/bugs/run --fast` | All 195 fixed scripts were right, and all 8 open ones showed their bug |
+| 15 runs against a separate model, which is not kept | Passed, with 680 faults, 208,983 exact answers, and 168,454 within the bounds that an unknown fence leaves. Its judge was not tried with planted wrongs |
+
+Of the 194 promises, 144 held, 31 held in part, and 19 were broken. Five were broken by new bugs: N8 as above, C4 by `life_dry_run_misses_rows_of_closed_day`,
+D2 by `life_probe_makes_erasure_too_large`, and R4 and R9 by `life_freed_day_keeps_former_list` (R4 also by `life_emptied_day_loses_declared_summary`).
+
+## ac7510a
+
+This build was lightly optimised. Bare names are runs of `scripts/check-promises 140000`, and each ran once.
+
+| Run | Faults | Answers | Outcome |
+|---|--:|--:|---|
+| `audit-services` | 46 | 9,823 | **Failed** `own-storage` at its last step: the takeover was refused, since deep storage lacked one file that the catalog needs. The audit had destroyed that file nine minutes earlier, and stopped waiting for it since `sys.segments` did not list it. So it seems to be a file of an open load or of rejected events, but which was not established. No answer was wrong |
+| `audit-edges` | 92 | 12,371 | Passed |
+| `audit-disks` | 33 | 3,294 | Passed |
+| `faults-tls` | 67 | 2,002 | Passed |
+| `faults-etcd` | 76 | 3,185 | Passed |
+| `audit-drills` | 11 | 2,043 | Passed |
+| `audit-hostile` |  | 365 | Passed |
+| `direct-1`, `direct-2`, `direct-3`, `life-1`, `second-reading`, `clauses-upgrade` | | | Passed |
+| The 24 scripts of `slow.txt` that need an older binary | | | 21 were right, and the 3 open ones showed their bug |
+| The other scripts that were open at 8545908, or have come since | | | 72 were right, and the 9 open ones showed their bug |
+| 12 scripts of later commits | | | All showed their bug. Two are open. Ten have a fix, which no run here had |
+
+**These had not ended when this was written,** and count in the list by their result at 8545908: `audit-ageing`, `audit-s3`, `life-2`, `queries`,
+`topics`, `clauses-1`, `clauses-2`, `upgrade`. So do the other scripts of fixed bugs. `known_many_tables_memory` and the simulation ran in neither
+check.
+
+Of the 194 promises, 155 held, 14 held in part, and 25 were broken. E11, K5, C8, D1 and G7 are broken only by bugs that have been fixed since. B1, B3
+and B5 of the brief are broken by `known_empty_folders_run_on_old_copy` and `known_leap_with_producers_hides_rows`, and B1 also by
+`known_kafka_rewritten_between_landmarks`. A line whose missing part `promise_clauses.py` tries now counts as held, where the check at 8545908 counted
+it as held in part.
+
 ## Checks that changed with the system
 
 - `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be
@@ -191,3 +235,4 @@ Still not tried: E10's 7 days and 1 GiB, L3's 24 hours, F6's timings, M7's jobs 
 - `promise_second_reading.py` tries C20 with `\N`. Other markers are no longer taken for null in a string column, since that lost Namibia's `NA`.
 - While a row filter hid offsets, `promise_under_faults.py` left a tenth of such users' answers uncompared. Offsets are given again, and
   its judge is as it was, except that it reads years beyond 9999.
+- The two mistakes of the checks at 8545908 were mended in 93ac178. K6 still requires the removed topic's event at once, and the other topic's in its next step.
