@@ -12,5 +12,5 @@ offers no such moment for a `UNION`, so that is refused.
 **Test.** `testing/bugs/repro/sql_quoted_number_makes_case_text.py` and `crates/sql/tests/sql/cases/nested.txt`.
 
 **Cost.** A parameter that is a result of a `CASE` is part of the plan cache's key. Stored expressions keep their meaning. An earlier release's
-summary of such a `CASE` holds text, so on rolled-up days the query gets `rows_gone`. A computed string column with such a text needs a `CAST` at
+summary of such a `CASE` holds text, so on rolled-up days an aggregate of it gets `rows_gone`. A computed string column with such a text needs a `CAST` at
 its table's next update.

@@ -6,12 +6,14 @@
 
 use crate::{
     Dialect, Engine, Options, Statement,
-    functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE},
+    functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE, kernel},
+    rewrite::has_wildcard,
     summary, template,
 };
 use async_trait::async_trait;
 use baton_types::{
-    DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    ColumnType, DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan,
+    TableSpec, Value,
     functions::{TEXT_TO_LONG, TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
     json,
     sample::{Need, Sampling},
@@ -69,10 +71,17 @@ impl Translation {
     }
 
     fn add_value(&mut self, now: &Expr, stored: &Expr) {
-        if now == stored || now.kind() != stored.kind() {
-            return;
-        }
-        self.values.push((now.clone(), stored.clone()));
+        let value = match (now.kind(), stored.kind()) {
+            (kind, old_kind) if kind == old_kind && now != stored => stored.clone(),
+            // A number in quotes used to make text of all the results of a `CASE`.
+            (kind @ (ColumnType::Long | ColumnType::Double), ColumnType::String)
+                if matches!((now, stored), (Expr::Case(..), Expr::Case(..))) =>
+            {
+                kernel::call(Call::CAST, vec![stored.clone()], kind, None)
+            }
+            _ => return,
+        };
+        self.values.push((now.clone(), value));
         // A test for null leaves out the functions that keep a null.
         self.add_condition(&template::is_null(now), &template::is_null(stored));
         if let (Expr::Case(now, _), Expr::Case(stored, _)) = (now, stored) {
@@ -156,10 +165,18 @@ fn ambiguous_parts<'a>(walk: impl FnOnce(&mut dyn FnMut(&'a Expr))) -> Vec<&'a E
     let mut parts = Vec::new();
     walk(&mut |part| match part {
         Expr::Call(call) if call.name == json::SORT_KEY_FUNCTION => parts.push(part),
-        Expr::Call(call) if call.name == "regexp_like" => parts.extend(call.arguments.last()),
+        Expr::Call(call) if call.name == "regexp_like" => {
+            parts.extend(call.arguments.last().filter(|it| operator_may_give(it)))
+        }
         _ => {}
     });
     parts
+}
+
+/// Whether `~` may compile to this pattern. It puts a flag before any with a wildcard.
+fn operator_may_give(pattern: &Expr) -> bool {
+    let Expr::Literal(Value::String(text), _) = pattern else { return true };
+    !has_wildcard(text) || text.starts_with("(?s)") || text.starts_with("(?is)")
 }
 
 fn pairs<'a, T>(now: &'a [T], stored: &'a [T]) -> Option<impl Iterator<Item = (&'a T, &'a T)>> {

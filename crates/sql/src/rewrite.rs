@@ -263,9 +263,12 @@ impl Rewriter<'_> {
             Expr::BinaryOp { op: BinaryOperator::StringConcat | BinaryOperator::Custom(_), .. } => Ok(expr),
             Expr::BinaryOp { left, op, right }
                 if self.dialect.release >= Format::V0_3_1
-                    && let Some(form) = regexp_operator(&op) =>
+                    && let Some((not, flags)) = regexp_operator(&op) =>
             {
-                self.expand(form, [*left, *right])
+                // A dot also matches a line break. Without a dot, that flag would only hide a summary with the same pattern.
+                let flags = format!("{flags}{}", if text(&right).is_none_or(has_wildcard) { "s" } else { "" });
+                let pattern = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
+                self.expand(&format!("{not}regexp_like($1, {pattern})"), [*left, *right])
             }
             Expr::BinaryOp { ref left, ref op, ref right }
                 if self.dialect.release >= Format::V0_3
@@ -686,15 +689,20 @@ fn names_late_group(replacement: &str) -> bool {
     replacement.as_bytes().windows(3).any(|it| it[0] == b'$' && it[1..].iter().all(u8::is_ascii_digit))
 }
 
-/// The meaning of PostgreSQL's operators of regular expressions, in which a dot also matches a line break.
-fn regexp_operator(operator: &BinaryOperator) -> Option<&'static str> {
+/// For one of PostgreSQL's operators of regular expressions, what goes before `regexp_like`, and the pattern's flags.
+fn regexp_operator(operator: &BinaryOperator) -> Option<(&'static str, &'static str)> {
     Some(match operator {
-        BinaryOperator::PGRegexMatch => "regexp_like($1, concat('(?s)', $2))",
-        BinaryOperator::PGRegexNotMatch => "NOT regexp_like($1, concat('(?s)', $2))",
-        BinaryOperator::PGRegexIMatch => "regexp_like($1, concat('(?is)', $2))",
-        BinaryOperator::PGRegexNotIMatch => "NOT regexp_like($1, concat('(?is)', $2))",
+        BinaryOperator::PGRegexMatch => ("", ""),
+        BinaryOperator::PGRegexNotMatch => ("NOT ", ""),
+        BinaryOperator::PGRegexIMatch => ("", "i"),
+        BinaryOperator::PGRegexNotIMatch => ("NOT ", "i"),
         _ => return None,
     })
+}
+
+/// Whether a pattern has a dot that is not escaped.
+pub fn has_wildcard(pattern: &str) -> bool {
+    pattern.replace(r"\\", "").replace(r"\.", "").contains('.')
 }
 
 fn is_operation(expr: &Expr) -> bool {

@@ -17,11 +17,26 @@ use std::collections::BTreeMap;
 /// No stored or parsed value is nested so deeply. It bounds the stack and the time that it takes to list paths.
 const MAX_PATH_STEPS: usize = 256;
 
+/// Passes on a JSON scalar's text that is to be read as a time.
+pub const TIME_TEXT: &str = "json_time_text";
+
+/// A number may well be a time, so null would be wrong. But its unit is not known.
+fn time_text(call: &Call) -> Result<Value> {
+    let text = call.text(0);
+    if text.parse::<f64>().is_ok_and(f64::is_finite) {
+        return Err(invalid(format!(
+            "{text:.200} is a number, not a time; use RETURNING BIGINT and MILLIS_TO_TIMESTAMP"
+        )));
+    }
+    Ok(Value::String(text.into()))
+}
+
 pub const FUNCTIONS: &[Definition] =
     &[
         define(json::VALUE_FUNCTION, &[Text, Text], 2..=2, Text, |c| {
             Ok(found(c)?.and_then(json::scalar_text).map_or(Value::Null, |text| Value::String(text.into_owned())))
         }),
+        define(TIME_TEXT, &[Text], 1..=1, Text, time_text),
         define("json_query", &[Text, Text], 2..=2, Text, |c| Ok(unless_null(found(c)?))),
         define("json_query_array", &[Text, Text], 2..=2, Text, |c| match found(c)? {
             Some(other) if other != json::NULL && json::elements(other).is_none() => array([other]),

@@ -6,7 +6,7 @@ pub mod calendar;
 pub mod canonical;
 pub mod conversion;
 mod java_pattern;
-mod json;
+pub mod json;
 pub mod kernel;
 pub mod moving;
 mod numeric;

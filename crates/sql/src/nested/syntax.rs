@@ -8,6 +8,7 @@ use super::literals;
 use crate::{
     Dialect,
     error::{flow, invalid, unsupported},
+    functions::json::TIME_TEXT,
     parse,
 };
 use baton_types::{Format, json};
@@ -263,7 +264,11 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
             *name = ObjectName::from(vec![Ident::new("json_query")]);
         }
         // A cast of `JSON_VALUE` to a number or a boolean never fails.
-        let may_fail = is_time(&kind) && is_current || element_type(&kind).is_some();
+        let reads_time = is_time(&kind) && is_current;
+        if reads_time {
+            *expr = call(TIME_TEXT, [take(expr)]);
+        }
+        let may_fail = reads_time || element_type(&kind).is_some();
         *expr = cast(if may_fail { CastKind::TryCast } else { CastKind::Cast }, take(expr), kind, dialect)?;
     } else if is_concat || is_named(name, "array_agg") {
         // Druid's second argument bounds the result's size. Here the query's memory does.
