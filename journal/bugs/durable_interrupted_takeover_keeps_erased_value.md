@@ -2,7 +2,7 @@
 
 **How it showed.** A takeover failed and was run again. The first attempt's snapshot stayed in deep storage for good, with the value of an erasure.
 
-**Found by** a review of the fix for [afterlife_takeover_keeps_erased_value_in_old_snapshots](afterlife_takeover_keeps_erased_value_in_old_snapshots.md).
+**Found by** a review of the fix for [durable_takeover_keeps_erased_value_in_old_snapshots](durable_takeover_keeps_erased_value_in_old_snapshots.md).
 
 **Cause.** Each attempt stores a snapshot in a folder of its own before an owner record names that folder, and a trim knew only the owners' folders.
 
