@@ -3,6 +3,8 @@
 **How it showed.** `n * $1` and `COUNT(*) * $1` with 0.5 gave 0, and `n >= $1` with 1.5 kept the row of 1. PostgreSQL does the same
 with this driver.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The parameter was described as `int8`, and asyncpg converts whatever it is given to that without a word.
 
 **Fix.** asyncpg, known by how it writes its encoding at startup, is told `numeric`. A whole value is bound as a long and any other

@@ -2,6 +2,8 @@
 
 **How it showed.** So did `IN` and `= ANY($1)`, and `<>` dropped that row. PostgreSQL does the same with this driver.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The parameter was described as `int8`, and asyncpg drops the fraction before it sends the value.
 
 **Fix.** asyncpg is told `numeric`, or an array of those, wherever a long is inferred, except in `LIMIT` and `OFFSET`. No other type will

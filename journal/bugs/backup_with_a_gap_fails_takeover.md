@@ -3,6 +3,8 @@
 **How it showed.** By reading: `cp -r` can miss one new commit and find the next. The takeover could not read such a catalog, and files had
 to be deleted by hand.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A gap counts as damage, as it must for a running node.
 
 **Fix.** The takeover names the gap, asks, and moves the later commits aside.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `estimate_rows` of 1,000, `SELECT STDDEV(v) FROM (SELECT v FROM t LIMIT 90000)` read all those rows.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Any limit without an order excused a scan.
 
 **Fix.** Only a limit within `estimate_rows` does.

@@ -2,6 +2,8 @@
 
 **How it showed.** Failing queries with long lists exhausted the broker's memory.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** An entry was weighed as 1 KiB until its query succeeded, and the queue of prefetches was bounded in entries, not bytes.
 
 **Fix.** An entry is weighed with its scan when it is made, and the queue has 64 MiB.

@@ -2,6 +2,8 @@
 
 **How it showed.** An aggregate above a group-by of 6 million groups often got 429 with nothing else running.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A reduction was refused as overload whenever the pool was an eighth over its budget, also if its own lanes filled it.
 
 **Fix.** A reduction counts its own bytes, including what lanes that have left have made, which nobody counted. It is overloaded

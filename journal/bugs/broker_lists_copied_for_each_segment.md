@@ -2,6 +2,8 @@
 
 **How it showed.** After a deletion of 10,000 people, or with 25,000 times in a query, brokers and servers passed their memory.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each piece owned its tombstones' filters and all the query's intervals, in the plan, in the request and on the server. Scans that
 are rewritten for forgotten or JSON columns were copied for each input too.
 

@@ -3,6 +3,8 @@
 **How it showed.** Five asynchronous group-bys stood still side by side, and one wide one did so alone. Other large queries got 429
 meanwhile.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A long scan kept its total while it tried a refused round again, without end, even if only that total or those of other
 waiting scans were in the way.
 

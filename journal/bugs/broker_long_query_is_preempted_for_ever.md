@@ -2,6 +2,8 @@
 
 **How it showed.** A join that takes 20 s in a worker never ended while a large window function ran every 4 s.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A preempted job was killed, and its guaranteed turn stopped growing at 10 s.
 
 **Fix.** In the heavy lane, a long query's job is paused with `SIGSTOP`, and lends its slot with the memory that it does not use, so

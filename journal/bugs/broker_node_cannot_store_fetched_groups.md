@@ -3,6 +3,8 @@
 **How it showed.** The script was written to test that partitions go to another node when one cannot store the groups that it has
 fetched, as they did. But for five of thirteen sizes it got 429 on an idle cluster, once the bad node had failed its own scan.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The failed node's pieces went to the other server while that one still scanned its own. Each of the two requests took the
 other's memory for another query's. A hedge, or the scans of a join, can meet in the same way.
 

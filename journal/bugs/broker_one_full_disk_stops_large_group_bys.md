@@ -3,6 +3,8 @@
 **How it showed.** With one of two disks full, large group-bys got 400 `too_large`, though the other server had the rows and the
 room.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A node reported its own full disk as the query's fault. It reported a failing disk, and damaged groups, as overload,
 which long queries tried again for good on the same node.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With `allow_partial`, a report with a subquery for each of twelve months got 503.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A run ends at the first scan that lacks time, and there could be only eight runs.
 
 **Fix.** The query is run again for as long as each run finds time that was not yet left out. The deadline bounds that.

@@ -2,6 +2,8 @@
 
 **How it showed.** From a machine outside UTC, asyncpg's `CAST(due AS TIMESTAMP) >= $1` with a date left that day out.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The inference of `front_date_parameter_is_an_instant` did not follow a date through a cast.
 
 **Fix.** A date that is cast to a time stays on the wall clock, so the parameter is a `timestamp`.

@@ -2,6 +2,8 @@
 
 **How it showed.** A server came back on a disk that was too small. Its segments stayed at one copy beside three healthy servers.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Repair asked that server to restore them, however often that failed.
 
 **Fix.** If the last move to a server has failed, or it is full, the copies that it lacks go to another server that can take them.

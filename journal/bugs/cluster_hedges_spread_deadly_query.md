@@ -2,6 +2,8 @@
 
 **How it showed.** Each server was killed once it had worked on the one piece for 0.3 s, and all four died.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A hedge's own request was hedged again, and the quarantine counted only a node that was asked *after* another had gone.
 
 **Fix.** Each attempt knows the earlier requests for its pieces (`broker/src/gather/exposure.rs`). Once two nodes have a piece or have gone with it,

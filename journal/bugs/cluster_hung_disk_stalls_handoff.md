@@ -2,6 +2,8 @@
 
 **How it showed.** With one replica, a server whose writes hung held up most partitions, and showed no problem.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A handoff waited 20 s for the one server that it had chosen, and then chose it again.
 
 **Fix.** While no server has a new file, another is asked after 3 s, and a third after 9 s. A server reports a write that takes

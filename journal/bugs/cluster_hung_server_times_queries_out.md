@@ -2,6 +2,8 @@
 
 **How it showed.** With a server's scan threads stopped, the sixth query of 36 million rows and those after it timed out. The other server had all rows.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A node that answers pings was hedged only out of a budget, which has five hedges for large requests. It was then avoided for just 250 ms.
 
 **Fix.** A request is *overdue* after 1 s plus four times as long as it should take, or a quarter of its query's timeout (`broker/src/gather/hedge.rs`).

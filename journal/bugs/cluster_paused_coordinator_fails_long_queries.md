@@ -2,6 +2,8 @@
 
 **How it showed.** After a pause of a minute, the only coordinator failed asynchronous queries whose broker was alive.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A lease was measured on the monotonic clock, also while no renewal could be committed.
 
 **Fix.** It is measured in the leader's own ticks, and none counts while its commits are stalled.

@@ -2,6 +2,8 @@
 
 **How it showed.** After one restart of a server, the purge of a leaf failed with "outgrows a job's memory" on healthy servers.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each death divided the job's memory by four for as long as its segment lived, and a leaf has no smaller steps.
 
 **Fix.** Each failure of a shrunk job on a server that stays alive takes one shrink back. The pauses after deaths still grow.

@@ -2,6 +2,8 @@
 
 **How it showed.** A store acknowledged a restore and lost it. The server then deleted the last good copy.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** `DeepStore::restore` returned the outcome of the write.
 
 **Fix.** It reads the file back and verifies it, for servers and ingesters alike. A release that fails is asked for again.

@@ -2,6 +2,8 @@
 
 **How it showed.** At a rate of 3 MiB/s, the returning server read all that it held within three seconds.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A server checks the original before it deletes a copy of a segment that is in use. Such releases counted against no rate.
 
 **Fix.** They count against both rates, after repair and before balancing (`coordinator/src/placement/surplus.rs`). So do those of a server that balancing

@@ -2,6 +2,8 @@
 
 **How it showed.** With its port blocked, a server stayed `up` without a problem, and its segments were not copied.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Liveness went by heartbeats alone.
 
 **Fix.** The leader pings the servers every 2 s. One that has not answered for the grace period is lost, and the status says why.

@@ -3,6 +3,8 @@
 **How it showed.** The simulation was made to remove `keep.raw`, set a retention of 45 days and set `keep.raw` again. Seed 1000009 then
 never settled, since a cold file had a holder.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A cold file that is due for its roll-up stays on the server that has checked it. A partly expired day is due, but stays raw.
 
 **Fix.** A file of such a day leaves the server like any cold file.

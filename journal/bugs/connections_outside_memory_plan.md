@@ -3,6 +3,8 @@
 **How it showed.** 8,150 connections without a token, each with an unfinished head, took 322 MiB on a broker of 1 GiB, whose plan
 leaves 85 MiB for all that no budget counts.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Connections were limited by `--memory`, but counted nowhere. PostgreSQL's were 2,000 on any broker, and each kept its
 output buffer.
 

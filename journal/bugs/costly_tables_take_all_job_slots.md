@@ -2,6 +2,8 @@
 
 **How it showed.** With twelve such tables on one small server, a deletion of one row from another table was not purged in two minutes.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A job may start beside long ones only up to four times a server's slots, and a job that waited for the slow lane kept its slot
 for an hour. The lane also ran one step at a time, so one endless purge held up every other table's slow steps.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A backup that followed the guide, and ended well within `--garbage-grace`, could not be restored.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Commits were trimmed by the count of snapshots alone, so the copied snapshots ended before the copied commits began.
 
 **Fix.** Trimming is a duty of its own (`retention::trim`), and goes only up to a snapshot whose version stopped being the head a

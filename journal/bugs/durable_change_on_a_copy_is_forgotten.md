@@ -3,6 +3,8 @@
 **How it showed.** A cluster restarted without its mount, on a copy that lacked only checkpoints, and confirmed a deletion. It then
 restarted on the original without a word, and the rows were back.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A [note](known_catalog_goes_back.md) was compared only with the head, and the original had more commits than the copy.
 
 **Fix.** A node keeps [copies of deep storage's notes](durable_standby_starts_on_old_catalog.md) apart from its own, and refuses a

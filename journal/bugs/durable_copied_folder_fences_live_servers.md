@@ -2,6 +2,8 @@
 
 **How it showed.** After `baton up` on a copy of a running cluster's folder, the original's servers refused their own leader.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The copy's coordinator heard its own servers by name, and called them at the addresses in its catalog, which were the
 original's.
 

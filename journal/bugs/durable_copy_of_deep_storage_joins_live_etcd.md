@@ -3,6 +3,8 @@
 **How it showed.** `baton up` on a copy of a folder joined the original's etcd, and committed a load whose files the original
 lacked. Siblings: one server or ingester with a copy as its `--deep-storage`, with either kind of catalog.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Pulses were compared one way only, and a copy has the identity of its original.
 
 **Fix.** etcd now records the last pulse that reached deep storage, by compare-and-swap, so only one of two deep storages can

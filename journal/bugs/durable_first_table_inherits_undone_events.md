@@ -2,6 +2,8 @@
 
 **How it showed.** After a restore to a catalog without tables, the next table had the events of the former first one.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The first table's id was always 1, and the built-in log goes by ids.
 
 **Fix.** From format 8 on, the first id is a random step like all others. It is a multiple of `TABLE_TURNS`, so that the table's

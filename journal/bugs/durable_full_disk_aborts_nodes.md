@@ -2,6 +2,8 @@
 
 **How it showed.** With a full disk under `baton up`, nodes died at their first warning, and could not start again.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The logger reported a failed write with `eprintln!`, which panics.
 
 **Fix.** Such lines are dropped. `baton up` also no longer writes a layout that has not changed, so it resumes on a full disk.

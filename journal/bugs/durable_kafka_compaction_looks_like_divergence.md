@@ -2,6 +2,8 @@
 
 **How it showed.** With `start: latest`, compaction stopped a partition, and the skip read the whole topic.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The first bookmark was taken to stand for all offsets from 0.
 
 **Fix.** A reader knows where its partition began (`Tail::log_start`), and compares nothing before that. A skip goes back further

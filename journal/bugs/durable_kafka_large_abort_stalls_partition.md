@@ -2,6 +2,8 @@
 
 **How it showed.** After some gigabytes of aborted records, no later event was read.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each new consumer verifies the log from the last record on. Aborted records give no items, so that check gave up after
 3 s, every time.
 

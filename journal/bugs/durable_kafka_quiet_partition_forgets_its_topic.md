@@ -3,6 +3,8 @@
 **How it showed.** Before its first event, a partition read on in a recreated topic, in another cluster, or past what the
 retention had taken. A partition that only the wrong cluster had was added and read.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Only a checkpoint recorded the topic's id, and a partition without one skipped by itself.
 
 **Fix.** The commit that adds partitions also says which topic they belong to (`TableOp::Identify`), and where they begin

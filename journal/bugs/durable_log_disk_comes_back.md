@@ -3,6 +3,8 @@
 **How it showed.** The log ran on an empty folder and took appends. When its disk was back, the status said that a skip loses
 nothing. If a skip had been made meanwhile, the first disk was read again from its start.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Appends went to whichever disk was there, and a skip forgot the history that it left.
 
 **Fix.** An append says how far its partition is saved and in which log, and a log that does not go on from there refuses it. A

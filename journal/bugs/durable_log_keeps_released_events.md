@@ -2,6 +2,8 @@
 
 **How it showed.** A dropped table's events stayed on the log's disk for as long as another table had an event in the same file.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Only whole files were deleted.
 
 **Fix.** 15 s after the first release from a file, what is still needed of it is copied to new groups, in the order of the

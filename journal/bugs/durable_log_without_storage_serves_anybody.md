@@ -2,6 +2,8 @@
 
 **How it showed.** It was a documented limit: two clusters with the same `--log` read and released each other's events.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The node had no identity to compare in the greeting.
 
 **Fix.** It learns its cluster from its coordinators' greetings, notes it in its folder, and follows them to a new token after a

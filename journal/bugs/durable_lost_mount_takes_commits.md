@@ -3,6 +3,8 @@
 **How it showed.** With an empty folder mounted over deep storage, a deletion was acknowledged, and undone when the mount was
 back. If the nodes kept running, the sequence got a gap that no new node could read past.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The catalog in files did not go through the guard, `FileSequence::append` never looked for the commit before, and
 `DirStore` made missing folders anew.
 

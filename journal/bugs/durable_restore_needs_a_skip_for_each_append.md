@@ -2,6 +2,8 @@
 
 **How it showed.** After a restore, a partition stopped once for each append that the log had deleted.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The log's snapshot listed batches whose files were gone, and each was a loss of its own.
 
 **Fix.** A loss reaches to the next batch whose file exists.

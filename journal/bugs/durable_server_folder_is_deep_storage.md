@@ -2,6 +2,8 @@
 
 **How it showed.** With `--dir X --deep-storage X/data`, releasing a copy deleted the original.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Copies have the names of their originals, and nothing checked that the two folders differ.
 
 **Fix.** No node starts if its `data` folder is or holds its deep storage, shares its `segments` with it, or has any cluster's

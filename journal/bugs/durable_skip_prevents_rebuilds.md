@@ -3,6 +3,8 @@
 **How it showed.** After a skip that went back, a lost file from before it could not be rebuilt. Nor could a seal that ended with
 a skip, or one whose skipped events had become readable.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A tail had one shift for all its entries. A rebuild passed over a gap only if the entry went on after it, and did not
 know which events had been skipped.
 

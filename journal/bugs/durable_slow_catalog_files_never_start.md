@@ -2,6 +2,8 @@
 
 **How it showed.** With 10 ms for each open, a broker that was 300 commits behind never started.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** One read took up to 256 commits, and was thrown away after 2 s.
 
 **Fix.** A read of a directory returns what it has after 250 ms.

@@ -3,6 +3,8 @@
 **How it showed.** Deep storage, with the catalog in it, went back to before a confirmed deletion. The former leader refused to
 start, but its standby led, and the deleted rows were back. A broker that restarted on such a copy answered from it too.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The only [note](known_catalog_goes_back.md) that had not gone back was in the leader's folder.
 
 **Fix.** Every coordinator and broker copies deep storage's newest note to its own folder. What is left: a node whose folder is

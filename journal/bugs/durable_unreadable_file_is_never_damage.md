@@ -3,6 +3,8 @@
 **How it showed.** With reads of one file failing with EIO, a commit's second copy was not tried, a segment or seal was not
 restored, and a partition of the built-in log could not be skipped.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Every error but a missing file was taken for an outage of the whole store.
 
 **Fix.** A directory store says `Unreadable` if a read fails twice with EIO or EBADMSG, each time while a new file on that disk

@@ -3,6 +3,8 @@
 **How it showed.** The simulation's seed 1020113 never settled. A replacement had emptied the middle day of a leaf, a summary was declared, and
 the day's new rows stayed raw.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The purged leaf still reached across that day, and so fixed its list. A day whose list lacks a declared summary was left raw, and
 nothing ever ended that. And if such a day lost its last leaf, it kept the old list, and its rows were rolled up without that summary.
 

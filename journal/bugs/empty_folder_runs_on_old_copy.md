@@ -3,6 +3,8 @@
 **How it showed.** By reading: deep storage went back together with its catalog. Nodes with notes of later changes refused to start, but one
 with an empty `--dir`, or with an older note, started.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** What a refused node knew stayed in its own folder.
 
 **Fix.** It leaves a mark in that deep storage. No coordinator or broker starts there afterwards, and those that run exit, until a takeover.

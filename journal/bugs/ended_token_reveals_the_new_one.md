@@ -3,6 +3,8 @@
 **How it showed.** A token is often replaced because it has leaked. Its holder could guess a key such as `rotate-1`, or find it in a
 log much later, and got the new token.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The fix of `promise_own_token_repeat_refused` took any key, for as long as the catalog kept the receipt.
 
 **Fix.** Such a request is refused unless its key has 16 bytes, and its reply is given for 10 minutes, by the brokers' clocks.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: the list of places in the guide to erasure left out a server's caches.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The cache of ranges on disk dropped them after an hour. Those in memory, of ranges, of whole files that were read through and of
 the strings that scans grouped by, dropped entries only for lack of room. No query could read the values there.
 

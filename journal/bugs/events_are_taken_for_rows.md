@@ -3,6 +3,8 @@
 **How it showed.** With `"as": "x + 1"` or `"x / 100"`, every file of events needed `--holds events`. It came with the fix of
 [input_rewritten_export_is_computed_twice](input_rewritten_export_is_computed_twice.md), and no release had it.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A file counted as events only if some value proved it, and for most formulas none can.
 
 **Fix.** If the values suggest neither, the times decide. An export's are never numbers, so a file with numbers has events.

@@ -2,6 +2,8 @@
 
 **How it showed.** An export of one column had `""` for both.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The rule of Druid's route, where a blank line ends the reply, applied to exports.
 
 **Fix.** Only that route keeps the rule. Exports write a blank line, as `baton sql`, the console and PostgreSQL do, and a load

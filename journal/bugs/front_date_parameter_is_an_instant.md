@@ -3,6 +3,8 @@
 **How it showed.** From a machine outside UTC, asyncpg's `day = $1` matched nothing. So did JDBC's `setDate` with a calendar of
 another zone.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** To DataFusion a date is a timestamp, so the parameter was described as `timestamptz`, and an offset in its text was
 obeyed.
 

@@ -3,6 +3,8 @@
 **How it showed.** With both outputs on a full disk, commands exited with 101, and `baton up` ended as soon as its cluster was ready.
 `produce` and `load --replace` did so after their commits, so a script would send the events again.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** `eprintln!` panics if it cannot write, and `up` treated its greeting as an answer that must arrive.
 
 **Fix.** A note that cannot be written is dropped. An answer whose marks cannot be written fails with 1, and a question that cannot

@@ -3,6 +3,8 @@
 **How it showed.** `SUM(n) * COALESCE(?, 1)` was a long for a null and a double otherwise, so JDBC misread it, and a division lost
 its fraction.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Every null was bound without its declared type.
 
 **Fix.** `Parameter::Null` carries the type, for PostgreSQL's protocol and Druid's SQL. Nulls of text and of arrays stay without

@@ -2,6 +2,8 @@
 
 **How it showed.** After a column was widened, a prepared sum of 5 came as 4617315517961601024.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The driver describes one portal and reads all later ones by that, but only a statement's description was recorded.
 
 **Fix.** A statement remembers how its portals were last described. Before any row is sent, the result is checked against all that

@@ -2,6 +2,8 @@
 
 **How it showed.** `SUM(v) * $1` with 0.5 gave 0.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A sum of longs is a long here and a `numeric` in PostgreSQL. The parameter was described as `int8`, to which asyncpg
 cuts a fraction silently.
 

@@ -3,6 +3,8 @@
 **How it showed.** With 300 silent connections to a server of 1 GiB, or 2,500 to a broker, `/ready` got no answer. They needed no
 token, and kept their places for 120 s. On 665e1bf that took 30,000.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Since [connections are counted](connections_outside_memory_plan.md), a node takes far fewer, and new clients waited behind
 those that did nothing.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A cell of 2 MiB failed the load, though no column read it.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The strict splitter gave the whole record the limit of an event.
 
 **Fix.** A record may have 16 MiB. What the table reads of it still has the limit of an event.

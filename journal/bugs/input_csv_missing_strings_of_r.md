@@ -2,6 +2,8 @@
 
 **How it showed.** A file of `write.csv` had `NA` in its string columns, where 0.3.0 had stored null.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The fix for Namibia kept every marker among strings, though R tells the two apart: it quotes all text, and never a missing value.
 
 **Fix.** If a file quotes its header and all the text of its first 10,000 records, a marker without quotes is null.

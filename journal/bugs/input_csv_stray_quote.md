@@ -2,6 +2,8 @@
 
 **How it showed.** Of 1,000 records 4 were loaded, with status 0.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The `csv` crate refuses nothing: the end of the file closes a quote, and text may follow a closing one.
 
 **Fix.** `import/src/input/cells.rs` splits CSV strictly. Two stray quotes can also form a valid cell, so a record is refused if

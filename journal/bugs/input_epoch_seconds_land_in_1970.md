@@ -2,6 +2,8 @@
 
 **How it showed.** `1704067200` in a column of times without a `format` became 20 January 1970, without a word.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** An integer is milliseconds if it can be.
 
 **Fix.** A load is refused if all of a column's first times are numbers that, as seconds, lie in 2008 to 2039 (`import/src/doubts.rs`).

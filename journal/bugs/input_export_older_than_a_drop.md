@@ -2,6 +2,8 @@
 
 **How it showed.** `n * 2` was applied again, without a question.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A file looked like an export only if all its fields were columns now.
 
 **Fix.** The names that columns have had count too.

@@ -2,6 +2,8 @@
 
 **How it showed.** A file whose times had only hours had no time column.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Only a colon counted as a time of day.
 
 **Fix.** A `T` does too.

@@ -3,6 +3,8 @@
 **How it showed.** Twelve American months became twelve days of January, the invoice `2024-001` a date, and one of two
 `Set-Cookie` pairs vanished.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Only slashes were tried both ways round, all of ISO 8601 was taken for a time, and keys were not looked at.
 
 **Fix.** Dashes and dots are tried both ways too. Without a time of day, only a plain date is one. `2024-01` needs a name like a

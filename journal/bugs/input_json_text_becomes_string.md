@@ -2,6 +2,8 @@
 
 **How it showed.** An export that was loaded back had null at every path, in some tables.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Parquet had two converters, which differed, and CSV took only numbers, arrays and objects for JSON.
 
 **Fix.** The shaper converts everything. The columnar shortcut is left only for scalars, and gives any batch that it cannot

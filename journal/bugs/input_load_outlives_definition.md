@@ -2,6 +2,8 @@
 
 **How it showed.** Its rows lacked a column that was added again meanwhile, and had a value that a new `as` was to mask.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The definition was read once, and the commit did not compare it.
 
 **Fix.** From format 8 on, an update that changes how files become rows abandons the open loads in its commit. The command also

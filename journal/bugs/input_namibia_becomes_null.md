@@ -2,6 +2,8 @@
 
 **How it showed.** In a CSV file that also had `NA` for missing numbers.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A marker that was seen among numbers became null among strings too.
 
 **Fix.** Among strings only `\N` does. The others stay, with a note that names `--null`.

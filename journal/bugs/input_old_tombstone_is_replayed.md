@@ -2,6 +2,8 @@
 
 **How it showed.** A Protobuf topic was first read as JSON. After the upgrade and the right format, a replay made a row of a tombstone.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** 0.3.0 kept a record without a value as one with an empty value.
 
 **Fix.** A replay holds back an empty record of Kafka that was rejected before format 8, and says why.

@@ -3,6 +3,8 @@
 **How it showed.** A stray record that named a schema id above 2^31 left its partition `slowed` for good. A record of 120 MB in zstd
 stopped its partition as if the batch were damaged.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each answer of the registry but "no such schema" counted as an outage. librdkafka refuses to inflate zstd beyond 100 MB,
 and inflated gzip and lz4 to any size.
 

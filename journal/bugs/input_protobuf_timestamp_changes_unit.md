@@ -2,6 +2,8 @@
 
 **How it showed.** 9999-12-31 was stored in microseconds and 2023 in nanoseconds, so they sorted the wrong way round.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A time that nanoseconds cannot hold is decoded in microseconds, and a long column took the count without its unit.
 
 **Fix.** A long column rejects such a time. A time beyond the years 1 to 9999 was written as a count of milliseconds in other columns,

@@ -2,6 +2,8 @@
 
 **How it showed.** One order and one tombstone gave two rows.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A null value was handed on as an empty one, which is a valid Protobuf message.
 
 **Fix.** A fetch lists the offsets without a value, and they count as filtered in every format. If they were rejected, a replay

@@ -2,6 +2,8 @@
 
 **How it showed.** The schema's records were rejected long after the registry was mended.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A failure was cached like a schema, and nothing ever expired.
 
 **Fix.** Each schema in use is asked for again every 30 s, and replaced if the answer can be used. That also covers an id that has

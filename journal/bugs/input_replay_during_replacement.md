@@ -2,6 +2,8 @@
 
 **How it showed.** A replay was confirmed while a replacement was under way, and its rows vanished when that finished.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A replacement hides all loaded rows when it finishes, and a replay is a load.
 
 **Fix.** A replay holds back the events with rows in the interval of an open replacement, and its commit is refused if one has begun

@@ -3,6 +3,8 @@
 **How it showed.** With `cost` defined as `cost * 1000`, an export whose times another tool had rewritten was loaded back with
 costs a thousand times too large.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Only the way in which its times were written told an export from events with the same fields.
 
 **Fix.** A file with the fields of rows now needs `--holds`, unless one of its first values cannot be a row's, such as a cost of 7,

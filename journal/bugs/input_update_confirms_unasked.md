@@ -2,6 +2,8 @@
 
 **How it showed.** The update went through without a question, and ten events were never read.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** One flag confirmed everything, and the command sent it whenever the retention was shorter.
 
 **Fix.** `confirm` stands for leaving events unread only if the update has nothing else to confirm. Otherwise that takes

@@ -3,6 +3,8 @@
 **How it showed.** Long numbers in arrays were rounded, `BC` was dropped, a name given twice mixed its values, an `INTERVAL` lost
 its months, and a column that was widened twice had both `5` and `5.0`.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Arrays passed through doubles, any word after an offset was a zone, earlier cells stayed, Arrow reads only part of an
 interval, and each stored column was cast straight to the newest type.
 

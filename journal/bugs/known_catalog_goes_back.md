@@ -3,6 +3,8 @@
 **How it showed.** On a copy of etcd from after the last pulse, or without both files of the newest commits, the cluster started,
 and a confirmed deletion was undone.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Nothing outside the catalog recorded a commit before it was acknowledged.
 
 **Fix.** Before a client's change is acknowledged, its version is noted in deep storage and in the coordinator's own folder

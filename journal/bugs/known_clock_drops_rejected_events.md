@@ -3,6 +3,8 @@
 **How it showed.** A leap of the leader's clock deleted all kept rejected events. Events that were stamped while it was ahead outlived their
 8 days, and so did old events that a replay put into one file with new ones.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Their age was the difference of two readings of the wall clock.
 
 **Fix.** Each file has an age, to which the table's ticks add measured time. A merge or a replay takes only files of one day. Until format 8

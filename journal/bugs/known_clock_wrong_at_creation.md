@@ -2,6 +2,8 @@
 
 **How it showed.** The clocks were a year ahead at the creation, right while events were saved, and ahead again. All rows were deleted.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The slow hand stayed ahead for an hour, since by the clocks alone this looks just like a short step back.
 
 **Fix.** The rows decide, since their producers have clocks of their own. If the wall clock is over an hour behind the slow hand, and the

@@ -3,6 +3,8 @@
 **How it showed.** A table was created and filled while the clocks were a year ahead. They were put right, its retention was shortened, and
 their next leap deleted all rows.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** No new rows had come to show that the wall clock was right, so the slow hand was still ahead.
 
 **Fix.** A change of the retention or of `keep.raw` turns both hands back, if the wall clock is over an hour behind the slow hand.

@@ -3,6 +3,8 @@
 **How it showed.** All clocks leapt a year ahead, and a table then got its first retention, of 30 days. Of 100 events that came afterwards
 with the true time, a complete answer whose offsets covered them counted none.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A first retention restarted the fast hand from the wall clock. An older retention made up any lag at twice the measured time,
 which is the same wrong on a smaller scale.
 

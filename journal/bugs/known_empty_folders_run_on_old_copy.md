@@ -2,6 +2,8 @@
 
 **How it showed.** Deep storage went back together with its catalog, all nodes started with empty folders, and a confirmed load was missing.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** All that tells of the later changes is in the folders of nodes that are down.
 
 **Fix.** None beyond [the mark that such a node leaves](empty_folder_runs_on_old_copy.md). Until then the others read exactly what they would

@@ -2,6 +2,8 @@
 
 **How it showed.** Renamed and nested columns became null, and `cost * 1000` was applied twice.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Every file was read as events.
 
 **Fix.** `--holds rows` stores a file's columns as they are. Without `--holds`, a file that may hold rows is refused if shaping

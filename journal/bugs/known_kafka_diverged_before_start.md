@@ -3,6 +3,8 @@
 **How it showed.** Kafka's disk was restored to before `start`, and filled again in the same leader epoch. The partition stopped,
 and its skip read 100 of 200 new events.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** No record before `start` was read, so nothing told the new ones from those that the table was told to leave out.
 
 **Fix.** With its first events, a partition takes landmarks of the records 1, 4, 16, ... offsets before `start`, and of the first that

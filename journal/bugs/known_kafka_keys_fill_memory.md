@@ -3,6 +3,8 @@
 **How it showed.** While a partition waited for its schema registry, an ingester fetched ahead all the records with a key or a
 header of 900 kB, and passed its `--memory`.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** librdkafka limits a consumer's queue by the number of its records and the size of their values alone.
 
 **Fix.** The linker sends the call that makes a queue's entry through `log/src/kafka/inflation.rs`. An entry now counts for its key too,

@@ -3,6 +3,8 @@
 **How it showed.** Kafka's disk was restored, 100 new events were followed by 10 MB of identical ones, and the first record was
 deleted. The new events were never counted.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A digest is a sum over a range, so it proves nothing once a record of that range is gone. The oldest range can be most of
 what Kafka retains, and compaction cuts them all.
 

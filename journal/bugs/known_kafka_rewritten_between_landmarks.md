@@ -4,6 +4,8 @@
 the first record was deleted. The new event was never counted. It is what is left of
 [known_kafka_rewritten_behind_retention](known_kafka_rewritten_behind_retention.md).
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The range's digest cannot be compared, and the change lies between two landmarks.
 
 **Fix.** None: the bug is open, and no summary of bounded size can close it. Suppose that a check told, from a summary and the records

@@ -3,6 +3,8 @@
 **How it showed.** Kafka's disk was restored and the last 90 MiB were sent again as they had been. New events before them were
 never counted.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Only the digests of the last 4 MiB were compared.
 
 **Fix.** After each change of leader and each break in reading, the older digests are compared in the background, newest first

@@ -3,6 +3,8 @@
 **How it showed.** 53 MB of plain records were followed by zstd records that shrink several thousand times, and one reply passed
 `--memory`.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The size of a reply followed from the records before it, and librdkafka inflates all of a reply at once.
 
 **Fix.** The linker sends librdkafka's calls of its gzip, lz4 and zstd decompressors through `log/src/kafka/inflation.rs`, which

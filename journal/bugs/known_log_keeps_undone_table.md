@@ -2,6 +2,8 @@
 
 **How it showed.** They were still on its disk long after `--release-after`.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Only a table's ingesters or its drop released its events, and the restored catalog knows nothing of the table.
 
 **Fix.** The coordinator lists the log's partitions, and then reads the catalog's head. It asks for [a delayed release](known_restarts_put_off_release.md)

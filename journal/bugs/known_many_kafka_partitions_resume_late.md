@@ -2,6 +2,8 @@
 
 **How it showed.** They waited about 20 s and 11 s.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each partition compared its bookmarks through the shared client, on one of 32 threads. Each of its fetches waited for
 that client's long poll of 100 ms, and then for one of its own.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After 17 minutes, a coordinator of 1 GiB had passed it, and the brokers followed.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each table kept its last 16,384 changes, over 5 MB if events are late, in every replica and snapshot.
 
 **Fix.** Every 64th commit begins by cutting the changes of all tables back to 32 MiB (`catalog/src/changes_limit.rs`). The tables with the most

@@ -3,6 +3,8 @@
 **How it showed.** After a confirmed deletion of user 7, `baton table replay` stored that user's rejected events. After a replacement, the
 day counted twice.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A replay is a load, and tombstones reach only older files and then go.
 
 **Fix.** While it keeps rejected events, a table remembers later deletions and replacements (`catalog/src/removal.rs`), and each record has

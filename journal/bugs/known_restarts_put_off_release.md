@@ -2,6 +2,8 @@
 
 **How it showed.** With both restarted every half of `--release-after`, the built-in log deleted nothing.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Only the ingesters' memory had the age of a handoff.
 
 **Fix.** The leader also keeps telling the log how far it has handed off (`ReleaseLogLater`). The log counts the seconds since it first heard

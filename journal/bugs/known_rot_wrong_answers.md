@@ -2,6 +2,8 @@
 
 **How it showed.** After one bit flipped, a sum was wrong and marked exact. It stayed so in the cache, in an asynchronous result and in an export.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A scan trusted a column after its first check. The next check came only after the reply.
 
 **Fix.** A scan checks the chunks that it has read before its result counts: see [rot](../rot.md). The later rechecks are gone, from

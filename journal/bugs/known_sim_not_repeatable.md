@@ -2,6 +2,8 @@
 
 **How it showed.** Two runs of one seed differed, for about two thirds of the seeds with mirrors.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A mirror's copies share one task, and each waited on its own `watch` receiver. Tokio wakes those in a random order.
 
 **Fix.** They wait on one `Notify`, which the mirror's task fires at each new version, and which wakes in order.

@@ -2,6 +2,8 @@
 
 **How it showed.** Tuning changed its choices more often than one roll-up job took, and every job was refused.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each change gave a new list to all days without a leaf, and refused all jobs that had begun before.
 
 **Fix.** From format 8 on, a day that is due and has rows keeps its list. No job can be at work on another day, so none is refused. Empty

@@ -2,6 +2,8 @@
 
 **How it showed.** 20,000 of them delayed the next event by a minute, in the state `reading`.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each id is asked for twice, before any record is read.
 
 **Fix.** After 3 s of waiting for schemas the partition is `slowed`, and says why. The wait itself stays: only the registry can

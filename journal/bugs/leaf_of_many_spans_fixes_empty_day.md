@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: rows that came into such a day were rolled up without a summary that the table declares.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A file keeps 16 spans, so the narrowest gaps were closed, and their days looked filled.
 
 **Fix.** If a leaf has 16 spans and each gap that is left could hold a day, only the ends of its spans count as filled. Rows in its other

@@ -2,6 +2,8 @@
 
 **How it showed.** A row that had long been deleted by expiry stayed in deep storage, beside a row of the year 7671.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Expiry removed only whole segments. Summaries and leaves had the same fault.
 
 **Fix.** A raw file, a leaf or a summary is rewritten once `deleted_before` has passed its oldest row by `--expiry-undo`. A renewed

@@ -2,6 +2,8 @@
 
 **How it showed.** With one lost cold file, a deletion in the file beside it was never carried out.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A segment that was taken for a merge got no purge of its own.
 
 **Fix.** A segment whose purge is due is not merged until it has been purged.

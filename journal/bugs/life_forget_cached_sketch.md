@@ -2,6 +2,8 @@
 
 **How it showed.** After the leaves had been rewritten, `APPROX_COUNT_DISTINCT` gave 10 with the cache and 9 without.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A small sketch loses the value only in the rewrite, which was not among the table's changes.
 
 **Fix.** It is now, from format 8 on.

@@ -2,6 +2,8 @@
 
 **How it showed.** A forgetting that met a roll-up said that nothing was still counted and no summary dropped, when both were so.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The reply was made before the probe, and the commit judged afresh.
 
 **Fix.** The reply is made after the probe. The operation carries it, and is refused if its outcome differs.

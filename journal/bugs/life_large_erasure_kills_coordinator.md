@@ -2,6 +2,8 @@
 
 **How it showed.** One deletion of 40,000 ids over 400 segments killed each coordinator that planned its jobs.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each piece of a job had its own copy of the list.
 
 **Fix.** Pieces share the tombstone's filter, and a job's request has it once. See [the same fault in

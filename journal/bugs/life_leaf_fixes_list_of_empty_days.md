@@ -2,6 +2,8 @@
 
 **How it showed.** Rows loaded into an empty day were rolled up without a summary that had been declared before the load.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Every day from a leaf's first to its last keeps the leaf's list. Leaves were built from files with rows on distant days, and
 merged over empty days.
 

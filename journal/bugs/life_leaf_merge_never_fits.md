@@ -2,6 +2,8 @@
 
 **How it showed.** The merge failed for ever, and the table never settled.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Merges across hours went by decoded bytes alone.
 
 **Fix.** They also go by the memory that the cells take in a job.

@@ -2,6 +2,8 @@
 
 **How it showed.** Rows came back when only the chunk was changed from a minute to a day.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The borders are rounded down to the present chunk.
 
 **Fix.** A change of the chunk records the borders, and none is rounded down past them. A first `keep.raw` had the same fault, and gets the

@@ -2,6 +2,8 @@
 
 **How it showed.** After an upgrade, rows that were loaded into such a day were rolled up without a declared summary.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A leaf must lie in days with one list, so those days cannot get another.
 
 **Fix.** A day in which no leaf's spans have rows stays raw while its list lacks a declared summary (`days_left_raw`).

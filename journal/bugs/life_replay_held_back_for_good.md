@@ -3,6 +3,8 @@
 **How it showed.** After `user = 7` had been deleted and `user` widened to a string, a replay held back every event until it expired. So it
 did after 1,000 deletions.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A deletion that could not be applied exactly held back all rows of its interval.
 
 **Fix.** It holds back only the rows that may match. A list or a range of a widened number is tested on the new column, read as a number,

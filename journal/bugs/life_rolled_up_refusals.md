@@ -3,6 +3,8 @@
 **How it showed.** `COUNT(u)` was refused in days that were rolled up after `u` had been forgotten elsewhere. A person could not be erased
 by a key that had been widened.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Any aggregate of a forgotten column was taken for a sketch. A widened key is computed from two stored columns, which a deletion
 cannot match with cells.
 

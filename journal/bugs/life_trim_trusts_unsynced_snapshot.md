@@ -3,6 +3,8 @@
 **How it showed.** In seed 920158 of the simulation, a snapshot's write failed after it had got its name. The power was then lost, and one other
 snapshot was damaged. No node could read the catalog again.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A trim keeps two snapshots so that either may be damaged, but it took any listed name for the newer one. The loss of power took that
 file, which left one snapshot and none of the commits before it. A damaged newer one was not noticed either.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. A summary for a column's busiest values lists them, and stayed for as long as queries used it.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Deletions did not look at definitions.
 
 **Fix.** From format 8 on, a deletion drops the chosen summaries that list a value which it lists for the same expression. Days that were

@@ -3,6 +3,8 @@
 **How it showed.** After a person had been deleted, the rewritten leaf still had their id, in the definition of a summary that tuning had
 chosen.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A deletion dropped such a summary from the table, but not from the lists of rolled-up days. And a summary that a forgetting had
 dropped stayed in the leaves that had no matching cell.
 

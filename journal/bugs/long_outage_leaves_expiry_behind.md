@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster was off for three days. Afterwards the border of expiry gained 1% on the wall clock, where 0.3.0 gained 100%.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** [The fix against leaps of the clocks](known_clocks_ahead_hide_saved_events.md) took every suspension, and every lag of over a day, for
 a leap, and only `set-clock` ended that.
 

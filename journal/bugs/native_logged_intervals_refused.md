@@ -2,6 +2,8 @@
 
 **How it showed.** A query whose `intervals` had the type `LegacySegmentSpec` got 501.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The fix of `sql_native_fields_skipped` knew only the type `intervals`.
 
 **Fix.** Both names are read.

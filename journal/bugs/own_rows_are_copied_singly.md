@@ -2,6 +2,8 @@
 
 **How it showed.** The queries of `secure_reader_poisons_tuning.py` got 504, though no row took their costly branch.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A step has as many rows as its worst case allows, which was one. Under a row filter, each step also searches for the user's rows,
 copies them and binds the expressions anew.
 

@@ -4,6 +4,8 @@
 branch. Before a user's rows were copied, it took 1.4 s. The same happened where `AND`, `OR` or an aggregate's `FILTER` kept all
 rows from a costly call.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** [A step went on with its copy](own_rows_are_copied_singly.md) only to add rows, and not to test them. And it knew only of the
 time that a `CASE` had spared.
 

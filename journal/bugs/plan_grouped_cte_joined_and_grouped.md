@@ -2,6 +2,8 @@
 
 **How it showed.** `ORDER BY`, `GROUP BY` and `DISTINCT` ignored their second key.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** DataFusion claimed that a key which was unique below a join determines the other columns above it. Three optimizer rules believed that. So
 did its SQL planner, which adds such columns to a `GROUP BY` and changes a window's default frame.
 

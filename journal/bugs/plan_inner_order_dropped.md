@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT * FROM (... ORDER BY x) LIMIT n`, which tools write around a user's query, gave any `n` rows.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** DataFusion drops a subquery's sort unless the subquery has a limit. The standard allows that, but users of PostgreSQL and DuckDB rely on
 the order.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `ORDER BY` on a moving `COUNT`, `MIN` or `MAX` was skipped, and `GROUP BY` on it repeated groups.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** DataFusion infers an order for a window's result, and gets partitions, directions and nulls wrong.
 
 **Fix.** No operator knows anything about its input's order or constants: each reads through `Opaque` (`optimizer/physical.rs`), and is given a sort

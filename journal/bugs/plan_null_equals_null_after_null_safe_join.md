@@ -2,6 +2,8 @@
 
 **How it showed.** After a join on `IS NOT DISTINCT FROM`, `WHERE a.price = b.price` kept rows with two nulls.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Null equals null in all of a join's keys or in none, and a later pass added the `=` to the keys.
 
 **Fix.** `IS NOT DISTINCT FROM` becomes a key only after the last pass, and only in a join that has no other key.

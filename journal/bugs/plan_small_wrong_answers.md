@@ -4,6 +4,8 @@
 JOIN` without a common column lost rows. `*` did not put the columns of `USING` first. A date under `ROLLUP` was shown as a time. A sorted union
 failed DataFusion's own check. `CONNECT BY` was ignored.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** DataFusion's rules for subqueries, its planning of joins and its inferred orders; and a case that `is_date` left out.
 
 **Fix.** Subqueries become joins by rules of our own (`optimizer/decorrelate.rs`), in place of four of DataFusion's. They group by the value that is

@@ -3,6 +3,8 @@
 **How it showed.** A replay, creating a table, a grant, dropping a user and a drain took effect with `?dry_run=true`. A drop also
 ignored a body of `{"dry_run": true}`, and `If-Match`.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Only handlers that had parameters looked at the query string, and likewise for bodies.
 
 **Fix.** `api/src/http/strict.rs` derives from a handler's argument types which parts of a request it reads, and refuses the

@@ -2,6 +2,8 @@
 
 **How it showed.** A server that was down during an erasure put the old file back into deep storage.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Its scrub knows files only by their names on its disk, and took a missing original for damage.
 
 **Fix.** After it has seen the damage, the scrub asks a coordinator whether the head still refers to the file (`IsInUse`), and

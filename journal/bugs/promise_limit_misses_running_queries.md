@@ -3,6 +3,8 @@
 **How it showed.** A user with two running queries could start a third after a limit of two was set, and queries sent just after the
 command were never counted.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A query had an account only if the broker knew of a limit before it read the head. The same kept a new limit on CPU from
 stopping a running query.
 

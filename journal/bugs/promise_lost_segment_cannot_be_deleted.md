@@ -2,6 +2,8 @@
 
 **How it showed.** `baton table delete --interval` ended with "data is unavailable".
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Its dry run counts the rows.
 
 **Fix.** The dry run of a deletion, a rollback or `set-clock` gives `rows: null` if rows are missing, and the command asks without a count.

@@ -2,6 +2,8 @@
 
 **How it showed.** A query whose broker had died stayed `running` for as long as no leader lasted a minute.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each leader began the minute again.
 
 **Fix.** The time without a renewal is committed every 10 s, and a renewal resets it.

@@ -3,6 +3,8 @@
 **How it showed.** An admin who replaced its own token and lost the reply was locked out. The repeat of dropping oneself got 401
 too.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The token was checked before the key was looked up.
 
 **Fix.** For these two requests a token that has ended may still open its own receipt, which takes the same token, key and

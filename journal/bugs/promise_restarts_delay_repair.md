@@ -2,6 +2,8 @@
 
 **How it showed.** After four restarts, a server with a grace of 10 s was `lost` only after 162 s.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each absence doubled that server's grace, to damp flapping nodes.
 
 **Fix.** A server is always lost after the grace, and its repair always begins then. Absences within the grace change nothing about that. Each return from being

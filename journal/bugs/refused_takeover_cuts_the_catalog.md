@@ -3,6 +3,8 @@
 **How it showed.** By reading: with a commit missing, `take-over --yes` moved the later commits aside, then refused for missing files and said
 "Nothing was changed". Once the missing commit had been put back, the catalog ended with it.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The catalog can be read and checked only after the move, and nothing undid that.
 
 **Fix.** A takeover that is refused or declined puts the commits back. One that is killed in between leaves them in `sequence/after-gap`, as it

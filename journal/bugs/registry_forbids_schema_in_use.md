@@ -4,6 +4,8 @@
 Each record of the new schema was rejected after a second. No release had this: it came with the fix of
 [input_one_record_stalls_partition](input_one_record_stalls_partition.md).
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A 403 for one id was taken to mean that a stray record had named it.
 
 **Fix.** A 403 for a reference makes the partition wait, as does one for an id that over ten of a checkpoint's records name. Any other must

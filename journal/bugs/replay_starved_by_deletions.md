@@ -2,6 +2,8 @@
 
 **How it showed.** Each batch got a 409, since some deletion came between its start and its commit.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The catalog cannot tell whether a deletion touches the staged rows, and the only way on was to stage them anew.
 
 **Fix.** The broker keeps the staged files, holds them against the deletions that have overtaken it, and proposes the same batch again if

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then by its test.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** It first saved the ages of its delayed releases, and first deleted files, 10 s after a start.
 
 **Fix.** It first does so after 2.5 s, and then at 5 s and every 10 s.

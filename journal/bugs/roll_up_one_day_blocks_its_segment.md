@@ -3,6 +3,8 @@
 **How it showed.** By reading, as K20: one sum beyond 64 bits, or one row on which an expression fails, failed the job for all its days, for
 good.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A job built one leaf for its first run of days, or nothing.
 
 **Fix.** It halves a run that fails, and takes the first days that can be built. The rest stays raw for the next job. The day itself stays

@@ -2,6 +2,8 @@
 
 **How it showed.** Advice, and the replies to deletions in rolled-up days, had the conditions of summaries that tuning chose.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Those routes did not ask whether a summary is confidential.
 
 **Fix.** Advice leaves such summaries out, and `dropped_summaries` does not define them, unless the caller is an admin of the cluster. A

@@ -2,6 +2,8 @@
 
 **How it showed.** With 40 costly columns another table's event took 14 s to show, and more columns made it longer.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A turn ended only between steps, and cheap records had let the step grow to 128.
 
 **Fix.** A step of several records is given up between two evaluations once it is 250 ms late, before any of its rows are taken. The next

@@ -2,6 +2,8 @@
 
 **How it showed.** An update got 200 with the right password, and 403 with a wrong one.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The values that were sent were compared with the stored ones, to see whether they changed.
 
 **Fix.** No value is compared. Anything but `(hidden)` for each stored name needs an admin of the cluster.

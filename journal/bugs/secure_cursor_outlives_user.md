@@ -2,6 +2,8 @@
 
 **How it showed.** `FETCH` gave rows after the user had been dropped, or its rights narrowed.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Stored rows were sent without another look at the user.
 
 **Fix.** A result keeps the tag of the rights that it was read with. Each later `FETCH`, `MOVE` or `Execute` compares it with the

@@ -2,6 +2,8 @@
 
 **How it showed.** 100 KB of requests took the coordinator past its memory, and again after each restart.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** One change had a limit, but nothing limited what many changes left in the catalog.
 
 **Fix.** `catalog/src/size.rs` measures the parts of a table that clients can grow: tombstones, definitions and open loads. Each has 64 MiB, and

@@ -3,6 +3,8 @@
 **How it showed.** A user with three rows got a sum of 1e16 if the hidden addresses began with `a`, and 1.0000000000000002e16 if with `m`.
 Which of two errors a query met differed too.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Rows of one file are computed together, and files are cut along the sort key at values that follow from all rows.
 
 **Narrowed.** A search needs cuts that are made anew around the writer's rows. Once a table has a row filter, a merge takes no more than

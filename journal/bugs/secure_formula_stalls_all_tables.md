@@ -2,6 +2,8 @@
 
 **How it showed.** Another table's event was not visible after 20 s, nor after the costly table was dropped.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A checkpoint was one task that nothing could cancel, and it held a parser thread and its share of the memory for
 checkpoints until it ended.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two tables that differ only in hidden rows gave a user other intervals in `missing`.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Files are shared by all tenants. The catalog knows the time that a file covers, but not whose rows it has.
 
 **Fix.** The scans of a user with a row filter are refused for all the time that would

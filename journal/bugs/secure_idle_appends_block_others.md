@@ -2,6 +2,8 @@
 
 **How it showed.** Three chunked requests that sent nothing stopped other users' appends for a minute.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each reserved memory for the largest body before any of it had come, and others queued behind it.
 
 **Fix.** Nothing is reserved before a body's first 4 KiB. One user's unfinished bodies may hold or wait for three quarters of the

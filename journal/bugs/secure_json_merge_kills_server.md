@@ -2,6 +2,8 @@
 
 **How it showed.** A few small queries took 500 MB each.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** It built a tree of all its arguments, which takes 80 times their text.
 
 **Fix.** It merges the canonical texts, two at a time, and holds each step to 1 MiB.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two tables that differ only in hidden events gave a user with a row filter other `as_of.offsets`.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** All tenants of a table share its log.
 
 **Why it stays.** Withholding the offsets from such users was built, and undone, since it broke more than it hid. They alone tell which

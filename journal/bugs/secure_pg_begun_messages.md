@@ -2,6 +2,8 @@
 
 **How it showed.** A user without rights began long messages on 153 connections, and the admin's queries got 429 while they stalled.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Once 16 KiB had come, a message reserved memory for all that it announced, and nothing bounded the sum.
 
 **Fix.** Messages that are still arriving take shares as uploads do, of half of the memory for requests.

@@ -2,6 +2,8 @@
 
 **How it showed.** A user without rights sent five bytes on each of 150 connections, and every query got 429 until a restart.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Memory was reserved by the announced length, and the rest had no deadline.
 
 **Fix.** Memory is reserved once 16 KiB have come, and the message then has the time that an HTTP body has. Connections have TCP

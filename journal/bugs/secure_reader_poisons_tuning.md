@@ -2,6 +2,8 @@
 
 **How it showed.** After a few queries by a user with a row filter, other tables' deletions were no longer purged.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Tuning measured the summary's key on recent rows, for which the reader had made it cheap.
 
 **Fix.** Tuning chooses no summary or copy whose functions could take over 0.2 ms for a row with strings of 100 bytes, in any branch. What

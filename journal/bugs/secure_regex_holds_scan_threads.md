@@ -2,6 +2,8 @@
 
 **How it showed.** 4,000 times `\p{Any}` under `(?i)` compiled for a minute after its query had ended.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The compiler folds the case of a class one character at a time, and cannot be stopped.
 
 **Fix.** The characters that would be folded are counted first, and a pattern with more than 24 times all of Unicode is refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** `guess AND costly` got 400 exactly if some hidden row fitted the guess. An email address took 253 queries.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The user's conditions were bound to dictionaries and bounds that cover all rows. What they ruled out was neither priced nor
 evaluated, and the price grew with the longest hidden value. The same folding decided whether a division by zero was met, which
 path columns stood in for JSON, which files the broker skipped and so named as `missing`, and the time.

@@ -2,6 +2,8 @@
 
 **How it showed.** The error `rows_gone` listed a summary with another tenant's name and constants.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Tuning makes summaries of users' scans. Their definitions were shown as if the table file had declared them, also in
 `sys.tuning`, `sys.query_log` and `EXPLAIN`. And whether such a summary answered a rolled-up day confirmed a guess at its constants,
 which may be the table's commonest values.

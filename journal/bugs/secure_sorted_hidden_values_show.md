@@ -3,6 +3,8 @@
 **How it showed.** In a table sorted by `email`, a user with two rows got "division by zero" if the hidden addresses began with `a` or `z`,
 and "arithmetic overflows" if with `m`. A user who may also write chooses those two rows, and so can search for a hidden value.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A copy of the user's rows had those among a fixed number of the file's rows. Rows that share a copy are evaluated and priced together.
 
 **Fix.** A scan searches on until it has a number of the user's own rows: 1,024 at first, and then twice as many each time. Threads no longer

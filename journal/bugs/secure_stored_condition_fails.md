@@ -2,6 +2,8 @@
 
 **How it showed.** With one value of 1 MB in a file, ten calls of `ARRAY_CONTAINS` in a deletion or a grant made `COUNT(*)` fail.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A scan was refused by the price of its whole predicate, which includes those conditions.
 
 **Fix.** Only the query's own conditions can refuse it. The others still shorten its steps.

@@ -2,6 +2,8 @@
 
 **How it showed.** A deletion of one row from another table was not purged in two minutes, and the server stayed busy after the drop.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A step of a job held the server's memory for jobs until it ended, and nothing could end it. Long jobs also held all of a
 server's slots, and the coordinator waited for them even when their table had gone.
 

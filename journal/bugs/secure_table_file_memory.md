@@ -2,6 +2,8 @@
 
 **How it showed.** A file of 31 KB with many `REPEAT` constants killed both. So did six dry runs with a nested Avro schema.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The broker kept every folded constant until the coordinator refused the change, and compiled schemas in its own process.
 
 **Fix.** A table's formulas are counted as they are compiled, and refused beyond 1 MiB. Each summary, a deletion's condition and a row filter are

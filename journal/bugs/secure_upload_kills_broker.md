@@ -2,6 +2,8 @@
 
 **How it showed.** A file of 30 KB with one value of 900 MiB, or four of 200 bytes with 2^25 equal rows of JSON, killed the broker.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A file of one row had no limit. Path columns were checked by unpacking all rows. No budget counted either.
 
 **Fix.** One row may take 16 MiB, or the limit on files if that is more. Path columns are compared a block at a time. A check waits

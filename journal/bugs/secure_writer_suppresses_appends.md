@@ -3,6 +3,8 @@
 **How it showed.** Two users with the same producer's name both got 200, and only the first one's events were stored. A user could
 also choose the name that another's Idempotency-Key becomes.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The log's receipts knew no users.
 
 **Fix.** An append names its user, which is part of the receipt's id. A receipt from before the upgrade has no user. It counts as

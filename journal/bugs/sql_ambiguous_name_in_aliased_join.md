@@ -2,6 +2,8 @@
 
 **How it showed.** `EXISTS (SELECT 1 FROM (u JOIN w ON id = 2) g)` compared the outer `id`, though `u` and `w` both have one.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The columns inside such brackets were not noted, so their names were not checked.
 
 **Fix.** The inner join gets a label of its own, and the names in its `ON` are resolved among its own columns.

@@ -2,6 +2,8 @@
 
 **How it showed.** `(SELECT SUM(cost) ... HAVING COUNT(*) < 2)` ignored the `HAVING`, and `>= ALL (SELECT MIN(...))` was true over no input.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** A total has a row even over no input, and the group-by that replaces it has none. DataFusion makes up for that only in some places.
 
 **Fix.** Subqueries become joins by rules of our own (`optimizer/decorrelate.rs`), in place of four of DataFusion's. A total is always left-joined.

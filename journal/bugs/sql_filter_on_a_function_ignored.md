@@ -2,6 +2,8 @@
 
 **How it showed.** `ROUND(AVG(x), 2) FILTER (WHERE ...)` averaged all rows.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** DataFusion does not look at the clauses of a scalar function, nor at several others, such as `CONNECT BY`, a table's hints, or
 `DISTINCT` in `CORR`.
 

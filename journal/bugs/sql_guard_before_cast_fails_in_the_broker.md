@@ -3,6 +3,8 @@
 **How it showed.** `k = 'n' AND CAST(s AS BIGINT) > 2` failed on the other rows' strings in an outer join's `ON`, above a `LIMIT`, and
 beside a subquery.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The conditions kept their order, but DataFusion computes the right side of `AND` and `OR` for the whole batch unless few rows
 need it.
 

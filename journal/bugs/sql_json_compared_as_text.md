@@ -2,6 +2,8 @@
 
 **How it showed.** `PARSE_JSON('10') < PARSE_JSON('9')` held, and `GREATEST` of them was 9.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** JSON is stored as text, and nothing refused to order it.
 
 **Fix.** `<`, `BETWEEN`, `ANY`, `ALL`, `GREATEST` and `LEAST` refuse JSON. `ORDER BY`, `MIN` and `MAX` still go by the text, which the

@@ -2,6 +2,8 @@
 
 **How it showed.** Of the JSON values 9 and 10, `MAX` gave 9, and `ORDER BY` put 10 first.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** JSON is stored as its text, and only arrays had a sort key.
 
 **Fix.** JSON has a sort key too (`types/src/json/order.rs`). It ends with the value's text, so `MIN` and `MAX` of it still run in scans and

@@ -2,6 +2,8 @@
 
 **How it showed.** `s = 1` held for `'1.0000000000000000001'`, also for such a string in JSON.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The released functions read a string with a point as a double. Those that keep all digits were used only beside large or varying
 longs.
 

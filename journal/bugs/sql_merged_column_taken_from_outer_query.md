@@ -3,6 +3,8 @@
 **How it showed.** `WHERE id IN (SELECT id FROM u JOIN w USING (id))` kept every row that has an `id`. An ambiguous name in a subquery was
 read in the same way, and not refused. Releases refused most such queries, but the new joins for correlated subqueries ran them.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** DataFusion looks for a name in the outer query unless exactly one of the subquery's tables has it.
 
 **Fix.** The columns after each `FROM` with a join are noted while the query is planned. `input_names.rs` then qualifies the names that

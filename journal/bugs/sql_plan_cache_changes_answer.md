@@ -2,6 +2,8 @@
 
 **How it showed.** `TO_TIMESTAMP(?)` of a time as text matched no row, but only with the cache.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Some rewrites look at a literal, and a cached plan has a placeholder in its place.
 
 **Fix.** `TO_TIMESTAMP` treats both alike. A parameter other than a time is a placeholder only in `WHERE`, and not inside `COALESCE` and its

@@ -3,6 +3,8 @@
 **How it showed.** A later `$1::date` made the whole parameter a date. A `numeric` matched a neighbouring id, and `__time < $1`
 lost a row within the same millisecond.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** The last cast gave the type. Numerics were read as doubles, and times and intervals were rounded down.
 
 **Fix.** The first use gives the type. `Parameter::decimal` and `Parameter::time` keep the digits where they matter, and the

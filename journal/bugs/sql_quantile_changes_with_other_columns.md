@@ -2,6 +2,8 @@
 
 **How it showed.** A p99 of 29 became 1,363 beside a `ROLLUP`.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Above the scans DataFusion's t-digest was used.
 
 **Fix.** The broker uses the scans' sketch, also in windows (`sql/src/functions/quantile.rs`).

@@ -2,6 +2,8 @@
 
 **How it showed.** On a new cluster, `SUM(CAST(d AS DECIMAL(10, 1)))` of rolled-up days did not round, and `'nan' > 5.0` held.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Every query that got `rows_gone` was tried again as each earlier release compiled it, and that form could match a summary that
 meant something else.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT (SELECT MIN(x) FROM t), (SELECT MAX(x) FROM t)` gave the minimum twice.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** DataFusion compares scans by their names and columns, and computes equal subqueries once. Our scans of one table differed only in their
 source.
 

@@ -3,6 +3,8 @@
 **How it showed.** `COUNT(t.*)`, `LATEST ... IGNORE NULLS`, some comparisons of tuples and of fine times, `TO_TIMESTAMP(1.005)`, `$11`, a
 sigma in `ICONTAINS_STRING`, `LOG`, the default of `LAG`, and Druid's `DATE` parameters.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Each is named in the script.
 
 **Fix.** The list of syntax refuses the stars. Tuples that are not written out are refused. `BETWEEN`, `IN` and `CASE` become plain

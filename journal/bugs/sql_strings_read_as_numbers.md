@@ -3,6 +3,8 @@
 **How it showed.** `'nan' > 5.0` held, also in a deletion. `IN`, `CASE` and native queries lost digits or failed on a string that is no
 number.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Some forms used Arrow's cast. Our own readers give the least long for what is no number, and the nearest long for what is too
 large, and those were taken for values.
 

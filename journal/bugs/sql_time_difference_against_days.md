@@ -2,6 +2,8 @@
 
 **How it showed.** `NOW() - __time < INTERVAL '7' DAY` held for every row.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Arrow orders intervals by months, then days, then nanoseconds, and a difference had only nanoseconds.
 
 **Fix.** `sql/src/durations.rs` leaves no interval in a plan. Each becomes a duration in milliseconds, in comparisons, sorts, joins and

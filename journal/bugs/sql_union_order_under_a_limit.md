@@ -2,6 +2,8 @@
 
 **How it showed.** With `LIMIT` or `sqlOuterLimit`, other rows were kept from run to run.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Below a limit, DataFusion merged the branches as they came.
 
 **Fix.** Every operator has one partition, in which a union's branches follow each other.

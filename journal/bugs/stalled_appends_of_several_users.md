@@ -3,6 +3,8 @@
 **How it showed.** Two users' unfinished bodies filled the memory for uploads. One user's also held up its own short appends, and
 without tokens all clients are one user.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Only each user's share was limited, and a body that had arrived whole waited for that share too.
 
 **Fix.** All unfinished bodies together take nine tenths of that memory, and a body that arrives in its first read waits for no

@@ -4,6 +4,8 @@
 for good, without even the records before that batch, and could not be skipped. Once another partition on the same client hung too.
 Kafka takes no such batch from a producer.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** librdkafka's decompressor loops for ever when its input ends before its stream does.
 
 **Fix.** Gzip is inflated by `flate2`, so such a batch stops its partition as damaged, and a skip passes it.

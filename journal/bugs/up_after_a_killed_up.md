@@ -2,6 +2,8 @@
 
 **How it showed.** Of twelve starts that each followed a `kill -9` at once, six ended with "cannot listen on 127.0.0.1:8888".
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The lock of a killed `up` is free before its nodes have ended. They keep their ports and their own locks until the kernel has freed their memory.
 
 **Fix.** `up` waits up to 10 s until no node's directory is locked.

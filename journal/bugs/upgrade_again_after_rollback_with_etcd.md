@@ -2,6 +2,8 @@
 
 **How it showed.** New nodes said that deep storage was an old copy. The audit of an upgrade found it.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The fix of [durable_copy_of_deep_storage_joins_live_etcd](durable_copy_of_deep_storage_joins_live_etcd.md) recorded the
 last pulse in etcd. Coordinators of the earlier release removed that pulse's note as stale, without moving the record on.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Until the certificate expired, no status, metric or log told of it. Then queries failed, and the message advised `--ca`.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Nothing read a certificate's dates.
 
 **Fix.** A node reads the dates of `node.pem`, `https.pem`, its certificate for etcd, and the authorities that signed them (`cli/src/certificate.rs`). For the last 30 days,

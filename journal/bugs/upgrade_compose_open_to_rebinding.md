@@ -2,6 +2,8 @@
 
 **How it showed.** A request with another site's name in `Host` read and dropped a table.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** `--allow-unauthenticated-network`, which a container needs, also turned off the check of `Host`.
 
 **Fix.** A node with neither TLS nor a token always checks `Host`. It takes localhost, addresses, its advertised name and `--host-names`.

@@ -2,6 +2,8 @@
 
 **How it showed.** Beside a key that only a summary of 0.2 has, `SUBSTRING` past the end was the empty string, and `'nan' > 5.0` held.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** A query whose rows were gone was planned again, whole, in the earlier dialect.
 
 **Fix.** A query is always planned in today's dialect (`crates/sql/src/earlier.rs`). Each summary's text is compiled in both, which pairs

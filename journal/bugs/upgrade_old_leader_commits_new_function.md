@@ -2,6 +2,8 @@
 
 **How it showed.** A deletion with `SUBSTRING` through a new broker made its table unreadable for 0.2.
 
+**Found by** the search for bugs at 665e1bf.
+
 **Cause.** Only the leader checked an operation against the cluster's format, and a leader of 0.2 knows of nothing newer.
 
 **Fix.** The broker checks each operation before it proposes it.

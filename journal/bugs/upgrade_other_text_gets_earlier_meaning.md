@@ -3,6 +3,8 @@
 **How it showed.** On days that 0.3.0 had rolled up by `UPPER(CAST(path AS VARCHAR(2)))`, whose size it ignored, `UPPER(LEFT(path, 2))` gave
 whole paths.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Both texts compile to one expression now, and that expression was exchanged for the stored one.
 
 **Fix.** The query is also planned in the summary's dialect. What it has there too is not exchanged, and gets `rows_gone` as it did in that

@@ -3,6 +3,8 @@
 **How it showed.** Before `upgrade finish`, on days that were rolled up by `LOG(2, d)`, `GROUP BY d` gave the logarithms, and `LOG(2, d)`
 their logarithms. A summary with that in its `where` answered queries without the condition.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The summary's text was compiled for the older nodes, and paired with the stored definition place by place. What those nodes lack
 is computed above the scan, which then has only its inputs.
 

@@ -3,6 +3,8 @@
 **How it showed.** A table of 0.3.0 had a `long` that had become a `double` and then a `string`, and a rolled-up day with a summary by it.
 New nodes never got ready: "the catalog is damaged: the leaf lacks the summary".
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** The fix of `input_values_changed` changed the expression of every such column. The catalog derives summaries from that
 expression, so old commits had another effect, and stored summaries no longer matched.
 

@@ -3,6 +3,8 @@
 **How it showed.** Days that 0.3.0 had rolled up with `MIN(j)` by `JSON_VALUE(j, '$.a') = 1` gave `rows_gone` for `MIN(j)`, if the summary
 had left the table file.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** `MIN` and `MAX` of JSON now take a sort key. They were paired with the stored ones only through a text for the whole summary,
 and that key has none that compiles back to it.
 

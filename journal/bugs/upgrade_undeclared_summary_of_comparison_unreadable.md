@@ -3,6 +3,8 @@
 **How it showed.** Days that were rolled up by `s = 1`, by a summary that tuning chose or that had left the table file, gave `rows_gone`
 once the upgrade was finished.
 
+**Found by** the checks and reviews of the first fixes; which of them was not recorded.
+
 **Cause.** Such a comparison now calls a function that keeps all digits. The text that was written for the stored definition did not compile
 back to it, so the two were never paired.
 
