@@ -205,21 +205,22 @@ This build was lightly optimised. Bare names are runs of `scripts/check-promises
 
 | Run | Faults | Answers | Outcome |
 |---|--:|--:|---|
-| `audit-services` | 46 | 9,823 | **Failed** `own-storage` at its last step: the takeover was refused, since deep storage lacked one file that the catalog needs. The audit had destroyed that file nine minutes earlier, and stopped waiting for it since `sys.segments` did not list it. So it seems to be a file of an open load or of rejected events, but which was not established. No answer was wrong |
+| `audit-services` | 46 | 9,823 | **Failed** `own-storage` at its last step: the takeover was refused, since deep storage lacked one file that the catalog needs. The audit had destroyed that file nine minutes earlier, and stopped waiting for it since `sys.segments` did not list it. It held one rejected event, and such files are documented as not repaired, so the refusal was right. The audit should put such files back, and does not yet. No answer was wrong |
 | `audit-edges` | 92 | 12,371 | Passed |
 | `audit-disks` | 33 | 3,294 | Passed |
 | `faults-tls` | 67 | 2,002 | Passed |
 | `faults-etcd` | 76 | 3,185 | Passed |
 | `audit-drills` | 11 | 2,043 | Passed |
 | `audit-hostile` |  | 365 | Passed |
-| `direct-1`, `direct-2`, `direct-3`, `life-1`, `second-reading`, `clauses-upgrade` | | | Passed |
+| `direct-1` to `direct-3`, `life-1`, `life-2`, `second-reading`, `audit-ageing`, `audit-s3`, `queries`, `topics`, `clauses-1`, `upgrade` | | | Passed |
+| `clauses-upgrade`, twice | | | Passed |
+| `clauses-2` | | | **Could not tell,** since the check started `baton up` before etcd listened. It now waits, and then passed |
 | The 24 scripts of `slow.txt` that need an older binary | | | 21 were right, and the 3 open ones showed their bug |
 | The other scripts that were open at 8545908, or have come since | | | 72 were right, and the 9 open ones showed their bug |
 | 12 scripts of later commits | | | All showed their bug. Two are open. Ten have a fix, which no run here had |
 
-**These had not ended when this was written,** and count in the list by their result at 8545908: `audit-ageing`, `audit-s3`, `life-2`, `queries`,
-`topics`, `clauses-1`, `clauses-2`, `upgrade`. So do the other scripts of fixed bugs. `known_many_tables_memory` and the simulation ran in neither
-check.
+Together the runs made 668 faults and judged 67,475 answers, of which none was wrong. The other scripts of fixed bugs count in the list by their
+result at 8545908. `known_many_tables_memory` and the simulation ran in neither check.
 
 Of the 194 promises, 155 held, 14 held in part, and 25 were broken. E11, K5, C8, D1 and G7 are broken only by bugs that have been fixed since. B1, B3
 and B5 of the brief are broken by `known_empty_folders_run_on_old_copy` and `known_leap_with_producers_hides_rows`, and B1 also by

@@ -357,6 +357,7 @@ def etcd_member():
     start = lambda i, state: c.spawn(f"etcd --name m{i} --data-dir {c.dir}/m{i} --listen-peer-urls {peer(i)} --initial-advertise-peer-urls {peer(i)} --listen-client-urls http://127.0.0.1:237{i} "
                                      f"--advertise-client-urls http://127.0.0.1:237{i} --initial-cluster {','.join(f'm{j}={peer(j)}' for j in range(3))} --initial-cluster-state {state}".split())
     members = [start(i, "new") for i in range(3)]
+    need(until(lambda: etcdctl("endpoint health").returncode == 0, 60), "etcd did not start")
     with c:
         c.create("t", {"n": "long"}, source={"partitions": 1})
         feeder, counts, over = Feeder(c), [], threading.Event()
