@@ -1,4 +1,5 @@
-"""Deep storage loses files for good, and Baton must restore them. The audit does so only after a breach, so that the run can go on.
+"""Deep storage loses files for good, and Baton must restore them. The audit does so only after a breach, so that the run can go on,
+and for rejected events, which Baton does not promise to restore.
 
 No fault harms a disk while a file is lost. So once the loss is made, only Baton can destroy the last good copy.
 """
@@ -13,6 +14,8 @@ from .waiting import wait
 # A server that saw a good file in deep storage just before the loss may delete its own copy within this many seconds.
 RACE_SECONDS = 1
 LISTING = "SELECT segment, servers FROM sys.segments"
+# The last bytes of a segment, and so of a pack of checkpoints.
+SEGMENT_MAGIC = b"BSEG"
 
 
 def read(file):
@@ -112,6 +115,8 @@ class Loss:
         for name in [name for name, content in self.lost.items() if read(self.deep / name) == content]:
             self.forget(name, "restored")
         for name in self.lost.keys() - self.published().keys():
+            if not self.lost[name].endswith(SEGMENT_MAGIC):  # Rejected events are not repaired, and a takeover would miss their file.
+                faults.put_back(self.deep / name, self.lost[name])
             self.forget(name, "no longer listed")
         if gone := nowhere & self.lost.keys() & self.kept:
             self.give_back(sorted(gone), "last-copy", f"{self.keeper.name} had a good copy, and now nobody has")
