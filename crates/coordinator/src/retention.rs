@@ -380,7 +380,9 @@ mod tests {
         for first_reading in [wall, START] {
             for (time, gained) in [(wall, 20 * SECOND), (START, 10_100), (wall + DAY, 10_100)] {
                 let (table, mut timers) = (table_with_row_at(time), Timers::default());
+                timers.measured = Some(first_reading);
                 timers.tick(&table, Version(0), started, first_reading, Duration::ZERO);
+                timers.measured = Some(wall);
                 timers.tick(&table, Version(1), started + Duration::from_secs(10), wall, Duration::ZERO);
                 let clock = timers.clock.unwrap().current;
                 assert_eq!((clock.reversible_now(), clock.irreversible_now()), (START + gained, START + 10_100));
