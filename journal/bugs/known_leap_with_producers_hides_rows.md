@@ -1,24 +1,31 @@
-# A leap of all clocks, the producers' included, hides the oldest rows early (open)
+# A leap of all clocks, the producers' included, hid the oldest rows early
 
 **How it showed.** All clocks leapt a year ahead, and the producers dated their events by them. Complete answers left out rows at little more than
-half their retention. Nothing is deleted early, and the rows come back when the clocks are put right.
+half their retention. Nothing was deleted early, and the rows came back when the clocks were put right.
 
 **Found by** the work on [the fix for short leaps](known_short_leap_with_new_leader_hides_rows.md), which left this case.
 
-**Cause.** A steady flow of rows of the wall clock's time confirms that clock, if none has the measured time (`RunningClock::confirmation_at` in
-`coordinator/src/retention.rs`). Hiding then runs at twice the measured time until it has made up the leap.
+**Cause.** A steady flow of rows of the wall clock's time confirmed that clock, and hiding then ran at twice the measured time. The cluster sees
+the very same when its machines boot after an outage, and then the rows are due.
 
-**Why it stays.** The cluster sees the very same when its machines resume after a suspension, or boot after an outage. Then the wall clock is right,
-and the rows are due. No rule that reads only these clocks and rows is right in both cases. The earlier fixes narrowed the bug to this case, and
-[a single row no longer confirms a leap](known_one_row_confirms_a_leap.md). These have not been tried:
+**Fix.** The two cases cannot be told apart, but they differ only about the rows that were dated before the gap. A later row is dated by the same
+clock that it ages by. So hiding hurries through time that nobody has measured only once the earlier rows have expired by measured time (`Doubt` in
+`coordinator/src/retention.rs`). Another leap, or a row of the measured time, moves that border on. The machine's uptime is now `CLOCK_BOOTTIME`, so a
+suspension counts as measured. What was measured from a wrong start is forgotten with that start.
 
-- Rows could cease to confirm anything, so that only `set-clock` ends a lag. No row would be hidden early, but after every outage that no machine
-  has measured, expired rows would show until an operator acts.
-- Deep storage's clock could be asked as a further witness. That helps only if it has not leapt too.
-- Linux's `CLOCK_BOOTTIME` runs on through a suspension, so a leap within one boot could be told from that. It need not run on while a virtual
-  machine is paused, and it says nothing across a boot.
-- Queries that cover the disputed rows could be refused, or marked as incomplete, until `set-clock` is run.
+These were turned down:
 
-**Test.** The script, which is expected to fail.
+- If rows confirmed nothing, a weekend's outage would need an operator, or [most of a year](long_outage_leaves_expiry_behind.md).
+- If rows confirmed only the time across a boot, the bug would stay just where clocks are most often wrong.
+- Deep storage's clock may have leapt too.
+- Refusing the queries that cover the disputed rows would turn every loss of power into errors.
 
-**Cost.** None.
+Clocks that stay wrong for longer than the whole retention are still believed in the end. An event of the true time that comes only then, or one that
+was dated far into the future, can be hidden early until they are put right.
+
+**Test.** The script, with and without a boot; `time_that_nobody_measured_is_made_up_for_once_the_rows_from_before_it_have_expired`, and the test after it.
+`rows_of_the_present_let_hiding_make_up_for_a_long_outage_or_a_suspension` had the inputs of a leap, and now says that its outage was measured.
+No machine was really suspended.
+
+**Cost.** After all coordinators' machines were off or paused for over five minutes, expired rows show for at most that much longer, during about one
+retention. A new leader begins that wait anew. The status says so, and `set-clock` ends it. Deleting is as slow as before. No change of format.

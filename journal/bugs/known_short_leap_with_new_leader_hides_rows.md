@@ -12,7 +12,7 @@ that one, and keeps the readings in its folder (`coordinator/src/measured_time.r
 
 If its machine has booted since, an outage and a leap do look alike, and a boot is when clocks are most often wrong. The leader then keeps the
 rows, since hiding them early is a wrong answer, and hiding them late after an outage is documented and shown in the status. The paced clock's
-1% remains, and so does [a leap that the producers' clocks make too](known_leap_with_producers_hides_rows.md).
+1% remains. [A leap that the producers' clocks make too](known_leap_with_producers_hides_rows.md) was fixed later.
 
 **Test.** `testing/bugs/repro/known_short_leap_with_new_leader_hides_rows.py`, and `a_new_leader_does_not_take_a_leap_of_all_clocks_for_an_outage`.
 `expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile` used such a leap as its outage, and now stops the coordinators for that long.

@@ -12,5 +12,5 @@ twice the measured time again, until the next leap or change of leader. Deleting
 
 **Test.** `rows_of_the_present_let_hiding_make_up_for_a_long_outage_or_a_suspension`.
 
-**Cost.** A leap that the producers' clocks make too hides the oldest rows early, as in 0.3.0, and deletes none. A table that gets no new rows
+**Cost.** A leap that the producers' clocks make too hid the oldest rows early, as in 0.3.0, until [a later fix](known_leap_with_producers_hides_rows.md). A table that gets no new rows
 still waits for `set-clock`. No change of format.

@@ -3,7 +3,8 @@
 //!
 //! The clock stands while no coordinator leads, and has to catch up afterwards. It has two hands. The one for what can be
 //! undone catches up quickly, and the one for the rest very slowly. The fast hand is slow too about time that the leader's
-//! machine has not measured, and about more time than an outage is likely to take, until new rows bear the wall clock out.
+//! machine has not measured, until the rows from before that time have expired, and about more time than an outage is
+//! likely to take. In both cases it also waits until new rows bear the wall clock out.
 //! The slow hand runs from the table's creation, when no row can be harmed, and only an operator can put it forward.
 
 use baton_types::{
@@ -33,7 +34,7 @@ const CONTRADICTION: Millis = HOUR;
 pub struct WallEvidence {
     /// How far it is ahead of the time that has been measured, or that was last confirmed.
     pub leap: Millis,
-    /// Whether rows have arrived that are dated at its reading. Their producers' clocks do not leap with the cluster's.
+    /// Whether rows have arrived that are dated at its reading. That vouches only for the time outside the leap.
     pub is_confirmed: bool,
 }
 
@@ -150,6 +151,11 @@ impl PacedClock {
     /// Whether the slow hand is far behind that of `other`.
     pub fn is_far_behind(self, other: Self) -> bool {
         other.irreversible.saturating_sub(self.irreversible) > CONTRADICTION
+    }
+
+    /// The last reading of the wall clock.
+    pub fn wall(self) -> Millis {
+        self.wall
     }
 
     /// How long coordinators have watched this clock. At least this much time has really passed since it started.

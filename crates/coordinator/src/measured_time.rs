@@ -33,6 +33,13 @@ impl MeasuredTime {
         Self { started, uptime, origins: Origins::new() }
     }
 
+    /// Takes in a new reading of the uptime, which unlike `now` has run on while the machine was suspended.
+    fn catch_up(&mut self, now: Instant, uptime: Option<Uptime>) {
+        if self.uptime.is_some() && uptime.is_some() {
+            (self.started, self.uptime) = (now, uptime);
+        }
+    }
+
     /// Takes in the table's committed clock, and returns its measured time. That is never ahead of the `wall` clock, so a
     /// table's clock that has been turned back leaves no trace.
     pub fn read(&mut self, table: &Table, now: Instant, wall: Millis) -> Option<Millis> {
@@ -91,6 +98,7 @@ pub(crate) async fn follow(context: Arc<Context>, folder: Arc<dyn Store>) {
         }
         let unsaved = {
             let mut measured = context.measured_time.lock();
+            measured.catch_up(Instant::now(), context.env.uptime());
             measured.origins.retain(|table, _| catalog.tables.contains_key(table));
             for table in catalog.tables.values() {
                 measured.read(table, Instant::now(), context.env.now());

@@ -68,11 +68,10 @@ struct RunningClock {
     version: Version,
     /// The table's revision at that time.
     declared_at: Version,
-    /// The table's measured time at this leader's first look.
-    first: Reading,
+    /// How late it is at least for the table. Unlike [`Timers::measured`], it does not go back with the wall clock.
+    measured: Reading,
     confirmation: Option<Confirmation>,
-    /// When new rows last spoke against the wall clock.
-    contradicted_at: Option<Instant>,
+    doubt: Doubt,
 }
 
 /// A time from which the wall clock's leaps are measured.
@@ -88,7 +87,7 @@ impl Reading {
     }
 }
 
-/// New rows have been dated at the wall clock's reading, and lately none at the measured time.
+/// New rows have been dated at the wall clock's reading.
 #[derive(Clone, Copy)]
 struct Confirmation {
     since: Instant,
@@ -102,7 +101,44 @@ impl Confirmation {
     }
 }
 
-/// For how long a row speaks for the wall clock, at most, or against it.
+/// The rows that a wall clock which has leapt would hide early. If the producers' clocks have leapt too, only measured time
+/// tells when these are due. Later rows are dated by the wall clock itself, and so age rightly by it even if it is wrong.
+#[derive(Clone, Copy)]
+struct Doubt {
+    /// The wall clock has run steadily since this reading.
+    steady: Reading,
+    /// Rows before this time may have been dated by another clock.
+    before: Millis,
+}
+
+impl Doubt {
+    /// For a leader that has not watched the wall clock, and finds it at `wall` in the catalog. `present` is the latest time
+    /// that is known to have come.
+    fn new(wall: Reading, present: Millis) -> Self {
+        Self { steady: wall, before: around(wall.time.max(present)).to }
+    }
+
+    /// The doubt after another reading of the wall clock, and after the rows that the table has got since `version`.
+    fn after(self, wall: Reading, present: Millis, table: &Table, version: Version) -> Self {
+        let expected = around(self.steady.time_at(wall.at));
+        let recent = Interval::new(self.before, around(present).to);
+        if !expected.contains(wall.time) {
+            Self { steady: wall, before: self.before.max(recent.to).max(around(expected.to).to) }
+        } else if !recent.is_empty() && table.has_gained_rows(version, recent) {
+            Self { before: recent.to, ..self }
+        } else {
+            self
+        }
+    }
+
+    /// Whether all these rows have passed each of the table's ages at the time `now`. A table without one may yet get any.
+    fn is_over(self, spec: &TableSpec, now: Millis) -> bool {
+        let longest = spec.retention.max(spec.keep.raw).max(spec.keep.local);
+        longest.is_some_and(|age| now.saturating_sub(age.0) >= self.before)
+    }
+}
+
+/// For how long a row speaks for the wall clock, at most.
 const EVIDENCE_LIFETIME: Duration = Duration::from_millis(CONFIRMS_WITHIN as u64);
 
 /// The times of the rows that agree with a clock which reads `time`.
@@ -111,15 +147,6 @@ fn around(time: Millis) -> Interval {
 }
 
 impl RunningClock {
-    /// When the table last got rows of the measured time while `wall` was well ahead of that, unless that is long ago.
-    fn contradiction_at(&self, table: &Table, now: Instant, wall: Millis) -> Option<Instant> {
-        let measured = around(self.first.time_at(now));
-        if measured.to <= around(wall).from && table.has_gained_rows(self.version, measured) {
-            return Some(now);
-        }
-        self.contradicted_at.filter(|at| now - *at <= EVIDENCE_LIFETIME)
-    }
-
     /// The confirmation of `wall` after the rows that the table has got since the last look. Only a clock that has been far
     /// behind needs one, until it has caught up.
     fn confirmation_at(&self, table: &Table, now: Instant, wall: Millis) -> Option<Confirmation> {
@@ -150,13 +177,20 @@ impl Timers {
     /// Advances the table's clock to `now`, and returns the tick that would commit it.
     fn tick(&mut self, table: &Table, version: Version, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
-        let measured = Reading { at: now, time: self.measured.unwrap_or(committed.reversible_now()) };
-        let first = self.clock.map_or(measured, |running| running.first);
-        let contradicted_at = self.clock.and_then(|running| running.contradiction_at(table, now, wall));
-        let uncontradicted = self.clock.filter(|_| contradicted_at.is_none());
-        let confirmation = uncontradicted.and_then(|running| running.confirmation_at(table, now, wall));
+        let reading = |time| Reading { at: now, time };
+        let measured = self.measured.unwrap_or(committed.reversible_now());
+        let measured = reading(self.clock.map_or(measured, |running| running.measured.time_at(now).max(measured)));
+        let hand = self.clock.map_or(committed, |running| running.current).reversible_now();
+        let present = hand.max(measured.time);
+        let (doubt, judged_at) = match self.clock {
+            Some(running) => (running.doubt, running.version),
+            None => (Doubt::new(reading(committed.wall()), present), version),
+        };
+        let doubt = doubt.after(reading(wall), present, table, judged_at);
+        let confirmation = self.clock.and_then(|running| running.confirmation_at(table, now, wall));
         let confirmed = confirmation.filter(|it| it.holds_at(now)).map(|it| it.last);
-        let leap = wall.saturating_sub(confirmed.unwrap_or(first).time_at(now));
+        let believed = confirmed.filter(|_| doubt.is_over(&table.spec, hand)).unwrap_or(measured);
+        let leap = wall.saturating_sub(believed.time_at(now));
         let evidence = WallEvidence { leap, is_confirmed: confirmed.is_some() };
         let current = self.clock.map_or(committed.advanced(0, wall), |running| {
             let elapsed = (now - running.read_at).min(MAX_MEASUREMENT);
@@ -169,15 +203,17 @@ impl Timers {
             let is_ours = !may_be_restarted && [running.committed, running.current].contains(&committed);
             if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
         });
+        let is_turned_back = self.clock.is_some_and(|running| current.is_far_behind(running.current));
         self.clock = Some(RunningClock {
             committed,
             current,
             read_at: now,
             version,
             declared_at: table.declared_at,
-            first,
+            // What was measured from a wrong start is void.
+            measured: if is_turned_back { Reading { at: now, time: current.reversible_now() } } else { measured },
             confirmation,
-            contradicted_at,
+            doubt,
         });
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
@@ -348,7 +384,7 @@ pub(crate) async fn snapshot(term: Arc<Term>, unsnapshotted: Arc<AtomicU64>) {
 mod tests {
     use super::*;
     use baton_catalog::{Catalog, Draft};
-    use baton_types::{Content, FileId, FileRef, LoadId, SegmentMeta};
+    use baton_types::{Content, FileId, FileRef, LoadId, SegmentMeta, Span, time::HOUR};
 
     const START: Millis = 20_000 * DAY;
 
@@ -388,6 +424,35 @@ mod tests {
                 assert_eq!((clock.reversible_now(), clock.irreversible_now()), (START + gained, START + 10_100));
             }
         }
+    }
+
+    /// Runs a table with a retention of an hour for three. `ahead` says by how much the wall clock and the newest row are
+    /// ahead of the measured time at each moment. Returns when hiding first hurries.
+    fn hurries_after(ahead: impl Fn(Millis) -> [Millis; 2]) -> Option<Millis> {
+        let (started, mut timers) = (Instant::now(), Timers::default());
+        (0..3 * HOUR).step_by(10_000).find(|&elapsed| {
+            let [wall, row] = ahead(elapsed).map(|ahead| START + elapsed + ahead);
+            let mut table = Table::clone(&table_with_row_at(row));
+            table.spec = TableSpec { retention: Some(Span(HOUR)), ..TableSpec::clone(&table.spec) }.into();
+            timers.tick(&table, Version(0), started + Duration::from_millis(elapsed as u64), wall, Duration::ZERO);
+            timers.clock.unwrap().current.reversible_now() > START + elapsed + elapsed / 100
+        })
+    }
+
+    #[test]
+    fn time_that_nobody_measured_is_made_up_for_once_the_rows_from_before_it_have_expired() {
+        for gap in [HOUR, 3 * DAY, 365 * DAY] {
+            for at in [0, 30 * MINUTE] {
+                let hurries = hurries_after(|elapsed| if elapsed < at { [0, 0] } else { [gap, gap] }).unwrap();
+                assert!((HOUR..HOUR + 5 * MINUTE).contains(&(hurries - at)), "{hurries}");
+            }
+        }
+    }
+
+    #[test]
+    fn rare_rows_of_the_measured_time_or_a_second_leap_keep_hiding_from_hurrying() {
+        assert_eq!(hurries_after(|elapsed| [DAY, if elapsed % (50 * MINUTE) == 0 { 0 } else { DAY }]), None);
+        assert_eq!(hurries_after(|elapsed| if elapsed < 50 * MINUTE { [DAY; 2] } else { [2 * DAY; 2] }), None);
     }
 
     #[test]

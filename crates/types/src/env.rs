@@ -31,7 +31,7 @@ pub trait Env: Send + Sync + 'static {
     }
 }
 
-/// How long a machine has run, without the time in which it was suspended. Setting the wall clock does not change it.
+/// How long a machine has run, with the time in which it was suspended. Setting the wall clock does not change it.
 #[derive(Clone, Debug)]
 pub struct Uptime {
     /// Names this run of this machine. Lengths can be compared only within one.
@@ -105,9 +105,10 @@ impl Env for SystemEnv {
         });
     }
 
+    #[cfg(target_os = "linux")]
     fn uptime(&self) -> Option<Uptime> {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().into();
-        Some(Uptime { boot, length: read_clock(libc::CLOCK_MONOTONIC) })
+        Some(Uptime { boot, length: read_clock(libc::CLOCK_BOOTTIME) })
     }
 }
 
