@@ -351,7 +351,7 @@ test("Table asks before it expires rows that cannot be counted", async () => {
   await page.getByLabel("Keep rows for").fill("30d");
   await page.route("**/v1/tables/holed?dry_run=true", (route) => route.fulfill({ json: { rows: null } }), { times: 1 });
   await button("Save").click();
-  await see("This expires all older rows");
+  await see("This expires all older rows, which cannot be counted since some are missing or already hidden.");
   await button("Save all the same").click();
   await see("Saved.");
   assert.equal((await cluster.call("tables/holed")).retention, "30d");

@@ -51,7 +51,7 @@ function Latest({ name, chooser }: { name: string; chooser: ComponentChildren })
 function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_columns: widened }: Losses) {
   const count = (rows: number | null | undefined, noun: string) =>
     rows === null
-      ? `all older ${noun}s, which cannot be counted since some are missing`
+      ? `all older ${noun}s, which cannot be counted since some are missing or already hidden`
       : rows && format.count(rows, noun);
   const [expired, rolledUp] = [count(rows, "row"), count(rolled_up_rows, "raw row")];
   return [

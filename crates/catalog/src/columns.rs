@@ -17,14 +17,13 @@ const FIRST_INEXACT_DOUBLE: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 impl Catalog {
     /// A row filter that read a column which is no longer filled would find nulls in all new rows, and might show them.
     pub(crate) fn check_row_filters(&self, next: &TableSpec) -> Result<(), Refusal> {
-        for (name, user) in &self.users {
-            let Some((text, filter)) = user.tables.get(&next.name).and_then(|it| it.rows.as_ref()) else { continue };
-            require!(
-                next.columns.are_current(&filter.columns()),
-                Invalid,
-                "columns: user {name} may read only the rows where {text}; revoke that before you drop or widen its columns"
-            );
-        }
+        // A table's admin gets this refusal, and may learn neither the user nor the filter.
+        require!(
+            self.row_filters(&next.name).all(|filter| next.columns.are_current(&filter.columns())),
+            Invalid,
+            "columns: a user's row filter reads a column that this drops or widens; an admin of the cluster must first \
+             revoke that grant, which `baton user list` shows"
+        );
         Ok(())
     }
 }

@@ -108,17 +108,13 @@ impl Catalog {
     /// Refuses to forget `columns` in closed days if the nulls could show a user rows that a row filter hides.
     pub fn check_forgetting(&self, table: &Table, interval: Interval, columns: &[String]) -> Result<(), Refusal> {
         let meets_closed_days = table.closing.closed.iter().any(|closed| closed.days.meets(&interval.into()));
-        for (name, user) in self.users.iter().filter(|_| meets_closed_days) {
-            let Some((text, filter)) = user.tables.get(&table.spec.name).and_then(|it| it.rows.as_ref()) else {
-                continue;
-            };
-            require!(
-                !may_turn(filter, columns, true),
-                Invalid,
-                "user {name} may read only the rows where {text}, and could see hidden rows once their values are null; \
-                 first revoke that, or make it exclude nulls"
-            );
-        }
+        // A table's admin gets this refusal, and may learn neither the user nor the filter.
+        require!(
+            !meets_closed_days || !self.row_filters(&table.spec.name).any(|filter| may_turn(filter, columns, true)),
+            Invalid,
+            "a user with a row filter could see hidden rows once these values are null; an admin of the cluster must first \
+             revoke that grant, which `baton user list` shows, or make it exclude nulls"
+        );
         Ok(())
     }
 }
