@@ -69,7 +69,8 @@ fn no_row_filter_is_left_reading_a_column_that_new_rows_lack() {
 
     rig.grant(rig.is_null("tenant")).unwrap();
     for columns in [json!([]), json!([{"name": "tenant", "type": "string"}])] {
-        assert!(rig.update(columns, json!({})).unwrap_err().to_string().contains("user u may read only"));
+        let refusal = rig.update(columns, json!({})).unwrap_err().to_string();
+        assert!(refusal.contains("a user's row filter reads a column") && !refusal.contains("user u"), "{refusal}");
     }
     rig.update(json!([{"name": "owner", "type": "double", "was": "tenant"}]), json!({})).unwrap();
 }
