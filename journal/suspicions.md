@@ -32,3 +32,5 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **Garbage stays if no coordinator lives for a grace period** (K50): not changed. It costs only room, and ends with the first process that lives for ten minutes. Jobs that are put off, or tried again by a new leader, lose no row either.
 - **A restore revives revoked tokens:** true by reading, since users are part of the catalog, and a restored deep storage knows nothing later. It is what a restore is asked to do, but was said nowhere. The guide and the takeover now say so.
 - **Over ten stray records with one forbidden schema id stall their partition:** true by reading, and what promise K4 requires. Nothing tells them from sound records whose schema the credentials do not cover yet. Nothing is lost, the status says why, and the wait ends when the registry answers for that id. The README's limits say so.
+- **A catalog of 0.3.0 that is over the limits of its size cannot start:** not shown. 0.3.0 was given 420 deletions of 1 MB each, which is over every limit. Nodes of 1 GiB were upgraded, killed and started again, answered within 2 s, and dropped the table. Only the writer of a commit applies the limits. A catalog that is larger than a machine's memory needs a larger machine in either release.
+- **A node that dies twice in one query counts once:** true by reading `gather/exposure.rs`, and not run. It takes a restart within the query, and a second request for the files below a summary. The promise is about two nodes, and a third is still not asked. Counting requests instead was [a bug](bugs/cluster_one_death_quarantines_query.md).

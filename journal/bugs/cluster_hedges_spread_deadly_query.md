@@ -15,5 +15,5 @@ scan threads (`scan/src/pool/activity.rs`).
 
 **Cost.** There is a new request, `GetProgress`. Until the upgrade is finished it is not sent, and hedges spread as before, as they do on other systems than Linux.
 A hedge is preceded by a ping. If both holders are slow, a third node is asked later, or not at all while one of them works. If a fault
-ends two nodes at the moment when both have the same hedged piece, that scan gets 503 for 5 s. Nodes that had stalled are not told to stop when a
-further one is asked, so if two resume, more than two can still run a piece. With two or three of four servers frozen, the slowest query took 0.6 s in place of 0.3 s.
+ends two nodes at the moment when both have the same hedged piece, that scan gets 503 for 5 s. Nodes that had stalled and
+resume were [dealt with later](cluster_resumed_nodes_spread_deadly_query.md). With two or three of four servers frozen, the slowest query took 0.6 s in place of 0.3 s.

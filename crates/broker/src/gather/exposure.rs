@@ -2,6 +2,8 @@
 //!
 //! A node is *exposed* to a piece while it has a request for it, and stays so if it goes meanwhile. Once two are, a
 //! further node is asked only if neither is working on the piece: they hang, are silent, or still wait for its file.
+//! One that hangs or is silent could resume at any moment, so its request is *withdrawn* to make room. It is asked again
+//! once it answers, by the same rule.
 
 use super::round::Round;
 use crate::{
@@ -12,8 +14,12 @@ use baton_types::{NodeId, QueryError, scan::Progress};
 use baton_wire::CallError;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::time::sleep;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{sync::Notify, time::sleep};
 
 /// How many nodes one piece may cost.
 const MOST_EXPOSED: usize = 2;
@@ -25,6 +31,34 @@ pub(super) struct Exposure {
     pub node: NodeId,
     pub peer: Arc<Peer>,
     pub fate: Mutex<Fate>,
+    /// Tells the request to end. Only the first time is heeded, or nodes that are merely slow could end each other's for ever.
+    pub withdrawal: Notify,
+    /// The requests that were made for its pieces after it.
+    later: Mutex<Vec<Arc<Exposure>>>,
+}
+
+impl Exposure {
+    pub fn new(node: NodeId, peer: Arc<Peer>, earlier: Earlier) -> Arc<Self> {
+        let (fate, withdrawal) = (Fate::Pending.into(), Notify::new());
+        let exposure = Arc::new(Self { node, peer, fate, withdrawal, later: Mutex::default() });
+        earlier.iter().for_each(|it| it.later.lock().push(exposure.clone()));
+        exposure
+    }
+
+    /// All other requests for its pieces, oldest first.
+    pub fn others(&self, earlier: Earlier) -> Vec<Arc<Self>> {
+        [earlier, &self.later.lock()].concat()
+    }
+}
+
+/// What a node does with a request that it has not answered.
+#[derive(Clone, Copy, PartialEq)]
+enum Activity {
+    MayBeWorking,
+    /// It waits for a file or for its turn, or cannot tell.
+    Waiting,
+    /// It is silent, or its threads hang.
+    Stalled,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +66,7 @@ pub(super) enum Fate {
     Pending,
     /// The node seemed alive when it was asked, and then its connection broke.
     Gone(Casualty),
-    /// The node replied, or never got the request.
+    /// The node replied, never got the request, or has had it withdrawn.
     Unharmed,
 }
 
@@ -48,7 +82,7 @@ pub(super) type Earlier<'e> = &'e [Arc<Exposure>];
 
 /// The nodes that still have one of these requests, and those that went with one. Each counts once, although it may
 /// have been asked for a summary and then for the files below that.
-fn exposed<'e>(earlier: Earlier<'e>) -> (Vec<&'e Arc<Peer>>, Vec<Casualty>) {
+fn exposed<'e>(earlier: Earlier<'e>) -> (Vec<&'e Arc<Exposure>>, Vec<Casualty>) {
     let (mut pending, mut gone) = (Vec::new(), Vec::<Casualty>::new());
     for exposure in earlier {
         match *exposure.fate.lock() {
@@ -60,7 +94,7 @@ fn exposed<'e>(earlier: Earlier<'e>) -> (Vec<&'e Arc<Peer>>, Vec<Casualty>) {
     let mut seen = BTreeSet::new();
     gone.retain(|casualty| seen.insert(casualty.node));
     pending.retain(|exposure| seen.insert(exposure.node));
-    (pending.into_iter().map(|exposure| &exposure.peer).collect(), gone)
+    (pending, gone)
 }
 
 pub(super) fn is_any_exposed(earlier: Earlier) -> bool {
@@ -68,25 +102,35 @@ pub(super) fn is_any_exposed(earlier: Earlier) -> bool {
 }
 
 impl Round<'_, '_> {
-    /// Returns when a further node may be asked. If two have gone, it quarantines the scan instead.
-    pub async fn until_safe_to_repeat(&self, earlier: Earlier<'_>) -> Result<(), QueryError> {
-        let mut are_stalled = false;
+    /// Returns when a further node may be asked for the pieces of these `requests`, which may become more meanwhile. If two
+    /// have gone, it quarantines the scan instead.
+    pub async fn until_safe_to_repeat(&self, requests: impl Fn() -> Vec<Arc<Exposure>>) -> Result<(), QueryError> {
+        let mut not_working = BTreeMap::new();
         loop {
-            let (pending, gone) = exposed(earlier);
+            let requests = requests();
+            let (pending, gone) = exposed(&requests);
             if let Some(casualty) = gone.get(MOST_EXPOSED - 1) {
                 return Err(self.reader.broker.quarantine.add(self.reader.table.id, self.reader.affinity, *casualty));
             }
-            if are_stalled || pending.len() + gone.len() < MOST_EXPOSED {
+            let excess = (pending.len() + gone.len() + 1).saturating_sub(MOST_EXPOSED);
+            if excess == 0 || pending.iter().all(|it| not_working.contains_key(&it.node)) {
+                let stalled = pending.iter().filter(|it| not_working.get(&it.node) == Some(&Activity::Stalled));
+                for node in stalled.take(excess).map(|it| it.node) {
+                    requests.iter().filter(|it| it.node == node).for_each(|it| it.withdrawal.notify_one());
+                }
                 return Ok(());
             }
-            are_stalled = !join_all(pending.into_iter().map(|peer| self.may_be_working(peer))).await.contains(&true);
-            if !are_stalled {
+            let activities = join_all(pending.iter().map(|it| self.activity(&it.peer))).await;
+            if activities.contains(&Activity::MayBeWorking) {
+                not_working.clear();
                 sleep(SILENCE_TIMEOUT).await;
+            } else {
+                not_working = pending.iter().map(|it| it.node).zip(activities).collect();
             }
         }
     }
 
-    async fn may_be_working(&self, peer: &Arc<Peer>) -> bool {
+    async fn activity(&self, peer: &Arc<Peer>) -> Activity {
         let silent = async {
             while !self.reader.broker.peers.is_silent(peer, STALLED_IF_SILENT_FOR) {
                 sleep(SILENCE_TIMEOUT / 2).await;
@@ -94,12 +138,12 @@ impl Round<'_, '_> {
         };
         tokio::select! {
             biased;
-            () = silent => false,
+            () = silent => Activity::Stalled,
             reply = self.reader.progress(peer) => match reply {
-                Some(Ok(progress)) => progress == Progress::Working,
                 // The node may have died of the piece this moment. Soon its request breaks too, or it counts as silent.
-                Some(Err(error)) => matches!(error, CallError::Unreachable(_)),
-                None => false,
+                Some(Ok(Progress::Working) | Err(CallError::Unreachable(_))) => Activity::MayBeWorking,
+                Some(Ok(Progress::Stuck)) => Activity::Stalled,
+                _ => Activity::Waiting,
             },
         }
     }

@@ -196,12 +196,8 @@ impl<'a> Round<'_, 'a> {
         sub_requests: &[SubRequest<'a>],
         earlier: Earlier<'_>,
     ) -> Winner<Scanned, Gathered<'a>> {
-        let exposure = Arc::new(Exposure { node: target.node, peer: peer.clone(), fate: Fate::Pending.into() });
-        let mut first = pin!(async {
-            let (reply, fate) = self.expose(peer, target, sub_requests, earlier).await;
-            *exposure.fate.lock() = fate;
-            reply
-        });
+        let exposure = Exposure::new(target.node, peer.clone(), earlier);
+        let mut first = pin!(self.first_attempt(&exposure, target, sub_requests, earlier));
         let mut second = OptionFuture::default();
         let mut race = Race::FirstOnly { is_cheap_to_repeat: is_easily_repeated(sub_requests) };
         loop {
@@ -226,6 +222,35 @@ impl<'a> Round<'_, 'a> {
         }
     }
 
+    /// Asks `target`. If that request is withdrawn, it asks again when the node is back and no other is in its way.
+    async fn first_attempt(
+        &self,
+        exposure: &Exposure,
+        target: Target,
+        sub_requests: &[SubRequest<'a>],
+        earlier: Earlier<'_>,
+    ) -> Result<Scanned, CallError> {
+        let ask = || async {
+            let (reply, fate) = self.expose(&exposure.peer, target, sub_requests, earlier).await;
+            *exposure.fate.lock() = fate;
+            reply
+        };
+        tokio::select! {
+            biased;
+            reply = ask() => return reply,
+            () = exposure.withdrawal.notified() => {}
+        }
+        *exposure.fate.lock() = Fate::Unharmed;
+        // This is rare, so it is kept out of every request's future.
+        Box::pin(async {
+            self.reader.broker.peers.call(&exposure.peer, Ping).await?;
+            self.until_safe_to_repeat(|| exposure.others(earlier)).await.map_err(CallError::Query)?;
+            *exposure.fate.lock() = Fate::Pending;
+            ask().await
+        })
+        .await
+    }
+
     /// Asks other nodes than `target` for the same pieces. Its request is the last of the `earlier` ones.
     fn second_attempt<'s>(
         &'s self,
@@ -237,7 +262,7 @@ impl<'a> Round<'_, 'a> {
         let reason: Arc<str> = reason.into();
         let again = sub_requests.iter().map(|it| it.clone().tried(target, false, reason.clone())).collect();
         async move {
-            self.until_safe_to_repeat(&earlier).await?;
+            self.until_safe_to_repeat(|| earlier.clone()).await?;
             self.reader.trace.lock().second_tries += 1;
             metrics::counter!("baton_broker_second_tries_total").increment(1);
             self.gather(again, &earlier).await

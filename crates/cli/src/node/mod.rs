@@ -2,6 +2,7 @@
 
 mod admission;
 mod drain;
+mod hangs;
 mod lone_log;
 mod memory;
 mod observe;
@@ -168,7 +169,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         }
         let credentials = Credentials { tls: node_tls, membership: admitted.membership() };
         let misfit = admission::misfit(node.clone(), &args, credentials.clone(), &admitted);
-        let transport = TcpTransport::new(credentials.clone()).reporting(move || expiries.problem());
+        let hang = hangs::watch();
+        let transport = TcpTransport::new(credentials.clone()).reporting(move || hang().or_else(|| expiries.problem()));
         let start = roles::start(node, &args, Arc::new(transport), &admitted);
         let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
