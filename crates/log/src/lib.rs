@@ -176,6 +176,11 @@ pub trait Log: Send + Sync + 'static {
     /// time on, it is the partition's end.
     async fn offsets_at(&self, stream: &Stream, start: Start) -> Result<Vec<Offset>, LogError>;
 
+    /// Where each of a Kafka topic's partitions ends, beyond any open transaction. A reader knows only of what it may read.
+    async fn written_ends(&self, stream: &Stream) -> Result<Vec<Offset>, LogError> {
+        self.offsets_at(stream, Start::Latest).await
+    }
+
     /// Up to `count` of a Kafka topic's latest records.
     async fn sample(&self, _stream: &Stream, _count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {
         Err(LogError::Invalid("this log gives no samples".into()))

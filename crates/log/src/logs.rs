@@ -51,7 +51,14 @@ impl Log for Logs {
     async fn offsets_at(&self, stream: &Stream, start: Start) -> Result<Vec<Offset>, LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("the built-in log is read from its start".into())),
-            Stream::Kafka(topic) => self.kafka.offsets_at(topic, start).await,
+            Stream::Kafka(topic) => self.kafka.offsets_at(topic, start, &[]).await,
+        }
+    }
+
+    async fn written_ends(&self, stream: &Stream) -> Result<Vec<Offset>, LogError> {
+        match stream {
+            Stream::Builtin(_) => Err(LogError::Invalid("a reader knows where the built-in log ends".into())),
+            Stream::Kafka(topic) => self.kafka.offsets_at(topic, Start::Latest, crate::kafka::UNCOMMITTED).await,
         }
     }
 

@@ -196,8 +196,14 @@ impl Cluster {
     }
 
     /// See [`crate::Log::offsets_at`].
-    pub fn offsets_at(&self, topic: &str, partitions: u32, start: Start) -> Result<Vec<Offset>, String> {
-        let client = self.connector.connect(&[])?;
+    pub fn offsets_at(
+        &self,
+        topic: &str,
+        partitions: u32,
+        start: Start,
+        settings: super::Settings,
+    ) -> Result<Vec<Offset>, String> {
+        let client = self.connector.connect(settings)?;
         let ask = |time: rdkafka::Offset| {
             let mut list = TopicPartitionList::new();
             list.add_partition_range(topic, 0, partitions as i32 - 1);

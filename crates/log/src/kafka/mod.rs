@@ -37,6 +37,12 @@ use std::{
 use tokio::sync::Semaphore;
 use topic::Topic;
 
+/// Properties of one client, beside those of its cluster.
+type Settings = &'static [(&'static str, &'static str)];
+
+/// For a client that sees past open transactions.
+pub const UNCOMMITTED: Settings = &[("isolation.level", "read_uncommitted")];
+
 /// A topic is forgotten when nobody has used it for this long, and a cluster's connections close with its last topic.
 const FORGET_TOPIC_AFTER: Duration = Duration::from_secs(120);
 
@@ -87,11 +93,17 @@ impl Topics {
         Ok((description.identity, description.partitions()))
     }
 
-    pub async fn offsets_at(&self, topic: &KafkaTopic, start: Start) -> Result<Vec<Offset>, LogError> {
+    pub async fn offsets_at(
+        &self,
+        topic: &KafkaTopic,
+        start: Start,
+        settings: Settings,
+    ) -> Result<Vec<Offset>, LogError> {
         let (_, partitions) = self.describe(topic).await?;
         let topic = self.get(topic);
-        let ask =
-            move || topic.cluster.offsets_at(&topic.name, partitions, start).map_err(|why| topic.unavailable(why));
+        let ask = move || {
+            topic.cluster.offsets_at(&topic.name, partitions, start, settings).map_err(|why| topic.unavailable(why))
+        };
         cluster::run_blocking(ask).await
     }
 

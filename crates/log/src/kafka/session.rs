@@ -127,7 +127,7 @@ impl Position {
         if self.next <= committed.end {
             return Ok(committed);
         }
-        let client = self.topic.cluster.connector.connect(&[("isolation.level", "read_uncommitted")]);
+        let client = self.topic.cluster.connector.connect(super::UNCOMMITTED);
         let held = client.and_then(|client| cluster::held(&client, &self.topic.name, self.partition));
         held.map_err(|why| self.topic.unavailable(why))
     }
