@@ -95,4 +95,6 @@ pub struct LogContents {
     pub log: LogIdentity,
     /// Where each of those partitions ends.
     pub ends: Vec<(TableId, Partition, Offset)>,
+    /// How many partitions each table has at least, going by all that have ever had a record.
+    pub partitions: Vec<(TableId, u32)>,
 }

@@ -146,11 +146,12 @@ async fn reconcile_log_once(term: &Term) -> bool {
     if term.catalog().format < Format::V0_3_1 {
         return false;
     }
-    let Ok(LogContents { log: expected, mut ends }) = term.log.builtin_contents().await else { return false };
+    let Ok(LogContents { log: expected, mut ends, partitions }) = term.log.builtin_contents().await else {
+        return false;
+    };
     let (catalog, delay) = (term.catalog(), term.config.release_after);
-    ends.sort_unstable();
-    let counts: BTreeMap<_, _> = ends.iter().map(|(table, last, _)| (*table, last.0 + 1)).collect();
-    let regained = counts.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
+    let regained =
+        partitions.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
     let commits = join_all(regained.map(|(table, op)| term.commit(table, vec![op]))).await;
     ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
     if !ends.is_empty() {

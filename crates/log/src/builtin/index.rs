@@ -308,6 +308,13 @@ impl Index {
         with_records.map(|((table, number), partition)| (*table, *number, partition.end)).collect()
     }
 
+    /// See [`baton_wire::LogContents::partitions`].
+    pub fn partition_counts(&self) -> Vec<(TableId, u32)> {
+        let written = self.partitions.iter().filter(|(_, partition)| partition.end.0 > 0);
+        // A table's last partition comes last, so its entry stays.
+        written.map(|((table, number), _)| (*table, number.0 + 1)).collect::<BTreeMap<_, _>>().into_iter().collect()
+    }
+
     /// The end of the batch `lost`, and of those right after it whose files do not exist either.
     pub fn end_of_loss(&self, partition: TablePartition, lost: BatchMeta, exists: impl Fn(u64) -> bool) -> Offset {
         let batches = self.partitions.get(&partition).into_iter().flat_map(|partition| &partition.batches);

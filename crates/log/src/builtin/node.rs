@@ -382,7 +382,11 @@ impl Handler for LogNode {
             }
             Request::ListLog(_) => {
                 let index = self.disk.index.lock();
-                answer::<ListLog>(LogContents { log: index.durable_run(), ends: index.ends() })
+                answer::<ListLog>(LogContents {
+                    log: index.durable_run(),
+                    ends: index.ends(),
+                    partitions: index.partition_counts(),
+                })
             }
             Request::IdentifyLog(_) => answer::<IdentifyLog>(self.disk.index.lock().durable_run()),
             Request::Ping(_) => answer::<Ping>(()),
