@@ -120,6 +120,15 @@ impl Caller {
         Ok(())
     }
 
+    /// The name under which the log keeps this caller's producers. It outlasts a token, but no later user has it.
+    pub fn name_in_log(&self) -> String {
+        let name = self.name.as_deref().unwrap_or_default();
+        match self.catalog.users.get(name).map_or(0, |user| user.generation) {
+            0 => name.into(),
+            generation => format!("{name}/{generation}"),
+        }
+    }
+
     /// The owners whose queries this caller may see and cancel.
     pub fn oversees(&self) -> Owners {
         self.user.as_ref().map_or(Owners::All, |(_, user)| Owners::Token(user.token_hash))

@@ -2,7 +2,7 @@
 //! broker.
 
 use crate::{Catalog, Refusal, commit::require};
-use baton_types::{TableId, scan::Filter};
+use baton_types::{Format, TableId, format::Since0_3_1, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZero, sync::Arc};
 
@@ -16,6 +16,10 @@ pub struct User {
     /// created. Invariant: an entry with rights was granted on the table that has this name now.
     pub tables: BTreeMap<String, Grant>,
     pub limits: UserLimits,
+    /// How many users had been dropped when this one was created. It tells users of one name apart, and comes out the same if
+    /// their changes are repeated after a restore.
+    #[serde(with = "Since0_3_1")]
+    pub generation: u64,
 }
 
 /// What a user may take of the whole cluster. `None` is no limit.
@@ -105,7 +109,8 @@ impl Catalog {
 
     pub(crate) fn change_user(&mut self, name: String, op: UserOp) -> Result<(), Refusal> {
         if let UserOp::Create(_) = op {
-            require!(self.users.insert(name.clone(), Default::default()).is_none(), Invalid, "user {name} exists");
+            let user = User { generation: self.users_dropped, ..User::default() };
+            require!(self.users.insert(name.clone(), user.into()).is_none(), Invalid, "user {name} exists");
         }
         let unknown = || Refusal::NotFound(format!("there is no user {name:?}; see `baton user list`"));
         let user = Arc::make_mut(self.users.get_mut(&name).ok_or_else(unknown)?);
@@ -125,7 +130,10 @@ impl Catalog {
             }
             UserOp::Inherit(table) => drop(user.tables.remove(&table)),
             UserOp::Limit(limits) => user.limits = limits,
-            UserOp::Drop => drop(self.users.remove(&name)),
+            UserOp::Drop => {
+                self.users.remove(&name);
+                self.users_dropped += u64::from(self.format >= Format::V0_3_1);
+            }
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ pub async fn append(
     if events.len() > MAX_EVENTS {
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
     }
-    let user = Some(by.caller.name.as_deref().unwrap_or_default().to_owned());
+    let user = Some(by.caller.name_in_log());
     let is_before_upgrade = by.caller.catalog.format < Format::V0_3_1;
     let mut options = AppendOptions { once, user, is_before_upgrade, saved: None };
     if !is_before_upgrade {
