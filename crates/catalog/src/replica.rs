@@ -202,6 +202,11 @@ impl Replica {
         self.sequence.confirm(version).await
     }
 
+    /// Whether this catalog has taken deep storage over, and so given up whatever another had written after it.
+    pub fn has_taken_over(&self) -> bool {
+        self.snapshots.has_former_owner()
+    }
+
     /// Stores a snapshot of a committed version, and returns its size. It may hang, so the caller sets a deadline.
     pub async fn snapshot(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
         self.snapshots.store(catalog).await

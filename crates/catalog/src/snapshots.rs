@@ -30,6 +30,10 @@ impl Snapshots {
         Self { successor: (owner.generation > 1).then(|| owner.clone()), ..Self::new(env, store, &owner.snapshots) }
     }
 
+    pub(crate) fn has_former_owner(&self) -> bool {
+        self.successor.is_some()
+    }
+
     /// Deletes the snapshots of former owners, which may hold erased values.
     pub(crate) async fn delete_former(&self) -> Result<(), StoreError> {
         let Some(owner) = &self.successor else { return Ok(()) };

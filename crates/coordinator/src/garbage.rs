@@ -6,6 +6,8 @@
 //! harm. The grace period only lets queries on earlier versions finish. A long query holds a lease instead, and the files
 //! of its version wait until that has ended.
 //!
+//! After a takeover, a file that is stamped above the head is condemned too. It belongs to the history that was given up.
+//!
 //! A pack always needs the second kind of evidence: when a commit removes its last file, the commit of another of its
 //! files may still be on its way.
 
@@ -149,6 +151,14 @@ pub(crate) async fn sweep(collector: Arc<Collector>) {
         let (lost, mut strays) = term.env.background(compare).await;
         lost.into_iter().for_each(|(table, problem)| term.report(table, "lost files", problem));
         strays.retain(|file| !collector.released_packs.lock().contains_key(file));
+        // This leader's version may be behind, but no file of this history is stamped above a head that is read after it.
+        if term.replica.has_taken_over()
+            && strays.iter().any(|file| file.stamp > version)
+            && let Ok(head) = term.replica.head().await
+        {
+            let abandoned = strays.iter().copied().filter(|file| file.stamp > head.version);
+            term.garbage.lock().condemn(abandoned, version, Instant::now());
+        }
         let is_waiting = {
             let mut garbage = term.garbage.lock();
             garbage.condemn(strays.iter().copied().filter(|file| file.stamp < floor), version, Instant::now());
