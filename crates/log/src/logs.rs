@@ -51,6 +51,10 @@ impl Log for Logs {
     async fn offsets_at(&self, stream: &Stream, start: Start) -> Result<Vec<Offset>, LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("the built-in log is read from its start".into())),
+            // A time may lie behind an open transaction. But the latest events include those that are yet to be committed.
+            Stream::Kafka(topic) if matches!(start, Start::At(_)) => {
+                self.kafka.offsets_at(topic, start, crate::kafka::UNCOMMITTED).await
+            }
             Stream::Kafka(topic) => self.kafka.offsets_at(topic, start, &[]).await,
         }
     }
