@@ -234,18 +234,26 @@ class Contents:
 
     def replay(self, definition):
         """A record is held back if it is now read from other elements, and a deletion's verdict on one of its rows is not that on
-        each of the rows that it would have had. Those are by the first definition since its rejection that finds an element."""
+        each of the rows that it would have had. Those are by the first definition since its rejection that finds an element. A row
+        that the deletion spares must also have been spared by each later definition up to the deletion."""
         def elements(definition):
             return definition.array, definition.is_exploded
+
+        def disputes(record, number, n, is_covered):
+            former = next(it for it in self.history.definitions[number:] if record.get(it.array) or not it.is_exploded)
+            former_ns = [element["n"] for element in record.get(former.array, [])[:None if former.is_exploded else 1]] or [None]
+            return elements(former) != elements(definition) and any(is_covered != (former_n == n) for former_n in former_ns)
 
         def replayed(record, rejecter):
             if not (rows := definition.rows(record)):
                 return rows
-            former = next(it for it in self.history.definitions[rejecter.number:] if record.get(it.array) or not it.is_exploded)
-            former_ns = [element["n"] for element in record.get(former.array, [])[:None if former.is_exploded else 1]] or [None]
-            deleted_ns = [it.n for it in self.history.deletions if it.partition == rows[0]["part"] and it.first <= rows[0]["seq"] < it.end]
-            is_disputed = any((row["n"] == n) != (former_n == n) for row in rows for former_n in former_ns for n in deleted_ns)
-            return REJECTED if is_disputed and elements(former) != elements(definition) else rows
+            for deletion in self.history.deletions:
+                if deletion.partition == rows[0]["part"] and deletion.first <= rows[0]["seq"] < deletion.end:
+                    later = range(rejecter.number + 1, self.history.in_force(deletion.version) + 1)
+                    for is_covered in {row["n"] == deletion.n for row in rows}:
+                        if any(disputes(record, number, deletion.n, is_covered) for number in [rejecter.number, *([] if is_covered else later)]):
+                            return REJECTED
+            return rows
 
         for of_partition in zip(self.history.records, self.outcomes, self.readers):
             for record, outcomes, readers in zip(*of_partition):
