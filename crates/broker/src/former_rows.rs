@@ -1,8 +1,13 @@
-//! Tells whether a replay's rule would have covered a record, had the record been stored when it came.
+//! Tells whether a replay's rule may have covered a record, had the record been stored.
 //!
-//! A replay reads records by the present definition, in which the person whom a deletion erased may be somebody else. So
-//! each part of a rule is also tested on the values that its columns got from the definition that rejected the record. If that
-//! could not read them, which may be why it rejected the record, the first later definition that could takes its place.
+//! A replay reads records by the present definition, in which the person whom a deletion erased may be somebody else. So **a row
+//! is stored only if the rule misses it by every definition that was in force between the record's rejection and the rule, and it
+//! is left out only if the rule covers it by the definition that rejected it.** The present one must say the same. Every other
+//! record is held back.
+//!
+//! A definition may be unable to read what a part of the rule tests, which may be why it rejected the record. A later one then
+//! stands in for it, but only one that changes none of the values that could be read, whether they are tested or go into an `as`.
+//! Without such a definition the part may have had either answer.
 //!
 //! Definitions that explode the same array are compared element by element. Otherwise a row may stand for any former row of
 //! its record, and the verdict on it is certain only if they all agree.
@@ -11,33 +16,41 @@ use crate::replay::{BatchError, RowId, judge_rows, shaping};
 use baton_catalog::{FormerReading, RejectedRecord, ReplayRule};
 use baton_decode::{Numbering, Outcome, Schemas};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{HiddenRows, Interval, Millis, TIME, TableSpec, Version, scan::Filter};
+use baton_types::{
+    HiddenRows, Interval, Millis, TIME, TableSpec, Value, Version,
+    scan::Filter,
+    shaping::{DeclaredColumn, ValueOf},
+};
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    rc::Rc,
     sync::Arc,
 };
 
 /// Some records, and the definitions that have been in force since they were rejected.
 pub(crate) struct FormerRows<'a> {
-    formers: &'a [FormerReading],
-    present: &'a TableSpec,
+    /// Each with the version that replaced it, oldest first. The last is the present one.
+    definitions: Vec<(Version, &'a TableSpec)>,
     /// Those of the present definition.
     schemas: &'a Schemas,
     records: Vec<&'a RejectedRecord>,
     /// The rows that the present definition makes of them, in order.
     rows: Vec<RowId>,
-    /// By the stored columns that were read.
-    readings: BTreeMap<BTreeSet<String>, Vec<Reading>>,
+    readings: RefCell<Vec<Rc<Reading>>>,
+    /// By the stored columns that are tested, and the number of definitions that had come into force by the rule.
+    evidence: BTreeMap<(BTreeSet<String>, usize), Evidence>,
 }
 
-/// The rows that one definition makes of some records, with only some columns.
+/// The rows that one definition makes of the records, with only some columns.
 struct Reading {
+    spec: TableSpec,
+    numbering: Numbering,
     files: Vec<Segment>,
     has_present_elements: bool,
-    /// Whether the present definition would read them otherwise.
-    is_different: bool,
-    /// The positions of the present rows that these stand for.
-    stands_for: Vec<usize>,
+    keys: BTreeSet<RowId>,
+    /// The records of which it could read all elements.
+    read_whole: BTreeSet<usize>,
 }
 
 impl Reading {
@@ -45,19 +58,75 @@ impl Reading {
     fn key_of(&self, row: RowId) -> RowId {
         if self.has_present_elements { row } else { RowId::first_of(row.record) }
     }
+
+    fn has(&self, row: RowId) -> bool {
+        self.keys.contains(&self.key_of(row))
+    }
+
+    /// Among other elements than the present ones, a row may also stand for one that could not be read.
+    fn has_all_of(&self, row: RowId) -> bool {
+        self.has(row) && (self.has_present_elements || self.read_whole.contains(&row.record))
+    }
+
+    /// For each of these rows, the values of the column that could be read, as text so that a widening changes none.
+    fn texts(&self, column: &str, of: &[RowId]) -> Result<Vec<Texts>, BatchError> {
+        let mut by_key = BTreeMap::<_, Texts>::new();
+        for file in &self.files {
+            let column = file.sections()[0].column(column)?;
+            for (position, row) in RowId::all_in(file)?.into_iter().enumerate() {
+                let text = match column.and_then(|it| Some(it.value(it.get(position)?))) {
+                    None | Some(Value::Null) => None,
+                    Some(Value::String(text)) => Some(text),
+                    Some(value) => Some(value.to_string()),
+                };
+                by_key.entry(self.key_of(row)).or_default().insert(text);
+            }
+        }
+        Ok(of.iter().map(|row| by_key.get(&self.key_of(*row)).cloned().unwrap_or_default()).collect())
+    }
+}
+
+/// `None` is null.
+type Texts = BTreeSet<Option<String>>;
+
+/// Some present rows by their positions, and for each whether it is asked for on behalf of the definition that rejected it.
+type Asked = BTreeMap<usize, bool>;
+
+fn ask(asked: &mut Asked, rows: impl IntoIterator<Item = (usize, bool)>) {
+    rows.into_iter().for_each(|(row, is_first)| *asked.entry(row).or_default() |= is_first);
+}
+
+/// All that is known of the values which some columns had.
+#[derive(Default)]
+struct Evidence {
+    readings: Vec<(Rc<Reading>, Asked)>,
+    /// A definition could not read these, and none can stand in for it.
+    unknown: Asked,
+}
+
+impl Evidence {
+    fn add(&mut self, reading: Rc<Reading>, rows: Asked) {
+        match self.readings.iter_mut().find(|(known, _)| Rc::ptr_eq(known, &reading)) {
+            Some((_, asked)) => ask(asked, rows),
+            None => self.readings.push((reading, rows)),
+        }
+    }
 }
 
 /// What a condition says of the former rows that stand for a present one.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Verdict {
+    /// By any definition.
     may_match: bool,
+    /// By the one that rejected the record.
     may_miss: bool,
-    is_read_otherwise: bool,
 }
 
 impl Verdict {
+    const UNKNOWN: Self = Self { may_match: true, may_miss: true };
+
     fn certain(matches: bool) -> Self {
-        Self { may_match: matches, may_miss: !matches, is_read_otherwise: false }
+        Self { may_match: matches, may_miss: !matches }
     }
 
     /// Whether the condition may have had this value.
@@ -66,10 +135,9 @@ impl Verdict {
     }
 
     /// Adds the verdict on further former rows.
-    fn add(&mut self, other: Self) {
+    fn add(&mut self, other: Self, is_first: bool) {
         self.may_match |= other.may_match;
-        self.may_miss |= other.may_miss;
-        self.is_read_otherwise |= other.is_read_otherwise;
+        self.may_miss |= other.may_miss && is_first;
     }
 }
 
@@ -87,25 +155,35 @@ impl<'a> FormerRows<'a> {
             rows.extend(RowId::all_in(file)?);
         }
         rows.sort_unstable();
-        Ok(Self { formers, present, schemas, records, rows, readings: BTreeMap::new() })
+        let formers = formers.iter().filter_map(|it| Some((it.until, it.spec.as_deref()?)));
+        let definitions = formers.chain([(Version(u64::MAX), present)]).collect();
+        Ok(Self { definitions, schemas, records, rows, readings: RefCell::default(), evidence: BTreeMap::new() })
     }
 
-    /// The rule's verdicts on the rows of the records from before it, where its columns are now read otherwise.
+    /// The rule's verdicts on the rows of the records from before it. There are none if the table has had one definition.
     pub fn judge(&mut self, rule: &ReplayRule) -> Result<BTreeMap<RowId, Verdict>, BatchError> {
-        if self.formers.is_empty() {
+        if self.definitions.len() == 1 {
             return Ok(BTreeMap::new());
         }
-        let mut verdicts = self.of_filter(&rule.filter)?;
+        let begun = self.in_force_at(rule.covers) + 1;
+        let mut verdicts = self.of_filter(&rule.filter, begun)?;
         if rule.interval != Interval::ALL {
-            combine(&mut verdicts, self.of_part([TIME.into()].into(), rule.interval, &Filter::TRUE)?, true);
+            combine(&mut verdicts, self.of_part([TIME.into()].into(), rule.interval, &Filter::TRUE, begun)?, true);
         }
-        let is_concerned = |(row, verdict): &(RowId, Verdict)| {
-            verdict.is_read_otherwise && self.records[row.record].rejected_at <= rule.covers
-        };
+        let is_concerned = |(row, _): &(RowId, Verdict)| self.records[row.record].rejected_at <= rule.covers;
         Ok(self.rows.iter().copied().zip(verdicts).filter(is_concerned).collect())
     }
 
-    fn of_filter(&mut self, filter: &Filter) -> Result<Vec<Verdict>, BatchError> {
+    fn present(&self) -> &'a TableSpec {
+        self.definitions[self.definitions.len() - 1].1
+    }
+
+    fn in_force_at(&self, version: Version) -> usize {
+        self.definitions.partition_point(|(until, _)| *until < version)
+    }
+
+    /// `begun` is how many of the definitions had come into force by the rule.
+    fn of_filter(&mut self, filter: &Filter, begun: usize) -> Result<Vec<Verdict>, BatchError> {
         let columns = self.columns_of(filter);
         match filter {
             // A value that could not be read must not keep the others from being tested.
@@ -115,12 +193,12 @@ impl<'a> FormerRows<'a> {
                 let needs_all = matches!(filter, Filter::All(_));
                 let mut verdicts = vec![Verdict::certain(needs_all); self.rows.len()];
                 for part in parts {
-                    combine(&mut verdicts, self.of_filter(part)?, needs_all);
+                    combine(&mut verdicts, self.of_filter(part, begun)?, needs_all);
                 }
                 Ok(verdicts)
             }
-            _ if columns.is_empty() => self.of_part([TIME.into()].into(), Interval::ALL, filter),
-            _ => self.of_part(columns, Interval::ALL, filter),
+            _ if columns.is_empty() => self.of_part([TIME.into()].into(), Interval::ALL, filter, begun),
+            _ => self.of_part(columns, Interval::ALL, filter, begun),
         }
     }
 
@@ -129,7 +207,7 @@ impl<'a> FormerRows<'a> {
         let mut columns = BTreeSet::new();
         filter.for_each_input(&mut |input| {
             let name = input.as_column().map_or(TIME, |it| &it.name);
-            let siblings = self.present.columns.owner_of(name).into_iter().flat_map(|it| it.stored_columns());
+            let siblings = self.present().columns.owner_of(name).into_iter().flat_map(|it| it.stored_columns());
             columns.extend(siblings.map(|it| it.name).chain([name.into()]));
         });
         columns
@@ -140,63 +218,154 @@ impl<'a> FormerRows<'a> {
         columns: BTreeSet<String>,
         interval: Interval,
         filter: &Filter,
+        begun: usize,
     ) -> Result<Vec<Verdict>, BatchError> {
-        if !self.readings.contains_key(&columns) {
-            self.readings.insert(columns.clone(), self.read(&columns)?);
+        let key = (columns, begun);
+        if !self.evidence.contains_key(&key) {
+            self.evidence.insert(key.clone(), self.gather(&key.0, begun)?);
         }
+        let Evidence { readings, unknown } = &self.evidence[&key];
         let mut verdicts = vec![Verdict::default(); self.rows.len()];
-        let hidden = HiddenRows { interval, below: None, filter: Arc::new(filter.clone()), blank: Vec::new() };
-        for reading in &self.readings[&columns] {
+        unknown.iter().for_each(|(&row, &is_first)| verdicts[row].add(Verdict::UNKNOWN, is_first));
+        for (reading, asked) in readings {
+            let filter = Arc::new(reading.spec.columns.may_hold(filter));
+            let hidden = HiddenRows { interval, below: None, filter, blank: Vec::new() };
             let mut by_key = BTreeMap::<_, Verdict>::new();
             for file in &reading.files {
                 for (row, matches) in judge_rows(file, vec![hidden.clone()])? {
-                    let verdict = Verdict { is_read_otherwise: reading.is_different, ..Verdict::certain(matches) };
-                    by_key.entry(reading.key_of(row)).or_default().add(verdict);
+                    by_key.entry(reading.key_of(row)).or_default().add(Verdict::certain(matches), true);
                 }
             }
-            for &position in &reading.stands_for {
-                verdicts[position].add(by_key[&reading.key_of(self.rows[position])]);
+            for (&row, &is_first) in asked {
+                verdicts[row].add(by_key[&reading.key_of(self.rows[row])], is_first);
             }
         }
         Ok(verdicts)
     }
 
-    /// Reads the columns of each row by the first definition since its record's rejection that can.
-    fn read(&self, columns: &BTreeSet<String>) -> Result<Vec<Reading>, BatchError> {
-        let present = self.present.reading_only(columns);
-        let formers = self.formers.iter().filter_map(|it| Some((it.until, it.spec.as_ref()?.reading_only(columns)?)));
-        let (mut readings, mut unread) = (Vec::new(), Vec::from_iter(0..self.rows.len()));
-        for (until, spec) in formers.chain(present.clone().map(|it| (Version(u64::MAX), it))) {
-            let is_different = present.as_ref().is_none_or(|present| spec.is_reshaped_by(present));
-            // A registry's ids mean the same under each definition. A table file's own schema is compiled anew.
-            let schemas = if spec.source.registry.is_some() { self.schemas } else { &Schemas::default() };
-            let mut rows = Rows::with_offsets(&spec);
-            let mut shape = shaping(&spec, &rows, schemas, Millis::MIN, Numbering::ReadableElements)?;
-            let mut records: BTreeSet<_> = unread.iter().map(|&it| self.rows[it].record).collect();
-            records.retain(|&it| self.records[it].rejected_at <= until);
-            let is_read_whole = |&it: &usize| matches!(shape(&mut rows, it, self.records[it]), Outcome::Kept { .. });
-            let read_whole: BTreeSet<_> = records.into_iter().filter(is_read_whole).collect();
-            if rows.is_empty() {
+    /// Reads the columns of each row by each definition from its record's rejection to the rule, or by one that stands in.
+    fn gather(&self, columns: &BTreeSet<String>, begun: usize) -> Result<Evidence, BatchError> {
+        let mut asked_of = vec![Asked::new(); self.definitions.len()];
+        for (position, row) in self.rows.iter().enumerate() {
+            let first = self.in_force_at(self.records[row.record].rejected_at);
+            (first..begun).for_each(|definition| ask(&mut asked_of[definition], [(position, definition == first)]));
+        }
+        let mut evidence = Evidence::default();
+        for (definition, (_, spec)) in self.definitions.iter().enumerate() {
+            let mut unread = std::mem::take(&mut asked_of[definition]);
+            if let Some(spec) = spec.reading_only(columns).filter(|_| !unread.is_empty()) {
+                let reading = self.read(spec.clone(), Numbering::ReadableElements)?;
+                let read = unread.iter().filter(|(row, _)| reading.has(self.rows[**row]));
+                evidence.add(reading.clone(), read.map(|(row, is_first)| (*row, *is_first)).collect());
+                unread.retain(|row, _| !reading.has_all_of(self.rows[*row]));
+                // The `as` that stands in may mean something else. What this one makes of its other operands can only add doubt.
+                if !unread.is_empty() {
+                    let guess = self.read(spec, Numbering::GuessedElements)?;
+                    let guessed = unread.keys().filter(|row| guess.has(self.rows[**row])).map(|row| (*row, false));
+                    evidence.add(guess.clone(), guessed.collect());
+                }
+            }
+            for (later, asked) in asked_of.iter_mut().enumerate().skip(definition + 1) {
+                let Some(spec) = self.definitions[later].1.reading_only(columns).filter(|_| !unread.is_empty()) else {
+                    continue;
+                };
+                let rows: Vec<_> = unread.keys().map(|it| self.rows[*it]).collect();
+                let changed = self.changed_rows(definition, later, columns, &rows)?;
+                let reading = self.read(spec, Numbering::ReadableElements)?;
+                let is_unchanged = |row: usize| !changed.contains(&self.rows[row]);
+                ask(
+                    asked,
+                    unread.iter().map(|(row, is_first)| (*row, *is_first)).filter(|(row, _)| is_unchanged(*row)),
+                );
+                unread.retain(|row, _| !(is_unchanged(*row) && reading.has_all_of(self.rows[*row])));
+            }
+            ask(&mut evidence.unknown, unread);
+        }
+        Ok(evidence)
+    }
+
+    /// The rows in which the `later` definition changes a value that the columns depend on, and that could be read before.
+    fn changed_rows(
+        &self,
+        definition: usize,
+        later: usize,
+        columns: &BTreeSet<String>,
+        rows: &[RowId],
+    ) -> Result<BTreeSet<RowId>, BatchError> {
+        let (spec, later_spec) = (self.definitions[definition].1, self.definitions[later].1);
+        let (needed, needed_later) = (spec.needed_for(columns), later_spec.needed_for(columns));
+        let inputs = spec.columns.declared().iter().filter(|it| needed.contains(&*it.name) && spec.reads_input_of(it));
+        let has_one_input = inputs.count() == 1;
+        let mut changed = BTreeSet::new();
+        for column in spec.columns.declared() {
+            let is_needed = needed.contains(&*column.name);
+            let successor = later_spec.columns.successor_of(column).filter(|it| needed_later.contains(&*it.name));
+            if !is_needed && successor.is_none() {
                 continue;
             }
-            let has_present_elements = spec.exploded_path()? == self.present.exploded_path()?
-                && spec.source.key_value_lists == self.present.source.key_value_lists;
-            let files = rows.write(&Split::default())?;
-            let mut reading = Reading { files, has_present_elements, is_different, stands_for: Vec::new() };
-            let mut keys = BTreeSet::new();
-            for file in &reading.files {
-                keys.extend(RowId::all_in(file)?.into_iter().map(|it| reading.key_of(it)));
+            let is_computed = column.sql.is_some();
+            let own_input = (is_computed && spec.reads_input_of(column)).then_some(ValueOf::Input);
+            for value in [ValueOf::Column].into_iter().chain(own_input) {
+                let is_input = !is_computed || value == ValueOf::Input;
+                // If all comes from one value of the record, then that is the one which could not be read.
+                let is_tested = value == ValueOf::Column && columns.contains(column.stored_name());
+                if is_needed && is_input && has_one_input && (!is_tested || needed.len() == 1) {
+                    continue;
+                }
+                // An input that could not be read counts as the first definition reads it that can.
+                let mut before = self.texts(spec, Some(column), value, rows)?;
+                for (_, between) in self.definitions[definition + 1..later].iter().filter(|_| is_input) {
+                    let texts = self.texts(between, between.columns.successor_of(column), value, rows)?;
+                    before.iter_mut().zip(texts).filter(|(it, _)| it.is_empty()).for_each(|(it, texts)| *it = texts);
+                }
+                let after = self.texts(later_spec, successor, value, rows)?;
+                for ((row, before), after) in rows.iter().zip(before).zip(after) {
+                    // A null tells something only if both definitions use it.
+                    let matters = |text: &Option<String>| text.is_some() || (is_needed && successor.is_some());
+                    changed.extend((before.iter().any(matters) && before != after).then_some(*row));
+                }
             }
-            unread.retain(|&position| {
-                let row = self.rows[position];
-                let is_read = keys.contains(&reading.key_of(row));
-                reading.stands_for.extend(is_read.then_some(position));
-                // Among other elements, the row may also stand for one that could not be read.
-                !(is_read && (has_present_elements || read_whole.contains(&row.record)))
-            });
-            readings.push(reading);
         }
-        Ok(readings)
+        Ok(changed)
+    }
+
+    /// For each of these rows, what a definition can read of one value, if it has that column.
+    fn texts(
+        &self,
+        spec: &TableSpec,
+        column: Option<&DeclaredColumn>,
+        value: ValueOf,
+        rows: &[RowId],
+    ) -> Result<Vec<Texts>, BatchError> {
+        let Some(column) = column else { return Ok(vec![Texts::new(); rows.len()]) };
+        self.read(spec.reading_value(&column.name, value), Numbering::ReadableElements)?.texts(&column.name, rows)
+    }
+
+    /// Definitions that read these columns alike share one reading.
+    fn read(&self, spec: TableSpec, numbering: Numbering) -> Result<Rc<Reading>, BatchError> {
+        let is_same = |it: &&Rc<Reading>| {
+            (it.numbering, &it.spec.columns, &it.spec.formulas) == (numbering, &spec.columns, &spec.formulas)
+                && !it.spec.is_reshaped_by(&spec)
+        };
+        if let Some(known) = self.readings.borrow().iter().find(is_same) {
+            return Ok(known.clone());
+        }
+        // A registry's ids mean the same under each definition. A table file's own schema is compiled anew.
+        let schemas = if spec.source.registry.is_some() { self.schemas } else { &Schemas::default() };
+        let mut rows = Rows::with_offsets(&spec);
+        let mut shape = shaping(&spec, &rows, schemas, Millis::MIN, numbering)?;
+        let mut records: BTreeSet<_> = self.rows.iter().map(|it| it.record).collect();
+        records.retain(|&it| matches!(shape(&mut rows, it, self.records[it]), Outcome::Kept { .. }));
+        let has_present_elements = spec.exploded_path()? == self.present().exploded_path()?
+            && spec.source.key_value_lists == self.present().source.key_value_lists;
+        let files = if rows.is_empty() { Vec::new() } else { rows.write(&Split::default())? };
+        let mut reading =
+            Reading { spec, numbering, files, has_present_elements, keys: BTreeSet::new(), read_whole: records };
+        let all = reading.files.iter().map(RowId::all_in).collect::<Result<Vec<_>, _>>()?;
+        reading.keys = all.into_iter().flatten().map(|it| reading.key_of(it)).collect();
+        let reading = Rc::new(reading);
+        self.readings.borrow_mut().push(reading.clone());
+        Ok(reading)
     }
 }
 
@@ -207,6 +376,5 @@ fn combine(verdicts: &mut [Verdict], of_part: Vec<Verdict>, needs_all: bool) {
             true => (verdict.may_match && part.may_match, verdict.may_miss || part.may_miss),
             false => (verdict.may_match || part.may_match, verdict.may_miss && part.may_miss),
         };
-        verdict.is_read_otherwise |= part.is_read_otherwise;
     }
 }

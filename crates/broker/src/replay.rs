@@ -26,7 +26,7 @@ const RECORD_COPIES: u64 = 4;
 /// Rows are written once they take this much memory, or half of what an upload may have if that is less.
 const FILE_BYTES: u64 = 32 << 20;
 const MAY_BE_A_TOMBSTONE: &str = "it is empty, and the release that kept it did not note whether it was a tombstone";
-const IS_READ_OTHERWISE: &str = "the table now reads it in another way than when it was rejected, and that decides whether \
+const IS_READ_OTHERWISE: &str = "the table has read it in several ways since it was rejected, and that may decide whether \
     a deletion or a replacement covers it; undo that change for the time of the replay";
 
 pub(crate) type BatchError = Box<dyn Error + Send + Sync>;
@@ -345,6 +345,9 @@ impl Tally {
         self.rejected.push(record);
     }
 }
+
+#[cfg(test)]
+mod histories;
 
 #[cfg(test)]
 mod tests {

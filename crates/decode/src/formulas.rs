@@ -131,13 +131,15 @@ impl Formulas {
                 (0..stage.rows.len()).map(|row| self.cell(stage, row, operand.value)).collect()
             };
             let operands: Vec<_> = formula.operands.iter().map(cells_of).collect();
+            let mut results = vec![Cell::Null; stage.rows.len()];
             for (row, cell) in operands.iter().flat_map(|cells| cells.iter().enumerate()) {
-                if let (Cell::Fault(fault), true) = (cell, stage.is_alive(row)) {
-                    stage.reject(row, stage.faults[*fault].clone());
+                match cell {
+                    Cell::Fault(_) if stage.guesses => results[row] = *cell,
+                    Cell::Fault(fault) if stage.is_alive(row) => stage.reject(row, stage.faults[*fault].clone()),
+                    _ => {}
                 }
             }
             let rows: Vec<_> = (0..stage.rows.len()).filter(|row| stage.is_alive(*row)).collect();
-            let mut results = vec![Cell::Null; stage.rows.len()];
             let target = formula.target.map(|(input, _)| &inputs[input]);
             Evaluation { formula, target, operands: &operands, payload, is_late, stage, results: &mut results }
                 .run(&rows);
@@ -204,22 +206,30 @@ impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
             Ok(values) => {
                 for (position, &row) in rows.iter().enumerate() {
                     if let Err(rejection) = self.keep(&values, position, row) {
-                        self.stage.reject(row, rejection.within(&self.formula.label));
+                        self.fail(row, rejection);
                     }
                 }
             }
             Err(_) if self.stage.spares_other_rows && first != last => {
                 rows.chunks(rows.len().div_ceil(2)).for_each(|half| self.run(half));
             }
-            Err(error) if first_record == last_record => {
-                self.stage.reject(first, Rejection::new(error).within(&self.formula.label));
-            }
+            Err(error) if first_record == last_record => self.fail(first, Rejection::new(error)),
             Err(_) => {
                 let half =
                     rows.partition_point(|row| self.stage.rows[*row].record <= first_record.midpoint(last_record));
                 self.run(&rows[..half]);
                 self.run(&rows[half..]);
             }
+        }
+    }
+
+    fn fail(&mut self, row: usize, rejection: Rejection) {
+        let rejection = rejection.within(&self.formula.label);
+        if self.stage.guesses {
+            self.results[row] = Cell::Fault(self.stage.faults.len());
+            self.stage.faults.push(rejection);
+        } else {
+            self.stage.reject(row, rejection);
         }
     }
 
@@ -255,7 +265,7 @@ impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
         let long = || values.as_primitive::<Int64Type>().value(position);
         let double = || values.as_primitive::<Float64Type>().value(position);
         self.results[row] = match (self.formula.value.kind().stored(), target.kind) {
-            _ if values.is_null(position) => Cell::Null,
+            _ if values.is_null(position) => return Ok(()),
             (ColumnType::Boolean, _) => Cell::Long(values.as_boolean().value(position).into()),
             (ColumnType::Long, ColumnType::Double) => Cell::Double(long() as f64),
             (ColumnType::Long, _) => Cell::Long(long()),

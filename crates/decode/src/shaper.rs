@@ -69,6 +69,8 @@ pub enum Numbering {
     Elements,
     /// So it is, and the rows that can be read are added even if another has their record rejected.
     ReadableElements,
+    /// Beyond that, an `as` takes an operand that cannot be read for null. Its value counts unless it is null too.
+    GuessedElements,
 }
 
 /// Turns one table's records into rows. Building one resolves paths and formulas, so reuse it for many records.
@@ -118,7 +120,8 @@ impl Shaper {
     /// Gives each row of a record an offset of its own.
     pub fn numbered(mut self, numbering: Numbering) -> Self {
         self.table.is_numbered = true;
-        self.table.stage.spares_other_rows = numbering == Numbering::ReadableElements;
+        self.table.stage.spares_other_rows = numbering != Numbering::Elements;
+        self.table.stage.guesses = numbering == Numbering::GuessedElements;
         self
     }
 
@@ -322,9 +325,13 @@ impl Table {
             Cell::Long(time) => Ok(time),
             _ => Err(Rejection::new("missing").within(&self.time_label)),
         };
-        let check = |row| match stage.cells_of(row).iter().find(|it| matches!(it.1, Cell::Fault(_))) {
-            Some((_, Cell::Fault(fault))) => Err(stage.faults[*fault].clone()),
-            _ => time_of(row).map(drop),
+        let check = |row| {
+            let read = stage.cells_of(row).iter().filter(|(input, _)| !stage.guesses || self.fields[*input].is_some());
+            let mut cells = read.copied().chain(self.formulas.stored_cells(row));
+            match cells.find(|it| matches!(it.1, Cell::Fault(_))) {
+                Some((_, Cell::Fault(fault))) => Err(stage.faults[fault].clone()),
+                _ => time_of(row).map(drop),
+            }
         };
         if staged.len() > 1 || !stage.faults.is_empty() {
             checked = checked.and_then(|()| kept.clone().try_for_each(check));

@@ -117,6 +117,13 @@ impl Columns {
         self.queryable().find(|it| it.stored_name() == stored || it.stored_as.iter().any(|it| it.name == stored))
     }
 
+    /// The column that continues one of an earlier definition, or has taken its name.
+    pub fn successor_of(&self, earlier: &DeclaredColumn) -> Option<&DeclaredColumn> {
+        let renamed = || self.declared.iter().find(|it| it.was.as_ref() == Some(&earlier.name));
+        let owner = self.owner_of(earlier.stored_name()).filter(|_| earlier.stored);
+        owner.or_else(|| self.declared.iter().find(|it| it.name == earlier.name)).or_else(renamed)
+    }
+
     /// The stored columns that no declared column has any more.
     pub fn dropped(&self) -> &[Column] {
         &self.dropped

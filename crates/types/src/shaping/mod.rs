@@ -70,6 +70,24 @@ pub struct Formula {
     pub value: Expr,
 }
 
+impl Formula {
+    /// The declared columns that it reads.
+    fn operands(&self) -> Vec<&str> {
+        let mut names = Vec::new();
+        self.value.for_each_input(&mut |it| names.push(it.as_column().map_or(TIME, |it| &it.name)));
+        names
+    }
+}
+
+/// One of the values of a declared column. They differ only if it has an `as`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ValueOf {
+    /// What it reads from a record.
+    Input,
+    /// What it gives to rows and to other columns.
+    Column,
+}
+
 /// One step of a path into a record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PathStep {
@@ -210,23 +228,55 @@ impl TableSpec {
             || self.columns.dropped() != next.columns.dropped()
     }
 
-    /// The definition that gives these stored columns the same values, and reads nothing that they do not need. Unless they
-    /// need `__time`, it is 0. `None` if this definition fills none of them.
-    pub fn reading_only(&self, stored: &BTreeSet<String>) -> Option<Self> {
+    /// The declared columns that fill these stored columns, and those that they are computed from.
+    pub fn needed_for(&self, stored: &BTreeSet<String>) -> BTreeSet<&str> {
         let mut needed: BTreeSet<_> = stored.iter().filter_map(|it| Some(&*self.columns.owner_of(it)?.name)).collect();
+        // A formula reads only the results of those before it.
+        for formula in self.formulas.iter().rev() {
+            if formula.column.as_deref().is_some_and(|it| needed.contains(it)) {
+                needed.extend(formula.operands());
+            }
+        }
+        needed
+    }
+
+    /// Whether the column's value depends on what a record has at its own `from`.
+    pub fn reads_input_of(&self, column: &DeclaredColumn) -> bool {
+        let formula = self.formulas.iter().find(|it| it.column.as_ref() == Some(&column.name));
+        formula.is_none_or(|it| it.operands().contains(&&*column.name))
+    }
+
+    /// The definition that stores one value of a declared column under that column's name, and reads nothing else.
+    pub fn reading_value(&self, name: &str, value: ValueOf) -> Self {
+        let mut spec = self.clone();
+        let is_as_read = |column: &str| column == name && value == ValueOf::Input;
+        let column = |it: &DeclaredColumn| DeclaredColumn {
+            stored: true,
+            sql: it.sql.clone().filter(|_| !is_as_read(&it.name)),
+            ..it.as_written()
+        };
+        spec.columns = self.columns.declared().iter().map(column).collect();
+        spec.formulas.retain(|it| !it.column.as_deref().is_some_and(is_as_read));
+        spec.reading_only(&[name.into()].into()).expect("it has that column")
+    }
+
+    /// The definition that gives these stored columns the same values, stores no other, and reads nothing that they do not need.
+    /// Unless they need `__time`, it is 0. `None` if this definition fills none of them.
+    pub fn reading_only(&self, stored: &BTreeSet<String>) -> Option<Self> {
+        let needed = self.needed_for(stored);
         if needed.is_empty() {
             return None;
         }
-        // A formula reads only the results of those before it.
-        let mut formulas = Vec::new();
-        for formula in self.formulas.iter().rev() {
-            if formula.column.as_deref().is_some_and(|it| needed.contains(it)) {
-                formula.value.for_each_input(&mut |it| needed.extend([it.as_column().map_or(TIME, |it| &it.name)]));
-                formulas.insert(0, formula.clone());
-            }
-        }
+        let mut formulas = self.formulas.clone();
+        formulas.retain(|it| it.column.as_deref().is_some_and(|it| needed.contains(it)));
+        let is_wanted =
+            |it: &DeclaredColumn| it.name == TIME || it.stored_columns().iter().any(|it| stored.contains(&it.name));
+        let read = self.columns.declared().iter().filter(|it| needed.contains(&*it.name));
         let mut columns: Columns =
-            self.columns.declared().iter().filter(|it| needed.contains(&*it.name)).cloned().collect();
+            read.map(|it| DeclaredColumn { stored: it.stored && is_wanted(it), ..it.clone() }).collect();
+        for dropped in self.columns.dropped().iter().filter(|it| stored.contains(&it.name)) {
+            columns.push(DeclaredColumn { dropped: true, ..dropped.clone().into() });
+        }
         let mut source = self.source.clone();
         source.condition = None;
         if !needed.contains(TIME) {
