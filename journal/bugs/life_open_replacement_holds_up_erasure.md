@@ -13,4 +13,4 @@ by a seal's offsets and not by its age, so that commit lists the outputs as spar
 
 **Test.** `testing/bugs/repro/life_open_replacement_holds_up_erasure.py`, and `seals_that_are_purged_under_open_replacements_keep_each_visible_row`.
 
-**Cost.** Format 8 has one more operation and one more kind of cut. A replacement that began before `baton upgrade finish` still holds up the purge.
+**Cost.** Format 8 has one more operation and one more kind of cut.

@@ -347,11 +347,9 @@ impl Table {
         self.loads.values().filter(|load| load.replace.is_some_and(|it| is_above_fence(segment, it, &load.fence)))
     }
 
-    /// Whether only open replacements freeze the segment, so that [`crate::TableOp::PurgeSeal`] can rewrite it. A
-    /// replacement that knows when it began shows that the cluster's format has that operation.
+    /// Whether only open replacements freeze the segment, so that [`crate::TableOp::PurgeSeal`] can rewrite it.
     pub fn is_purged_as_seal(&self, segment: &SegmentEntry, read_at: Version) -> bool {
-        self.replacements_that_spare(segment).any(|load| load.began != Version::default())
-            && !self.is_frozen_by_tombstone(segment, read_at)
+        self.replacements_that_spare(segment).next().is_some() && !self.is_frozen_by_tombstone(segment, read_at)
     }
 
     /// The segments that a job read, if they are distinct, current, and were in the table as the job saw it.

@@ -5,8 +5,8 @@ use baton_catalog::{
 };
 use baton_coordinator::upkeep::{self, UpkeepPolicy, UpkeepTask};
 use baton_types::{
-    Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Keep, Layout, Level,
-    Millis, Offset, Partition, SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value,
+    Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Format, Interval, Intervals, Keep, Layout,
+    Level, LoadId, Millis, Offset, Partition, SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value,
     sample::{Ladder, Method, Need, Sampling, WeightedColumn},
     scan::Expr,
     scan::{Filter, Output, Scan},
@@ -692,4 +692,22 @@ fn a_purge_does_not_depend_on_a_merge_with_other_segments() {
     world.commit([Op::Table(TABLE, TableOp::Delete { interval, filter: Filter::TRUE, probe: None })]);
     let tasks: Vec<_> = world.due(LATER).iter().map(|task| (task.kind, task.locks.len())).collect();
     assert_eq!(tasks, [("merge", 3), ("purge", 1)]);
+}
+
+#[test]
+fn a_seal_under_a_replacement_from_before_the_upgrade_is_purged_once_that_is_finished() {
+    let (mut world, interval) = (World::new(), Interval::new(START, START + DAY));
+    world.catalog.format = Format::V0_3;
+    world.commit([Op::Table(TABLE, TableOp::BeginLoad { load: LoadId(1), replace: Some(interval) })]);
+    world.hand_off(Partition(0), interval, 100);
+    let interval = Interval::new(START, START + HOUR);
+    world.commit([Op::Table(TABLE, TableOp::Delete { interval, filter: Filter::TRUE, probe: None })]);
+    let purges = |world: &World| {
+        let policy = UpkeepPolicy { format: world.catalog.format, ..UpkeepPolicy::default() };
+        let due = upkeep::due(&world.table(), world.catalog.version, LATER, Interval::ALL, &BTreeSet::new(), &policy);
+        due.iter().filter(|task| task.kind == "purge").count()
+    };
+    assert_eq!(purges(&world), 0);
+    world.commit([Op::FinishUpgrade(Format::V0_3_1)]);
+    assert_eq!(purges(&world), 1);
 }
