@@ -1,7 +1,7 @@
 //! Checks that a node belongs to its cluster and is recent enough for it, at start-up and while the node runs.
 
 use super::{
-    Args,
+    Args, lone_log,
     storage::{CatalogUse, Joined, Storage},
 };
 use anyhow::anyhow;
@@ -26,7 +26,8 @@ const MARK_TIMEOUT: Duration = Duration::from_secs(MarkStorage::LIFETIME.as_secs
 pub enum Admitted {
     WithStorage(Joined),
     /// A log node that has not reached its deep storage, with the identity that its folder records. One that was given no
-    /// deep storage has none, and learns it from its coordinators.
+    /// deep storage has none, and learns it from its coordinators. So does one that has done that since it last reached
+    /// deep storage, since a restore may have outdated its folder's identity.
     LogAlone(Option<Identity>),
 }
 
@@ -106,12 +107,14 @@ async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
         if args.storage.deep_storage.is_none() {
             return Ok(Admitted::LogAlone(None));
         }
-        let remembered = Identity::of_folder(&DirStore::shared(&args.dir)?).await?;
-        if remembered.is_some() {
+        let folder = DirStore::shared(&args.dir)?;
+        let (remembered, has_run_alone) =
+            (Identity::of_folder(&folder).await?, lone_log::noted_in(&folder).await?.is_some());
+        if remembered.is_some() || has_run_alone {
             return match timeout(LOG_START_TIMEOUT, join(catalog_use, Duration::ZERO)).await {
                 Ok(Ok(joined)) => Ok(Admitted::WithStorage(joined)),
                 Ok(Err(error)) if matches!(error.downcast_ref(), Some(JoinError::Mismatch(_))) => Err(error),
-                Ok(Err(_)) | Err(_) => Ok(Admitted::LogAlone(remembered)),
+                Ok(Err(_)) | Err(_) => Ok(Admitted::LogAlone(remembered.filter(|_| !has_run_alone))),
             };
         }
     }

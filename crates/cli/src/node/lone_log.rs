@@ -1,7 +1,7 @@
 //! A log node that runs without `--deep-storage` learns its cluster from its coordinators, and serves no other.
 
 use super::Args;
-use baton_storage::{DirStore, Identity, Store};
+use baton_storage::{DirStore, Identity, Store, StoreError};
 use baton_types::Membership;
 use baton_wire::{Credentials, Handler, Tls, membership_of, serve_with};
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
@@ -23,8 +23,7 @@ pub async fn serve(
     handler: Arc<dyn Handler>,
 ) -> anyhow::Result<Infallible> {
     let (folder, listener) = (DirStore::shared(&args.dir)?, listener.into_std()?);
-    let noted: Option<Membership> =
-        folder.get_if_exists(SERVED).await?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+    let noted = noted_in(&folder).await?;
     // The node may have run with deep storage before, and the folder then belongs to the cluster that it joined.
     let joined = Identity::of_folder(&folder).await?.map(|identity| identity.membership);
     let mut served = noted.filter(|noted| joined.is_none_or(|joined| joined.cluster == noted.cluster)).or(joined);
@@ -49,6 +48,11 @@ pub async fn serve(
         }
         served = Some(found);
     }
+}
+
+/// Whom the log has served by itself since it last joined with deep storage, if it has learnt that from coordinators.
+pub async fn noted_in(folder: &dyn Store) -> Result<Option<Membership>, StoreError> {
+    Ok(folder.get_if_exists(SERVED).await?.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
 }
 
 /// Deletes the note of whom the log has served. After it has joined with deep storage, the folder's identity is newer.
