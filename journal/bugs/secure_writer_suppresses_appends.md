@@ -13,4 +13,4 @@ a repeat only if the stored batch has the same checksum, and otherwise the appen
 **Test.** The script, and `each_user_has_its_own_producers_...` in `crates/log/tests/logs/builtin.rs`.
 
 **Cost.** Format 8: `AppendLog::user`. The names stay shared until the upgrade is finished. A repeat across that moment is refused
-if its events have been deleted since.
+if the earlier release has deleted its events.

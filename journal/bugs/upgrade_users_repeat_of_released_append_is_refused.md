@@ -1,4 +1,4 @@
-# A user's repeat of an append from before `upgrade finish` is refused once its events are released
+# A user's repeat of an append from before `upgrade finish` was refused once its events were released
 
 **How it showed.** In a cluster with users, such a repeat gets a 400 and not its first reply. Nothing is lost or counted twice, and the
 message says not to send the events again.
@@ -8,10 +8,10 @@ message says not to send the events again.
 **Cause.** The receipts of earlier releases hold only offsets. Once the events are gone, the repeat looks just like another user's
 append of as many events under the same producer and sequence.
 
-**Why it is open.** Two ways were weighed, and neither was built. Trusting the receipt would acknowledge the other user's events and drop
-them, which is [a worse bug](secure_writer_suppresses_appends.md). Keeping checksums with the receipts cannot help for events that the
-earlier release has released, and they may not be written before the finish, since that release must be able to read the disk.
+**Fix.** The log keeps the checksum of each append whose receipt names no user, for as long as it keeps that receipt. A snapshot has them between
+the two copies of its head, where earlier releases do not look, so a rollback still works. From a snapshot of an earlier release, the log takes
+those of all batches that it still has. [What that release has deleted](upgrade_users_repeat_released_earlier_is_refused.md) cannot be recognised.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, which needs an older binary, and `a_users_repeat_across_the_upgrade_is_known_after_its_events_are_released`.
 
-**Cost.** The bug ends by itself when the log has forgotten the receipts from before the finish.
+**Cost.** Snapshots are larger, by about 40 bytes for each receipt from before the finish. The reserve for the next one can be twice as large.

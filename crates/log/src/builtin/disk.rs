@@ -72,8 +72,13 @@ impl Disk {
         let mut damaged = None;
         let newest_snapshot = paths.iter().rfind(|path| snapshot_number(path).is_some());
         if let Some(path) = newest_snapshot {
-            match format::decode(&disk.store.get_or_damaged(path).await?)? {
-                Some((index, _)) => *disk.index.lock() = index,
+            let file = disk.store.get_or_damaged(path).await?;
+            match format::decode::<Index>(&file)? {
+                Some((mut index, head_bytes)) => {
+                    let between = file.get(head_bytes..file.len().saturating_sub(head_bytes)).unwrap_or_default();
+                    index.recover_checksums(format::decode(between)?.map(|(checksums, _)| checksums));
+                    *disk.index.lock() = index;
+                }
                 None => damaged = snapshot_number(path),
             }
         }
@@ -152,7 +157,8 @@ impl Disk {
             Ok(()) => {
                 // The head is written twice, before and after the batches.
                 let heads = bytes.len() - batches.iter().map(Bytes::len).sum::<usize>();
-                self.snapshot_bytes.fetch_add(heads, Ordering::Relaxed);
+                // An entry's checksum takes less room in a snapshot than the entry does here.
+                self.snapshot_bytes.fetch_add(if group.has_users { heads } else { 2 * heads }, Ordering::Relaxed);
                 if has_appends {
                     self.cache.lock().keep(file, bytes);
                 }
@@ -260,7 +266,11 @@ impl Disk {
     async fn write_snapshot(&self) -> Result<(), StoreError> {
         let (path, bytes) = {
             let index = self.index.lock();
-            (format!("{FOLDER}/{:016}-{:016x}.snapshot", index.next_file, index.run.0), format::encode(&*index, &[]))
+            let checksums = format::encode(&index.receipts.checksums, &[]);
+            (
+                format!("{FOLDER}/{:016}-{:016x}.snapshot", index.next_file, index.run.0),
+                format::encode(&*index, &[checksums]),
+            )
         };
         self.snapshot_bytes.store(bytes.len(), Ordering::Relaxed);
         self.create_or_keep(&path, bytes).await?;

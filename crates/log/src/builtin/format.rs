@@ -4,7 +4,7 @@
 //! batch     for each record:  length: u32, bytes
 //! checked   length: u64, a head, length: u64, checksum of the head: u64     (found from either end)
 //! group     checked(Group), its batches, checked(Group) again
-//! snapshot  checked(Index), twice
+//! snapshot  checked(Index), checked(Checksums) twice, checked(Index) again     (earlier releases pass over the middle)
 //! ```
 //!
 //! A head is encoded by [`baton_types::format`], so it starts with its format. It says what the file holds, and is written
@@ -64,7 +64,7 @@ pub fn excerpt(batch: &[u8], skip: u64, count: u64, bytes: usize) -> Bytes {
     Bytes::copy_from_slice(&batch[start..end])
 }
 
-/// Encodes a group file or, without batches, a snapshot.
+/// Encodes a group file or a snapshot.
 pub fn encode(head: &impl Serialize, batches: &[Bytes]) -> Bytes {
     let head = format::encode(head);
     let length = (head.len() as u64).to_le_bytes();

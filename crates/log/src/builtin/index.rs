@@ -5,7 +5,7 @@
 //! offset. If that run is unknown here, or ended below the offset, the disk was wiped or rolled back, and the same
 //! offsets may now name other records. The reader's bookmarks then tell from which offset on (see `bookmarks.rs`).
 
-use super::receipts::{AppendId, Receipts};
+use super::receipts::{AppendId, Checksums, Receipts};
 use baton_catalog::{Age, LogIdentity};
 use baton_types::{Millis, Offset, Partition, TableId, format::Since0_3_1};
 use serde::{Deserialize, Serialize};
@@ -169,8 +169,8 @@ impl Index {
     pub fn add_file(&mut self, group: Group, mut at: usize) {
         self.run.0 = self.run.0.max(group.run.0);
         self.has_users |= group.has_users;
-        for GroupEntry { partition, once, batch } in group.entries {
-            let partition = self.partitions.entry(partition).or_default();
+        for GroupEntry { partition: id, once, batch } in group.entries {
+            let partition = self.partitions.entry(id).or_default();
             if partition.runs.back().is_none_or(|(last, _)| last.0 < group.run.0) {
                 partition.runs.push_back((group.run, partition.end));
                 partition.runs.drain(..partition.runs.len().saturating_sub(RUNS_KEPT));
@@ -182,6 +182,9 @@ impl Index {
             at += batch.bytes as usize;
             if let Some(once) = once {
                 self.receipts.note(once, batch.first..batch.end());
+                if !group.has_users {
+                    self.receipts.note_checksum(id, batch);
+                }
             }
         }
         for (partition, batch) in group.moved {
@@ -200,6 +203,16 @@ impl Index {
             }
         }
         self.next_file += 1;
+    }
+
+    /// Takes the checksums that a snapshot had beside its head. One of an earlier release has only those of its batches.
+    pub fn recover_checksums(&mut self, saved: Option<Checksums>) {
+        match saved {
+            Some(checksums) => self.receipts.checksums = checksums,
+            None => Vec::from_iter(self.batches())
+                .into_iter()
+                .for_each(|(id, it)| self.receipts.note_checksum(id, it.batch)),
+        }
     }
 
     /// Goes on at `file`, after earlier files were lost. Nobody knows whose records those held, so all runs are forgotten,

@@ -343,9 +343,9 @@ fn seen_before_users(index: &Index, append: &Append, shared: Seen) -> Result<See
         _ => return Ok(shared),
     };
     let has_same_count = offsets.end.0 - offsets.start.0 == u64::from(append.records);
-    let advice = match index.find(append.partition, offsets.start) {
+    let advice = match index.receipts.checksum(append.partition, offsets.start) {
         _ if has_same_count && append.records == 0 => return Ok(shared),
-        Some(stored) if has_same_count && stored.batch.checksum == format::checksum(&append.batch) => {
+        Some(checksum) if has_same_count && checksum == format::checksum(&append.batch) => {
             return Ok(shared);
         }
         None if has_same_count => {

@@ -1,7 +1,7 @@
 //! Makes appends idempotent, by keeping a *receipt* for each recent one: the offsets that its producer and sequence got.
 
-use super::index::TablePartition;
-use baton_types::Offsets;
+use super::index::{BatchMeta, TablePartition};
+use baton_types::{Offset, Offsets};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -37,7 +37,14 @@ pub struct Receipts {
     offsets: [BTreeMap<AppendId, Offsets>; 2],
     /// Each producer's highest sequence whose receipt has been dropped.
     dropped: [BTreeMap<u128, u64>; 2],
+    /// Earlier releases must be able to read a snapshot that has these, so they are kept beside its head.
+    #[serde(skip)]
+    pub checksums: Checksums,
 }
+
+/// The checksums of the appends whose receipts name no user, by their first offsets. They tell a repeat from another user's
+/// append, also after the events have been released.
+pub type Checksums = [BTreeMap<(TablePartition, Offset), u64>; 2];
 
 impl Receipts {
     pub fn seen(&self, once: AppendId) -> Seen {
@@ -48,7 +55,19 @@ impl Receipts {
         }
     }
 
+    pub fn checksum(&self, partition: TablePartition, first: Offset) -> Option<u64> {
+        self.checksums.iter().find_map(|checksums| checksums.get(&(partition, first)).copied())
+    }
+
+    /// Keeps a batch's checksum for at least as long as any receipt that has been noted so far.
+    pub fn note_checksum(&mut self, partition: TablePartition, batch: BatchMeta) {
+        self.checksums[0].insert((partition, batch.first), batch.checksum);
+    }
+
     pub fn note(&mut self, once: AppendId, offsets: Offsets) {
+        if self.offsets[0].len() >= RECEIPTS_PER_GENERATION {
+            self.checksums = [BTreeMap::new(), std::mem::take(&mut self.checksums[0])];
+        }
         for AppendId(producer, sequence) in rotate(&mut self.offsets).into_keys() {
             rotate(&mut self.dropped);
             let highest = self.dropped[0].entry(producer).or_default();
@@ -70,7 +89,6 @@ fn rotate<K, V>([newer, older]: &mut [BTreeMap<K, V>; 2]) -> BTreeMap<K, V> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use baton_types::Offset;
 
     #[test]
     fn a_forgotten_sequence_is_refused_and_not_taken_for_new() {

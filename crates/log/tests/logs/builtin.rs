@@ -528,6 +528,49 @@ async fn without_users_a_repeat_across_the_upgrade_is_known_after_its_events_are
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_users_repeat_across_the_upgrade_is_known_after_its_events_are_released() {
+    for is_snapshot_of_earlier_release in [false, true] {
+        let mut log = Builtin::start().await;
+        *log.format.lock() = Format::V0_3;
+        let first = log.append_with(once_as(None, "p", 0), events(0..3)).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        if is_snapshot_of_earlier_release {
+            log.damage(&log.files("snapshot").await[0], |file| *file = checked_head(file).repeat(2)).await;
+        }
+        log.crash_and_restart().await;
+        log.drop_before(0, first.end).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(log.files("group").await.is_empty());
+        assert!(log.disk.get(&log.files("snapshot").await[0]).await.unwrap()[8] <= Format::V0_3.0);
+        *log.format.lock() = Format::NEWEST;
+        log.crash_and_restart().await;
+        assert_eq!(log.append_with(once_as(Some("ann"), "p", 0), events(0..3)).await, Ok(first));
+        assert!(matches!(log.append_with(once_as(Some("bob"), "p", 0), events(3..6)).await, Err(LogError::Invalid(_))));
+    }
+}
+
+/// The first copy of a file's head, with its length before it, and its length and checksum after it.
+fn checked_head(file: &[u8]) -> &[u8] {
+    &file[..u64::from_le_bytes(*file.first_chunk().unwrap()) as usize + 24]
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intact_snapshot_that_cannot_be_decoded_is_not_taken_for_damage() {
+    for format in [Format::NEWEST.0, Format::NEWEST.0 + 1] {
+        let log = Builtin::start().await;
+        log.produce(0, events(0..5)).await;
+        sleep(Duration::from_secs(60)).await;
+        let (head, length) = ([format, 0xff], 2u64.to_le_bytes());
+        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&head, 1).to_le_bytes();
+        let unreadable = [&length[..], &head, &length, &checksum].concat().repeat(2);
+        log.damage(&log.files("snapshot").await[0], |file| *file = unreadable).await;
+        let disk = log.copy_of_disk().await;
+        assert!(LogNode::start(log.machine.clone(), disk.clone()).await.is_err());
+        assert_eq!(disk.list("log").await.unwrap(), log.files("").await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn another_disk_takes_no_append_and_no_release_that_is_meant_for_the_one_that_was_read() {
     for is_older_copy in [false, true] {
         let mut log = Builtin::start().await;
