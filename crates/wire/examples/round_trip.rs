@@ -41,6 +41,7 @@ async fn keep_calling(transport: Arc<dyn Transport>, address: String, reply_byte
         let records = Bytes::from_static(&FILLER[..REQUEST_BYTES]);
         let request = Request::from(AppendLog {
             user: None,
+            own_producer: None,
             saved: None,
             table: TableId(reply_bytes.into()),
             partition: Partition(0),

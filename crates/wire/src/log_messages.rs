@@ -18,6 +18,9 @@ pub struct AppendLog {
     /// without users. A log that has known format 8 answers `once` without a user with [`crate::CallError::Refused`].
     #[serde(with = "Since0_3_1")]
     pub user: Option<String>,
+    /// The producer's name among those of `user`, if that is not the one in `once`, which all users shared.
+    #[serde(with = "Since0_3_1")]
+    pub own_producer: Option<String>,
     /// How far the partition has been saved, and in which log. A log that does not go on from there refuses the append.
     #[serde(with = "Since0_3_1")]
     pub saved: Option<(LogIdentity, Offset)>,

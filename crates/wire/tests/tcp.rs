@@ -100,6 +100,7 @@ async fn every_caller_gets_its_own_reply_while_others_leave() {
             once: None,
             records: filler(size),
             user: None,
+            own_producer: None,
             saved: None,
         };
         match tokio::join!(

@@ -17,12 +17,13 @@ def main():
         with Cluster(*SMALL, token=token) as c:
             c.create("t", {"n": "long"}, source={"partitions": 1})
             body = "".join(json.dumps(row) + "\n" for row in events(0, 100)).encode()
-            send = lambda **headers: c.call("/v1/tables/t/events?partition=0&producer=p&sequence=0", body, headers=headers)
-            first = need(until(lambda: (it := send())[0] == 200 and it), "the append failed")
-            need(send() == first, "the control's repeat got another reply")
-            again = send(Authorization=basic)
-            need(until(lambda: count(c) == again[1].get("to")), f"the repeat got {again}")
-            promised(again == first, f"after a repeat with {what}, 100 events count as {count(c)}")
+            for number, (target, key) in enumerate([("&producer=p&sequence=0", {}), ("", {"Idempotency-Key": "first"})], 1):
+                send = lambda **headers: c.call(f"/v1/tables/t/events?partition=0{target}", body, headers={**key, **headers})
+                first = need(until(lambda: (it := send())[0] == 200 and it), "the append failed")
+                need(send() == first, "the control's repeat got another reply")
+                again = send(Authorization=basic)
+                need(until(lambda: count(c) == again[1].get("to")), f"the repeat got {again}")
+                promised(again == first, f"after a repeat with {what} and {target or key}, {100 * number} events count as {count(c)}")
 
 
 run(main)

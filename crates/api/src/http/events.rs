@@ -2,12 +2,12 @@
 
 use super::{
     guard::TableWriter,
-    idempotency::request_key,
+    idempotency::{bare_key, request_key},
     message::{self, Options, Reply},
 };
 use crate::{ApiError, Code, Service};
 use axum::{body::Body, http::HeaderMap};
-use baton_catalog::{Op, Table, TableOp};
+use baton_catalog::{Op, RequestKey, Table, TableOp};
 use baton_log::AppendOptions;
 use baton_types::{Env, Format, Partition, SystemEnv};
 use serde::Deserialize;
@@ -44,12 +44,14 @@ pub async fn append(
     let Some(count) = table.spec.source.builtin_partitions() else {
         return refuse(format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
     };
+    let producer_of = |key: RequestKey| format!("key-{:032x}", u128::from_le_bytes(key.0));
+    let own_producer = if target.producer.is_none() { bare_key(&headers)?.map(producer_of) } else { None };
     let once = match (target.producer, target.sequence, target.partition) {
         (None, None, partition) => match (request_key(&headers, &by)?, partition) {
             (None, _) => None,
             // The log deduplicates by producer and sequence, so an idempotency key becomes a producer that appends
             // once.
-            (Some(key), Some(_)) => Some((format!("key-{:032x}", u128::from_le_bytes(key.0)), 0)),
+            (Some(key), Some(_)) => Some((producer_of(key), 0)),
             (Some(_), None) => {
                 return refuse("give a partition with an Idempotency-Key, since each has its own keys".into());
             }
@@ -71,7 +73,7 @@ pub async fn append(
     }
     let user = Some(by.caller.name_in_log());
     let is_before_upgrade = by.caller.catalog.format < Format::V0_3_1;
-    let mut options = AppendOptions { once, user, is_before_upgrade, saved: None };
+    let mut options = AppendOptions { once, user, own_producer, is_before_upgrade, saved: None };
     if !is_before_upgrade {
         let is_unidentified = table.tails[partition as usize].is_unidentified();
         let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };

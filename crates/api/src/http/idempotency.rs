@@ -59,7 +59,12 @@ fn hash(parts: &[&[u8]]) -> [u8; 32] {
 
 /// The request's idempotency key, if it has one. It is hashed with the user's name, so that users' keys cannot collide.
 pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>, ApiError> {
-    key_of(headers, &by.credential)
+    key_of(headers, by.credential.name())
+}
+
+/// As [`request_key`], but the same whatever name the client claims. It is for those who keep users apart by themselves.
+pub fn bare_key(headers: &HeaderMap) -> Result<Option<RequestKey>, ApiError> {
+    key_of(headers, None)
 }
 
 /// The [`Receipt::sender`] of this user's requests.
@@ -68,12 +73,12 @@ pub fn sender(by: &Known) -> Option<u64> {
     hashed.first_chunk().copied().map(u64::from_le_bytes).filter(|_| by.caller.catalog.format >= Format::V0_3_1)
 }
 
-fn key_of(headers: &HeaderMap, sender: &Credential) -> Result<Option<RequestKey>, ApiError> {
+fn key_of(headers: &HeaderMap, user: Option<&Arc<str>>) -> Result<Option<RequestKey>, ApiError> {
     let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
     if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
         return Err(Code::BadRequest.because(format!("Idempotency-Key: give 1 to {MAX_KEY_BYTES} bytes, like a UUID")));
     }
-    let user = sender.name().map_or("", |name| name);
+    let user = user.map_or("", |name| name);
     let hashed = hash(&[user.as_bytes(), key.as_bytes()]);
     Ok(Some(RequestKey(*hashed.first_chunk().expect("a key is shorter than a hash"))))
 }
@@ -96,7 +101,11 @@ impl KeyedRequest {
                  old token can fetch the new one"
             )));
         }
-        Ok(Self { key: key_of(&parts.headers, sender)?.expect("the header is there"), secret, replaces_own_token })
+        Ok(Self {
+            key: key_of(&parts.headers, sender.name())?.expect("the header is there"),
+            secret,
+            replaces_own_token,
+        })
     }
 
     fn cipher(&self) -> RandomizedNonceKey {

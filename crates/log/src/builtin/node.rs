@@ -136,7 +136,7 @@ impl LogNode {
 
     async fn append(
         &self,
-        AppendLog { table, partition, once, records: batch, user, saved }: AppendLog,
+        AppendLog { table, partition, once, records: batch, user, own_producer, saved }: AppendLog,
     ) -> AppendOutcome {
         let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= MAX_APPEND_BYTES) else {
             return Ok(Err("the batch of events is malformed or too large".into()));
@@ -154,10 +154,12 @@ impl LogNode {
         let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
         let partition = (table, partition);
         let (reply, replied) = oneshot::channel();
-        let id = |user| once.as_ref().map(|(producer, sequence)| AppendId::new(partition, user, producer, *sequence));
+        let id = |user, own: Option<&String>| {
+            once.as_ref().map(|(shared, sequence)| AppendId::new(partition, user, own.unwrap_or(shared), *sequence))
+        };
         // Without users everybody is the admin, so a repeat is still known once the brokers ask for the admin's token.
         let owner = user.as_deref().map(|user| if user.is_empty() { ADMIN } else { user });
-        let (once, shared_id) = (id(owner), user.as_ref().and_then(|_| id(None)));
+        let (once, shared_id) = (id(owner, own_producer.as_ref()), user.as_ref().and_then(|_| id(None, None)));
         let append = Append { partition, once, shared_id, is_anonymous: user.as_deref() == Some(""), records, batch };
         _ = self.queue.send(Queued { append, reply, _room });
         replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?

@@ -108,7 +108,7 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
                 let tail = &table.tails[partition.0 as usize];
                 let saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
                 let (once, user) = (Some(("producer".into(), sequence)), Some("user".into()));
-                let options = baton_log::AppendOptions { once, user, is_before_upgrade: false, saved };
+                let options = baton_log::AppendOptions { once, user, saved, ..Default::default() };
                 let append = log.append(table.id, partition, options, records.clone());
                 match timeout(ms(2_000), append).await {
                     Ok(Ok(offsets)) => break (offsets.start.0..offsets.end.0).map(|at| (Offset(at), 0)).collect(),
