@@ -306,11 +306,13 @@ impl Table {
             // takes over from the horizon. It spares the rows that arrive from now on.
             self.require_own_version(step)?;
             let interval = Interval::new(Interval::ALL.from, before.kept_from);
+            let filter = Arc::new(Filter::TRUE);
+            self.note_removal(step.version, step.version, interval, filter.clone(), step.format);
             self.add_tombstone(Tombstone {
                 version: step.version,
                 at: step.at,
                 interval,
-                filter: Arc::new(Filter::TRUE),
+                filter,
                 fence: self.fence(),
                 cause: Cause::Expired,
                 reach: Reach::whole(interval),
