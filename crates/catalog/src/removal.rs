@@ -126,6 +126,13 @@ impl Table {
         self.record_files.iter().any(|it| it.rejected_at == Version::default())
     }
 
+    /// Whether a deletion or a replacement has taken its fence in the commit `version`. A replay tells by versions alone which
+    /// records it covers, so none may be kept later in that commit.
+    pub(crate) fn covers_records_of(&self, version: Version) -> bool {
+        self.loads.values().any(|it| it.replace.is_some() && it.began == version)
+            || self.removals.iter().any(|it| it.covers == version)
+    }
+
     fn remembers_removals_at(&self, version: Version) -> bool {
         self.removals.front().is_some_and(|oldest| oldest.version <= version)
     }

@@ -119,6 +119,9 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
             );
             Ok(())
         }
+        TableOp::Checkpoint(it) if it.records.is_some() && table.covers_records_of(catalog.version) => {
+            Err(Refusal::NextCommit)
+        }
         TableOp::FinishReplay(replay) => table.check_replay(replay),
         _ => Ok(()),
     }

@@ -87,8 +87,13 @@ impl World {
     }
 
     fn reject(&mut self, wall: Millis) {
+        let checkpoint = self.rejection();
+        self.change_at(checkpoint, wall).unwrap();
+    }
+
+    fn rejection(&mut self) -> TableOp {
         let (saved, records) = (self.table().tails[0].saved, RejectFile { file: self.file_ref(), events: 2 });
-        let checkpoint = TableOp::Checkpoint(Checkpoint {
+        TableOp::Checkpoint(Checkpoint {
             partition: Partition(0),
             epoch: Epoch(0),
             offsets: saved..Offset(saved.0 + 2),
@@ -104,8 +109,7 @@ impl World {
             accepted_from: self.table().expiry.accepted_from,
             digest: Default::default(),
             landmarks: None,
-        });
-        self.change_at(checkpoint, wall).unwrap();
+        })
     }
 
     fn table(&self) -> &Table {
@@ -451,4 +455,19 @@ fn a_day_of_which_a_part_has_expired_is_not_rolled_up() {
     world.update(|spec| spec.keep.raw = Some(Span(DAY))).unwrap();
     world.pass_undo_period().unwrap();
     assert_eq!(world.roll_up()(&mut world), Err(Refusal::Stale("a part of that day has expired".into())));
+}
+
+#[test]
+fn rejected_records_do_not_follow_a_fence_in_its_commit() {
+    let interval = Interval::new(NOW, NOW + DAY);
+    let replacement = TableOp::BeginLoad { load: LoadId(u64::MAX), replace: Some(interval) };
+    for fence in [replacement, TableOp::Delete { interval, filter: is_user(PERSON), probe: None }] {
+        let mut world = World::new();
+        world.reject(NOW);
+        let mut draft = Draft::new(&world.catalog, NOW, 0);
+        draft.add([Op::Table(TABLE, fence)]).unwrap();
+        assert_eq!(draft.add([Op::Table(TABLE, world.rejection())]), Err(Refusal::NextCommit));
+        world.catalog = draft.catalog().clone();
+        world.reject(NOW);
+    }
 }
