@@ -64,6 +64,12 @@ pub fn as_it_is(kind: ColumnType, value: Value) -> Option<Cell> {
 }
 
 impl Input {
+    /// Whether the numbers that it takes for milliseconds are noted, since they may be meant otherwise. A load can still
+    /// refuse them when it has seen all.
+    pub fn notes_numbers(&self) -> bool {
+        self.provenance == Provenance::Load && self.kind == ColumnType::Timestamp && self.format.is_none()
+    }
+
     /// Converts the value that starts at `tokens[0]` to the column's type. New texts are appended to `scratch`.
     pub fn convert(&self, tokens: &[Value], record: &[u8], scratch: &mut Vec<u8>) -> Result<Cell> {
         let is_formatted_time = self.kind == ColumnType::Timestamp && self.format.is_some();
@@ -179,6 +185,15 @@ impl Input {
             time if self.kind == ColumnType::Date && !time::is_date(time) => Err("a date, without a time of day"),
             time => Ok(time),
         }
+    }
+}
+
+/// Whether `value` is that very number, and no time or text.
+pub fn is_number(value: Value, number: i64, record: &[u8], scratch: &[u8]) -> bool {
+    match value {
+        Value::Long(long) => long == number,
+        Value::Double(_) | Value::Decimal(_) => convert::long(&text_of(value, record, scratch)) == Ok(number),
+        _ => false,
     }
 }
 

@@ -143,7 +143,7 @@ impl Selection {
         node.inputs.push(input);
         node.is_whole |= column.kind.is_nested();
         node.only_input = u16::try_from(input).ok().zip(Some(column.kind));
-        node.only_input.take_if(|_| node.inputs.len() > 1 || column.format.is_some());
+        node.only_input.take_if(|_| node.inputs.len() > 1 || column.format.is_some() || column.notes_numbers());
     }
 
     pub fn add_key_value_list(&mut self, path: &[PathStep]) {

@@ -19,6 +19,7 @@ use baton_types::{
     Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
+    time_numbers::TimeNumbers,
 };
 
 /// Records are staged until they have this many rows, or bytes, and are then evaluated and stored together. More would not
@@ -123,6 +124,12 @@ impl Shaper {
         self.table.stage.spares_other_rows = numbering != Numbering::Elements;
         self.table.stage.guesses = numbering == Numbering::GuessedElements;
         self
+    }
+
+    /// The numbers of a load that columns without a `format` have taken for milliseconds, by the path that has them.
+    pub fn taken_for_millis(&self) -> impl Iterator<Item = (&str, &TimeNumbers)> {
+        let Table { inputs, stage, .. } = &self.table;
+        stage.taken_for_millis.iter().map(|(input, numbers)| (&*inputs[*input].label, numbers))
     }
 
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.

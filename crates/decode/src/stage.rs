@@ -5,7 +5,8 @@ use crate::{
     rejection::{Rejection, Result},
     value::{Allowance, VALUE_BYTES, Value},
 };
-use std::ops::Range;
+use baton_types::time_numbers::TimeNumbers;
+use std::{collections::BTreeMap, ops::Range};
 
 /// A row that repeats a text stores only its code, but must hash it. Hashing this many bytes counts as storing one.
 const HASHED_BYTES_PER_BYTE: usize = 8;
@@ -30,6 +31,8 @@ pub struct Stage {
     pub tokens: Vec<Value>,
     /// The scopes of the record that is being read. Each scope comes after those inside it.
     pub scopes: Vec<Scope>,
+    /// By input, for all batches so far: see [`crate::cell::Input::notes_numbers`].
+    pub taken_for_millis: BTreeMap<usize, TimeNumbers>,
     /// While a record is exploded: its cells as they were read, and those of the values around the current scope.
     unexploded: Vec<(usize, Cell)>,
     outer: Vec<(usize, Cell)>,

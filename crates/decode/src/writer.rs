@@ -1,7 +1,7 @@
 //! What a decoder hands a record's values to. Each becomes a cell at once, for every column that takes it.
 
 use crate::{
-    cell::{Cell, Input, as_it_is},
+    cell::{Cell, Input, as_it_is, is_number},
     rejection::{Rejection, Result},
     selection::{NodeId, Place, Selection},
     stage::{Scope, Stage},
@@ -55,6 +55,12 @@ impl Writer<'_> {
         for &input in &self.selection.node(node).inputs {
             let tokens = if scalar.is_some() { scalar.as_slice() } else { &self.stage.tokens[token..] };
             let converted = self.inputs[input].convert(tokens, self.record, &mut self.stage.scratch);
+            if self.inputs[input].notes_numbers()
+                && let Ok(Cell::Long(time)) = converted
+                && is_number(tokens[0], time, self.record, &self.stage.scratch)
+            {
+                self.stage.taken_for_millis.entry(input).or_default().add(time);
+            }
             self.add_cell(input, converted);
         }
     }

@@ -1,27 +1,20 @@
 //! Whether a file's first values could be meant otherwise than the table would read them. A load then asks.
 
-use crate::infer::times::{FORMATS, TimeFormat};
 use crate::{
-    input::{Fields, Format, Input, NullMarkers, field_of, is_moved},
+    input::{Fields, Format, Input, NullMarkers, is_moved},
     sample::Sample,
 };
-use arrow_array::{
-    ArrayRef, RecordBatch,
-    cast::AsArray,
-    types::{Int64Type, TimestampMillisecondType},
-};
+use arrow_array::{ArrayRef, RecordBatch, cast::AsArray, types::Int64Type};
 use arrow_schema::DataType;
 use baton_types::{
-    ColumnType, Interval, Millis, TIME, TableSpec, Value,
-    convert::PLAUSIBLE_TIMES,
+    ColumnType, Interval, TIME, TableSpec, Value,
+    convert::TimeUnit,
     scan::{Expr, Operator},
     shaping::{DeclaredColumn, Origin, PathStep},
     time::DAY,
+    time_numbers::{Look, NEAR_1970},
 };
-use std::{collections::BTreeMap, ops::Range};
-
-/// As seconds, the years 2008 to 2039. As milliseconds, twelve days of January 1970.
-const LIKELY_SECONDS: Range<Millis> = 1_200_000_000..2_200_000_000;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The functions of one string of which any combination changes nothing the second time.
 const NORMALISING: [&str; 5] = ["lower", "upper", "btrim", "ltrim", "rtrim"];
@@ -163,79 +156,114 @@ fn are_numbers(
     first_rows(input, &TableSpec { columns, ..spec.clone() }, nulls).is_some_and(|other| other != *rows)
 }
 
-/// The format that these numbers seem to have, if it is not that of milliseconds.
-fn likely_format(numbers: &[i64]) -> Option<&'static str> {
-    let fit_most = |format: &&TimeFormat| {
-        numbers.iter().filter(|number| format.read(&number.to_string()).is_some()).count() > numbers.len() / 2
-    };
-    let are_seconds = !numbers.is_empty() && numbers.iter().all(|number| LIKELY_SECONDS.contains(number));
-    let date = FORMATS.iter().filter(|format| format.is_compact_date()).find(fit_most);
-    date.and_then(TimeFormat::name).or(are_seconds.then_some("epoch_s"))
+/// What a long column counts of a time or a date. Larger units come first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Unit {
+    Days,
+    Time(TimeUnit),
 }
 
-/// A column of times that would take the file's numbers for milliseconds, and the other format that they look like.
-pub fn of_numbers<'a>(input: &Input, spec: &'a TableSpec, nulls: &NullMarkers) -> Option<(&'a str, &'static str)> {
-    // Parquet's times have a unit, and its rows are costly to read.
-    let footer = (input.format() == Format::Parquet).then(|| input.parquet_footer().ok()).flatten();
-    let has_unit = |field: String| {
-        footer
-            .as_ref()
-            .is_some_and(|it| it.schema().field_with_name(&field).is_ok_and(|it| it.data_type().is_temporal()))
-    };
-    let lacks_unit = |column: &&DeclaredColumn| {
-        column.kind == ColumnType::Timestamp
-            && column.format.is_none()
-            && field_of(spec, column).is_some_and(|it| !has_unit(it))
-    };
-    let columns: Vec<_> = spec.columns.queryable().filter(lacks_unit).collect();
-    let rows = first_rows(input, columns.first().and(Some(spec))?, nulls)?;
-    let doubt = |column: &'a DeclaredColumn| {
-        let times = rows.column_by_name(&column.name).and_then(|it| it.as_primitive_opt::<TimestampMillisecondType>());
-        let times: Vec<_> = times.into_iter().flatten().flatten().collect();
-        let format = likely_format(&times)?;
-        are_numbers(input, spec, nulls, column, &rows).then_some((&*column.name, format))
-    };
-    columns.into_iter().find_map(doubt)
+/// The unit that some counts seem to be in.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Told {
+    /// They cannot be in a larger one.
+    is_sure: bool,
+    unit: Unit,
 }
 
-/// What a long column counts of a time or a date.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Unit {
-    pub name: &'static str,
-    nanos: i64,
+impl Told {
+    /// A time of about 1970 looks like a count of a larger unit, but no time surely looks like one of a smaller. So the
+    /// smallest unit that any count is sure of is that of all.
+    fn by(counts: &[i64]) -> Option<Self> {
+        let told = |&count: &i64| {
+            let (is_sure, unit) = match Look::of(count)? {
+                Look::Count(unit) => (unit.millis(count).abs() > NEAR_1970, Unit::Time(unit)),
+                Look::Far(unit) => (false, Unit::Time(unit)),
+                Look::Small if Interval::ALL.contains(count * DAY) => (false, Unit::Days),
+                Look::Small => (false, Unit::Time(TimeUnit::Second)),
+                Look::Date(_) => return None,
+            };
+            Some(Self { is_sure, unit })
+        };
+        counts.iter().filter_map(told).max()
+    }
 }
 
 impl Unit {
-    const DAYS: Self = Self { name: "days", nanos: DAY * 1_000_000 };
-    const SECONDS: Self = Self { name: "seconds", nanos: 1_000_000_000 };
-    const MILLIS: Self = Self { name: "milliseconds", nanos: 1_000_000 };
-    const MICROS: Self = Self { name: "microseconds", nanos: 1_000 };
-    const NANOS: Self = Self { name: "nanoseconds", nanos: 1 };
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Days => "days",
+            Self::Time(TimeUnit::Second) => "seconds",
+            Self::Time(TimeUnit::Milli) => "milliseconds",
+            Self::Time(TimeUnit::Micro) => "microseconds",
+            Self::Time(TimeUnit::Nano) => "nanoseconds",
+        }
+    }
+}
 
-    /// The unit in which a count is a plausible time, or else the last day of 9999, which stands for no end.
-    fn of_count(count: i64) -> Option<Self> {
-        // The count of any time, even in the year 1 or 9999, is this near 1970 in a smaller unit than its own.
-        const NEAR_1970: Millis = Interval::ALL.to / 1_000;
-        let first_that = |fits: fn(Millis) -> bool| {
-            let millis = |unit: &Self| i128::from(count) * i128::from(unit.nanos) / i128::from(Self::MILLIS.nanos);
-            let units = [Self::DAYS, Self::SECONDS, Self::MILLIS, Self::MICROS, Self::NANOS];
-            units.into_iter().find(|unit| millis(unit).try_into().is_ok_and(fits))
+/// What a load would add to a long column that gets times of Parquet.
+pub struct Counts {
+    /// That of the files, unless the column is computed. A formula's result need not be in the unit that it was given.
+    unit: Option<Unit>,
+    first: Vec<i64>,
+}
+
+impl Counts {
+    /// The unit of these counts and that of the `stored` ones, if they seem to differ.
+    pub fn contradicted_by(&self, stored: &[i64]) -> Option<(Unit, Unit)> {
+        let (new, stored) = (Told::by(&self.first), Told::by(stored)?);
+        let unit = match self.unit {
+            // If the stored counts may be in any unit, it is enough that the new ones look like them.
+            Some(_) if !stored.is_sure && new.is_some_and(|new| new.unit == stored.unit) => return None,
+            Some(unit) => unit,
+            // A formula need not give times at all.
+            None => new.filter(|new| new.is_sure || stored.is_sure)?.unit,
         };
-        first_that(|time| (Interval::ALL.to - DAY..Interval::ALL.to).contains(&time))
-            .or_else(|| first_that(|time| PLAUSIBLE_TIMES.contains(&time) && time.abs() > NEAR_1970))
+        (unit != stored.unit).then_some((unit, stored.unit))
     }
+}
 
-    /// Another unit in which most of the counts that tell their unit seem to be, if none seems to be in this one.
-    pub fn contradicted_by(self, counts: &[i64]) -> Option<Self> {
-        let units: Vec<_> = counts.iter().filter_map(|count| Self::of_count(*count)).collect();
-        let is_of_most = |unit: &Self| units.iter().filter(|it| *it == unit).count() > units.len() / 2;
-        units.iter().copied().find(is_of_most).filter(|_| !units.contains(&self))
+/// The long columns that get the times of Parquet files as counts, or are computed from one such count. It fails if the
+/// files differ in a unit.
+pub fn counts_of_long_columns(
+    inputs: &[Input],
+    spec: &TableSpec,
+    nulls: &NullMarkers,
+) -> anyhow::Result<BTreeMap<String, Counts>> {
+    let units = units_of_long_columns(inputs, spec)?;
+    let (mut timed, mut counts) = (BTreeSet::from_iter(units.keys()), BTreeMap::new());
+    for formula in &spec.formulas {
+        let mut read = BTreeSet::new();
+        formula.value.for_each_input(&mut |input| read.extend(input.as_column().map(|it| it.name.clone())));
+        // Of two times it makes a duration, whose size tells no unit.
+        match (&formula.column, read.iter().filter(|name| timed.contains(name)).count()) {
+            (Some(column), 1) => _ = timed.insert(column),
+            (Some(column), _) => _ = timed.remove(column),
+            (None, _) => {}
+        }
     }
+    for column in spec.columns.queryable().filter(|it| it.kind == ColumnType::Long && timed.contains(&it.name)) {
+        let unit = units.get(&column.name).copied().filter(|_| column.sql.is_none());
+        counts.insert(column.name.clone(), Counts { unit, first: Vec::new() });
+    }
+    for input in inputs.iter().filter(|input| input.format() == Format::Parquet) {
+        if counts.values().all(|it| Told::by(&it.first).is_some()) {
+            break;
+        }
+        let Some(rows) = first_rows(input, spec, nulls) else { continue };
+        for column in spec.columns.queryable() {
+            let longs = rows.column_by_name(column.stored_name()).and_then(|it| it.as_primitive_opt::<Int64Type>());
+            if let Some((counts, longs)) = counts.get_mut(&column.name).zip(longs) {
+                counts.first.extend(longs.iter().flatten().filter(|count| Look::of(*count).is_some()));
+            }
+        }
+    }
+    Ok(counts)
 }
 
 /// What a long column would count of the times or dates at `path` in a value of this type.
 fn unit_at(kind: &DataType, path: &[PathStep]) -> Option<Unit> {
-    use {DataType::*, arrow_schema::TimeUnit};
+    use {DataType::*, arrow_schema::TimeUnit::*};
     match (kind, path) {
         (_, [PathStep::Element(_), rest @ ..]) => unit_at(kind, rest),
         (List(item) | LargeList(item) | FixedSizeList(item, _) | ListView(item) | LargeListView(item), _) => {
@@ -247,18 +275,18 @@ fn unit_at(kind: &DataType, path: &[PathStep]) -> Option<Unit> {
             Struct(key_and_value) => unit_at(key_and_value.get(1)?.data_type(), rest),
             _ => None,
         },
-        (Date32, []) => Some(Unit::DAYS),
-        (Timestamp(TimeUnit::Second, _), []) => Some(Unit::SECONDS),
-        (Timestamp(TimeUnit::Millisecond, _) | Date64, []) => Some(Unit::MILLIS),
-        (Timestamp(TimeUnit::Microsecond, _), []) => Some(Unit::MICROS),
-        (Timestamp(TimeUnit::Nanosecond, _), []) => Some(Unit::NANOS),
+        (Date32, []) => Some(Unit::Days),
+        (Timestamp(Second, _), []) => Some(Unit::Time(TimeUnit::Second)),
+        (Timestamp(Millisecond, _) | Date64, []) => Some(Unit::Time(TimeUnit::Milli)),
+        (Timestamp(Microsecond, _), []) => Some(Unit::Time(TimeUnit::Micro)),
+        (Timestamp(Nanosecond, _), []) => Some(Unit::Time(TimeUnit::Nano)),
         _ => None,
     }
 }
 
 /// A long column takes a time of Parquet as a count in its file's unit. This gives the unit of each such column,
 /// and fails if the files differ in it.
-pub fn units_of_long_columns(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<BTreeMap<String, Unit>> {
+fn units_of_long_columns(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<BTreeMap<String, Unit>> {
     let longs = spec.columns.declared().iter().filter(|column| column.kind == ColumnType::Long);
     let mut first_seen = BTreeMap::new();
     for input in inputs.iter().filter(|input| input.format() == Format::Parquet) {
@@ -275,8 +303,8 @@ pub fn units_of_long_columns(inputs: &[Input], spec: &TableSpec) -> anyhow::Resu
                 "the long column {:?} would get times in {} from {first}, and in {} from {}; make it a timestamp, \
                  or write the files alike",
                 column.name,
-                its_unit.name,
-                unit.name,
+                its_unit.name(),
+                unit.name(),
                 input.name
             );
         }

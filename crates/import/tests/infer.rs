@@ -3,15 +3,16 @@
 use arrow_array::{builder::*, types::Int32Type, *};
 use arrow_cast::display::array_value_to_string;
 use arrow_schema::{DataType, Field};
+use baton_decode::{Record, Shaper};
 use baton_import::{
-    doubts,
     infer::{Hints, Profile, propose},
     input::{Input, NullMarkers, Source},
     sample::Sample,
 };
-use baton_types::TableSpec;
+use baton_segment::Rows;
+use baton_types::{TableSpec, time};
 use serde_json::Value;
-use std::{io::Write, sync::Arc};
+use std::{io::Write, ops::ControlFlow, sync::Arc};
 
 /// The columns, then the first rows, then the notes, a line each. No record may be rejected.
 fn try_describe(name: &str, bytes: impl AsRef<[u8]>, hints: Hints, is_cut: bool) -> anyhow::Result<Vec<String>> {
@@ -375,6 +376,21 @@ fn parquet_with_two_columns_of_one_name_is_refused() {
     assert!(input.fields().is_err_and(|error| error.to_string().contains("two columns")));
 }
 
+/// Whether a load into a `__time` with these further settings is refused for its numbers.
+fn is_refused_for_numbers(name: &str, text: &str, format: &str) -> bool {
+    let spec = format!(r#"{{"name": "t", "columns": [{{"name": "__time", "type": "timestamp"{format}}}]}}"#);
+    let (input, spec) =
+        (Input::open(name.into(), Source::memory(text.to_owned().into()), None), TableSpec::from_json(&spec).unwrap());
+    let mut rows = Rows::new(&spec);
+    let mut shaper = Shaper::for_loads(&spec, &rows).unwrap();
+    let read = input.unwrap().read_events(0..u64::MAX, &spec, &NullMarkers::new(&[]), &mut |event| {
+        shaper.push(&mut rows, Record::of(event));
+        Ok(ControlFlow::Continue(()))
+    });
+    read.unwrap();
+    shaper.taken_for_millis().any(|(_, numbers)| numbers.doubt_of_millis().is_some())
+}
+
 #[test]
 fn numbers_that_look_like_epoch_seconds_need_a_format() {
     for (name, text, format, is_doubted) in [
@@ -387,15 +403,109 @@ fn numbers_that_look_like_epoch_seconds_need_a_format() {
         ("a.csv", "__time\n202403050815\n", "", true),
         ("a.ndjson", "{\"__time\": 20240305080001}\n", "", true),
         ("a.ndjson", "{\"__time\": \"20240305080001\"}\n", "", false),
-        ("a.csv", "__time\n0\n1704067200\n", "", false),
+        ("a.csv", "__time\n0\n1704067200\n", "", true),
+        ("a.csv", "__time\n0\n1728000000\n", "", true),
+        ("a.csv", "__time\n864000000\n1728000000\n", "", false),
+        ("a.csv", "__time\n2764800001\n8294400001\n", "", false),
+        ("a.csv", "__time\n12345\n1704067201\n1709625600000\n", "", true),
+        ("a.csv", "__time\n-5000\n12345\n1704067201\n1709625600000\n", "", false),
+        ("a.csv", "__time\n500000000.0\n", "", true),
+        ("a.csv", "__time\n1704067200.5\n", "", false),
+        ("a.csv", "__time\n-2208988800000\n1704067200\n1709625600000\n", "", true),
+        ("a.csv", "__time\n-600000000000\n1704067200\n1709625600000\n", "", false),
         ("a.csv", "__time\n1970-01-20T00:00:00Z\n", "", false),
     ] {
-        let spec = format!(r#"{{"name": "t", "columns": [{{"name": "__time", "type": "timestamp"{format}}}]}}"#);
-        let (input, spec) = (Input::open(name.into(), Source::memory(text.into()), None), TableSpec::from_json(&spec));
-        assert_eq!(
-            doubts::of_numbers(&input.unwrap(), &spec.unwrap(), &NullMarkers::new(&[])).is_some(),
-            is_doubted,
-            "{text}"
-        );
+        assert_eq!(is_refused_for_numbers(name, text, format), is_doubted, "{text}");
+    }
+}
+
+/// Each way to write some times of a year, with the times that the cells mean.
+fn spellings(year: i64) -> Vec<(&'static str, Vec<(String, i64)>)> {
+    let times = [5, 6, 17, 28].map(|day| time::parse(&format!("{year}-03-{day:02}T08:15:07Z")).unwrap());
+    let digits = |count: usize, grain: i64| {
+        times.map(|it| (time::format(it).replace(['-', 'T', ':'], "")[..count].to_owned(), it - it.rem_euclid(grain)))
+    };
+    let counted = |per_second: i64| times.map(|it| ((it / 1_000 * per_second).to_string(), it));
+    let all = [
+        ("iso", times.map(|it| (time::format(it), it))),
+        ("s", counted(1)),
+        ("ms", counted(1_000)),
+        ("us", counted(1_000_000)),
+        ("ns", counted(1_000_000_000)),
+        ("day", digits(8, time::DAY)),
+        ("minute", digits(12, time::MINUTE)),
+        ("second", digits(14, time::SECOND)),
+    ];
+    let hours = (year >= 1990).then(|| ("hour", digits(10, time::HOUR)));
+    all.into_iter().chain(hours).map(|(name, cells)| (name, cells.into())).collect()
+}
+
+/// The times that an inferred table stores of these cells, or `None` if their load would fail.
+fn inferred_times(cells: &[String]) -> Option<Vec<i64>> {
+    let text = format!("__time\n{}\n", cells.join("\n"));
+    let input = Input::open("a.csv".into(), Source::memory(text.into()), None).unwrap();
+    let nulls = NullMarkers::new(&[]);
+    let table =
+        Sample::of_file(input.clone(), false, nulls.clone()).unwrap().propose("t", &Hints::default()).ok()?.table;
+    let spec = TableSpec::from_json(&table.to_string()).unwrap();
+    let distinct: std::collections::BTreeSet<_> = cells.iter().collect();
+    let stored = |cell: &String| {
+        let input = Input::open("a.csv".into(), Source::memory(format!("__time\n{cell}\n").into()), None).unwrap();
+        let preview = Sample::of_file(input, false, nulls.clone()).unwrap().preview(&spec).unwrap();
+        let times = preview.rows.column(0).as_any().downcast_ref::<TimestampMillisecondArray>().unwrap();
+        Some((cell.clone(), times.iter().next()??))
+    };
+    let times: std::collections::BTreeMap<_, _> = distinct.into_iter().map(stored).collect::<Option<_>>()?;
+    Some(cells.iter().map(|cell| times[cell]).collect())
+}
+
+#[test]
+fn any_mix_of_times_is_inferred_rightly_or_refused() {
+    let all: Vec<_> = [1955, 1985, 2024].into_iter().flat_map(spellings).collect();
+    for ((first, usual), (second, strays)) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
+        for (count, zeros) in [(1, 0), (30, 0), (12, 30)] {
+            let mixed = usual.iter().cycle().take(30).chain(strays.iter().cycle().take(count));
+            let (mut cells, meant): (Vec<_>, Vec<_>) = mixed.cloned().unzip();
+            cells.extend(vec!["0".to_owned(); zeros]);
+            let stored = inferred_times(&cells);
+            assert!(stored.is_none_or(|it| it.starts_with(&meant)), "{first} and {second}: {cells:?}");
+        }
+    }
+}
+
+#[test]
+fn times_that_are_written_alike_are_inferred_beside_placeholders() {
+    for (name, written) in spellings(2024).into_iter().filter(|(name, _)| *name != "hour") {
+        let placeholders: &[_] = match name {
+            "iso" => &["0", "-1", "9999-12-31"],
+            "s" => &["0", "-1", "253402300799", "-62135596800", "-2208988800", "9999999999", "2147483647"],
+            "ms" => &["0", "-1", "253402300799000", "-62135596800000", "32503680000000"],
+            "us" | "ns" => &["0", "-1"],
+            "day" => &["99991231", "19000101"],
+            _ => &[],
+        };
+        let (cells, meant): (Vec<_>, Vec<_>) = written.iter().cycle().take(40).cloned().unzip();
+        for odd in placeholders.iter().map(Some).chain([None]) {
+            let cells: Vec<_> = cells.iter().cloned().chain(odd.map(|it| it.to_string())).collect();
+            assert!(inferred_times(&cells).is_some_and(|it| it.starts_with(&meant)), "{name} beside {odd:?}");
+        }
+    }
+    for (step, per_second, column) in
+        [(250_007, 1, "__time timestamp epoch_s"), (250_007_001, 1_000, "__time timestamp")]
+    {
+        let series: Vec<_> = (0..16_000_i64).map(|it| (640_000_000 * per_second + it * step).to_string()).collect();
+        let text = format!("__time\n{}\n", series.join("\n"));
+        assert_eq!(describe("a.csv", text)[0], column, "some look like dates by chance");
+    }
+}
+
+#[test]
+fn a_column_without_a_format_takes_no_other_number_for_milliseconds() {
+    let all: Vec<_> = [1985, 2024].into_iter().flat_map(spellings).collect();
+    for ((first, usual), (second, strays)) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
+        let cells: Vec<_> = usual.iter().cycle().take(1_100).chain(&strays[..1]).map(|it| &*it.0).collect();
+        let is_misread = [first, second].iter().any(|it| !["iso", "ms", "us", "ns"].contains(it));
+        let is_refused = is_refused_for_numbers("a.csv", &format!("__time\n0\n{}\n", cells.join("\n")), "");
+        assert_eq!(is_refused, is_misread, "{first} and {second}");
     }
 }

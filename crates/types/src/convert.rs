@@ -52,6 +52,18 @@ pub enum TimeUnit {
 }
 
 impl TimeUnit {
+    pub const ALL: [Self; 4] = [Self::Second, Self::Milli, Self::Micro, Self::Nano];
+
+    /// The `format` of a column whose times are in this unit.
+    pub fn format(self) -> &'static str {
+        match self {
+            Self::Second => "epoch_s",
+            Self::Milli => "epoch_ms",
+            Self::Micro => "epoch_us",
+            Self::Nano => "epoch_ns",
+        }
+    }
+
     /// Rounds down to a millisecond.
     #[inline]
     pub fn millis(self, count: i64) -> Millis {
@@ -140,8 +152,7 @@ pub fn time_in_range(time: Option<Millis>) -> Result<Millis, Expected> {
 
 /// Reads a number in the one unit that makes it one of the [`LIKELY_TIMES`].
 fn time_by_size(number: &str) -> Option<Millis> {
-    let units = [TimeUnit::Second, TimeUnit::Milli, TimeUnit::Micro, TimeUnit::Nano];
-    units.into_iter().filter_map(|unit| unit.read(number)).find(|time| LIKELY_TIMES.contains(time))
+    TimeUnit::ALL.into_iter().filter_map(|unit| unit.read(number)).find(|time| LIKELY_TIMES.contains(time))
 }
 
 /// Reads a number as a time, for a column without a `format`. An integer is milliseconds if it can be. The size of any

@@ -22,6 +22,7 @@ mod source;
 mod summary;
 mod table;
 pub mod time;
+pub mod time_numbers;
 pub mod time_text;
 mod tuning;
 mod value;

@@ -25,6 +25,14 @@ def main():
             c.create(name, {"born": "long"})
             need(loads(name, times, "us"), f"the first load of {name} failed")
             (need if name == "control" else promised)(not loads(name, USUAL, "ms"), f"milliseconds were loaded after microseconds into {name}")
+            promised(loads(name, times, "us"), f"a second load in the same unit was refused in {name}")
+
+        sixties = [datetime(year, 6, 1) for year in range(1963, 1970)]
+        for number, (column, times) in enumerate([("long", sixties), *[({"type": "long", "as": sql}, USUAL) for sql in ("COALESCE(born, 0)", "born / 1000")]]):
+            for first, other in ("us", "ms"), ("ms", "us"):
+                c.create(name := f"{first}{number}", {"born": column})
+                promised(loads(name, times, first) and loads(name, times[1:], first), f"loads in one unit were refused in {column}")
+                promised(not loads(name, times, other), f"{other} were loaded after {first} into {column}, from {times[0]} on")
 
 
 run(main)

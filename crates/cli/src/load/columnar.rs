@@ -16,6 +16,7 @@ use baton_types::{
     Column, ColumnType, Interval, Level, TIME, TableSpec, convert,
     shaping::{DeclaredColumn, Origin},
     time,
+    time_numbers::TimeNumbers,
 };
 use parquet::arrow::{
     ProjectionMask,
@@ -135,6 +136,11 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     let mut row = first;
     for batch in reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
+        for (_, field) in direct.iter().flatten().filter(|(column, _)| column.kind == ColumnType::Timestamp) {
+            if let Some(numbers) = batch.column_by_name(field).and_then(plain_numbers) {
+                into.context.note_millis(field, &numbers);
+            }
+        }
         match direct.as_ref().and_then(|direct| convert_all(&batch, direct)) {
             Some(converted) => into.push_batch(&converted)?,
             None => into.push_records(&batch, row)?,
@@ -149,6 +155,15 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
         slice.rows
     );
     Ok(())
+}
+
+/// `None` unless the array has integers.
+fn plain_numbers(array: &ArrayRef) -> Option<TimeNumbers> {
+    let values = array.as_any_dictionary_opt().map_or(array, |it| it.values());
+    let longs = values.data_type().is_integer().then(|| cast(array, &DataType::Int64).ok())??;
+    let mut numbers = TimeNumbers::default();
+    longs.as_primitive::<Int64Type>().iter().flatten().for_each(|number| numbers.add(number));
+    Some(numbers)
 }
 
 fn coded_strings() -> DataType {

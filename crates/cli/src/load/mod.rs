@@ -25,7 +25,7 @@ use baton_import::{
 };
 use baton_segment::Segment;
 use baton_types::{TableSpec, format};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use gather::{Gatherer, LoadContext};
 use indicatif::{ProgressBar, ProgressStyle};
 use input::{Holds, Reading};
@@ -132,7 +132,7 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
     let spec = Arc::new(with_stored_formulas(&client, spec).await.map_err(nothing_loaded)?);
     let (slices, nulls) = survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
-    units::require_same(&client, &inputs, &spec, args.replace.as_deref()).await?;
+    units::require_same(&client, &inputs, &spec, &nulls, args.replace.as_deref()).await?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
     let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}")?;
@@ -163,10 +163,16 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
         upload,
         abandoned: false.into(),
         filtered: 0.into(),
+        taken_for_millis: Default::default(),
     });
     let mut interrupted = std::pin::pin!(interrupted);
+    let checked = async {
+        build(&context, inputs, nulls, &bar).await?;
+        context.require_true_millis(args.holds)?;
+        load.check_definition(&declared).await
+    };
     let built = tokio::select! {
-        built = build(&context, inputs, nulls, &bar).and_then(|()| load.check_definition(&declared)) => built,
+        built = checked => built,
         () = &mut interrupted => Err(anyhow!("interrupted")),
     };
     if let Err(error) = built {

@@ -2,7 +2,7 @@
 
 mod profile;
 mod propose;
-pub(crate) mod times;
+mod times;
 
 pub use profile::Profile;
 pub(crate) use propose::is_named_like_a_time;

@@ -57,7 +57,7 @@ pub enum InferError {
     #[error("the times in {0} could be {1} or {2}; give their format")]
     Ambiguous(String, String, String),
     #[error(
-        "only some of the times in {0} are in {1}, and they would be stored as other times; write all alike, or give their format"
+        "all or only some of the times in {0} look like {1}, and could be stored as other times; give their format, or write all alike"
     )]
     MixedUnits(String, &'static str),
     #[error("give the fixed time like 2027-01-04 or 2027-01-04T08:00:00Z, and without a time column or its format")]
@@ -110,6 +110,33 @@ impl Leaf<'_> {
         let Field { times, scalars, .. } = self.field;
         let fits = self.is_scalar() && times.best_fits() as f64 >= share * *scalars as f64;
         if fits { times.best() } else { Vec::new() }
+    }
+
+    /// The `format` with which it becomes the event time. A guess holds only if it misreads none of the values.
+    fn guess_time_format(&self) -> Result<Option<&'static str>, InferError> {
+        let (Field { times, is_quoted, is_unquoted, .. }, path) = (self.field, self.path());
+        // Milliseconds need no format, and without one the column also takes times as text.
+        let name = |format: &&'static TimeFormat| format.name().filter(|name| *name != "epoch_ms");
+        let (formats, kind) = (self.time_formats(FEWEST_TIMES_SHARE), self.field.scalar_type());
+        let guesses: Vec<_> = match &formats[..] {
+            [a, b] => {
+                let [a, b] = [a, b].map(|format| format.name().unwrap_or_default().to_owned());
+                return Err(InferError::Ambiguous(path, a, b));
+            }
+            [format] => vec![name(format)],
+            // Placeholders fit no format, but every unit reads them.
+            _ if kind.is_number() => {
+                let units = times.best().into_iter().filter(|it| matches!(it, TimeFormat::Epoch(_)));
+                [None].into_iter().chain(units.map(|it| name(&it))).collect()
+            }
+            _ => vec![None],
+        };
+        let doubts: Vec<_> = guesses.iter().map(|it| times.misread_by(*it, *is_quoted && !is_unquoted)).collect();
+        let Some(safe) = doubts.iter().position(Option::is_none) else {
+            return Err(InferError::MixedUnits(path, doubts[0].unwrap_or_default()));
+        };
+        let is_known = !formats.is_empty() || self.declared_time().is_some() || kind == ColumnType::Long;
+        if is_known || path == TIME { Ok(guesses[safe]) } else { Err(InferError::UnknownFormat(path)) }
     }
 
     /// How well it would do as the event time, the lowest best. `None` if it does not hold times.
@@ -285,21 +312,9 @@ impl<'a> Proposer<'a> {
         };
         let leaf = self.leaves.remove(chosen);
         let (path, formats) = (leaf.path(), leaf.time_formats(FEWEST_TIMES_SHARE));
-        let is_text = leaf.field.is_quoted && !leaf.field.is_unquoted;
-        let format = match (time_format, &formats[..]) {
-            (Some(given), _) => Some(given.as_str()),
-            (None, [a, b]) => {
-                let [a, b] = [a, b].map(|format| format.name().unwrap_or_default().to_owned());
-                return Err(InferError::Ambiguous(path, a, b));
-            }
-            _ if let Some(other) = leaf.field.times.misread_by(formats.first().copied(), is_text) => {
-                return Err(InferError::MixedUnits(path, other));
-            }
-            // Milliseconds need no format, and without one the column also takes times as text.
-            (None, [format]) => format.name().filter(|name| *name != "epoch_ms"),
-            _ if leaf.declared_time().is_some() || leaf.field.scalar_type() == ColumnType::Long => None,
-            _ if path == TIME => None,
-            _ => return Err(InferError::UnknownFormat(path)),
+        let format = match time_format {
+            Some(given) => Some(given.as_str()),
+            None => leaf.guess_time_format()?,
         };
         if path != TIME {
             let others: Vec<_> = self.leaves.iter().filter(|it| it.time_rank().is_some()).map(Leaf::path).collect();
