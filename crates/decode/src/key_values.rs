@@ -9,6 +9,24 @@ use crate::{
 };
 use baton_types::convert;
 
+const SCALAR_WRAPPERS: [&str; 10] = [
+    "string_value",
+    "stringValue",
+    "int_value",
+    "intValue",
+    "bool_value",
+    "boolValue",
+    "double_value",
+    "doubleValue",
+    "bytes_value",
+    "bytesValue",
+];
+
+/// Whether an object that has only this member is taken for OpenTelemetry's wrapper of a value.
+pub fn is_value_wrapper(name: &str) -> bool {
+    SCALAR_WRAPPERS.contains(&name) || ["array_value", "arrayValue", "kvlist_value", "kvlistValue"].contains(&name)
+}
+
 impl Writer<'_> {
     /// Replaces the array that starts at the token `at`, which has just been closed.
     pub fn rewrite_as_object(&mut self, at: usize, place: Place) {
@@ -68,8 +86,7 @@ impl Writer<'_> {
                 let number = convert::long(text.as_str(self.record, &self.stage.scratch));
                 self.scalar(place, number.map_or(inner[0], Value::Long));
             }
-            (b"string_value" | b"stringValue" | b"int_value" | b"intValue" | b"bool_value" | b"boolValue", _)
-            | (b"double_value" | b"doubleValue" | b"bytes_value" | b"bytesValue", _) => self.plain(inner, place),
+            (name, _) if SCALAR_WRAPPERS.iter().any(|it| it.as_bytes() == name) => self.plain(inner, place),
             (b"array_value" | b"arrayValue", _) => self.again(values().unwrap_or(&empty), place, Self::unwrapped),
             (b"kvlist_value" | b"kvlistValue", _) => self.pairs(values().unwrap_or(&empty), place),
             _ => self.plain(value, place),

@@ -260,14 +260,20 @@ fn parquet_keeps_its_declared_types() {
 
 #[test]
 fn an_array_loses_neither_elements_nor_digits() {
-    for array in
-        [r#"[{"key":1,"value":1}]"#, r#"[{"key":"a","value":1},{"key":"a","value":2}]"#, r#"[{"key":"a","value":1},2]"#]
-    {
+    for array in [
+        r#"[{"key":1,"value":1}]"#,
+        r#"[{"key":"a","value":1},{"key":"a","value":2}]"#,
+        r#"[{"key":"a","value":1},2]"#,
+        r#"[{"key":"a","value":{}}]"#,
+        r#"[{"key":"a","value":1},{"key":"b","value":{"intValue":"007"}}]"#,
+    ] {
         assert_eq!(
             describe("a", format!(r#"{{"__time": 0, "x": {array}}}"#))[1],
             format!("1970-01-01T00:00:00 {array}")
         );
     }
+    let wrapped = r#"{"__time": 0, "x": [{"key": "a", "value": {"intValue": "7"}}, {"key": "b", "value": {}}]}"#;
+    assert_eq!(describe("a", wrapped)[1], r#"1970-01-01T00:00:00 {"a":7,"b":null}"#);
     let long = describe("a", r#"{"__time": 0, "x": [89014103211118510720]}"#);
     assert_eq!(long[1], r#"1970-01-01T00:00:00 ["89014103211118510720"]"#);
 }

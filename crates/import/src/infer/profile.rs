@@ -4,6 +4,7 @@ use super::times::TimeFits;
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
+use baton_decode::is_value_wrapper;
 use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
 use serde::de::{self, Deserializer};
@@ -72,7 +73,28 @@ pub struct Field {
     pub is_open_ended: bool,
     pub elements: Option<Box<Field>>,
     /// Some of its arrays would lose an element as an object, since not each has a string of its own as its `key`.
-    pub has_unfit_keys: bool,
+    has_unfit_keys: bool,
+    pair_values: BTreeSet<PairValue>,
+}
+
+/// How the `value` beside a `key` is written.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PairValue {
+    Plain,
+    /// `{}`, which is how OpenTelemetry writes no value.
+    Empty,
+    /// In one of OpenTelemetry's wrappers.
+    Wrapped,
+}
+
+impl PairValue {
+    fn of(json: &RawValue) -> Self {
+        match serde_json::from_str(json.get()).map(|Members(members)| members).as_deref() {
+            Ok([]) => Self::Empty,
+            Ok([(Text(name), _)]) if is_value_wrapper(name) => Self::Wrapped,
+            _ => Self::Plain,
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -171,11 +193,34 @@ impl Field {
                 if let Some(elements) = self.elements_mut(depth) {
                     let values: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
                     values.iter().for_each(|value| elements.add_json(value.get(), depth + 1, fields));
-                    self.has_unfit_keys = self.has_unfit_keys || !have_distinct_keys(&values);
+                    self.has_unfit_keys = self.has_unfit_keys || !self.add_pairs(&values);
                 }
             }
             _ => self.add_scalar(json, true),
         }
+    }
+
+    /// Returns whether each element has a key of its own.
+    fn add_pairs(&mut self, elements: &[&RawValue]) -> bool {
+        #[derive(serde::Deserialize)]
+        struct Pair<'a> {
+            key: String,
+            #[serde(borrow)]
+            value: Option<&'a RawValue>,
+        }
+        let mut keys = BTreeSet::new();
+        elements.iter().all(|it| {
+            let Ok(Pair { key, value }) = serde_json::from_str(it.get()) else { return false };
+            self.pair_values.extend(value.map(PairValue::of));
+            keys.insert(key)
+        })
+    }
+
+    /// Whether its arrays lose nothing as objects. Reading them so takes off wrappers and makes null of `{}`, which is
+    /// right only if they are OpenTelemetry's.
+    pub fn pairs_fit_an_object(&self) -> bool {
+        let has = |value| self.pair_values.contains(&value);
+        !self.has_unfit_keys && !has(if has(PairValue::Wrapped) { PairValue::Plain } else { PairValue::Empty })
     }
 
     fn declare(&mut self, kind: &DataType) {
@@ -230,6 +275,7 @@ impl Field {
         self.is_binary |= later.is_binary;
         self.is_open_ended |= later.is_open_ended;
         self.has_unfit_keys |= later.has_unfit_keys;
+        self.pair_values.extend(&later.pair_values);
         self.times.merge(&later.times);
         later.declared.iter().for_each(|kind| self.declare(kind));
         for (position, (name, other)) in later.members.iter().enumerate() {
@@ -254,15 +300,6 @@ impl Field {
         });
         seen.chain(self.declared.iter().map(declared_type)).reduce(wider).unwrap_or(ColumnType::String)
     }
-}
-
-fn have_distinct_keys(elements: &[&RawValue]) -> bool {
-    #[derive(serde::Deserialize)]
-    struct Pair {
-        key: String,
-    }
-    let mut keys = BTreeSet::new();
-    elements.iter().all(|it| serde_json::from_str(it.get()).is_ok_and(|Pair { key }| keys.insert(key)))
 }
 
 fn declared_type(kind: &DataType) -> ColumnType {

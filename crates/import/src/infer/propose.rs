@@ -371,10 +371,13 @@ impl<'a> Proposer<'a> {
     }
 
     fn nested_type(&mut self, leaf: &Leaf<'_>) -> ColumnType {
-        let Field { scalars, objects, elements, has_unfit_keys, .. } = leaf.field;
+        let Field { scalars, objects, elements, .. } = leaf.field;
         let Some(elements) = elements.as_deref().filter(|_| scalars + objects == 0) else { return ColumnType::Json };
         let members = &elements.members;
-        if !has_unfit_keys && members.len() == 2 && ["key", "value"].iter().all(|name| members.contains_key(*name)) {
+        if leaf.field.pairs_fit_an_object()
+            && members.len() == 2
+            && ["key", "value"].iter().all(|name| members.contains_key(*name))
+        {
             let path = leaf.path();
             self.notes
                 .push(format!("{path} is a list of keys and values, kept as an object with one value for each key."));
