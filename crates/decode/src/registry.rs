@@ -1,5 +1,5 @@
 //! Fetches schemas from a registry with Confluent's API. A schema should never change once it has an id. But a registry can
-//! be mended, restored or set up anew, so each answer is checked again from time to time.
+//! be mended, restored or set up anew, so each answer is checked again whenever records need it.
 //!
 //! A record is rejected only on the registry's own word: it has no such schema, gives one that cannot be used, or refuses it
 //! while it gives others. Any other failure is an error, on which the partition waits, since the records are most likely sound.
@@ -36,8 +36,6 @@ const NEAR_IDS: u32 = 50;
 /// A stray record can name such an id as well, and nothing else would get its partition past it. So a few records wait only
 /// until their id has been forbidden for this long.
 const NEAR_ID_TIMEOUT: Duration = Duration::from_secs(300);
-/// A schema that is in use is asked for again this often.
-const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
 /// 404 lacks them.
 const NOT_FOUND_CODES: RangeInclusive<u32> = 40401..=40403;
@@ -71,7 +69,7 @@ pub struct RegistryError {
 /// A cache of the compiled schemas of any number of registries and table files.
 #[derive(Default)]
 pub struct Registry {
-    /// Each schema, and when it was last asked for.
+    /// Each schema, and when it was last given.
     cache: Mutex<BTreeMap<CacheKey, (Compiled, Instant)>>,
     /// When each id that is near one in use was first forbidden.
     forbidden_since: Mutex<BTreeMap<CacheKey, Instant>>,
@@ -156,7 +154,8 @@ impl Registry {
         let key = |id| CacheKey::Registered { url: url.clone(), credentials: source.credentials.clone(), id };
         let mut uses = BTreeMap::<u32, usize>::new();
         records.filter_map(schema_id).filter(|id| *id <= MAX_ID).for_each(|id| *uses.entry(id).or_default() += 1);
-        let due: Vec<_> = uses.keys().map(|id| (*id, key(*id))).filter(|(_, key)| self.take_due_check(key)).collect();
+        // A producer has its id before it writes, so only an answer from after the records were read is surely theirs.
+        let due: Vec<_> = uses.keys().map(|id| (*id, key(*id))).filter(|(_, key)| self.cached(key).is_some()).collect();
         if !due.is_empty()
             && let Ok(connection) = Connection::new(url, &source.credentials)
         {
@@ -274,13 +273,6 @@ impl Registry {
 
     fn cached(&self, key: &CacheKey) -> Option<Compiled> {
         Some(self.cache.lock().get(key)?.0.clone())
-    }
-
-    /// Whether a cached schema is to be asked for again. Only one caller is told so.
-    fn take_due_check(&self, key: &CacheKey) -> bool {
-        let mut cache = self.cache.lock();
-        let due = cache.get_mut(key).filter(|(_, asked)| asked.elapsed() >= CHECK_INTERVAL);
-        due.map(|(_, asked)| *asked = Instant::now()).is_some()
     }
 
     /// Asks again for schemas that are cached. Ingestion must outlast a registry that is down or has lost them, so one
