@@ -61,12 +61,12 @@ pub fn of_rows(input: &Input, fields: &Fields, spec: &TableSpec, nulls: &NullMar
     let shows_events = signs_of_rows.iter().flatten().any(|is_of_a_row| !is_of_a_row);
     let has_marks =
         spec.columns.queryable().zip(&signs_of_rows).any(|(it, signs)| changes_again(&it) && !signs.is_empty());
-    // An export's times are never numbers, and most tools that rewrite it leave them so.
+    // An export's times are numbers only if it is marked, and most tools that rewrite it leave them text.
     let has_numbers_for_times = || own.columns.find(TIME).is_some_and(|it| are_numbers(input, &own, nulls, it, &rows));
     // Events often have fields that the table ignores, so with one of those only the times can speak for rows.
     let has_values_of_rows =
         (has_marks || spec.columns.queryable().any(|it| is_moved(spec, it))) && fields.further(spec).next().is_none();
-    let suggests_rows = || has_values_of_rows || !has_numbers_for_times();
+    let suggests_rows = || fields.is_like_an_export || has_values_of_rows || !has_numbers_for_times();
     (!shows_events && suggests_rows()).then(|| {
         format!(
             "it could hold the table's rows as well as its events, and the table would not store its {:?} as it is",

@@ -30,7 +30,7 @@ pub struct Csv {
     delimiter: u8,
     pub quoting: Option<Quoting>,
     pub names: Vec<String>,
-    /// Its first record has its time as `baton export` writes it.
+    /// Its first record has its time as `baton export` writes it, or its header has an export's mark.
     pub is_like_an_export: bool,
     /// Its writer puts all text in quotes, as R does, so a marker without them is not text.
     quotes_all_text: bool,
@@ -87,7 +87,10 @@ impl Csv {
         let mut first = Cells::default();
         let is_the_time =
             |(name, cell): (&String, Cell)| name == TIME && !cell.is_quoted && is_exported_time(cell.text);
-        let is_like_an_export = splitter.next(&mut first).is_ok() && names.iter().zip(first.iter()).any(is_the_time);
+        let is_marked = header.iter().any(|it| it.text == TIME && it.is_quoted)
+            && header.iter().any(|it| !it.is_quoted && !it.text.is_empty());
+        let is_like_an_export =
+            splitter.next(&mut first).is_ok() && (is_marked || names.iter().zip(first.iter()).any(is_the_time));
         let quotes_all_text = header.iter().all(|name| name.is_quoted) && quotes_all_text(first, &mut splitter);
         Ok(Self { delimiter, quoting: None, names, is_like_an_export, quotes_all_text })
     }

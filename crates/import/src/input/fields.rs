@@ -19,11 +19,17 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 /// JSON has no header, so the names are gathered from this many of its first records.
 const SEARCHED_RECORDS: usize = 1_000;
 
+/// An export is told from events by how its times are written. One whose `__time` is no timestamp has a mark instead, which
+/// means nothing to other readers. In Parquet it is this key of the metadata. In CSV, that name is in quotes.
+pub const PARQUET_EXPORT_MARK: &str = "baton.export";
+/// In JSON, each record starts so.
+pub const JSON_EXPORT_MARK: &[u8] = b"{\t";
+
 /// The top-level fields of a file.
 pub struct Fields {
     pub names: IndexSet<String>,
-    /// Its times are written just as `baton export` writes them.
-    is_like_an_export: bool,
+    /// Its times are written just as `baton export` writes them, or it has an export's mark.
+    pub(crate) is_like_an_export: bool,
 }
 
 pub(super) fn is_exported_time(text: &str) -> bool {
@@ -37,8 +43,10 @@ impl Input {
                 let footer = self.parquet_footer()?;
                 let (schema, writer) = (footer.schema(), footer.metadata().file_metadata().created_by());
                 let time = schema.field_with_name(TIME).map(|field| field.data_type());
-                let is_like_an_export = writer.is_some_and(|it| it.starts_with("parquet-rs"))
-                    && matches!(time, Ok(DataType::Timestamp(TimeUnit::Millisecond, _)));
+                let mut keys = footer.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+                let is_like_an_export = keys.any(|it| it.key == PARQUET_EXPORT_MARK)
+                    || (writer.is_some_and(|it| it.starts_with("parquet-rs"))
+                        && matches!(time, Ok(DataType::Timestamp(TimeUnit::Millisecond, _))));
                 let mut names = IndexSet::new();
                 for field in schema.fields() {
                     ensure!(names.insert(field.name().clone()), "it has two columns {:?}; rename one", field.name());
@@ -59,9 +67,10 @@ impl Input {
             let members: BTreeMap<String, &RawValue> = serde_json::from_slice(record)?;
             let time = members.get(TIME).map(|time| time.get().trim_matches('"'));
             // An export has no white space, and has every column in every record.
-            fields.is_like_an_export &= time.is_some_and(is_exported_time)
-                && memchr::memmem::find(record, format!("\"{TIME}\":\"").as_bytes()).is_some()
-                && (records == 0 || members.len() == fields.names.len());
+            fields.is_like_an_export &= record.starts_with(JSON_EXPORT_MARK)
+                || (time.is_some_and(is_exported_time)
+                    && memchr::memmem::find(record, format!("\"{TIME}\":\"").as_bytes()).is_some()
+                    && (records == 0 || members.len() == fields.names.len()));
             fields.names.extend(members.into_keys());
             records += 1;
             Ok(if records < SEARCHED_RECORDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })

@@ -11,7 +11,7 @@ mod source;
 pub use self::csv::NullMarkers;
 pub use cells::Quoting;
 pub(crate) use fields::is_moved;
-pub use fields::{Fields, field_of, time_field};
+pub use fields::{Fields, JSON_EXPORT_MARK, PARQUET_EXPORT_MARK, field_of, time_field};
 pub use json::OnRecord;
 pub use source::Source;
 
