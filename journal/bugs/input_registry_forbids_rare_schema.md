@@ -12,4 +12,4 @@ registry has given now makes the partition wait, however few records name it.
 **Test.** The script, and `the_records_of_a_schema_that_the_credentials_do_not_cover_wait`.
 
 **Cost.** A stray record that names such an id keeps its partition `slowed` for [up to 5 minutes](input_stray_record_stalls_behind_forbidden_id.md). Up to ten
-records of a forbidden schema [can still be rejected](input_registry_forbids_far_schema.md), and can be replayed.
+records of a forbidden schema [can still be rejected](input_registry_forbids_lone_record.md), and can be replayed.

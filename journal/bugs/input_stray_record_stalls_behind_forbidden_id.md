@@ -14,5 +14,5 @@ within 50,000. Up to ten records with a near id wait until it has been forbidden
 and `an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_records_alone`, whose stray record has a small id again.
 
 **Cost.** A stray record can hold up its partition for 5 minutes, once for each id and ingester. After that time, a few sound records are rejected
-too ([input_registry_forbids_far_schema](input_registry_forbids_far_schema.md)). In a registry that many share, a new schema's id is often not near, so that
+too ([input_registry_forbids_lone_record](input_registry_forbids_lone_record.md)). In a registry that many share, a new schema's id is often not near, so that
 happens after 10 s. Over ten stray records of a checkpoint with one forbidden id but 0 still wait until the registry gives that schema or says that it has none.

@@ -33,9 +33,9 @@ const MAX_STRAY_RECORDS: usize = 10;
 /// A registry numbers its schemas in order, from 1. So a forbidden id this near to one that the registry has given is most
 /// likely a schema in use too, however few records name it. The range is narrow, since stray records often name small ids.
 const NEAR_IDS: u32 = 50;
-/// A stray record can name such an id as well, and nothing else would get its partition past it. So a few records wait only
-/// until their id has been forbidden for this long.
-const NEAR_ID_TIMEOUT: Duration = Duration::from_secs(300);
+/// So is one that several records name. Stray records can name such an id as well, and nothing else would get their
+/// partition past them. So a few records wait only until their id has been forbidden for this long.
+const FORBIDDEN_TIMEOUT: Duration = Duration::from_secs(300);
 /// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
 /// 404 lacks them.
 const NOT_FOUND_CODES: RangeInclusive<u32> = 40401..=40403;
@@ -71,7 +71,7 @@ pub struct RegistryError {
 pub struct Registry {
     /// Each schema, and when it was last given.
     cache: Mutex<BTreeMap<CacheKey, (Compiled, Instant)>>,
-    /// When each id that is near one in use was first forbidden.
+    /// When each id that is likely in use was first forbidden.
     forbidden_since: Mutex<BTreeMap<CacheKey, Instant>>,
     /// Held while a schema is compiled, which can take hundreds of megabytes. All partitions meet a new one together.
     compiling: tokio::sync::Mutex<()>,
@@ -195,7 +195,8 @@ impl Registry {
             let forbidden: Vec<_> =
                 refused.iter().filter(|(_, status)| *status == StatusCode::FORBIDDEN).map(|(id, _)| *id).collect();
             let near = |id: u32| key(id.saturating_sub(NEAR_IDS))..=key(id + NEAR_IDS);
-            let is_awaited = |id: u32| self.has_any(near(id)) && self.forbidden_for(key(id)) < NEAR_ID_TIMEOUT;
+            let is_likely = |id: u32| uses[&id] > 1 || self.has_any(near(id));
+            let is_awaited = |id: u32| is_likely(id) && self.forbidden_for(key(id)) < FORBIDDEN_TIMEOUT;
             // No schema has the id 0, which any record names that starts with five zeros.
             let is_in_use = |id: u32| id > 0 && (uses[&id] > MAX_STRAY_RECORDS || is_awaited(id));
             // All are looked at, so that their timeouts run together.

@@ -94,7 +94,7 @@ async fn the_records_of_a_schema_that_the_credentials_do_not_cover_wait() {
     registry.refuse_path("/subjects/shared/versions/1", 403);
     read(&spec, &cache, &[framed(old, &[2])]).await.unwrap();
     registry.refuse(77_000_000, 403);
-    for (id, count) in [(new, 11), (new, 1), (77_000_000, 11), (referring, 1)] {
+    for (id, count) in [(new, 11), (new, 1), (77_000_000, 11), (77_000_000, 2), (referring, 1)] {
         let records = vec![framed(id, &[2]); count];
         assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"));
     }
