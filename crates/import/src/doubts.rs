@@ -44,7 +44,8 @@ pub fn of_rows(input: &Input, fields: &Fields, spec: &TableSpec, nulls: &NullMar
     }
     let formula = |name: &str| spec.formulas.iter().find(|it| it.column.as_deref() == Some(name)).map(|it| &it.value);
     let changes_again = |column: &&DeclaredColumn| {
-        is_moved(spec, column) || formula(&column.name).is_some_and(|it| !is_idempotent(it, &column.name))
+        fields.names.contains(&column.name)
+            && (is_moved(spec, column) || formula(&column.name).is_some_and(|it| !is_idempotent(it, &column.name)))
     };
     let changed = spec.columns.queryable().find(changes_again).filter(|_| fields.are_those_of_rows(spec))?;
     let own = spec.for_own_rows();
@@ -58,7 +59,12 @@ pub fn of_rows(input: &Input, fields: &Fields, spec: &TableSpec, nulls: &NullMar
         rows.column_by_name(&column.name).map(values).unwrap_or_default().iter().filter_map(is_of_a_row).collect()
     };
     let signs_of_rows: Vec<Vec<bool>> = spec.columns.queryable().map(signs).collect();
-    let shows_events = signs_of_rows.iter().flatten().any(|is_of_a_row| !is_of_a_row);
+    // Rows can be older than an `as`, so in what looks like an export one column does not speak for another.
+    let shows_events = if fields.is_like_an_export {
+        spec.columns.queryable().zip(&signs_of_rows).all(|(it, signs)| !changes_again(&it) || signs.contains(&false))
+    } else {
+        signs_of_rows.iter().any(|signs| signs.contains(&false))
+    };
     let has_marks =
         spec.columns.queryable().zip(&signs_of_rows).any(|(it, signs)| changes_again(&it) && !signs.is_empty());
     // An export's times are numbers only if it is marked, and most tools that rewrite it leave them text.

@@ -109,11 +109,12 @@ pub(crate) fn is_moved(spec: &TableSpec, column: &DeclaredColumn) -> bool {
 
 impl Fields {
     /// Whether the file has each column that the table computes or moves, and no other field that the table reads.
+    /// An export may have left out some of those columns.
     pub(crate) fn are_those_of_rows(&self, spec: &TableSpec) -> bool {
         let mut shaped = spec.columns.queryable().filter(|column| column.sql.is_some() || is_moved(spec, column));
         let is_read =
             |name: &String| spec.columns.declared().iter().any(|it| field_of(spec, it).as_ref() == Some(name));
-        !self.further(spec).any(is_read) && shaped.all(|it| self.names.contains(&it.name))
+        !self.further(spec).any(is_read) && (self.is_like_an_export || shaped.all(|it| self.names.contains(&it.name)))
     }
 
     /// The fields that are no columns of the table.
