@@ -28,13 +28,7 @@ impl References {
     pub fn imports(&self, format: RecordFormat) -> Imports {
         if format == RecordFormat::Protobuf {
             // Fields have numbers, so one version can read another. The newest is likely to have the most of them.
-            return self.walk(true, |reference| {
-                let is_namesake = |other: &&Reference| other.name == reference.name;
-                // The versions of two subjects do not compare, so the subject that the schema itself names comes first.
-                let own = self.own.iter().find(is_namesake);
-                let rank = |other: &&Reference| (own.is_some_and(|own| own.subject == other.subject), other.version);
-                self.fetched.keys().chain(own).filter(is_namesake).max_by_key(rank).unwrap_or(reference)
-            });
+            return self.walk(true, |reference| self.newest(reference));
         }
         // Avro can be read only by the very version that wrote it. Confluent's clients take the first that they meet. If the
         // schema itself names another, a producer may have used either.
@@ -44,6 +38,21 @@ impl References {
             Some(own) => Err(format!("it refers to two versions of {}, and either may be meant", own.name)),
             None => Ok(imports),
         }
+    }
+
+    /// The choice in which the versions that the schema itself names come before newer ones.
+    pub fn own_imports(&self) -> Imports {
+        self.walk(true, |reference| {
+            self.own.iter().find(|own| own.name == reference.name).unwrap_or_else(|| self.newest(reference))
+        })
+    }
+
+    fn newest<'a>(&'a self, reference: &'a Reference) -> &'a Reference {
+        let is_namesake = |other: &&Reference| other.name == reference.name;
+        // The versions of two subjects do not compare, so the subject that the schema itself names comes first.
+        let own = self.own.iter().find(is_namesake);
+        let rank = |other: &&Reference| (own.is_some_and(|own| own.subject == other.subject), other.version);
+        self.fetched.keys().chain(own).filter(is_namesake).max_by_key(rank).unwrap_or(reference)
     }
 
     /// The choice of releases before 0.3.1.

@@ -139,6 +139,20 @@ fn explain_status(status: StatusCode) -> String {
     }
 }
 
+/// Of a Protobuf schema with the `newest` versions of its imports and with its `own`, the one that drops no field of the other.
+fn with_all_fields(newest: Compiled, own: Compiled) -> Compiled {
+    match (&newest, &own) {
+        (Ok(Schema::Protobuf(new)), Ok(Schema::Protobuf(old))) if !new.has_fields_of(old) => {
+            if old.has_fields_of(new) {
+                own
+            } else {
+                Err("it refers to two versions of a file, and each has a field that the other lacks".into())
+            }
+        }
+        _ => newest,
+    }
+}
+
 impl Registry {
     /// Returns the compiled schemas that the records need, and fetches those that are not cached. JSON needs none.
     pub async fn schemas<'a>(
@@ -231,10 +245,15 @@ impl Registry {
             self.compile_once(format, SchemaText { main: main.into(), imports: imports? }).await
         };
         let (earlier, newest) = (references.earlier_imports(), references.imports(format));
-        if earlier == newest {
+        let own = (format == RecordFormat::Protobuf).then(|| references.own_imports()).filter(|own| *own != newest);
+        if earlier == newest && own.is_none() {
             return compile(newest).await;
         }
-        match [compile(earlier).await, compile(newest).await] {
+        let mut chosen = compile(newest).await;
+        if let Some(own) = own {
+            chosen = with_all_fields(chosen, compile(own).await);
+        }
+        match [compile(earlier).await, chosen] {
             [Err(_), Err(why)] => Err(why),
             both => Ok(Schema::ByDecoding(both.into())),
         }

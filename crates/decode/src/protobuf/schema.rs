@@ -274,6 +274,20 @@ impl ProtobufSchema {
         })
     }
 
+    /// Whether each message that both have has all of its `other` version's fields here, by the same names.
+    pub fn has_fields_of(&self, other: &Self) -> bool {
+        other
+            .ids
+            .iter()
+            .filter_map(|(name, id)| Some((&self.messages[*self.ids.get(name)?], &other.messages[*id])))
+            .all(|(own, other)| {
+                other
+                    .fields
+                    .iter()
+                    .all(|field| own.position(field.number).is_some_and(|at| own.fields[at].name == field.name))
+            })
+    }
+
     /// Finds a message by its full name, or by its name within the main file's package.
     pub fn named(&self, name: &str) -> Option<MessageId> {
         self.ids.get(name).or_else(|| self.ids.get(&format!("{}.{name}", self.file.package_name()))).copied()
