@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use baton_decode::is_meant_as_json;
 use baton_types::{
     ColumnType, TIME, TableSpec,
-    shaping::{Origin, PathStep, parse_path},
+    shaping::{DeclaredColumn, Origin, PathStep, parse_path},
 };
 use serde_json::value::RawValue;
 use std::{collections::BTreeSet, io::BufRead, ops::ControlFlow};
@@ -142,13 +142,23 @@ impl Csv {
         }
         let arrays = spec.source.explode.iter().chain(&spec.source.key_value_lists);
         arrays.filter_map(|path| parse_path(path).ok()).for_each(|path| add(&path, Use::Nested));
-        for column in spec.columns.declared().iter().filter(|column| column.kind == ColumnType::String) {
-            let position = field_of(spec, column).and_then(|field| self.names.iter().position(|name| *name == field));
-            if let Some(used @ (Use::Double | Use::Typed)) = position.map(|position| &mut uses[position]) {
+        for (used, _) in uses.iter_mut().zip(self.taken_as_strings(spec)).filter(|(_, is_taken)| *is_taken) {
+            if matches!(used, Use::Double | Use::Typed) {
                 *used = Use::TextAndTyped;
             }
         }
         uses
+    }
+
+    /// Whether a string column takes each of the file's columns as it is.
+    fn taken_as_strings(&self, spec: &TableSpec) -> Vec<bool> {
+        let strings = spec.columns.declared().iter().filter(|column| column.kind == ColumnType::String);
+        let field = |column: &DeclaredColumn| match spec.origin_of(column).ok()? {
+            Origin::Value(path) if path.len() > 1 => None,
+            _ => field_of(spec, column),
+        };
+        let fields: Vec<_> = strings.filter_map(field).collect();
+        self.names.iter().map(|name| fields.contains(name)).collect()
     }
 
     pub fn read_events(
@@ -160,7 +170,7 @@ impl Csv {
     ) -> anyhow::Result<()> {
         let (uses, mut event) = (self.uses(spec), Vec::new());
         let keys: Vec<_> = self.names.iter().map(|name| serde_json::json!(name).to_string() + ":").collect();
-        // Where the only column has the time, a blank line cannot be a row.
+        let is_string = self.taken_as_strings(spec);
         let skips_blank_lines = spec.columns.find(TIME).is_some_and(|time| time.sql.is_none());
         self.read(text, Some(spec), |record| {
             if skips_blank_lines && record.is_blank() {
@@ -168,7 +178,16 @@ impl Csv {
             }
             event.clear();
             event.push(b'{');
-            for (((used, key), name), cell) in uses.iter().zip(&keys).zip(&self.names).zip(record.iter()) {
+            for (((used, key), (name, is_string)), cell) in uses.iter().zip(&keys).zip(self.names.iter().zip(&is_string)).zip(record.iter()) {
+                if *is_string && *used >= Use::Nested {
+                    let as_text = Some(cell.text).filter(|_| !nulls.is_null_as_text(cell, self.quotes_all_text));
+                    let as_nested = Some(cell.text.trim()).filter(|_| !nulls.is_null(cell.text));
+                    ensure!(
+                        as_text == as_nested && !as_text.is_some_and(|it| it.starts_with('"')),
+                        "{name}: a string column and one that looks inside the cell would read {:?} differently; compute one from the other with an as",
+                        cell.text
+                    );
+                }
                 let text = match used {
                     Use::Ignored => continue,
                     Use::Text | Use::TextAndTyped if nulls.is_null_as_text(cell, self.quotes_all_text) => continue,
