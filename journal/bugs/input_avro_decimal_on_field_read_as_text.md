@@ -6,8 +6,8 @@
 
 **Cause.** Avro ignores a field's `logicalType`, and a number column reads plain bytes as text.
 
-**Fix.** A field's `decimal` or `big-decimal` applies to its plain bytes, in a union too. Other logical types in that place are still ignored, as Avro
-has it.
+**Fix.** A field's `decimal` or `big-decimal` applies to its plain bytes, in a union too. [Later](input_avro_logical_type_on_field_still_misread.md), `fixed`
+and dates followed.
 
 **Test.** The script, and `a_decimal_may_be_declared_beside_its_type`.
 

@@ -85,7 +85,10 @@ impl Walk<'_, '_> {
             Type::Array(items) => return self.array(*items, place, deeper(depth)?),
             Type::Map(values) => return self.map(*values, place, deeper(depth)?),
             Type::Float => Value::Double(f32::from_le_bytes(self.from.array()?).into()),
-            Type::Date => Value::Date(self.from.zigzag()?.try_into().map_err(|_| Rejection::expected("a date"))?),
+            Type::MendedDate if self.to.selection.decoding < Decoding::V0_3_1 => Value::Long(self.from.zigzag()?),
+            Type::Date | Type::MendedDate => {
+                Value::Date(self.from.zigzag()?.try_into().map_err(|_| Rejection::expected("a date"))?)
+            }
             Type::Time(unit) => Value::Time(self.from.zigzag()?, *unit),
             Type::Bytes(size) => Value::Bytes(Text::in_record(self.bytes(*size)?)),
             Type::Decimal { size, is_mended: true, .. } if self.to.selection.decoding < Decoding::V0_3_1 => {

@@ -3,7 +3,7 @@
 use crate::{SchemaText, schema::MAX_NAME_BYTES};
 use apache_avro::{
     Schema,
-    schema::{DecimalSchema, InnerDecimalSchema, Name, UuidSchema},
+    schema::{DecimalSchema, InnerDecimalSchema, Name, RecordField, UuidSchema},
 };
 use baton_types::convert::TimeUnit;
 use serde_json::{Map, Value, json};
@@ -15,6 +15,8 @@ const MAX_COPIED_BYTES: usize = 128 << 20;
 const BYTES_PER_VALUE: usize = 160;
 /// The precision that we give a decimal which the parser would take for plain bytes. Reading needs only the scale.
 const MENDED_PRECISION: usize = i32::MAX as usize;
+/// The attribute in which we note a field's logical type and its scale: see [`note_misplaced_type`].
+const MISPLACED_TYPE: &str = "baton.logicalType";
 
 /// A position in [`AvroSchema::types`].
 pub type TypeId = usize;
@@ -46,6 +48,8 @@ pub enum Type {
     /// A UUID that is written as 16 bytes. A UUID that is written as text is a `String`.
     Uuid(Option<u64>),
     Date,
+    /// A date that is declared beside its type. Releases before 0.3.1 read a plain number.
+    MendedDate,
     /// A local time counts as UTC, as a text without a zone does.
     Time(TimeUnit),
     Enum(Vec<String>),
@@ -86,7 +90,8 @@ fn for_reading(text: &str, copied: &mut usize) -> Result<String, String> {
                     return Err(format!("a name in it has over {MAX_NAME_BYTES} bytes"));
                 }
                 let fields = members.get_mut("fields").and_then(Value::as_array_mut).into_iter().flatten();
-                fields.filter_map(Value::as_object_mut).for_each(move_decimal_into_type);
+                fields.filter_map(Value::as_object_mut).for_each(note_misplaced_type);
+                declare_connect_decimal(members);
                 mend_decimal(members);
                 members.values_mut().try_for_each(strip)
             }
@@ -112,22 +117,24 @@ fn mend_decimal(members: &mut Map<String, Value>) {
     }
 }
 
-/// Makes decimals of a field's plain bytes if `logicalType` stands beside its type, where the parser would ignore it.
-fn move_decimal_into_type(field: &mut Map<String, Value>) {
-    let Some(logical) = field.get("logicalType").filter(|it| *it == "decimal" || *it == "big-decimal") else { return };
-    let scale = if logical == "decimal" { field.get("scale").cloned().unwrap_or(0.into()) } else { Value::Null };
-    // It has no precision, and so is mended.
-    let decimal = json!({"type": "bytes", "logicalType": logical, "scale": scale});
-    let variants = match field.get_mut("type") {
-        Some(Value::Array(variants)) => &mut variants[..],
-        other => other.map(std::slice::from_mut).unwrap_or_default(),
-    };
-    for variant in variants {
-        let name = variant.get("type").unwrap_or(variant);
-        if name == "bytes" && variant.get("logicalType").is_none() {
-            *variant = decimal.clone();
-        }
+/// Kafka Connect may name a decimal only in its own way.
+fn declare_connect_decimal(members: &mut Map<String, Value>) {
+    let is_decimal = members.get("connect.name").is_some_and(|it| it == "org.apache.kafka.connect.data.Decimal");
+    if is_decimal && !members.contains_key("logicalType") {
+        let scale = members.get("connect.parameters").and_then(|it| it["scale"].as_str()?.parse::<u64>().ok());
+        // It gets no precision, and so is mended.
+        members.remove("precision");
+        members.extend([("logicalType".into(), "decimal".into()), ("scale".into(), json!(scale))]);
     }
+}
+
+/// Notes a `logicalType` that stands beside a field's type or around its union, where the parser ignores it.
+fn note_misplaced_type(field: &mut Map<String, Value>) {
+    let around_union =
+        field.get("type").and_then(Value::as_object).filter(|it| it.get("type").is_some_and(Value::is_array));
+    let declaring = around_union.into_iter().chain([&*field]).find(|it| it.contains_key("logicalType"));
+    let noted = declaring.map(|it| json!([it["logicalType"], it.get("scale").unwrap_or(&0.into())]));
+    field.extend(noted.map(|it| (MISPLACED_TYPE.into(), it)));
 }
 
 /// What the parser's copies of `value` take, if it is inside types of which it makes so many `copies`.
@@ -157,6 +164,27 @@ impl<'a> Builder<'a> {
         let id = name.map_or(new, |name| *self.named.entry(name).or_insert(new));
         self.types.extend((id == new).then_some(None));
         id
+    }
+
+    fn add_field(&mut self, field: &'a RecordField) -> TypeId {
+        let id = self.add(&field.schema);
+        field.custom_attributes.get(MISPLACED_TYPE).map_or(id, |noted| self.with_logical_type(id, noted))
+    }
+
+    /// Adds the type as a field's `noted` logical type makes it. A named type stays as it is for other fields.
+    fn with_logical_type(&mut self, id: TypeId, noted: &Value) -> TypeId {
+        let scale = noted[1].as_u64().map_or(MENDED_PRECISION, |scale| MENDED_PRECISION.min(scale as usize));
+        let made = match (&self.types[id], noted[0].as_str()) {
+            (Some(Type::Union(variants)), _) => {
+                Type::Union(variants.clone().into_iter().map(|it| self.with_logical_type(it, noted)).collect())
+            }
+            (Some(Type::Bytes(size)), Some("decimal")) => Type::Decimal { size: *size, scale, is_mended: true },
+            (Some(Type::Bytes(None)), Some("big-decimal")) => Type::BigDecimal,
+            (Some(Type::Long), Some("date")) => Type::MendedDate,
+            _ => return id,
+        };
+        self.types.push(Some(made));
+        self.types.len() - 1
     }
 
     fn add(&mut self, schema: &'a Schema) -> TypeId {
@@ -190,7 +218,7 @@ impl<'a> Builder<'a> {
             Schema::Map(it) => Type::Map(self.add(&it.types)),
             Schema::Union(it) => Type::Union(it.variants().iter().map(|variant| self.add(variant)).collect()),
             Schema::Record(it) => {
-                Type::Record(it.fields.iter().map(|field| (field.name.clone(), self.add(&field.schema))).collect())
+                Type::Record(it.fields.iter().map(|field| (field.name.clone(), self.add_field(field))).collect())
             }
         });
         id
