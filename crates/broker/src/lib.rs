@@ -479,6 +479,11 @@ impl Broker {
         self.leader.call(request, if loads { LOAD_TIMEOUT } else { ADMIN_TIMEOUT }).await
     }
 
+    /// Notes a committed version as the leader does, before a client is told of its change by a receipt.
+    pub async fn confirm(&self, version: Version) -> Result<(), CallError> {
+        self.replica.confirm(version).await.map_err(CallError::unnoted)
+    }
+
     /// How many rows of these raw segments a query of `catalog` would count: those that no tombstone or expiry hides.
     pub async fn count_visible(
         &self,

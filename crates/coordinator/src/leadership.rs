@@ -113,8 +113,7 @@ impl Leadership {
 
     pub async fn propose(&self, proposal: Propose) -> Result<Version, CallError> {
         let version = propose::run(&self.term, &self.loader, proposal).await?;
-        let unnoted = |error| CallError::Failed(format!("the change is committed, but that cannot be noted: {error}"));
-        self.term.replica.confirm(version).await.map_err(unnoted)?;
+        self.term.replica.confirm(version).await.map_err(CallError::unnoted)?;
         Ok(version)
     }
 

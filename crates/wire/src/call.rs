@@ -28,6 +28,13 @@ pub enum CallError {
     Failed(String),
 }
 
+impl CallError {
+    /// The error for a change whose loss would go unnoticed, so that its client must not rely on it yet.
+    pub fn unnoted(cause: impl std::fmt::Display) -> Self {
+        Self::Failed(format!("the change is committed, but that cannot be noted: {cause}"))
+    }
+}
+
 /// A callback that is told the size of a large reply before any of it is received, and may refuse it.
 pub type AdmitReply<'a> = &'a (dyn Fn(usize) -> Result<(), CallError> + Sync);
 

@@ -132,20 +132,22 @@ impl KeyedRequest {
     }
 
     /// The response to a repeated request, or `None` if the catalog has no receipt for this key.
-    fn earlier_reply(&self, catalog: &Catalog) -> Option<Response> {
+    async fn earlier_reply(&self, service: &Service, catalog: &Catalog) -> Option<Result<Response, ApiError>> {
         let (version, stored) = catalog.receipt(self.key)?;
         let Some(mut reply) = self.decrypt(stored) else {
             let why = format!(
                 "this Idempotency-Key made a change at version {version}, for another request or with another token; \
                  give each request a key of its own"
             );
-            return Some(Code::Conflict.because(why).into_response());
+            return Some(Err(Code::Conflict.because(why)));
         };
         if self.replaces_own_token && !take_grace(&mut reply, SystemEnv.now()) {
             return None;
         }
         reply["version"] = version.0.into();
-        Some(axum::Json(reply).into_response())
+        // The first copy may have been committed by a leader that did not live to note it.
+        let noted = service.broker.confirm(version).await;
+        Some(noted.map(|()| axum::Json(reply).into_response()).map_err(ApiError::from))
     }
 }
 
@@ -164,11 +166,12 @@ fn own_user_route(parts: &Parts, sender: &Credential) -> Option<String> {
 
 /// The first reply to a request that has ended its sender's own token, by replacing it or by dropping its user. Only the
 /// same token, key and request open the receipt. A token that has ended gets no other reply again.
-async fn reply_to_ended_token(service: &Service, parts: &Parts, body: Body) -> Option<Response> {
+async fn reply_to_ended_token(service: &Service, parts: &Parts, body: Body) -> Option<Result<Response, ApiError>> {
     let sender = guard::credential(&parts.headers)?;
     own_user_route(parts, &sender).filter(|rest| rest.is_empty() || rest == "/token")?;
     let keyed = KeyedRequest::new(parts, &message::read(body, UNCOUNTED_BYTES).await.ok()?, &sender).ok()?;
-    keyed.earlier_reply(&*service.broker.head().await.ok()?).filter(|reply| reply.status().is_success())
+    let reply = keyed.earlier_reply(service, &*service.broker.head().await.ok()?).await;
+    reply.filter(|reply| !reply.as_ref().is_err_and(|error| error.code == Code::Conflict))
 }
 
 /// The middleware that answers a repeated request with its first reply. It runs before the handlers' own checks, since
@@ -180,14 +183,14 @@ pub async fn replay(State(service): State<Arc<Service>>, request: Request, next:
     let (mut parts, body) = request.into_parts();
     let by = match Known::from_request_parts(&mut parts, &service).await {
         Err(refusal) if refusal.code == Code::Unauthenticated => {
-            return reply_to_ended_token(&service, &parts, body).await.ok_or(refusal);
+            return reply_to_ended_token(&service, &parts, body).await.unwrap_or(Err(refusal));
         }
         known => known?,
     };
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let keyed = KeyedRequest::new(&parts, &body, &by.credential)?;
-    if let Some(reply) = keyed.earlier_reply(&by.caller.catalog) {
-        return Ok(reply);
+    if let Some(reply) = keyed.earlier_reply(&service, &by.caller.catalog).await {
+        return reply;
     }
 
     parts.extensions.insert(keyed.clone());
@@ -197,7 +200,7 @@ pub async fn replay(State(service): State<Arc<Service>>, request: Request, next:
     }
     // Another copy of the request may have been committed since we looked, and be the reason for this refusal.
     let head = service.broker.head().await?;
-    Ok(keyed.earlier_reply(&head).unwrap_or(response))
+    keyed.earlier_reply(&service, &head).await.unwrap_or(Ok(response))
 }
 
 #[cfg(test)]
