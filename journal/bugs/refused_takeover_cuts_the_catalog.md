@@ -7,8 +7,8 @@
 
 **Cause.** The catalog can be read and checked only after the move, and nothing undid that.
 
-**Fix.** A takeover that is refused or declined puts the commits back. One that is killed in between leaves them in `sequence/after-gap`, as it
-has said.
+**Fix.** A takeover that is refused or declined puts the commits back. One that was killed in between did not, so
+[they are now moved last](durable_takeover_interrupted_at_prompt_cuts_catalog.md).
 
 **Test.** `a_backup_with_a_gap_among_its_last_commits_is_taken_over`.
 

@@ -4,7 +4,7 @@ use crate::{node::Storage, security::Security, terminal};
 use anyhow::{Context, ensure};
 use baton_catalog::{Catalog, Replica, Snapshots};
 use baton_storage::{CatalogHome, Gap, Store, StoreError, Takeover};
-use baton_types::{FileRef, SystemEnv, time};
+use baton_types::{FileRef, SystemEnv, Version, time};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -51,49 +51,43 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
             gap.at
         );
         terminal::confirm(&effect, args.yes)?;
-        let folder = gap.set_aside(&*deep).await?;
-        terminal::report(&format!("Commit {} is missing. The later ones are now in {location}/{folder}.\n", gap.at));
     }
     let address = home.address();
     let snapshots = |folder: &str| Snapshots::new(Arc::new(SystemEnv), deep.clone(), folder);
-    let approved = async {
-        let head = home.head(&*deep).await?;
-        ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
+    let (head, sequence) = match &gap {
+        Some(gap) => (Version(gap.at.0 - 1), gap.commits_before(deep.clone()).await?),
+        None => (home.head(&*deep).await?, storage.open_sequence(&home, Duration::ZERO).await?),
+    };
+    ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
 
-        let sequence = storage.open_sequence(&home, Duration::ZERO).await?;
-        // Later snapshots are the former owner's, from a history that this catalog does not have.
-        let replica = Replica::start_with(&SystemEnv, sequence, snapshots(&takeover.snapshots).up_to(head));
-        let catalog = replica.head().await.with_context(|| {
-            format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
-        })?;
-        if !args.allow_missing_files {
-            let present = takeover.segments(&*deep).await?;
-            let faults = [missing_files(&catalog, &present), truncated_files(&catalog, &present, &*deep).await?];
-            let faults: String = faults.into_iter().flatten().map(|fault| fault + "\n").collect();
-            ensure!(
-                faults.is_empty(),
-                "{faults}Nothing was changed. Copy them from the backup, or add --allow-missing-files"
-            );
-        }
+    // Later snapshots are the former owner's, from a history that this catalog does not have.
+    let replica = Replica::start_with(&SystemEnv, sequence, snapshots(&takeover.snapshots).up_to(head));
+    let catalog = replica.head().await.with_context(|| {
+        format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
+    })?;
+    if !args.allow_missing_files {
+        let present = takeover.segments(&*deep).await?;
+        let faults = [missing_files(&catalog, &present), truncated_files(&catalog, &present, &*deep).await?];
+        let faults: String = faults.into_iter().flatten().map(|fault| fault + "\n").collect();
+        ensure!(
+            faults.is_empty(),
+            "{faults}Nothing was changed. Copy them from the backup, or add --allow-missing-files"
+        );
+    }
 
-        let former =
-            takeover.former.as_ref().map_or("no known catalog".into(), |it| format!("the catalog {}", it.catalog));
-        let (cluster, version, at) = (takeover.next.membership.cluster, catalog.version, time::format(catalog.at));
-        let effect = format!(
-            "{location} is owned by {former}. From now on the catalog {address} will own it, at version {version} of {at}. \
+    let former = takeover.former.as_ref().map_or("no known catalog".into(), |it| format!("the catalog {}", it.catalog));
+    let (cluster, version, at) = (takeover.next.membership.cluster, catalog.version, time::format(catalog.at));
+    let effect = format!(
+        "{location} is owned by {former}. From now on the catalog {address} will own it, at version {version} of {at}. \
          Every node of cluster {cluster} that uses it now will stop, and files that were written after that version \
          will be deleted."
-        );
-        terminal::confirm(&effect, args.yes)?;
-        Ok(catalog)
-    };
-    let approved = approved.await;
-    // The missing commit may yet be found, and the catalog must not end with it then.
-    if let (Err(_), Some(gap)) = (&approved, &gap) {
-        gap.put_back(&*deep).await?;
-        terminal::report("The later commits have been put back.\n");
+    );
+    terminal::confirm(&effect, args.yes)?;
+    // Nothing is moved before this point. The missing commit may yet be found, and the catalog must not end with it then.
+    if let Some(gap) = &gap {
+        let folder = gap.set_aside(&*deep).await?;
+        terminal::report(&format!("Commit {} is missing. The later ones are now in {location}/{folder}.\n", gap.at));
     }
-    let catalog = approved?;
     takeover.announce(&*deep).await?;
     snapshots(&takeover.next.snapshots).store(catalog.clone()).await?;
     takeover.commit(&*deep, &home).await?;

@@ -23,7 +23,7 @@ use crate::{
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
-use futures::future::{join_all, try_join};
+use futures::future::{join_all, try_join, try_join_all};
 use parking_lot::RwLock;
 use std::{
     collections::BTreeSet,
@@ -287,26 +287,51 @@ impl Gap {
         Ok((at < head).then_some(Self { at, later_paths: paths }))
     }
 
+    /// The commits before the gap, for reading while the later ones are still in place.
+    pub async fn commits_before(&self, store: Arc<dyn Store>) -> Result<Arc<dyn Sequence>, StoreError> {
+        Ok(Arc::new(BeforeGap { files: FileSequence::in_store(store).await?, gap: self.at }))
+    }
+
     /// Moves the commits after the gap out of the sequence, and returns the folder that has them now.
     pub async fn set_aside(&self, store: &dyn Store) -> Result<&'static str, StoreError> {
-        move_files(store, &self.later_paths, &self.paths_aside()).await.map(|()| AFTER_GAP)
-    }
-
-    /// Undoes [`Self::set_aside`].
-    pub async fn put_back(&self, store: &dyn Store) -> Result<(), StoreError> {
-        move_files(store, &self.paths_aside(), &self.later_paths).await
-    }
-
-    fn paths_aside(&self) -> Vec<String> {
-        self.later_paths.iter().map(|path| path.replacen(COMMITS, AFTER_GAP, 1)).collect()
+        for path in &self.later_paths {
+            store.restore(&path.replacen(COMMITS, AFTER_GAP, 1), store.get_or_damaged(path).await?).await?;
+        }
+        store.delete_many(&self.later_paths).await.map(|()| AFTER_GAP)
     }
 }
 
-async fn move_files(store: &dyn Store, from: &[String], to: &[String]) -> Result<(), StoreError> {
-    for (from, to) in from.iter().zip(to) {
-        store.restore(to, store.get_or_damaged(from).await?).await?;
+/// A sequence that ends at a gap, and can only be read.
+struct BeforeGap {
+    files: FileSequence,
+    gap: Version,
+}
+
+impl BeforeGap {
+    fn refuse_write(&self) -> StoreError {
+        StoreError::Failed(format!("catalog commit {} is missing", self.gap))
     }
-    store.delete_many(from).await
+}
+
+#[async_trait]
+impl Sequence for BeforeGap {
+    async fn append(&self, _position: Version, _commit: Bytes) -> Result<Appended, StoreError> {
+        Err(self.refuse_write())
+    }
+
+    async fn read(&self, from: Version) -> Result<Read, StoreError> {
+        if from <= self.files.floor().await? {
+            return Ok(Read::Trimmed);
+        }
+        let fetches = (from.0..self.gap.0).take(FETCHES_AT_ONCE).map(|position| self.files.commit(Version(position)));
+        let commits = try_join_all(fetches).await?;
+        let commits: Vec<_> = commits.into_iter().map(|it| it.expect("a claimed position is not the head")).collect();
+        Ok(Read::Commits { head: from.0 + commits.len() as u64 >= self.gap.0, commits })
+    }
+
+    async fn trim(&self, _through: Version) -> Result<(), StoreError> {
+        Err(self.refuse_write())
+    }
 }
 
 /// The highest position that has a file, or 0.
