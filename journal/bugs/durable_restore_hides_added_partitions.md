@@ -13,4 +13,4 @@ each try, so one failure broke the guide's promise.
 
 **Test.** `testing/bugs/repro/durable_restore_hides_added_partitions.py`.
 
-**Cost.** While the log is down, the leader asks it once a second. Until `baton upgrade finish` the log cannot be listed, so nothing changes.
+**Cost.** While the log is down, the leader asks it once a second. A log of an earlier release cannot be listed.

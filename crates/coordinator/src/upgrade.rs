@@ -4,7 +4,7 @@ use crate::{
     members::Members,
     term::{TICK, Term},
 };
-use baton_catalog::{Catalog, CatalogError, Refusal, Replica};
+use baton_catalog::{Catalog, CatalogError, Refusal, Replica, Role};
 use baton_types::{Format, Version};
 use baton_wire::{CallError, HEARTBEAT, Heartbeat};
 use std::time::Duration;
@@ -29,6 +29,12 @@ pub(crate) async fn cluster_format(replica: &Replica) -> Result<Format, CallErro
         Err(CatalogError::TooNew(format)) => Ok(format),
         Err(error) => Err(CallError::Failed(error.to_string())),
     }
+}
+
+/// Whether there are nodes of this role, and each has said in its last heartbeat that it reads `format`.
+pub(crate) fn runs_release(catalog: &Catalog, members: &Members, role: Role, format: Format) -> bool {
+    let mut nodes = catalog.nodes.values().filter(|node| node.role == role).peekable();
+    nodes.peek().is_some() && nodes.all(|node| members.beat(&node.name).is_some_and(|beat| beat.build.format >= format))
 }
 
 /// Waits until every node has said anew that it reads `format`. An earlier heartbeat, or one that is on its way now, may be

@@ -86,6 +86,33 @@ fn the_column_types_of_0_3_are_refused_until_the_upgrade_is_finished() {
     }
 }
 
+#[test]
+fn a_backup_from_before_the_upgrade_was_finished_gets_added_partitions_back() {
+    let mut cluster = resume("0.3");
+    let (deep, backup) = (cluster.dir().join("deep"), cluster.dir().join("backup"));
+    let columns = json!([{"name": "__time", "type": "timestamp"}]);
+    let table = |count: u32| json!({"name": "grown", "columns": columns, "source": {"partitions": count}}).to_string();
+    assert_eq!(cluster.post("/v1/tables", &table(1)).0, 200);
+    cluster.stop();
+    assert!(Command::new("cp").arg("-r").args([&deep, &backup]).status().unwrap().success());
+    cluster.restart();
+    wait_for("every node to report its release", || (cluster.post("/v1/upgrade/finish", "").0 == 200).then_some(()));
+    let grown = cluster.dir().join("grown.json");
+    fs::write(&grown, table(2)).unwrap();
+    assert!(cluster.command().args(["table", "update"]).arg(&grown).status().unwrap().success());
+    assert_eq!(cluster.post("/v1/tables/grown/events?partition=1", r#"{"__time": "2026-01-01T00:00:00Z"}"#).0, 200);
+
+    cluster.stop();
+    fs::remove_dir_all(&deep).unwrap();
+    fs::rename(&backup, &deep).unwrap();
+    let mut take_over = Command::new(env!("CARGO_BIN_EXE_baton"));
+    assert!(take_over.args(["catalog", "take-over", "--yes", "--deep-storage"]).arg(&deep).status().unwrap().success());
+    cluster.restart();
+    let count = || cluster.post("/v1/sql", r#"{"query": "SELECT COUNT(*) FROM grown"}"#).1["rows"].clone();
+    wait_for("the added partition to be read", || (count() == json!([[1]])).then_some(()));
+    assert_eq!(cluster.get("/v1/status").1["format"], json!(Format::V0_3));
+}
+
 /// So replicas of two releases agree, and the older can read the snapshots of the newer.
 #[tokio::test]
 async fn released_commits_lead_to_the_released_snapshot_byte_for_byte() {

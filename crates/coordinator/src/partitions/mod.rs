@@ -10,6 +10,7 @@ use crate::{
     members::Member,
     sealers::Sealers,
     term::{TICK, Term},
+    upgrade,
 };
 use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
@@ -143,7 +144,9 @@ pub(crate) async fn reconcile_log(term: Arc<Term>) {
 
 /// Returns whether the log could be listed, and every table got its partitions back.
 async fn reconcile_log_once(term: &Term) -> bool {
-    if term.catalog().format < Format::V0_3_1 {
+    let is_upgraded = term.catalog().format >= Format::V0_3_1;
+    // A backup from before an upgrade brings its format back, while the log has all that came after it.
+    if !is_upgraded && !upgrade::runs_release(&term.catalog(), &term.members.lock(), Role::Log, Format::V0_3_1) {
         return false;
     }
     let Ok(LogContents { log: expected, mut ends, partitions }) = term.log.builtin_contents().await else {
@@ -154,7 +157,7 @@ async fn reconcile_log_once(term: &Term) -> bool {
         partitions.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
     let commits = join_all(regained.map(|(table, op)| term.commit(table, vec![op]))).await;
     ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
-    if !ends.is_empty() {
+    if is_upgraded && !ends.is_empty() {
         // Another leader may have created a table. A head that is read after the listing has each one that took an append.
         let Ok(head) = term.replica.head().await else { return false };
         ends.retain(|(table, ..)| !head.tables.contains_key(table));
