@@ -20,7 +20,7 @@ use baton_types::{
     scan::{Call, Expr, Filter, Output, Scan},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
 use tokio::sync::mpsc::Sender;
 
 /// The parts of one summary, each as its text is compiled now and as it is stored.
@@ -31,6 +31,8 @@ pub struct Translation {
     conditions: Vec<(Filter, Filter)>,
     /// What the summary's filter tests. A scan's filter may test those more narrowly.
     tested: Vec<(Expr, Expr)>,
+    /// What its text now selects beside what the summary has, such as `1.0` beside the JSON value `1`.
+    lacked: Vec<(Expr, Value)>,
 }
 
 impl Translation {
@@ -53,6 +55,9 @@ impl Translation {
         }
         translation.add_condition(&now.filter, &stored.filter);
         translation.add_tested(&now.filter, &stored.filter);
+        let kept = listed(stored);
+        translation.lacked = listed(now);
+        translation.lacked.retain(|it| !kept.contains(it) && kept.iter().any(|(value, _)| *value == it.0));
         Some(translation)
     }
 
@@ -140,9 +145,13 @@ impl Translation {
     }
 
     /// Leaves out each part that the query has in the earlier dialect too, in which its scans are `earlier`. The query then
-    /// does not have the summary's text, but another that has always meant what that text means now.
+    /// does not have the summary's text, but another that has always meant what that text means now. Leaves out all if
+    /// the query spells out a value that the summary lacks.
     fn for_query(self, earlier: &[TableScan]) -> Self {
         let none = || Self { table: self.table.clone(), ..Self::default() };
+        if earlier.iter().flat_map(|it| listed(&it.scan)).any(|it| self.lacked.contains(&it)) {
+            return none();
+        }
         let is_new = |part: Self| earlier.iter().all(|scan| part.apply(scan).is_none());
         let (mut values, mut conditions, mut tested) = (self.values, self.conditions, self.tested);
         values.retain(|it| is_new(Self { values: vec![it.clone()], ..none() }));
@@ -160,11 +169,13 @@ impl Translation {
 }
 
 /// The parts in which two texts of this release differ, where an earlier release compiled the first as this one compiles
-/// the second: the sort key in `MAX` of JSON and of its text, and the pattern of `REGEXP_LIKE` and of `~`.
+/// the second: the keys by which JSON is compared and its text is not, and the pattern of `REGEXP_LIKE` and of `~`.
 fn ambiguous_parts<'a>(walk: impl FnOnce(&mut dyn FnMut(&'a Expr))) -> Vec<&'a Expr> {
     let mut parts = Vec::new();
     walk(&mut |part| match part {
-        Expr::Call(call) if call.name == json::SORT_KEY_FUNCTION => parts.push(part),
+        Expr::Call(call) if [json::SORT_KEY_FUNCTION, json::EQUALITY_KEY_FUNCTION].contains(&&*call.name) => {
+            parts.push(part)
+        }
         Expr::Call(call) if call.name == "regexp_like" => {
             parts.extend(call.arguments.last().filter(|it| operator_may_give(it)))
         }
@@ -177,6 +188,23 @@ fn ambiguous_parts<'a>(walk: impl FnOnce(&mut dyn FnMut(&'a Expr))) -> Vec<&'a E
 fn operator_may_give(pattern: &Expr) -> bool {
     let Expr::Literal(Value::String(text), _) = pattern else { return true };
     !has_wildcard(text) || text.starts_with("(?s)") || text.starts_with("(?is)")
+}
+
+/// Each value in a list of the scan, with what is tested for it.
+fn listed(scan: &Scan) -> Vec<(Expr, Value)> {
+    type Found = RefCell<Vec<(Expr, Value)>>;
+    fn value(it: &Expr, found: &Found) -> Option<Expr> {
+        it.map_children(&mut |it| value(it, found), &mut |it| filter(it, found))
+    }
+    fn filter(it: &Filter, found: &Found) -> Option<Filter> {
+        if let Filter::In(tested, list) = it {
+            found.borrow_mut().extend(list.iter().map(|item| (tested.clone(), item.clone())));
+        }
+        it.map_children(&mut |it| value(it, found), &mut |it| filter(it, found))
+    }
+    let found = Found::default();
+    scan.map_children(&mut |it| value(it, &found), &mut |it| filter(it, &found));
+    found.into_inner()
 }
 
 fn pairs<'a, T>(now: &'a [T], stored: &'a [T]) -> Option<impl Iterator<Item = (&'a T, &'a T)>> {

@@ -118,6 +118,8 @@ pub struct Dialect {
     pub is_druids: bool,
     /// Whether a cast heeds its type's length or scale. It does not in Druid, and did not before 0.3.1.
     pub heeds_sizes: bool,
+    /// Whether the query stands for a summary. That groups JSON by its text, so that it can answer any function of it.
+    pub is_summary: bool,
     /// The format of the release whose expressions the text is compiled to. A summary is found by its expressions, and
     /// one that outlives its raw rows cannot be built again. So whatever changes the expression of a text must keep the
     /// old one for earlier releases.
@@ -125,7 +127,7 @@ pub struct Dialect {
 }
 
 impl Dialect {
-    pub const BATON: Self = Self { is_druids: false, heeds_sizes: true, release: Format::NEWEST };
+    pub const BATON: Self = Self { is_druids: false, heeds_sizes: true, is_summary: false, release: Format::NEWEST };
     pub const DRUID: Self = Self { is_druids: true, heeds_sizes: false, ..Self::BATON };
 
     /// The dialects in which an earlier release may have compiled a text, from the nearest to [`Self::BATON`] on.

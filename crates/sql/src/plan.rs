@@ -187,7 +187,7 @@ impl Planner {
         query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(own_type))).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
-            Mode::Run => self.analyze(resolved.logical, None, Format::NEWEST)?.1,
+            Mode::Run => self.analyze(resolved.logical, None, Dialect::BATON)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
         Ok(Description { schema, parameters, long_quantities })
@@ -208,7 +208,7 @@ impl Planner {
     /// Translates the text of an expression over one row of `table` into an expression that a scan can compute.
     pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
         let (value, rows) = self.over_rows(text, table)?;
-        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Format::NEWEST)?;
+        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON)?;
         let is_condition = *schema.field(0).data_type() == DataType::Boolean;
         let pushed = match self.simplify(with_types(plan, &schema)?)? {
             LogicalPlan::Projection(top) => match &*top.input {
@@ -230,7 +230,7 @@ impl Planner {
     /// Translates the text of a condition on one row of `table` into a filter that a scan can evaluate.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
         let (condition, rows) = self.over_rows(text, table)?;
-        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Format::NEWEST)?;
+        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Dialect::BATON)?;
         let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,
@@ -326,7 +326,8 @@ impl Planner {
     }
 
     /// Resolves the types, and also gives the columns of the result as a client is shown them.
-    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(LogicalPlan, SchemaRef)> {
+    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
+        let release = dialect.release;
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
         conversions::refuse_quoted_numbers(&plan)?;
@@ -334,7 +335,7 @@ impl Planner {
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
-        let (plan, kinds) = nested::lower::lower(plan, zone, release)?;
+        let (plan, kinds) = nested::lower::lower(plan, zone, dialect)?;
         let schema = result_schema(plan.schema(), kinds);
         Ok((exact::expressions(plan, zone)?, schema))
     }
@@ -367,7 +368,7 @@ impl Planner {
         query: &Shape,
         may_take_shortcuts: bool,
     ) -> Result<QueryPlan> {
-        let (logical, schema) = self.analyze(logical, query.zone, query.dialect.release)?;
+        let (logical, schema) = self.analyze(logical, query.zone, query.dialect)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
             let marked = self.optimizer.optimize(logical.clone(), &self.context())?;

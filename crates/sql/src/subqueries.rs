@@ -4,6 +4,7 @@
 //! partner. We group the subquery by the join's keys first, so that a row has one partner at most. Null is a group like
 //! any other, so `NOT IN` still sees it. Most often the grouping is then pushed down into the subquery's scan.
 
+use crate::nested::equality::telling_groups_apart;
 use crate::pushdown::place_in;
 use datafusion::{
     common::{
@@ -84,7 +85,8 @@ fn has_unique_keys(join: &Join) -> bool {
 
 /// Whether no two rows of `plan` can agree in all of `keys`, since it is grouped by those or has only one row.
 pub fn is_unique_by(plan: &LogicalPlan, keys: &[Expr]) -> bool {
-    let places = || keys.iter().filter_map(|key| plan.schema().maybe_index_of_column(key.try_as_col()?));
+    let places =
+        || keys.iter().filter_map(|key| plan.schema().maybe_index_of_column(telling_groups_apart(key).try_as_col()?));
     let passed_on = |input, values: &[Expr]| {
         is_unique_by(
             input,

@@ -141,6 +141,7 @@ impl Engine {
     ) -> Result<Arc<Scan>, QueryError> {
         let recorder = Arc::new(Recorder { table: table.clone(), format, scans: Mutex::default() });
         let sql = format!("EXPLAIN {}", query(declared, &table.as_file()).map_err(invalid)?);
+        let dialect = Dialect { is_summary: true, ..dialect };
         self.run_once(&sql, &[], Options { plan_cache: false, dialect, ..Options::default() }, recorder.clone())
             .await?;
         let scans = recorder.scans.lock();
@@ -152,14 +153,14 @@ impl Engine {
     }
 }
 
-/// Whether only the planner knows what a summary's text means. Without it, `MIN` and `MAX` of JSON go by the text, as they did
-/// before 0.3.1.
+/// Whether only the planner knows what a summary's text means. Without it, `MIN`, `MAX` and `APPROX_COUNT_DISTINCT` of JSON go by
+/// the text, as they did before 0.3.1.
 pub fn needs_planner(declared: &DeclaredSummary, table: &TableSpec) -> bool {
     let is_json =
         |value: &Expr| table.columns.queryable().any(|it| it.kind == ColumnType::Json && it.value() == *value);
-    let orders_json = |it: &Aggregate| matches!(&it.function, Function::Min(it) | Function::Max(it) if is_json(it));
+    let compares_json = |it: &Aggregate| matches!(&it.function, Function::Min(it) | Function::Max(it) | Function::ApproxDistinct(it) if is_json(it));
     let plain = declared.definition(table).ok().flatten().filter(|_| declared.compiled.is_none());
-    plain.is_none_or(|plain| plain.aggregates().iter().any(orders_json))
+    plain.is_none_or(|plain| plain.aggregates().iter().any(compares_json))
 }
 
 fn cannot_be_kept() -> QueryError {

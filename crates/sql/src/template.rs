@@ -10,7 +10,7 @@ use crate::{
     values,
 };
 use baton_types::{
-    ColumnType, Grain, Interval, Intervals, Millis, TIME, TableScan, Value,
+    ColumnType, Grain, Interval, Intervals, Millis, TIME, TableScan, Value, json,
     scan::{Expr, Filter, Scan},
 };
 use datafusion::error::Result;
@@ -192,7 +192,28 @@ fn zeros(value: &Value) -> Option<[Value; 2]> {
     matches!(value, Value::Double(double) if *double == 0.0).then_some([Value::Double(-0.0), Value::Double(0.0)])
 }
 
+/// Tests JSON for each spelling of the listed values instead of for their keys, if those are few. Indexes and earlier
+/// releases know the text alone.
+fn one_of_json(key: &Expr, list: &[Value]) -> Option<Filter> {
+    /// The most spellings of one value, and the most bytes that they may have together.
+    const MAX_SPELLINGS: usize = 16;
+    const MAX_BYTES: usize = 1024;
+    let (value, mut texts) = (kernel::keyed_json(key)?, Vec::new());
+    for item in list {
+        let Value::String(text) = item else { return None };
+        let most = (MAX_BYTES / text.len().max(1)).clamp(1, MAX_SPELLINGS);
+        // A text that is no key equals none.
+        if json::equality_key(text) == *text {
+            texts.extend(json::spellings(text, most)?.into_iter().map(Value::String));
+        }
+    }
+    Some(one_of(value.clone(), texts))
+}
+
 fn one_of(value: Expr, mut list: Vec<Value>) -> Filter {
+    if let Some(of_texts) = one_of_json(&value, &list) {
+        return of_texts;
+    }
     list.extend(list.iter().find_map(zeros).into_iter().flatten());
     list.sort_unstable();
     list.dedup();

@@ -1,5 +1,5 @@
 //! Functions of arrays, which they take and give as [canonical text](json). [`crate::nested`] turns a query's calls
-//! into these. Equal elements have equal text, so most need not know the elements' type.
+//! into these. Equal elements have equal text, or are given as their keys, so most need not know the elements' type.
 
 use super::scalar::{Call, Definition, check_length, define};
 use crate::error::invalid;
@@ -60,7 +60,8 @@ pub const FUNCTIONS: &[Definition] = &[
     define("array_sorted_set", &[Text, Text], 2..=2, Text, |c| {
         let (kind, mut all) = (element_type(c)?, Vec::from_iter(elements(c.text(0))));
         all.sort_by_cached_key(|element| sort_key(element, kind));
-        all.dedup();
+        let mut seen = HashSet::new();
+        all.retain(|element| seen.insert(json::equality_key(element)));
         array(all)
     }),
 ];

@@ -58,6 +58,7 @@ pub const FUNCTIONS: &[Definition] =
             stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).unwrap_or(None))
         }),
         define(json::SORT_KEY_FUNCTION, &[Text], 1..=1, Text, |c| Ok(Value::String(json::sort_key(c.text(0))))),
+        define(json::EQUALITY_KEY_FUNCTION, &[Text], 1..=1, Text, |c| Ok(Value::String(json::equality_key(c.text(0))))),
         define("string_to_json", &[Text], 1..=1, Text, |c| stored(Some(quoted(c.text(0))))),
         define("double_to_json", &[Double], 1..=1, Text, |c| {
             stored(Some(json::of_scalar(&Value::Double(c.double(0)))))

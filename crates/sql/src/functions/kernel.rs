@@ -33,7 +33,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null fold_case logarithm \
-    digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor";
+    digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;
@@ -108,7 +108,7 @@ pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>
     // The bound on a string that is made from a computed one grows with each level, until a scan refuses it as too costly.
     let is_computed = |argument: &Expr| !matches!(argument, Expr::Column(_) | Expr::Literal(..));
     let may_grow = kind == ColumnType::String
-        && ![super::EMPTY_TO_NULL, json::BOOLEAN_DIGIT_FUNCTION].contains(&name)
+        && ![super::EMPTY_TO_NULL, json::BOOLEAN_DIGIT_FUNCTION, json::EQUALITY_KEY_FUNCTION].contains(&name)
         && arguments.iter().any(|it| it.kind() == kind && is_computed(it));
     Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
 }
@@ -128,12 +128,21 @@ pub fn fold(value: Expr) -> Option<Expr> {
 /// check can read it without computing anything.
 pub fn null_source(value: &Expr) -> &Expr {
     /// These give null only for null.
-    const STRICT: [&str; 8] = ["btrim", "initcap", "length", "lower", "ltrim", "reverse", "rtrim", "upper"];
+    const STRICT: [&str; 9] =
+        ["btrim", "initcap", json::EQUALITY_KEY_FUNCTION, "length", "lower", "ltrim", "reverse", "rtrim", "upper"];
     match value {
         Expr::Call(call) if call.arguments.len() == 1 && STRICT.contains(&call.name.as_str()) => {
             null_source(&call.arguments[0])
         }
         _ => value,
+    }
+}
+
+/// The JSON value of which `value` is the equality key, if it is one.
+pub fn keyed_json(value: &Expr) -> Option<&Expr> {
+    match value {
+        Expr::Call(call) if call.name == json::EQUALITY_KEY_FUNCTION => call.arguments.first(),
+        _ => None,
     }
 }
 
@@ -245,6 +254,7 @@ impl BoundCall {
             "ipv4_stringify" => "255.255.255.255".len(),
             "lower" | "upper" | "initcap" | super::FOLD_CASE => CASE_GROWTH * text,
             "array_element" | json::BOOLEAN_DIGIT_FUNCTION | json::VALUE_FUNCTION | "json_query" => text,
+            json::EQUALITY_KEY_FUNCTION => text,
             "array_slice" => match self.literal(2) {
                 Some(Value::Long(end)) => {
                     capped(text.saturating_add(NESTED_GROWTH.saturating_mul(end.max(0) as usize)))

@@ -2,7 +2,7 @@
 //! canonical text.
 
 use super::{
-    JSON, element_of, is_nested, list_of, lists,
+    JSON, element_of, has_json, is_nested, list_of, lists,
     typed::{Typed, as_element, call, common_element, element_name},
 };
 use crate::error::{invalid, unsupported};
@@ -17,7 +17,7 @@ use datafusion::{
 };
 use std::{any::Any, sync::Arc};
 
-/// Calls that only [`super::syntax`] and [`super::lower`] write.
+/// Calls that only [`super::syntax`], [`super::equality`] and [`super::lower`] write.
 pub const MAKE_ARRAY: &str = "make_array";
 pub const CAST_TO_ARRAY: &str = "cast_to_array";
 pub const TRY_CAST_TO_ARRAY: &str = "try_cast_to_array";
@@ -30,8 +30,12 @@ pub const FLATTEN: &str = "flatten_arrays";
 pub const SORTED_SET: &str = "sorted_set";
 pub const SORT_KEY: &str = "sort_key_of";
 pub const OF_SORT_KEY: &str = "json_of_sort_key";
+pub const EQUALITY_KEY: &str = "equality_key_of";
+pub const OF_GROUP: &str = "json_of_group";
 pub const UNNESTED: &str = "unnested";
 pub const TO_ARRAY: &str = "mv_to_array";
+
+pub const TO_JSON_STRING: &str = "to_json_string";
 
 /// The functions that compare the elements of their arguments.
 const COMPARING: [&str; 8] = [
@@ -159,6 +163,21 @@ const FORMS: &[Form] = &[
         let last_part = vec![only(arguments)?.to(&Utf8)?, lit(json::KEY_SEPARATOR), lit(-1_i64)];
         Some(Typed::new(crate::functions::library_call("split_part", last_part), JSON))
     }),
+    form(EQUALITY_KEY, "(value)", |arguments| {
+        let value = only(arguments)?;
+        let kind = match element_of(&value.kind) {
+            _ if has_json(&value.kind) => value.kind.clone(),
+            _ if !value.element().is_numeric() => return Some(value),
+            Some(_) => list_of(JSON),
+            None => JSON,
+        };
+        Some(Typed::new(call(json::EQUALITY_KEY_FUNCTION, [value.json()]), kind))
+    }),
+    // The key is null in a grouping set that leaves it out.
+    form(OF_GROUP, "(key, string)", |arguments| {
+        let [key, text] = exactly(arguments)?;
+        Some(Typed::new(when(key.expr.is_not_null(), text.to(&Utf8)?).end().ok()?, key.kind))
+    }),
     // Only its type is ever used: see `super::unnest`.
     form(UNNESTED, "(array)", |arguments| Some(Typed::new(Expr::default(), only(arguments)?.element()))),
     form(json::VALUE_FUNCTION, "(json, path)", |arguments| at_path(json::VALUE_FUNCTION, arguments, Utf8)),
@@ -179,7 +198,7 @@ const FORMS: &[Form] = &[
     }),
     form("parse_json cast_to_json", "(string)", |arguments| Some(Typed::new(only(arguments)?.to(&JSON)?, JSON))),
     form("try_parse_json", "(string)", |arguments| Some(Typed::new(document(only(arguments)?), JSON))),
-    form("to_json_string", "(value)", |arguments| Some(Typed::new(only(arguments)?.json(), Utf8))),
+    form(TO_JSON_STRING, "(value)", |arguments| Some(Typed::new(only(arguments)?.json(), Utf8))),
 ];
 
 fn exactly<const COUNT: usize>(arguments: Vec<Typed>) -> Option<[Typed; COUNT]> {
@@ -290,12 +309,25 @@ pub fn function(name: &str) -> Option<Arc<ScalarUDF>> {
 
 /// A call of one of these functions.
 pub fn typed_call(name: &str, argument: Expr) -> Expr {
-    function(name).expect("the planner names only functions that exist").call(vec![argument])
+    typed_call_of(name, vec![argument])
+}
+
+pub fn typed_call_of(name: &str, arguments: Vec<Expr>) -> Expr {
+    function(name).expect("the planner names only functions that exist").call(arguments)
 }
 
 impl TypedFunction {
     pub fn of(call: &ScalarFunction) -> Option<&Self> {
         (call.func.inner().as_ref() as &dyn Any).downcast_ref()
+    }
+
+    fn compares(&self) -> bool {
+        COMPARING.iter().any(|name| self.form.names.split(' ').any(|own| own == *name))
+    }
+
+    /// Whether it looks for the elements of one argument in another.
+    pub fn matches_elements(&self) -> bool {
+        self.compares() || self.name.starts_with("mv_filter_")
     }
 
     /// Refuses to look for a time or a double among strings, or the reverse, which would compare their texts.
@@ -310,12 +342,11 @@ impl TypedFunction {
             let mut known = arguments.iter().filter(|it| !matches!(it.expr, Expr::Placeholder(_)));
             known.any(|it| test(element_of(&it.kind).unwrap_or(&it.kind)) && !it.is_array_literal())
         };
-        let compares = COMPARING.iter().any(|name| self.form.names.split(' ').any(|own| own == *name));
         // Druid's own functions compare a long with a string as text. `ANY` must give what `IN` gives.
         let is_misread = if self.name == "any_equals" { DataType::is_numeric } else { DataType::is_floating };
         let has_time = has(DataType::is_temporal);
         if has(DataType::is_string)
-            && (compares && (has_time || has(is_misread))
+            && (self.compares() && (has_time || has(is_misread))
                 || [CAST_TO_ARRAY, TRY_CAST_TO_ARRAY].contains(&self.name) && has_time)
         {
             return Err(invalid(

@@ -3,12 +3,13 @@
 use super::{
     JSON,
     calls::{self, TypedFunction},
-    dates, element_of, is_nested,
+    dates, element_of, equality, is_nested,
     json_text::{Scope, outer_json_columns},
     lowered_type, shown_kind,
     typed::{self, Typed, read_scalar},
 };
 use crate::{
+    Dialect,
     catalog::{PlanSource, SourceKind},
     error::{invalid, unsupported},
     functions::{self, APPROX_DISTINCT, NAMED},
@@ -54,7 +55,7 @@ const OPAQUE_FUNCTIONS: [&str; 13] = [
 ];
 
 /// Gives the plan in the stored types alone, and the type as which each column of its result is shown.
-pub fn lower(plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(LogicalPlan, Vec<ColumnType>)> {
+pub fn lower(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
     let shown = |(place, field): (usize, &FieldRef)| match shown_kind(field.data_type()) {
         ColumnType::Timestamp if dates::is_date(&plan, place) => ColumnType::Date,
         kind => kind,
@@ -63,7 +64,15 @@ pub fn lower(plan: LogicalPlan, zone: Option<Tz>, release: Format) -> Result<(Lo
     if !needs_lowering(&plan, zone)? {
         return Ok((plan, kinds));
     }
-    let plan = if release >= Format::V0_3_1 { plan.transform_up_with_subqueries(json_extremes)?.data } else { plan };
+    let release = dialect.release;
+    let by_value = |node| {
+        let node = equality::compare(node)?;
+        if dialect.is_summary { Ok(node) } else { node.transform_data(equality::group) }
+    };
+    let plan = match release >= Format::V0_3_1 {
+        true => plan.transform_up_with_subqueries(json_extremes)?.data.transform_up_with_subqueries(by_value)?.data,
+        false => plan,
+    };
     let outer = outer_json_columns(&plan)?;
     let plan = plan
         .transform_down_up_with_subqueries(
@@ -403,6 +412,7 @@ impl Lowering<'_> {
         let is_multi_value = |name: &str| name != calls::TO_ARRAY && (name.starts_with("mv_") || name.ends_with("_mv"));
         match key {
             Expr::Alias(alias) => self.check_key(&alias.expr),
+            Expr::ScalarFunction(call) if call.name() == calls::EQUALITY_KEY => self.check_key(&call.args[0]),
             Expr::ScalarFunction(call) if is_multi_value(call.name()) && self.is_array(key) => Err(unsupported(
                 "to group by each of several values, write CROSS JOIN UNNEST(...) AS u(x), and group by x",
             )),

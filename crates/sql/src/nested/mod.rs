@@ -7,6 +7,7 @@
 
 pub mod calls;
 pub mod dates;
+pub mod equality;
 pub mod json_text;
 pub mod lists;
 pub mod literals;
@@ -34,6 +35,11 @@ fn element_of(list: &DataType) -> Option<&DataType> {
 
 fn is_nested(kind: &DataType) -> bool {
     *kind == JSON || element_of(kind).is_some()
+}
+
+/// Whether it is JSON, or an array of that.
+fn has_json(kind: &DataType) -> bool {
+    *kind == JSON || element_of(kind).is_some_and(has_json)
 }
 
 /// The type that stands for `kind` once it is lowered.

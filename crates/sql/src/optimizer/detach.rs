@@ -5,6 +5,7 @@ use super::columns;
 use crate::{
     error::unsupported,
     functions::APPROX_DISTINCT,
+    nested::equality::text_of_row,
     pushdown::{place_in, substitute},
 };
 use datafusion::{
@@ -93,9 +94,14 @@ impl Detached {
                 if has_no_effect { Ok(input) } else { Err(refusal("LIMIT or OFFSET")) }
             }
             // Grouping without aggregates only removes duplicates.
-            LogicalPlan::Aggregate(it) if need < Need::All && it.aggr_expr.is_empty() && has_plain_keys(it) => {
-                let input = of(&it.input, need)?;
-                Ok(Self { columns: input.inline_all(&it.group_expr, it.input.schema())?, ..input })
+            LogicalPlan::Aggregate(it)
+                if need < Need::All
+                    && has_plain_keys(it)
+                    && let Some(texts) = it.aggr_expr.iter().map(text_of_row).collect::<Option<Vec<_>>>() =>
+            {
+                let (input, values) =
+                    (of(&it.input, need)?, Vec::from_iter(it.group_expr.iter().chain(texts).cloned()));
+                Ok(Self { columns: input.inline_all(&values, it.input.schema())?, ..input })
             }
             LogicalPlan::Aggregate(it) => of(&it.input, Need::All)?.without_total()?.aggregate(it, names),
             LogicalPlan::Window(it) => of(&it.input, Need::All)?.without_total()?.window(it, names),

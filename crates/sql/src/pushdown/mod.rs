@@ -139,6 +139,13 @@ impl Outputs {
                 {
                     self.value(value)
                 }
+                // A summary may have the value, but not the column that it is taken from.
+                (None, Expr::ScalarFunction(call))
+                    if call.name() == baton_types::json::EQUALITY_KEY_FUNCTION
+                        && let Some(value) = table.value(&call.args[0]).filter(|value| !value.can_fail()) =>
+                {
+                    call.func.call(vec![self.value(value)])
+                }
                 _ => return Ok(Transformed::no(expr)),
             };
             Ok(Transformed::new(replaced, true, datafusion::common::tree_node::TreeNodeRecursion::Jump))

@@ -71,7 +71,7 @@ impl Translator<'_> {
             }
             Expr::InList(it) => {
                 let list = it.list.iter().map(hole).collect::<Option<_>>()?;
-                Condition::In { value: self.operand(&it.expr)?, list, negated: it.negated == wanted }
+                self.is_in(&it.expr, list, it.negated == wanted)?
             }
             Expr::Like(it) if it.escape_char.is_none_or(|escape| escape == '\\') => {
                 self.like(&it.expr, text(&it.pattern)?, it.case_insensitive, wanted != it.negated)?
@@ -94,6 +94,16 @@ impl Translator<'_> {
         }
     }
 
+    fn is_in(self, value: &Expr, list: Vec<Hole>, negated: bool) -> Option<Condition> {
+        if let Some(value) = self.operand(value) {
+            return Some(Condition::In { value, list, negated });
+        }
+        // Nodes that lack the key of JSON can still test its text, if the list is known.
+        let key = self.plain_in_any_format(value).filter(|it| kernel::keyed_json(it).is_some())?;
+        let of_texts = Condition::In { value: key, list, negated }.bind(&[]).ok();
+        of_texts.filter(super::upgrade::is_known_to_all_nodes).map(Condition::Fixed)
+    }
+
     fn like(self, value: &Expr, pattern: String, ignore_case: bool, wanted: bool) -> Option<Condition> {
         // Implementations disagree on a backslash before anything else, and on the case of letters beyond ASCII.
         let plain = pattern.replace("\\\\", "").replace("\\%", "").replace("\\_", "");
@@ -107,21 +117,19 @@ impl Translator<'_> {
 
     fn compare(self, left: &Expr, op: Operator, right: &Expr) -> Option<Condition> {
         let (value, op, bound) = match (hole(left), hole(right)) {
-            (_, Some(bound)) => (self.operand(left)?, op, bound),
-            (Some(bound), _) => (self.operand(right)?, op.swap()?, bound),
+            (_, Some(bound)) => (left, op, bound),
+            (Some(bound), _) => (right, op.swap()?, bound),
             _ => return self.compare_values(left, op, right).map(Condition::Fixed),
         };
         let comparison = match op {
-            Operator::Eq | Operator::NotEq => {
-                return Some(Condition::In { value, list: vec![bound], negated: op == Operator::NotEq });
-            }
+            Operator::Eq | Operator::NotEq => return self.is_in(value, vec![bound], op == Operator::NotEq),
             Operator::Lt => Comparison::Less,
             Operator::LtEq => Comparison::AtMost,
             Operator::GtEq => Comparison::AtLeast,
             Operator::Gt => Comparison::Greater,
             _ => return None,
         };
-        Some(Condition::Compare(value, comparison, bound))
+        Some(Condition::Compare(self.operand(value)?, comparison, bound))
     }
 
     fn compare_values(self, left: &Expr, op: Operator, right: &Expr) -> Option<Filter> {

@@ -1,18 +1,21 @@
 //! Arrays and JSON values, which are stored as strings that hold their *canonical text*.
 //!
 //! Canonical text is JSON without white space, with each object's members in order of name and none twice, and with one
-//! spelling for each string and number. So equal values have equal bytes: a dictionary holds each once, and comparing,
-//! grouping and counting them need no parser. An array of scalars is a JSON array whose elements have its type or are null.
+//! spelling for each string, integer and double. An array of scalars is a JSON array whose elements have its type or are
+//! null. So equal arrays have equal bytes: a dictionary holds each once, and comparing, grouping and counting them need no
+//! parser. JSON may have `1` or `1.0` in the same place, and is compared by its [`equality_key`].
 //!
 //! Everything that reads canonical text gives some answer for any other text too, and never panics.
 
 mod canonical;
+mod equality;
 mod order;
 mod path;
 pub mod path_column;
 mod read;
 
 pub use canonical::{Mismatch, canonical, canonical_of, of_scalar};
+pub use equality::{equality_key, spellings};
 pub use order::{KEY_SEPARATOR, sort_key};
 pub use path::{Path, Step};
 pub use read::{NULL, elements, members, scalar_text, to_boolean, to_double, to_long, to_value};
@@ -25,6 +28,8 @@ pub const DOUBLE_FUNCTION: &str = "as_double";
 pub const BOOLEAN_DIGIT_FUNCTION: &str = "boolean_to_digit";
 /// The scalar function that applies [`sort_key`].
 pub const SORT_KEY_FUNCTION: &str = "json_sort_key";
+/// The scalar function that applies [`equality_key`].
+pub const EQUALITY_KEY_FUNCTION: &str = "json_equality_key";
 
 /// The text of an array that has these elements, each of which is canonical text.
 pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {

@@ -1,6 +1,6 @@
 //! The order of JSON values, which is not that of their text: there 10 is less than 9.
 
-use super::read::{scalar_text, string_length};
+use super::read::{scalar_text, tokens};
 use std::fmt::Write;
 
 /// What stands between a [`sort_key`] and the value's own text, which never has it.
@@ -12,15 +12,9 @@ const INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// A string that sorts as the value does: null, strings, numbers, booleans, arrays and objects, the last two by their items.
 /// It ends with the value's text, which tells `1` from `1.0`.
 pub fn sort_key(text: &str) -> String {
-    let (mut key, mut rest) = (String::new(), text);
-    while let Some(first) = rest.bytes().next() {
-        let length = match first {
-            b'"' => string_length(rest.as_bytes()),
-            b'[' | b']' | b'{' | b'}' | b',' | b':' => 1,
-            _ => rest.find([',', ']', '}']).unwrap_or(rest.len()),
-        };
-        let (token, after) = rest.split_at(length);
-        match first {
+    let mut key = String::new();
+    for token in tokens(text) {
+        match token.as_bytes()[0] {
             b',' | b':' => {}
             b']' | b'}' => key.push('0'),
             b'n' => key.push('1'),
@@ -31,7 +25,6 @@ pub fn sort_key(text: &str) -> String {
             b'{' => key.push('7'),
             _ => push_number(&mut key, token),
         }
-        rest = after;
     }
     key + KEY_SEPARATOR + text
 }

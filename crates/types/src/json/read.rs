@@ -6,7 +6,7 @@ use std::borrow::Cow;
 pub const NULL: &str = "null";
 
 /// The length of the string at the start of `text`, with its quotes.
-pub(super) fn string_length(text: &[u8]) -> usize {
+fn string_length(text: &[u8]) -> usize {
     let mut at = 1;
     while at < text.len() {
         match text[at] {
@@ -16,6 +16,20 @@ pub(super) fn string_length(text: &[u8]) -> usize {
         }
     }
     text.len()
+}
+
+/// The scalars, names and marks of `text`, in order. None is empty.
+pub(super) fn tokens(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let length = match text.bytes().next()? {
+            b'"' => string_length(text.as_bytes()),
+            b'[' | b']' | b'{' | b'}' | b',' | b':' => 1,
+            _ => text.find([',', ']', '}']).unwrap_or(text.len()),
+        };
+        let (token, rest) = text.split_at(length);
+        text = rest;
+        Some(token)
+    })
 }
 
 /// Splits `text` at its first `separator` that is outside all strings, arrays and objects.
