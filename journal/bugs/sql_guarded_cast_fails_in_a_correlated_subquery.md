@@ -8,8 +8,8 @@
 lacked the equalities that it needs to become a join.
 
 **Fix.** The second plan copies the outer query's guards into the subquery's operands that read the outer row. An equality still counts as one if
-earlier equalities guard its outer side, and below a total or a window no other guard mixes the two sides. [Two forms still
-fail](sql_guarded_cast_fails_below_a_correlated_total.md).
+earlier equalities guard its outer side, and below a total or a window no other guard mixes the two sides. [Two forms needed
+a third plan](sql_guarded_cast_fails_below_a_correlated_total.md).
 
 **Test.** The script, and `crates/sql/tests/sql/cases/subqueries.txt`.
 

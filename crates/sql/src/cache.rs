@@ -5,7 +5,7 @@ use crate::{
     Parameter, Statement,
     catalog::SourceKind,
     parse::Mode,
-    plan::{Planner, QueryPlan},
+    plan::{Attempt, Planner, QueryPlan},
     shape::{self, Argument, Lift, Shape},
 };
 use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, work_budget};
@@ -97,22 +97,17 @@ impl PlanCache {
 
     pub fn cached_or_planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let bound = self.bind_shape(statement, Lookup::PlanIfMissing, snapshot);
-        bound.map_or_else(|| self.plan_uncached(statement, true, snapshot), Ok)
+        bound.map_or_else(|| self.plan_uncached(statement, Attempt::Shortcuts, snapshot), Ok)
     }
 
     /// Does all that [`Self::cached_or_planned`] would do with an empty cache.
     pub fn planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let bound = self.bind_shape(statement, Lookup::AlwaysPlan, snapshot);
-        bound.map_or_else(|| self.plan_uncached(statement, true, snapshot), Ok)
+        bound.map_or_else(|| self.plan_uncached(statement, Attempt::Shortcuts, snapshot), Ok)
     }
 
     /// Plans the client's own text with all its values known, and neither reads nor fills the cache.
-    pub fn plan_uncached(
-        &self,
-        statement: &Statement,
-        may_take_shortcuts: bool,
-        snapshot: &dyn Snapshot,
-    ) -> Result<BoundPlan> {
+    pub fn plan_uncached(&self, statement: &Statement, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
         let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, later_stages, .. } =
             statement.options;
@@ -126,7 +121,7 @@ impl PlanCache {
             later_stages,
         };
         let before = work_budget::left();
-        let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, may_take_shortcuts, snapshot)?), &[])?;
+        let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[])?;
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })
     }
 

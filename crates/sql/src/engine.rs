@@ -19,6 +19,7 @@ use crate::{
     explain,
     parse::Mode,
     pg_catalog,
+    plan::Attempt,
     process::{self, Prefetched},
     rehearsed::{Purpose, Rehearsed},
     workers::Workers,
@@ -179,25 +180,23 @@ impl Engine {
         Box::pin(self.run_as_decided(&statement, &bound, &decision, &snapshot)).await
     }
 
-    /// Computes the exact answer. A plan that [takes shortcuts](crate::plan::QueryPlan::takes_shortcuts) and fails as
-    /// `Invalid` is tried again without them. If the second try is refused, the first error is returned.
+    /// Computes the exact answer. A plan that fails as `Invalid` is followed by the next [`Attempt`], if it names one. If that
+    /// is refused, the earlier error is returned.
     async fn run_exactly(
         &self,
         statement: &Statement<'_>,
         bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        match self.execute(statement, bound, snapshot).await {
-            Err(QueryError::Invalid(message)) if bound.plan.takes_shortcuts => {
-                match Box::pin(self.run_without_shortcuts(statement, snapshot)).await {
-                    Err(QueryError::TooLarge(_) | QueryError::Unsupported(_) | QueryError::RowsGone(_)) => {
-                        Err(QueryError::Invalid(message))
-                    }
-                    second => second,
-                }
+        let (mut result, mut next) = (self.execute(statement, bound, snapshot).await, bound.plan.next_attempt);
+        while let (Err(QueryError::Invalid(_)), Some(attempt)) = (&result, next) {
+            let again;
+            (again, next) = Box::pin(self.run_again(statement, attempt, snapshot)).await;
+            if !matches!(again, Err(QueryError::TooLarge(_) | QueryError::Unsupported(_) | QueryError::RowsGone(_))) {
+                result = again;
             }
-            result => result,
         }
+        result
     }
 
     /// Estimates the answer or computes it exactly, as `decision` says.
@@ -374,18 +373,22 @@ impl Engine {
         processes.run(statement, &prefetched(scans.iter().map(Some), fetched), snapshot).await
     }
 
-    /// Plans the statement again, without shortcuts, and runs that plan.
-    async fn run_without_shortcuts(
+    /// Plans the statement again and runs that plan. Also gives the attempt to make if this one fails.
+    async fn run_again(
         &self,
         statement: &Statement<'_>,
+        attempt: Attempt,
         snapshot: &Arc<dyn Snapshot>,
-    ) -> Result<Rows, QueryError> {
+    ) -> (Result<Rows, QueryError>, Option<Attempt>) {
+        // The worker makes all attempts itself.
         if self.processes.is_some() {
-            return self.run_in_worker(statement, Vec::new(), snapshot).await;
+            return (self.run_in_worker(statement, Vec::new(), snapshot).await, None);
         }
         let (plans, text, tables) = (self.plans.clone(), statement.to_static(), snapshot.clone());
-        let bound = self.workers.plan(move || plans.plan_uncached(&text, false, &*tables)).await?;
-        self.execute(statement, &bound, snapshot).await
+        match self.workers.plan(move || plans.plan_uncached(&text, attempt, &*tables)).await {
+            Ok(bound) => (self.execute(statement, &bound, snapshot).await, bound.plan.next_attempt),
+            Err(error) => (Err(error), (attempt == Attempt::Guarded).then_some(Attempt::PerOuterRow)),
+        }
     }
 
     /// Answers `EXPLAIN`. For `EXPLAIN ANALYZE` it also runs the query.

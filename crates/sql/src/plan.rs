@@ -49,6 +49,18 @@ use datafusion::{
 };
 use std::sync::Arc;
 
+/// The ways to plan a query, from the fastest on. Each can answer where those before it fail.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Attempt {
+    /// It may add up the aggregates of finer groups, of which one can overflow, compute an expression before its [`guards`],
+    /// or have a scan read a string with the functions of an earlier release.
+    Shortcuts,
+    /// It does none of that, but still computes a correlated subquery's aggregates for rows that no outer row asks for.
+    Guarded,
+    /// It computes those for each outer row, from that row's partners alone.
+    PerOuterRow,
+}
+
 /// A planned query. It holds no rows and its scans are templates, so it can be cached and bound to other values.
 pub struct QueryPlan {
     pub mode: Mode,
@@ -62,10 +74,8 @@ pub struct QueryPlan {
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
     pub cost: Cost,
-    /// Whether the plan may fail although the query has an answer. It may add up the aggregates of finer groups, of which
-    /// one can overflow, compute an expression before its [`guards`], or have a scan read a string with the functions of an
-    /// earlier release.
-    pub takes_shortcuts: bool,
+    /// Set if the plan may fail although the query has an answer: how to plan it then.
+    pub next_attempt: Option<Attempt>,
     /// Set if the query allows an estimate and reads a table: how to estimate it, or why that is impossible. The other fields always
     /// describe the plan of the exact answer.
     pub estimable: Option<Result<Arc<Estimable>, Obstacle>>,
@@ -137,9 +147,9 @@ impl Planner {
     }
 
     /// Plans a client's own text, in which all literals, all parameters and the current time are known.
-    pub fn plan(&self, query: &Shape, may_take_shortcuts: bool, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
-        let _format = FormatGuard::new(snapshot.format(), query.later_stages, may_take_shortcuts);
-        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_take_shortcuts)?;
+    pub fn plan(&self, query: &Shape, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
+        let _format = FormatGuard::new(snapshot.format(), query.later_stages, attempt == Attempt::Shortcuts);
+        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, attempt)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
 
@@ -148,7 +158,7 @@ impl Planner {
     /// knowing the value might then give a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
         let _format = FormatGuard::new(snapshot.format(), shape.later_stages, true);
-        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
+        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, Attempt::Shortcuts)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
 
@@ -366,12 +376,12 @@ impl Planner {
         &self,
         Resolved { mode, is_plain, logical, tables }: Resolved,
         query: &Shape,
-        may_take_shortcuts: bool,
+        attempt: Attempt,
     ) -> Result<QueryPlan> {
         let (logical, schema) = self.analyze(logical, query.zone, query.dialect)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
-            let marked = self.optimizer.optimize(logical.clone(), &self.context())?;
+            let marked = self.optimizer.optimize(logical.clone(), false, &self.context())?;
             // Conditions that exclude each other leave no table to read, and so nothing to estimate.
             let estimable =
                 (!sources(&marked)?.is_empty()).then(|| Estimable::of(&marked, query.allows_estimate).map(Arc::new));
@@ -380,20 +390,32 @@ impl Planner {
             (logical, None)
         };
         let substitutes = pushdown::may_substitute_in(&logical)?;
+        let (may_take_shortcuts, per_outer_row) = (attempt == Attempt::Shortcuts, attempt == Attempt::PerOuterRow);
+        let mut is_correlated = false;
         let (logical, direct, takes_shortcuts) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
             Some((logical, direct)) => (logical, Some(direct), substitutes),
             None => {
-                let may_need_guards = guards::may_be_needed(&logical)?;
-                let with_guards = |plan| {
-                    if may_need_guards && !may_take_shortcuts { guards::copy_into_operands(plan) } else { Ok(plan) }
+                bounds::for_each_term(&logical, |term| {
+                    is_correlated |= matches!(term, Expr::OuterReferenceColumn(..))
+                })?;
+                let may_need_guards = per_outer_row || guards::may_be_needed(&logical)?;
+                let with_guards = |plan, per_outer_row| match may_need_guards && !may_take_shortcuts {
+                    true => guards::copy_into_operands(plan, per_outer_row),
+                    false => Ok(plan),
                 };
+                let logical =
+                    self.optimizer.optimize(with_guards(logical, per_outer_row)?, per_outer_row, &self.context())?;
                 // The optimizer joins the conditions of a subquery to those above it, which they then guard too.
-                let logical = with_guards(self.optimizer.optimize(with_guards(logical)?, &self.context())?)?;
+                let logical = with_guards(logical, false)?;
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_take_shortcuts)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(logical)?, query.zone)?;
                 let direct = DirectProjection::of(&logical);
                 (logical, direct, regroups || may_need_guards || substitutes)
             }
+        };
+        let next_attempt = match takes_shortcuts && may_take_shortcuts {
+            true => Some(Attempt::Guarded),
+            false => (is_correlated && !per_outer_row).then_some(Attempt::PerOuterRow),
         };
         let sources = sources(&logical)?;
         let row_bytes = bounds::row_bytes(&logical)?;
@@ -405,7 +427,7 @@ impl Planner {
             cost: Cost::of(&logical)?,
             logical,
             sources,
-            takes_shortcuts,
+            next_attempt,
             estimable,
             tables,
         })

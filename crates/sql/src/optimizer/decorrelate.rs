@@ -6,7 +6,8 @@
 
 use super::{
     columns,
-    detach::{Detached, Need, is_correlated, is_lateral},
+    detach::{Context, Detached, Need, is_correlated, is_lateral},
+    per_row,
 };
 use crate::{
     error::unsupported,
@@ -16,10 +17,10 @@ use crate::{
 use datafusion::{
     common::{
         Column, DFSchema, NullEquality, ScalarValue,
-        alias::AliasGenerator,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
+    functions_aggregate::expr_fn::count,
     logical_expr::{
         BinaryExpr, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, Projection, Subquery,
         binary_expr,
@@ -32,13 +33,18 @@ use datafusion::{
 };
 use std::{mem, sync::Arc};
 
-pub fn subqueries_as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+pub fn subqueries_as_joins(
+    plan: LogicalPlan,
+    per_outer_row: bool,
+    config: &dyn OptimizerConfig,
+) -> Result<LogicalPlan> {
     // Simplifying a subquery can bring out an equality that ties it, as when each side of an `OR` has that.
     let simplify =
         |subquery: LogicalPlan| subquery.transform_up(|node| SimplifyExpressions::new().rewrite(node, config));
     let node = |node: LogicalPlan| {
         let node = if matches!(node, LogicalPlan::Subquery(_)) { simplify(node)?.data } else { node };
-        rewrite(with_true_correlations(node)?, config.alias_generator()).map(Transformed::yes)
+        rewrite(with_true_correlations(node)?, Context { names: config.alias_generator(), per_outer_row })
+            .map(Transformed::yes)
     };
     let plan = plan.transform_up_with_subqueries(node)?.data;
     if is_correlated(&plan) {
@@ -67,15 +73,15 @@ pub fn has_subquery(expr: &Expr) -> bool {
     expr.exists(|term| Ok(needs_join(term))).unwrap_or(true)
 }
 
-fn rewrite(node: LogicalPlan, names: &AliasGenerator) -> Result<LogicalPlan> {
+fn rewrite(node: LogicalPlan, context: Context) -> Result<LogicalPlan> {
     let has_any = node.expressions().iter().any(has_subquery);
     match node {
-        LogicalPlan::Join(join) if has_any => without_subqueries_in_condition(join, names),
-        LogicalPlan::Join(join) if is_lateral(&join.right) => lateral(join, names),
+        LogicalPlan::Join(join) if has_any => without_subqueries_in_condition(join, context),
+        LogicalPlan::Join(join) if is_lateral(&join.right) => lateral(join, context),
         _ if !has_any => Ok(node),
-        LogicalPlan::Filter(filter) => filtered(filter.input, filter.predicate, names),
+        LogicalPlan::Filter(filter) => filtered(filter.input, filter.predicate, context),
         LogicalPlan::Projection(Projection { expr, input, schema, .. }) => {
-            let mut outer = Outer { rows: input, names };
+            let mut outer = Outer { rows: input, context };
             let values = expr.into_iter().map(|it| outer.value(it.unalias())).collect::<Result<_>>()?;
             project_as(Arc::unwrap_or_clone(outer.rows), values, &schema)
         }
@@ -83,9 +89,14 @@ fn rewrite(node: LogicalPlan, names: &AliasGenerator) -> Result<LogicalPlan> {
     }
 }
 
-fn filtered(input: Arc<LogicalPlan>, condition: Expr, names: &AliasGenerator) -> Result<LogicalPlan> {
-    let (kept, mut outer, mut rest) = (columns(&input), Outer { rows: input, names }, Vec::new());
-    for part in split_conjunction_owned(condition) {
+fn filtered(input: Arc<LogicalPlan>, condition: Expr, context: Context) -> Result<LogicalPlan> {
+    let (kept, mut outer, mut rest) = (columns(&input), Outer { rows: input, context }, Vec::new());
+    let mut parts = split_conjunction_owned(condition);
+    // The optimizer could not move these below the numbering of the rows.
+    if context.per_outer_row {
+        outer.filter(parts.extract_if(.., |part| !has_subquery(part) && !part.contains_outer()).collect())?;
+    }
+    for part in parts {
         rest.extend(outer.keep(part)?);
     }
     outer.filter(rest)?;
@@ -93,14 +104,14 @@ fn filtered(input: Arc<LogicalPlan>, condition: Expr, names: &AliasGenerator) ->
 }
 
 /// Moves the subqueries of `ON` into a filter: above an inner join, or on the side that an outer join makes null.
-fn without_subqueries_in_condition(mut join: Join, names: &AliasGenerator) -> Result<LogicalPlan> {
+fn without_subqueries_in_condition(mut join: Join, context: Context) -> Result<LogicalPlan> {
     let parts = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
     let (moved, kept): (Vec<_>, _) = parts.into_iter().partition(has_subquery);
     join.filter = conjunction(kept);
     let refused = || unsupported("a subquery in the ON of an outer join may only read the side that can be null");
     let moved = conjunction(moved).ok_or_else(refused)?;
     let (side, other) = match join.join_type {
-        JoinType::Inner => return filtered(Arc::new(rewrite(LogicalPlan::Join(join), names)?), moved, names),
+        JoinType::Inner => return filtered(Arc::new(rewrite(LogicalPlan::Join(join), context)?), moved, context),
         JoinType::Left if !is_lateral(&join.right) => (&mut join.right, &join.left),
         JoinType::Right => (&mut join.left, &join.right),
         _ => return Err(refused()),
@@ -108,16 +119,17 @@ fn without_subqueries_in_condition(mut join: Join, names: &AliasGenerator) -> Re
     if !moved.column_refs().into_iter().all(|column| side.schema().has_column(column)) {
         return Err(refused());
     }
-    *side = Arc::new(filtered(side.clone(), moved, names)?);
+    *side = Arc::new(filtered(side.clone(), moved, context)?);
     let is_other = |it: &Expr| matches!(it, Expr::OuterReferenceColumn(_, column) if other.schema().has_column(column));
     if side.all_out_ref_exprs().iter().any(is_other) { Err(refused()) } else { Ok(LogicalPlan::Join(join)) }
 }
 
-fn lateral(join: Join, names: &AliasGenerator) -> Result<LogicalPlan> {
+fn lateral(join: Join, context: Context) -> Result<LogicalPlan> {
     if !matches!(join.join_type, JoinType::Inner | JoinType::Left) {
         return Err(unsupported("LATERAL takes a comma, an inner join or a left join"));
     }
-    let mut subquery = Detached::of(&join.right, Need::All, names)?;
+    let mut outer = Outer { rows: join.left.clone(), context };
+    let mut subquery = outer.detach(&join.right, Need::All)?;
     let keys = join.on.into_iter().map(|(left, right)| left.eq(right));
     if let Some(condition) = conjunction(keys.chain(join.filter)) {
         let inline = |term: Expr| match term.try_as_col().and_then(|it| join.right.schema().maybe_index_of_column(it)) {
@@ -127,7 +139,7 @@ fn lateral(join: Join, names: &AliasGenerator) -> Result<LogicalPlan> {
         let condition = condition.transform_up(inline).data()?;
         subquery = subquery.filter(condition)?;
     }
-    let (mut values, mut outer) = (columns(&join.left), Outer { rows: join.left, names });
+    let mut values = columns(&join.left);
     if join.join_type == JoinType::Left {
         values.extend(outer.columns_or_nulls(subquery)?);
     } else {
@@ -149,10 +161,20 @@ pub fn as_outer(term: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
 /// The outer query's rows, to which one subquery after another is joined.
 struct Outer<'a> {
     rows: Arc<LogicalPlan>,
-    names: &'a AliasGenerator,
+    context: Context<'a>,
 }
 
 impl Outer<'_> {
+    fn detach(&self, subquery: &LogicalPlan, need: Need) -> Result<Detached> {
+        // Rows that depend on a query further out cannot be numbered.
+        let is_here =
+            |it: &Expr| matches!(it, Expr::OuterReferenceColumn(_, column) if self.rows.schema().has_column(column));
+        let per_outer_row = self.context.per_outer_row
+            && !is_correlated(&self.rows)
+            && subquery.all_out_ref_exprs().iter().all(is_here);
+        Detached::of(subquery, need, Context { per_outer_row, ..self.context })
+    }
+
     fn filter(&mut self, conditions: Vec<Expr>) -> Result<()> {
         if let Some(condition) = conjunction(conditions) {
             self.rows = Arc::new(LogicalPlan::Filter(Filter::try_new(condition, self.rows.clone())?));
@@ -165,7 +187,7 @@ impl Outer<'_> {
     fn keep(&mut self, condition: Expr) -> Result<Option<Expr>> {
         let (subquery, join_type, compared) = match &condition {
             Expr::Exists(it) => {
-                let subquery = Detached::of(&it.subquery.subquery, Need::Existence, self.names)?;
+                let subquery = self.detach(&it.subquery.subquery, Need::Existence)?;
                 (subquery, if it.negated { JoinType::LeftAnti } else { JoinType::LeftSemi }, Vec::new())
             }
             Expr::InSubquery(it) if !has_subquery(&it.expr) => {
@@ -207,7 +229,7 @@ impl Outer<'_> {
         let replace = |term: Expr| {
             Ok(Transformed::yes(match term {
                 Expr::Exists(it) => {
-                    negate(self.exists(Detached::of(&it.subquery.subquery, Need::Existence, self.names)?)?, it.negated)
+                    negate(self.exists(self.detach(&it.subquery.subquery, Need::Existence)?)?, it.negated)
                 }
                 Expr::InSubquery(it) => negate(self.is_in(&it.expr, &it.subquery)?, it.negated),
                 Expr::SetComparison(it) => {
@@ -225,7 +247,7 @@ impl Outer<'_> {
     fn operands(&self, value: &Expr, subquery: &Subquery) -> Result<(Vec<Expr>, Detached)> {
         let values =
             in_subquery_tuple_values(value, &subquery.subquery)?.map_or_else(|| vec![value.clone()], Vec::from);
-        Ok((values, Detached::of(&subquery.subquery, Need::Set, self.names)?))
+        Ok((values, self.detach(&subquery.subquery, Need::Set)?))
     }
 
     /// Keeps the subquery's rows whose comparison with the outer row's `values` passes `test`.
@@ -239,7 +261,7 @@ impl Outer<'_> {
     }
 
     fn scalar(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
-        let subquery = Detached::of(subquery, Need::All, self.names)?;
+        let subquery = self.detach(subquery, Need::All)?;
         if subquery.total.is_none() && !is_unique_by(&subquery.rows, &subquery.keys()) {
             return Err(unsupported(
                 "a correlated subquery that is a value must have one row; select an aggregate, such as ANY_VALUE",
@@ -253,8 +275,15 @@ impl Outer<'_> {
             self.join(subquery, JoinType::LeftMark)?;
             return Ok(self.last_column());
         }
-        let having = self.join(subquery, JoinType::Left)?.total.and_then(conjunction);
-        Ok(having.map_or(lit(true), Expr::is_true))
+        let (width, has_groups) = (self.rows.schema().fields().len(), subquery.per_row.iter().any(|it| !it.is_empty()));
+        let having = self.join(subquery, JoinType::Left)?.total.and_then(conjunction).map_or(lit(true), Expr::is_true);
+        if !has_groups {
+            return Ok(having);
+        }
+        // Each outer row has become a row for each of its groups, with its number after its own columns.
+        let (number, mut has_any) = (columns(&self.rows).swap_remove(width), count(lit(1_i64)).gt(lit(0_i64)));
+        self.rows = per_row::grouped(self.rows.clone(), vec![number], &having, [&mut has_any], self.context.names)?;
+        Ok(has_any)
     }
 
     fn is_in(&mut self, value: &Expr, subquery: &Subquery) -> Result<Expr> {
@@ -301,20 +330,26 @@ impl Outer<'_> {
     /// Joins the subquery's rows by its ties, and returns it with expressions over the joined rows. If values are
     /// `compared`, the join tests whether they are `IN` the subquery, by the rules for nulls that `IN` has.
     fn join_comparing(&mut self, subquery: Detached, join_type: JoinType, compared: Vec<Expr>) -> Result<Detached> {
-        let mut subquery = subquery.renamed(self.names)?;
+        let mut subquery = subquery.renamed(self.context.names)?;
         let bind = |term| match term {
             Expr::OuterReferenceColumn(_, column) if self.rows.schema().has_column(&column) => {
                 Ok(Transformed::yes(Expr::Column(column)))
             }
             other => Ok(Transformed::no(other)),
         };
-        for expr in subquery.ties.iter_mut().chain(&mut subquery.columns).chain(subquery.total.iter_mut().flatten()) {
+        let optional = subquery.total.iter_mut().chain(&mut subquery.per_row).flatten();
+        for expr in subquery.ties.iter_mut().chain(&mut subquery.columns).chain(optional) {
             *expr = mem::take(expr).transform_up(bind).data()?;
+        }
+        if let Some(keys) = &mut subquery.per_row {
+            self.rows = per_row::numbered(self.rows.clone(), self.context.names)?;
+            keys.push(self.last_column());
         }
         let mut on = Vec::new();
         for (value, column) in compared.into_iter().zip(&subquery.columns) {
             // Only a join's first keys have these rules. They are columns, so that no later rule takes them apart.
-            let with_value = columns(&self.rows).into_iter().chain([value.alias(self.names.next("__compared"))]);
+            let with_value =
+                columns(&self.rows).into_iter().chain([value.alias(self.context.names.next("__compared"))]);
             self.rows =
                 Arc::new(LogicalPlan::Projection(Projection::try_new(with_value.collect(), self.rows.clone())?));
             on.push((self.last_column(), column.clone()));
@@ -324,6 +359,11 @@ impl Outer<'_> {
         let (constraint, nulls) = (JoinConstraint::On, NullEquality::NullEqualsNothing);
         let join = Join::try_new(self.rows.clone(), right, on, filter, join_type, constraint, nulls, values > 0)?;
         self.rows = Arc::new(LogicalPlan::Join(join.with_null_aware_value_keys(values)));
+        if let Some(keys) = subquery.per_row.take() {
+            let is_partner = self.last_column().is_not_null();
+            let values = subquery.columns.iter_mut().chain(subquery.total.iter_mut().flatten());
+            self.rows = per_row::grouped(self.rows.clone(), keys, &is_partner, values, self.context.names)?;
+        }
         Ok(subquery)
     }
 }

@@ -15,6 +15,7 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::{DataFusionError, Result},
+    functions_aggregate::expr_fn::count,
     logical_expr::{
         Aggregate, BinaryExpr, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, Limit, LogicalPlan,
         LogicalPlanBuilder, Operator, Projection, SkipType, Window, binary_expr, lit,
@@ -46,6 +47,17 @@ pub struct Detached {
     /// Set for a grand total, with the conditions of its `HAVING`. An outer row then has at most one partner. If it has
     /// none, these conditions and the columns are computed from a row of nulls, which stands for the total of nothing.
     pub total: Option<Vec<Expr>>,
+    /// Set if the aggregates are [computed for each outer row](super::per_row), with the keys of their `GROUP BY`. They then
+    /// still stand in `columns` and `total`, and `rows` are their input. Only without keys is there just one result.
+    pub per_row: Option<Vec<Expr>>,
+}
+
+/// How subqueries are detached.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub names: &'a AliasGenerator,
+    /// Whether to compute aggregates for each outer row where that is possible.
+    pub per_outer_row: bool,
 }
 
 /// The error for a correlated subquery that has `what`.
@@ -67,11 +79,20 @@ pub fn is_lateral(plan: &LogicalPlan) -> bool {
 
 impl Detached {
     /// The subqueries inside `plan` must be joins by now, unless they are scalar and uncorrelated.
-    pub fn of(plan: &LogicalPlan, need: Need, names: &AliasGenerator) -> Result<Self> {
+    pub fn of(plan: &LogicalPlan, need: Need, context: Context) -> Result<Self> {
+        let names = context.names;
         if !is_correlated(plan) && !is_lateral(plan) {
-            return Ok(Self { rows: plan.clone(), ties: Vec::new(), columns: columns(plan), total: None });
+            return Ok(Self {
+                rows: plan.clone(),
+                ties: Vec::new(),
+                columns: columns(plan),
+                total: None,
+                per_row: None,
+            });
         }
-        let of = |input, need| Self::of(input, need, names);
+        let of = |input, need| Self::of(input, need, context);
+        // What is computed from a subquery's groups needs them for all outer rows at once.
+        let whole = |input| Self::of(input, Need::All, Context { per_outer_row: false, ..context })?.without_total();
         match plan {
             LogicalPlan::Subquery(it) => of(&it.subquery, need),
             LogicalPlan::SubqueryAlias(it) => of(&it.input, need),
@@ -90,7 +111,8 @@ impl Detached {
             }
             LogicalPlan::Limit(it) => {
                 let input = of(&it.input, need)?;
-                let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || input.total.is_some());
+                let has_one_row = input.total.is_some() && input.per_row.as_ref().is_none_or(Vec::is_empty);
+                let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || has_one_row);
                 if has_no_effect { Ok(input) } else { Err(refusal("LIMIT or OFFSET")) }
             }
             // Grouping without aggregates only removes duplicates.
@@ -103,9 +125,14 @@ impl Detached {
                     (of(&it.input, need)?, Vec::from_iter(it.group_expr.iter().chain(texts).cloned()));
                 Ok(Self { columns: input.inline_all(&values, it.input.schema())?, ..input })
             }
-            LogicalPlan::Aggregate(it) => of(&it.input, Need::All)?.without_total()?.aggregate(it, names),
-            LogicalPlan::Window(it) => of(&it.input, Need::All)?.without_total()?.window(it, names),
-            LogicalPlan::Join(it) => Self::join(it, names),
+            LogicalPlan::Aggregate(it)
+                if context.per_outer_row && (it.group_expr.is_empty() || need < Need::All && has_plain_keys(it)) =>
+            {
+                whole(&it.input)?.aggregate_per_row(it)
+            }
+            LogicalPlan::Aggregate(it) => whole(&it.input)?.aggregate(it, names),
+            LogicalPlan::Window(it) => whole(&it.input)?.window(it, names),
+            LogicalPlan::Join(it) => Self::join(it, Context { per_outer_row: false, ..context }),
             _ => Err(refusal("a set operation, VALUES or UNNEST that depends on the outer row")),
         }
     }
@@ -137,8 +164,8 @@ impl Detached {
             let rename = |expr| substitute(expr, |column| Ok(new[schema.index_of_column(column)?].clone()));
             list.into_iter().map(rename).collect::<Result<Vec<_>>>()
         };
-        let total = self.total.map(rename).transpose()?;
-        Ok(Self { rows, ties: rename(self.ties)?, columns: rename(self.columns)?, total })
+        let (total, per_row) = (self.total.map(rename).transpose()?, self.per_row.map(rename).transpose()?);
+        Ok(Self { rows, ties: rename(self.ties)?, columns: rename(self.columns)?, total, per_row })
     }
 
     /// The values of `rows` that are the same in all partners of one outer row.
@@ -232,7 +259,15 @@ impl Detached {
         let keys = keys.into_iter().enumerate().map(|(place, it)| it.alias(key_name(place))).collect();
         let calls = calls.into_iter().enumerate().map(|(place, it)| it.alias(call_name(place))).collect();
         let rows = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(self.rows), keys, calls)?);
-        Ok(Self { rows, ties, columns, total: is_total.then(Vec::new) })
+        Ok(Self { rows, ties, columns, total: is_total.then(Vec::new), per_row: None })
+    }
+
+    fn aggregate_per_row(self, aggregate: &Aggregate) -> Result<Self> {
+        let inline = |list| self.inline_all(list, aggregate.input.schema());
+        let (keys, calls) = (inline(&aggregate.group_expr)?, inline(&aggregate.aggr_expr)?);
+        // An outer row without partners has a total, but no group.
+        let having = Vec::from_iter((!keys.is_empty()).then(|| count(lit(1_i64)).gt(lit(0_i64))));
+        Ok(Self { columns: [keys.clone(), calls].concat(), total: Some(having), per_row: Some(keys), ..self })
     }
 
     /// Partitions by the keys of the ties as well.
@@ -253,19 +288,19 @@ impl Detached {
 
     /// The ties of a side can wait until after the join, unless the join may replace that side's rows with nulls or
     /// only tests for them.
-    fn join(join: &Join, names: &AliasGenerator) -> Result<Self> {
+    fn join(join: &Join, context: Context) -> Result<Self> {
         use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
         let is_inner = join.join_type == Inner && join.null_equality == NullEquality::NullEqualsNothing;
         let keeps_left = matches!(join.join_type, Left | LeftSemi | LeftAnti | LeftMark);
         if !(is_inner || keeps_left && !is_correlated(&join.right)) {
             return Err(refusal("an outer join, INTERSECT or EXCEPT that depends on the outer row"));
         }
-        let side = |input| Self::of(input, Need::All, names)?.without_total()?.renamed(names);
+        let side = |input| Self::of(input, Need::All, context)?.without_total()?.renamed(context.names);
         let (left, right) = (side(&join.left)?, side(&join.right)?);
         let inputs = join.left.schema().join(join.right.schema())?;
         let rows = LogicalPlanBuilder::from(left.rows.clone()).cross_join(right.rows.clone())?.build()?;
         let (ties, all) = ([left.ties, right.ties].concat(), [left.columns.clone(), right.columns].concat());
-        let pairs = Self { rows, ties, columns: all, total: None };
+        let pairs = Self { rows, ties, columns: all, total: None, per_row: None };
         if is_inner {
             let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
             let condition = conjunction(keys.chain(join.filter.clone())).unwrap_or(lit(true));
@@ -284,7 +319,7 @@ impl Detached {
             LeftMark => left.columns.into_iter().chain(columns(&rows).pop()).collect(),
             _ => left.columns,
         };
-        Ok(Self { rows, ties: pairs.ties, columns, total: None })
+        Ok(Self { rows, ties: pairs.ties, columns, total: None, per_row: None })
     }
 }
 

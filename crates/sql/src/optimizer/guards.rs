@@ -5,27 +5,30 @@
 //! cast, as in `CAST(CASE WHEN k = 'n' THEN s END AS BIGINT)`. That costs keys and pushdown, so it is not the first plan.
 
 use super::{
-    condition_of,
+    columns, condition_of,
     decorrelate::{as_outer, has_subquery},
+    detach::is_correlated,
     is_cast_of_string,
 };
 use crate::{bounds, error::spend, functions::kernel};
 use baton_types::TIME;
 use datafusion::{
+    arrow::datatypes::{DataType, Field},
     common::{
-        DFSchema, DFSchemaRef, ScalarValue,
+        Column, DFSchema, DFSchemaRef, ScalarValue,
+        alias::AliasGenerator,
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::Result,
     logical_expr::{
-        Case, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, binary_expr,
+        Case, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, Operator, Projection, binary_expr,
         expr::{Exists, InSubquery, SetComparison},
         expr_rewriter::NamePreserver,
         lit,
         utils::{merge_schema, split_binary_owned},
     },
 };
-use std::mem;
+use std::{cell::RefCell, mem, sync::Arc};
 
 /// The size limit of one operand's guards that have subqueries. Each holds those before it, so their size can double.
 const MAX_SUBQUERY_GUARD_TERMS: usize = 5_000;
@@ -60,28 +63,38 @@ pub fn may_be_needed(plan: &LogicalPlan) -> Result<bool> {
 }
 
 /// Makes the operands of each expression that may fail null in the rows that the conditions before it have decided.
-pub fn copy_into_operands(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = copy_in(plan, false)?.data;
+/// With `per_outer_row`, that is for [`crate::plan::Attempt::PerOuterRow`], in which any guard can reach a subquery.
+pub fn copy_into_operands(plan: LogicalPlan, per_outer_row: bool) -> Result<LogicalPlan> {
+    let plan = copy_in(plan, false, per_outer_row.then(AliasGenerator::new).as_ref())?.data;
     bounds::check_plan(&plan)?;
     Ok(plan)
 }
 
-fn copy_in(plan: LogicalPlan, is_grouped: bool) -> Result<Transformed<LogicalPlan>> {
+/// `per_row` is set in a plan per outer row, and names the guards that become columns.
+fn copy_in(plan: LogicalPlan, is_grouped: bool, per_row: Option<&AliasGenerator>) -> Result<Transformed<LogicalPlan>> {
+    let plan = if per_row.is_some() { with_subqueries_above_join(plan)? } else { plan };
     let is_input_grouped = match &plan {
-        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => true,
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() && per_row.is_none() => true,
         LogicalPlan::Window(_) => true,
         LogicalPlan::Subquery(_) => false,
         _ => is_grouped,
     };
-    let node = plan.map_subqueries(|subquery| copy_in(subquery, false))?.data;
-    let mut node = node.map_children(|input| copy_in(input, is_input_grouped))?.data;
+    let node = plan.map_subqueries(|subquery| copy_in(subquery, false, per_row))?.data;
+    let mut node = node.map_children(|input| copy_in(input, is_input_grouped, per_row))?.data;
     let left = if let LogicalPlan::Join(join) = &node { Some(join.left.schema().clone()) } else { None };
     let preserved_side = match &node {
         LogicalPlan::Join(Join { join_type: JoinType::Left, .. }) => Some(0),
         LogicalPlan::Join(Join { join_type: JoinType::Right, .. }) => Some(1),
         _ => None,
     };
-    let inputs = Inputs { schema: merge_schema(&node.inputs()), left, preserved_side, is_grouped };
+    let inputs = Inputs {
+        schema: merge_schema(&node.inputs()),
+        left,
+        preserved_side,
+        is_grouped,
+        per_row,
+        named: RefCell::default(),
+    };
     let names = NamePreserver::new(&node);
     let mut guards = if let LogicalPlan::Filter(it) = &node { guards_of_inner_joins(&it.input) } else { Vec::new() };
     if let Some(condition) = condition_of(&mut node) {
@@ -91,13 +104,37 @@ fn copy_in(plan: LogicalPlan, is_grouped: bool) -> Result<Transformed<LogicalPla
             *value = names.save(value).restore(inputs.value(mem::take(value), &mut guards)?);
         }
     }
-    Ok(Transformed::yes(node))
+    with_named_guards(node, inputs.named.take()).map(Transformed::yes)
+}
+
+/// Makes a filter of an inner join's `ON` that has a subquery, since only a single input can get further columns.
+fn with_subqueries_above_join(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Join(mut join @ Join { join_type: JoinType::Inner, .. }) = plan else { return Ok(plan) };
+    match join.filter.take_if(|it| has_subquery(it)) {
+        Some(condition) => Filter::try_new(condition, Arc::new(LogicalPlan::Join(join))).map(LogicalPlan::Filter),
+        None => Ok(LogicalPlan::Join(join)),
+    }
+}
+
+/// Computes [`Inputs::named`] below the node. Each may read those before it.
+fn with_named_guards(node: LogicalPlan, named: Vec<(Expr, String)>) -> Result<LogicalPlan> {
+    if named.is_empty() {
+        return Ok(node);
+    }
+    let shown = columns(&node);
+    let add = |rows: LogicalPlan, (guard, name): &(Expr, String)| {
+        let all = columns(&rows).into_iter().chain([guard.clone().alias(name)]).collect();
+        Projection::try_new(all, Arc::new(rows)).map(LogicalPlan::Projection)
+    };
+    let node = node.map_children(|input| named.iter().try_fold(input, add).map(Transformed::yes))?.data;
+    Projection::try_new(shown, Arc::new(node)).map(LogicalPlan::Projection)
 }
 
 /// Copies the outer query's guards into those operands in a subquery that read the outer row. Each guard comes as the
-/// outer query has it, and with its columns as outer references.
-fn copy_into_subquery(subquery: LogicalPlan, guards: &[(&Expr, Expr)]) -> Result<LogicalPlan> {
-    let copy = |node: LogicalPlan| {
+/// outer query has it, and with its columns as outer references. With `drops_partners`, an outer row that they have decided
+/// also gets no partners, so that nothing is computed from those.
+fn copy_into_subquery(subquery: LogicalPlan, guards: &[(&Expr, Expr)], drops_partners: bool) -> Result<LogicalPlan> {
+    let copy = |mut node: LogicalPlan| {
         // In a `LATERAL`, the outer row is another.
         if matches!(node, LogicalPlan::Subquery(_)) {
             return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
@@ -105,9 +142,15 @@ fn copy_into_subquery(subquery: LogicalPlan, guards: &[(&Expr, Expr)]) -> Result
         let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
         // A column of the subquery could be taken for the outer one of the same name.
         let is_hidden = |guard: &Expr| guard.column_refs().iter().any(|column| schema.has_column(column));
+        let guards = || guards.iter().filter(|it| !is_hidden(it.0)).map(|it| &it.1);
+        if drops_partners
+            && let LogicalPlan::Filter(it) = &mut node
+            && it.predicate.contains_outer()
+        {
+            it.predicate = null_if_any(lit(true), guards(), &schema)?.and(mem::take(&mut it.predicate));
+        }
         let operand = |operand: Expr| {
-            let guards = guards.iter().filter(|it| !is_hidden(it.0)).map(|it| &it.1);
-            let operand = if operand.contains_outer() { null_if_any(operand, guards, &schema)? } else { operand };
+            let operand = if operand.contains_outer() { null_if_any(operand, guards(), &schema)? } else { operand };
             Ok(Transformed::yes(operand))
         };
         let term =
@@ -146,10 +189,10 @@ fn varies(expr: &Expr) -> bool {
     expr.contains_outer() || expr.column_refs().iter().any(|column| column.name != TIME)
 }
 
-type Rewrite = fn(&Inputs, Expr, &mut Vec<Expr>) -> Result<Expr>;
+type Rewrite<'a> = fn(&Inputs<'a>, Expr, &mut Vec<Expr>) -> Result<Expr>;
 
 /// The columns that a condition reads.
-struct Inputs {
+struct Inputs<'a> {
     schema: DFSchema,
     /// Those of the left side, if the condition is a join's.
     left: Option<DFSchemaRef>,
@@ -158,9 +201,13 @@ struct Inputs {
     /// Whether a total or a window is computed above it. In a correlated subquery that takes equalities between the
     /// subquery's rows and the outer row, so no guard may mix the two in a side of one. Another equality can guard the outer side.
     is_grouped: bool,
+    /// See [`copy_in`].
+    per_row: Option<&'a AliasGenerator>,
+    /// The guards with a subquery that a later subquery reads, each with the name of the column that it is to become.
+    named: RefCell<Vec<(Expr, String)>>,
 }
 
-impl Inputs {
+impl<'a> Inputs<'a> {
     /// Rewrites a condition of which it matters only whether it is true, and not even that in a row for which one of
     /// `guards` is true. Those are computed in order.
     fn condition(&self, condition: Expr, guards: &mut Vec<Expr>) -> Result<Expr> {
@@ -211,7 +258,7 @@ impl Inputs {
         op: Operator,
         chain: Expr,
         guards: &mut Vec<Expr>,
-        rewrite: Rewrite,
+        rewrite: Rewrite<'a>,
         ends_and: fn(Expr) -> Expr,
     ) -> Result<Expr> {
         let (inherited, mut parts) = (guards.len(), Vec::new());
@@ -231,7 +278,7 @@ impl Inputs {
 
     /// Gives the rewritten part, and the form in which it guards later ones. That needs no guards of its own, since guards
     /// are computed in order, unless it has a subquery, whose join is computed for all rows.
-    fn with_guard(&self, part: Expr, guards: &mut Vec<Expr>, rewrite: Rewrite) -> Result<(Expr, Expr)> {
+    fn with_guard(&self, part: Expr, guards: &mut Vec<Expr>, rewrite: Rewrite<'a>) -> Result<(Expr, Expr)> {
         let guarded = rewrite(self, part.clone(), guards)?;
         let guard = if has_subquery(&part) { guarded.clone() } else { rewrite(self, part, &mut Vec::new())? };
         Ok((guarded, guard))
@@ -281,14 +328,29 @@ impl Inputs {
             return Ok(Transformed::no(term));
         };
         // The others would tie a subquery to the query two levels above it, and it could then not become a join.
-        let usable = guards.iter().filter(|guard| !guard.contains_outer() && !has_subquery(guard));
-        let outer = |guard: &Expr| guard.clone().transform_up(|term| as_outer(term, &self.schema)).data();
+        let names = self.per_row.filter(|_| self.left.is_none() && is_correlated(&subquery.subquery));
+        let usable = guards.iter().filter(|guard| !guard.contains_outer() && (names.is_some() || !has_subquery(guard)));
+        let outer = |guard: &Expr| match names {
+            Some(names) if has_subquery(guard) => Ok(self.as_outer_column(guard, names)),
+            _ => guard.clone().transform_up(|term| as_outer(term, &self.schema)).data(),
+        };
         let guards = usable.map(|guard| Ok((guard, outer(guard)?))).collect::<Result<Vec<_>>>()?;
         if !guards.is_empty() {
-            subquery.subquery = copy_into_subquery((*subquery.subquery).clone(), &guards)?.into();
+            subquery.subquery =
+                copy_into_subquery((*subquery.subquery).clone(), &guards, self.per_row.is_some())?.into();
             subquery.outer_ref_columns = subquery.subquery.all_out_ref_exprs();
         }
         Ok(Transformed::yes(term))
+    }
+
+    fn as_outer_column(&self, guard: &Expr, names: &AliasGenerator) -> Expr {
+        let mut named = self.named.borrow_mut();
+        let name = named.iter().find(|(known, _)| known == guard).map(|(_, name)| name.clone()).unwrap_or_else(|| {
+            let name = names.next("__guard");
+            named.push((guard.clone(), name.clone()));
+            name
+        });
+        Expr::OuterReferenceColumn(Arc::new(Field::new(&name, DataType::Boolean, true)), Column::from_name(name))
     }
 
     /// Whether it reads the left side of the join, and the right.

@@ -8,6 +8,7 @@
 mod decorrelate;
 mod detach;
 pub mod guards;
+mod per_row;
 pub mod physical;
 
 use crate::functions::{self, NAMED};
@@ -66,10 +67,17 @@ impl LogicalOptimizer {
         ]))
     }
 
-    pub fn optimize(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    /// For `per_outer_row`, see [`crate::plan::Attempt::PerOuterRow`].
+    pub fn optimize(
+        &self,
+        plan: LogicalPlan,
+        per_outer_row: bool,
+        config: &dyn OptimizerConfig,
+    ) -> Result<LogicalPlan> {
         // DataFusion's optimizer begins by refusing the subqueries that its own rules could not turn into joins.
         let plan = drop_unseen_sorts(plan, true)?.data.transform_up_with_subqueries(distinct_as_groups)?.data;
-        let plan = self.0.optimize(decorrelate::subqueries_as_joins(plan, config)?, config, |_, _| {})?;
+        let plan =
+            self.0.optimize(decorrelate::subqueries_as_joins(plan, per_outer_row, config)?, config, |_, _| {})?;
         // No condition moves any more, so `IS NOT DISTINCT FROM` can become the key of a join that has no other.
         let null_safe_keys = |node| match &node {
             LogicalPlan::Join(join) if join.on.is_empty() => ExtractEquijoinPredicate::new().rewrite(node, config),
