@@ -100,7 +100,7 @@ impl<'a> Query<'a> {
             estimate,
             estimate_rows,
             row_limit,
-            later_stages: None,
+            beyond_nodes: None,
             dialect: self.dialect,
         }
     }

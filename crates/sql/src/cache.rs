@@ -109,7 +109,7 @@ impl PlanCache {
     /// Plans the client's own text with all its values known, and neither reads nor fills the cache.
     pub fn plan_uncached(&self, statement: &Statement, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
-        let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, later_stages, .. } =
+        let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, beyond_nodes, .. } =
             statement.options;
         let query = Shape {
             text: statement.sql.to_string(),
@@ -118,7 +118,7 @@ impl PlanCache {
             allows_estimate,
             row_limit,
             dialect,
-            later_stages,
+            beyond_nodes,
         };
         let before = work_budget::left();
         let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[])?;

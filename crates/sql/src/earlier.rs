@@ -160,6 +160,12 @@ impl Translation {
         Self { values, conditions, tested, ..none() }
     }
 
+    /// Visits every expression in the parts that it replaces.
+    pub fn for_each_part<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        self.values.iter().chain(&self.tested).for_each(|(now, _)| now.walk(visit));
+        self.conditions.iter().for_each(|(now, _)| now.walk(visit));
+    }
+
     /// The scan with the summary's stored expressions, if it has any of their texts.
     fn apply(&self, asked: &TableScan) -> Option<TableScan> {
         let scan = asked.scan.map_children(&mut |it| self.value(it, &[]), &mut |it| self.filter(it, &[]))?;

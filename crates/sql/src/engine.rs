@@ -9,7 +9,7 @@
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 use crate::{
-    Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
+    Accuracy, BeyondNodes, Description, Limits, Options, Parameter, Rows, Statement,
     cache::{BoundPlan, PlanCache},
     catalog::{PlanSource, SourceKind},
     earlier::Translating,
@@ -129,7 +129,7 @@ impl Engine {
         let mut formats = vec![snapshot.format(), Format::NEWEST];
         formats.dedup();
         for format in formats {
-            let options = Options { later_stages: Some(snapshot.format()), ..options };
+            let mut beyond_nodes = BeyondNodes::new(snapshot.format());
             let (mut tables, mut next) = (Vec::new(), missing.first().map(|it| it.table.clone()));
             let mut translations = Vec::new();
             // Once one table is answered, it may be another whose rows are gone.
@@ -138,6 +138,8 @@ impl Engine {
                 if more.is_empty() {
                     break;
                 }
+                more.iter().for_each(|it| it.for_each_part(&mut |part| beyond_nodes.allow(&table, part)));
+                let options = Options { beyond_nodes: Some(beyond_nodes), ..options };
                 translations.extend(more);
                 tables.push(table);
                 let translating = Translating { inner: snapshot.clone(), translations: translations.clone(), format };

@@ -64,6 +64,7 @@ pub use functions::{
     kernel::{install_functions, scan_function_names},
 };
 pub use nested::lists::with_arrow_types;
+pub use pushdown::BeyondNodes;
 
 use baton_types::{ColumnType, Format, Millis, Value};
 use chrono_tz::Tz;
@@ -105,9 +106,8 @@ pub struct Options {
     /// The result ends after so many rows, whatever `LIMIT` the query has.
     pub row_limit: Option<usize>,
     pub dialect: Dialect,
-    /// The format for what a scan computes from its groups, if that is not the snapshot's. The engine sets it when it plans
-    /// for a newer format than the nodes have, since a summary's stored expressions replace only those of the first stage.
-    pub later_stages: Option<Format>,
+    /// The engine sets this when it plans for a newer format than the nodes have, in order to find an earlier release's summary.
+    pub beyond_nodes: Option<BeyondNodes>,
 }
 
 /// What decides the meaning of a query's text, where that is not the same for all queries.
@@ -146,7 +146,7 @@ impl Default for Options {
             estimate_rows: None,
             row_limit: None,
             dialect: Dialect::BATON,
-            later_stages: None,
+            beyond_nodes: None,
         }
     }
 }

@@ -148,7 +148,7 @@ impl Planner {
 
     /// Plans a client's own text, in which all literals, all parameters and the current time are known.
     pub fn plan(&self, query: &Shape, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
-        let _format = FormatGuard::new(snapshot.format(), query.later_stages, attempt == Attempt::Shortcuts);
+        let _format = FormatGuard::new(snapshot.format(), query.beyond_nodes, attempt == Attempt::Shortcuts);
         let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, attempt)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
@@ -157,7 +157,7 @@ impl Planner {
     /// current time, in that order. Returns `None` if anything but a scan's filter needs one of those values, since
     /// knowing the value might then give a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
-        let _format = FormatGuard::new(snapshot.format(), shape.later_stages, true);
+        let _format = FormatGuard::new(snapshot.format(), shape.beyond_nodes, true);
         let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, Attempt::Shortcuts)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
@@ -175,7 +175,7 @@ impl Planner {
             allows_estimate: false,
             row_limit: None,
             dialect: Dialect::BATON,
-            later_stages: None,
+            beyond_nodes: None,
         };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
         let (inferred, finer) = (logical.get_parameter_types()?, inference::finer_types(&logical)?);

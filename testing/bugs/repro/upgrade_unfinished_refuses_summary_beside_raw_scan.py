@@ -13,9 +13,9 @@ from _upgrade import *
 
 def main():
     with OldCluster(*QUICK) as c:
-        c.create("t", {"j": "json"}, keep={"raw": "30d"}, summaries=[{"by": [], "aggregates": ["MAX(j)"]}])
+        c.create("t", {"j": "json", "n": "long"}, keep={"raw": "30d"}, summaries=[{"by": [], "aggregates": ["MAX(j)"]}])
         c.create("raw", {"n": "long"})
-        c.load("t", [{"__time": TODAY - 99 * DAY, "j": 2}])
+        c.load("t", [{"__time": TODAY - 99 * DAY, "j": 2}, {"__time": TODAY, "n": 8}])
         c.load("raw", [{"__time": TODAY, "n": 8}])
         need(until(lambda: c.sql("SELECT j FROM t")[1].get("code") == "rows_gone", 60), "the day was not rolled up")
         both = lambda value: f"SELECT (SELECT MAX(j) FROM t), MAX({value}) FROM raw"
@@ -24,6 +24,9 @@ def main():
         c.upgrade(finish=False)
         need(c.rows(both("n")) == [[2, 8]] and c.rows("SELECT MAX(LOG(2, n)) FROM raw") == [[3]], "the parts are wrong")
         code, during = c.sql(query)
+        # The raw rows may be those of the same table.
+        same = f"SELECT (SELECT MAX(j) FROM t), MAX(LOG(2, n)) FROM t WHERE __time >= MILLIS_TO_TIMESTAMP({TODAY})"
+        promised(c.sql(same)[1].get("rows") == [[2, 3]], "the raw rows of the same table cannot be read beside its summary")
         c.finish()
         need(until(lambda: c.sql(query)[1].get("rows") == [[2, 3]]), "it is not answered after the upgrade either")
         promised(during.get("rows") == [[2, 3]], f"before the upgrade was finished, the query got {code} {during.get('code')}")

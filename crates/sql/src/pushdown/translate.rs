@@ -101,7 +101,9 @@ impl Translator<'_> {
         // Nodes that lack the key of JSON can still test its text, if the list is known.
         let key = self.plain_in_any_format(value).filter(|it| kernel::keyed_json(it).is_some())?;
         let of_texts = Condition::In { value: key, list, negated }.bind(&[]).ok();
-        of_texts.filter(super::upgrade::is_known_to_all_nodes).map(Condition::Fixed)
+        of_texts
+            .filter(|it| super::upgrade::may_push(&self.0.name, &scan::Expr::condition(it.clone())))
+            .map(Condition::Fixed)
     }
 
     fn like(self, value: &Expr, pattern: String, ignore_case: bool, wanted: bool) -> Option<Condition> {
@@ -177,7 +179,7 @@ impl Translator<'_> {
 
     /// Translates an expression that is not a predicate, provided that every node of the cluster can compute it.
     fn plain(self, expr: &Expr) -> Option<scan::Expr> {
-        self.plain_in_any_format(expr).filter(super::upgrade::is_known_to_all_nodes)
+        self.plain_in_any_format(expr).filter(|value| super::upgrade::may_push(&self.0.name, value))
     }
 
     fn plain_in_any_format(self, expr: &Expr) -> Option<scan::Expr> {

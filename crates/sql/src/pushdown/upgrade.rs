@@ -7,7 +7,7 @@
 
 use crate::{bounds, functions::kernel, template};
 use baton_types::{
-    ColumnType, Format, Value,
+    ColumnType, Format, Value, format,
     functions::{TEXT_TO_EQUAL_DOUBLE, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, through_doubles},
     scan::{Call, Expr, Filter},
 };
@@ -15,21 +15,68 @@ use datafusion::{
     error::Result,
     logical_expr::{self, LogicalPlan},
 };
-use serde::Serialize;
-use std::{cell::Cell, ops::Bound::Excluded};
+use serde::{Deserialize, Serialize};
+use std::{
+    cell::Cell,
+    hash::{DefaultHasher, Hash, Hasher},
+    ops::Bound::Excluded,
+};
+
+/// The calls that the first stage of a scan may have although the nodes lack them, since a summary's stored expressions will
+/// [take their places](crate::earlier). All else is pushed down only if the nodes know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BeyondNodes {
+    nodes: Format,
+    /// A Bloom filter. A call that it lets in wrongly is refused before it reaches a node.
+    calls: [u64; 4],
+}
+
+impl BeyondNodes {
+    pub(crate) fn new(nodes: Format) -> Self {
+        Self { nodes, calls: [0; 4] }
+    }
+
+    fn bits(table: &str, call: &Expr) -> [u64; 4] {
+        let mut hasher = DefaultHasher::new();
+        (table, format::encode(call)).hash(&mut hasher);
+        [0, 16, 32, 48].map(|shift| 1 << ((hasher.finish() >> shift) % 64))
+    }
+
+    pub(crate) fn allow(&mut self, table: &str, part: &Expr) {
+        if matches!(part, Expr::Call(_)) && self.nodes.check(part).is_err() {
+            self.calls.iter_mut().zip(Self::bits(table, part)).for_each(|(word, bit)| *word |= bit);
+        }
+    }
+
+    fn allows(self, table: &str, part: &Expr) -> bool {
+        matches!(part, Expr::Call(_))
+            && self.calls.iter().zip(Self::bits(table, part)).all(|(word, bit)| word & bit != 0)
+    }
+
+    /// The value with nulls in the places of the allowed calls.
+    fn masked(self, table: &str, value: &Expr) -> Option<Expr> {
+        match self.allows(table, value) {
+            true => Some(Expr::Literal(Value::Null, value.kind())),
+            false => value.map_children(&mut |it| self.masked(table, it), &mut |it| self.masked_filter(table, it)),
+        }
+    }
+
+    fn masked_filter(self, table: &str, filter: &Filter) -> Option<Filter> {
+        filter.map_children(&mut |it| self.masked(table, it), &mut |it| self.masked_filter(table, it))
+    }
+}
 
 /// What a thread is planning for.
 #[derive(Clone, Copy)]
 struct Target {
     format: Format,
-    /// See [`crate::Options::later_stages`].
-    later_stages: Option<Format>,
+    beyond_nodes: Option<BeyondNodes>,
     may_substitute: bool,
 }
 
 thread_local! {
     /// Like the work budget, it is thread-local.
-    static TARGET: Cell<Target> = const { Cell::new(Target { format: Format::NEWEST, later_stages: None, may_substitute: false }) };
+    static TARGET: Cell<Target> = const { Cell::new(Target { format: Format::NEWEST, beyond_nodes: None, may_substitute: false }) };
 }
 
 /// While this guard lives, the thread pushes down only what the given format can express. The guard holds the previous
@@ -37,13 +84,17 @@ thread_local! {
 pub struct FormatGuard(Target);
 
 impl FormatGuard {
-    pub fn new(format: Format, later_stages: Option<Format>, may_substitute: bool) -> Self {
-        Self(TARGET.replace(Target { format, later_stages, may_substitute: may_substitute && format < Format::V0_3_1 }))
+    pub fn new(format: Format, beyond_nodes: Option<BeyondNodes>, may_substitute: bool) -> Self {
+        Self(TARGET.replace(Target { format, beyond_nodes, may_substitute: may_substitute && format < Format::V0_3_1 }))
     }
 
     pub(super) fn for_later_stage() -> Self {
         let target = TARGET.get();
-        Self(TARGET.replace(Target { format: target.later_stages.unwrap_or(target.format), ..target }))
+        Self(TARGET.replace(Target {
+            format: target.beyond_nodes.map_or(target.format, |it| it.nodes),
+            beyond_nodes: None,
+            ..target
+        }))
     }
 }
 
@@ -60,6 +111,13 @@ pub(super) fn is_at_least(format: Format) -> bool {
 /// Whether the format that this thread is planning for can express `part_of_scan`.
 pub(super) fn is_known_to_all_nodes(part_of_scan: &impl Serialize) -> bool {
     TARGET.get().format.check(part_of_scan).is_ok()
+}
+
+/// Whether a scan of `table` may have `value`.
+pub(super) fn may_push(table: &str, value: &Expr) -> bool {
+    let is_replaced =
+        |beyond: BeyondNodes| beyond.masked(table, value).is_some_and(|rest| beyond.nodes.check(&rest).is_ok());
+    is_known_to_all_nodes(value) && TARGET.get().beyond_nodes.is_none_or(is_replaced)
 }
 
 /// The function of the previous release that scans are to call in the place of this one.
