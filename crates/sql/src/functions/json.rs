@@ -20,6 +20,31 @@ const MAX_PATH_STEPS: usize = 256;
 /// Passes on a JSON scalar's text that is to be read as a time.
 pub const TIME_TEXT: &str = "json_time_text";
 
+/// Passes on a path that a query has computed, unless it has syntax that we lack.
+pub const CHECKED_PATH: &str = "json_checked_path";
+
+/// The refusal of a path for which [`Path::has_unsupported_syntax`] holds.
+pub fn unsupported_path(text: &str) -> String {
+    format!(
+        "a path has no methods, filters, wildcards or operators; if {text:?} has such a name, write it like $['a name']"
+    )
+}
+
+/// A path that differs by row comes with its JSON value. It passes if that has such a member, since `JSON_PATHS` gives such paths.
+fn checked_path(call: &Call) -> Result<Value> {
+    let path = call.text(0);
+    if Path::has_unsupported_syntax(path) {
+        let is_member = match call.optional_text(1) {
+            Some(text) => find(call, text, 0)?.is_some(),
+            None => call.count() > 1,
+        };
+        if !is_member {
+            return Err(invalid(unsupported_path(&format!("{path:.200}"))));
+        }
+    }
+    Ok(Value::String(path.into()))
+}
+
 /// A number may well be a time, so null would be wrong. But its unit is not known.
 fn time_text(call: &Call) -> Result<Value> {
     let text = call.text(0);
@@ -37,6 +62,7 @@ pub const FUNCTIONS: &[Definition] =
             Ok(found(c)?.and_then(json::scalar_text).map_or(Value::Null, |text| Value::String(text.into_owned())))
         }),
         define(TIME_TEXT, &[Text], 1..=1, Text, time_text),
+        define(CHECKED_PATH, &[Text, Text], 1..=2, Text, checked_path),
         define("json_query", &[Text, Text], 2..=2, Text, |c| Ok(unless_null(found(c)?))),
         define("json_query_array", &[Text, Text], 2..=2, Text, |c| match found(c)? {
             Some(other) if other != json::NULL && json::elements(other).is_none() => array([other]),
@@ -97,10 +123,15 @@ fn stored(text: Option<String>) -> Result<Value> {
 
 /// Returns the JSON value in the call's first argument at the path in its second.
 fn found<'a>(call: &'a Call) -> Result<Option<&'a str>> {
-    let path = call.parsed(1, |path| path.parse::<Path>().map_err(|bad| invalid(bad.to_string())))?;
+    find(call, call.text(0), 1)
+}
+
+/// Returns the JSON value in `text` at the path that is the call's argument at `place`.
+fn find<'a>(call: &Call, text: &'a str, place: usize) -> Result<Option<&'a str>> {
+    let path = call.parsed(place, |path| path.parse::<Path>().map_err(|bad| invalid(bad.to_string())))?;
     // Each step of the path may read the whole document again, so the work budget is charged for every step.
-    spend(call.text(0).len() * path.0.len().min(MAX_PATH_STEPS))?;
-    Ok(path.find(call.text(0)))
+    spend(text.len() * path.0.len().min(MAX_PATH_STEPS))?;
+    Ok(path.find(text))
 }
 
 /// An array's keys are its offsets.

@@ -254,7 +254,7 @@ impl BoundCall {
             "ipv4_stringify" => "255.255.255.255".len(),
             "lower" | "upper" | "initcap" | super::FOLD_CASE => CASE_GROWTH * text,
             "array_element" | json::BOOLEAN_DIGIT_FUNCTION | json::VALUE_FUNCTION | "json_query" => text,
-            json::EQUALITY_KEY_FUNCTION => text,
+            json::EQUALITY_KEY_FUNCTION | super::json::CHECKED_PATH => text,
             "array_slice" => match self.literal(2) {
                 Some(Value::Long(end)) => {
                     capped(text.saturating_add(NESTED_GROWTH.saturating_mul(end.max(0) as usize)))

@@ -6,13 +6,15 @@ use super::{
     dates, element_of, equality, is_nested,
     json_text::{Scope, outer_json_columns},
     lowered_type, shown_kind,
+    syntax::PATH_FUNCTIONS,
     typed::{self, Typed, read_scalar},
 };
 use crate::{
     Dialect,
     catalog::{PlanSource, SourceKind},
+    comparisons::is_constant,
     error::{invalid, unsupported},
-    functions::{self, APPROX_DISTINCT, NAMED},
+    functions::{self, APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
     pushdown::project_as,
 };
 use baton_types::{
@@ -272,7 +274,9 @@ impl Lowering<'_> {
                 let arguments = call.args.iter().map(|argument| self.typed(argument.clone()));
                 let arguments = arguments.collect::<Result<Vec<_>>>()?;
                 function.check_types(&arguments)?;
-                return Ok(function.lower(arguments)?.expr);
+                let lowered = function.lower(arguments)?.expr;
+                let has_path = self.scope.is_some() && PATH_FUNCTIONS.contains(&call.name());
+                return Ok(if has_path { with_checked_path(lowered) } else { lowered });
             }
             // A cast that the query wrote is wrapped in `named`. Only such a cast is handled here, because a cast that
             // DataFusion added must not drop a fraction.
@@ -419,6 +423,19 @@ impl Lowering<'_> {
             _ => Ok(()),
         }
     }
+}
+
+/// Checks the path of a lowered call if it is computed. One that is written out has been checked with the query's text.
+fn with_checked_path(mut lowered: Expr) -> Expr {
+    if let Expr::ScalarFunction(call) = &mut lowered
+        && let [document, path] = &mut call.args[..]
+        && path.as_literal().is_none()
+    {
+        // Without the document, a constant path is still folded to a literal.
+        let document = (!is_constant(path)).then(|| document.clone());
+        *path = typed::call(CHECKED_PATH, Vec::from_iter([mem::take(path)].into_iter().chain(document)));
+    }
+    lowered
 }
 
 /// Arithmetic has read `text` as this `long`, before it was known to be JSON. Its type can no longer change.

@@ -8,7 +8,7 @@ use super::literals;
 use crate::{
     Dialect,
     error::{flow, invalid, unsupported},
-    functions::json::TIME_TEXT,
+    functions::json::{TIME_TEXT, unsupported_path},
     parse,
 };
 use baton_types::{Format, json};
@@ -32,7 +32,7 @@ const NUMERIC_FUNCTIONS: [&str; 8] =
     ["abs", "approx_quantile", "approx_quantile_ds", "avg", "round", "stddev", "sum", "variance"];
 
 /// The second argument of these is a path.
-const PATH_FUNCTIONS: [&str; 4] = [json::VALUE_FUNCTION, "json_query", "json_query_array", "json_keys"];
+pub const PATH_FUNCTIONS: [&str; 4] = [json::VALUE_FUNCTION, "json_query", "json_query_array", "json_keys"];
 
 /// Turns `JSON_OBJECT(KEY k VALUE v, k: v)` into `JSON_OBJECT(k, v, k, v)`, which the parser knows.
 pub fn list_members(tokens: &mut Vec<TokenWithSpan>) {
@@ -298,9 +298,7 @@ fn check_path(path: &Expr) -> Result<()> {
         Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. })
             if json::Path::has_unsupported_syntax(text) =>
         {
-            Err(unsupported(format!(
-                "a path has no methods, filters, wildcards or operators; if {text:?} has such a name, write it like $['a name']"
-            )))
+            Err(unsupported(unsupported_path(text)))
         }
         _ => Ok(()),
     }
