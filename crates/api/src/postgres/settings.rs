@@ -64,7 +64,7 @@ impl Values {
         let plain = |text: &str| text.to_lowercase().replace(['-', ' '], "");
         match name.as_str() {
             _ if value.len() > MAX_VALUE_BYTES => return Err(Code::TooLarge.because("the setting's value is too long")),
-            "timezone" => self.zone = if is_default { defaults.zone } else { baton_sql::parse_zone(value)? },
+            "timezone" => self.zone = if is_default { defaults.zone } else { session_zone(value)? },
             "statement_timeout" if is_default => self.timeout = defaults.timeout,
             "statement_timeout" => {
                 let span = value.parse().map(Span).or_else(|_| value.replace("min", "m").parse());
@@ -110,6 +110,17 @@ impl Values {
         all.extend(limits.map(|(name, value)| (name.into(), value.unwrap_or_else(|| DEFAULT.into()))));
         all
     }
+}
+
+/// PostgreSQL takes `+02` for east of Greenwich, but `+02:00` for west, which few users expect. So the second is refused.
+fn session_zone(name: &str) -> Result<Option<Tz>, ApiError> {
+    let zone = baton_sql::parse_zone(name)?;
+    if zone.is_some() && name.starts_with(['+', '-']) && name.contains(':') {
+        return Err(Code::InvalidQuery.because(format!(
+            "PostgreSQL and ISO 8601 give the time zone {name:?} opposite signs; use a name such as Europe/Athens, or hours east of UTC such as '+02'"
+        )));
+    }
+    Ok(zone)
 }
 
 pub struct Settings {
