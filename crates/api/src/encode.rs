@@ -15,7 +15,11 @@ use baton_types::{ColumnType, Interval, Millis, in_flight::Reservation, time};
 use bytes::Bytes;
 use chrono::{DateTime, Datelike, SecondsFormat, Timelike};
 use chrono_tz::Tz;
-use std::{fmt, io::Write};
+use std::{
+    collections::{HashMap, HashSet, hash_map::Entry},
+    fmt,
+    io::Write,
+};
 use tokio_util::sync::CancellationToken;
 
 /// An estimate of one encoded value's size, used to size buffers.
@@ -80,6 +84,24 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), A
     rows_with_strings(rows, layout, |_| false, out)
 }
 
+/// The key of each column in an object. A parser would keep only one value of a repeated key, so as in Druid a second `id`
+/// becomes `id0`, or gets the first number that makes it no other column's name.
+pub fn object_keys(rows: &Rows) -> Vec<String> {
+    let names = || rows.schema.fields().iter().map(|field| field.name());
+    let (mut taken, mut numbers): (HashSet<_>, HashMap<_, _>) = (names().cloned().collect(), HashMap::new());
+    let key = |name: &String| match numbers.entry(name.clone()) {
+        Entry::Vacant(first) => {
+            first.insert(0_usize..);
+            name.clone()
+        }
+        Entry::Occupied(mut next) => {
+            let mut numbered = next.get_mut().map(|number| format!("{name}{number}"));
+            numbered.find(|key| taken.insert(key.clone())).expect("numbers do not run out")
+        }
+    };
+    names().map(key).collect()
+}
+
 /// Like [`rows`], but arrays and JSON values whose type `is_stringified` are written as strings that hold their text.
 pub fn rows_with_strings(
     rows: &Rows,
@@ -89,15 +111,15 @@ pub fn rows_with_strings(
 ) -> Result<(), ApiError> {
     let kind =
         |field| Some(ColumnType::of_field(field)).filter(|it| !is_stringified(*it)).unwrap_or(ColumnType::String);
-    let key = |field: &arrow_schema::FieldRef| {
+    let key = |name: String| {
         let mut key = Vec::new();
-        json_string(field.name(), &mut key);
+        json_string(&name, &mut key);
         key.push(b':');
         key
     };
     let (open, close, keys): (&[u8], &[u8], Vec<_>) = match layout.shape {
         Shape::Array => (b"[", b"]", Vec::new()),
-        Shape::Object => (b"{", b"}", rows.schema.fields().iter().map(key).collect()),
+        Shape::Object => (b"{", b"}", object_keys(rows).into_iter().map(key).collect()),
         Shape::Csv | Shape::CsvWithEndMark => (b"", b"", Vec::new()),
     };
     for batch in &rows.batches {

@@ -209,9 +209,9 @@ impl Format {
         let fields = rows.schema.fields();
         if self.shape == Shape::Object {
             out.push(b'{');
-            for field in fields {
+            for (field, name) in fields.iter().zip(encode::object_keys(rows)) {
                 let about: Json = types().map(|(i, key)| (key, column(field)[i])).collect();
-                encode::json_string(field.name(), out);
+                encode::json_string(&name, out);
                 encode::formatted(
                     format_args!(":{},", if self.types || self.sql_types { about } else { Json::Null }),
                     out,
