@@ -220,7 +220,8 @@ async fn tries_beside(sql: &str, format: Format, [declared, stored]: [serde_json
     let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(SPEC).unwrap());
     spec.summaries = vec![serde_json::from_value(stored).unwrap()];
     let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
-    let compiled = spec.summaries[0].compiled.take();
+    let compiled = serde_json::to_string(&spec.summaries[0].compiled).unwrap().replace("atan2", "log");
+    let compiled = serde_json::from_str(&compiled).unwrap();
     spec.summaries = vec![DeclaredSummary { compiled, ..serde_json::from_value(declared).unwrap() }];
     (*fixture.spec.lock(), *fixture.format.lock()) = (spec.into(), format);
     let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
@@ -230,6 +231,11 @@ async fn tries_beside(sql: &str, format: Format, [declared, stored]: [serde_json
         fixture.scans.lock().iter().map(|it| format!("{:?} then {:?}", it.scan, it.stages)).collect();
     tries.dedup();
     tries
+}
+
+/// No text gives the function to which 0.3.0 compiled `LOG` any more, so [`tries_beside`] puts it in the place of `ATAN2`.
+fn summary_of_earlier_log() -> [serde_json::Value; 2] {
+    ["LOG(2, price)", "ATAN2(2, price)"].map(summary_by)
 }
 
 fn summary_by(key: &str) -> serde_json::Value {
@@ -247,8 +253,7 @@ async fn another_text_does_not_get_the_earlier_meaning_of_a_summary() {
 
 #[tokio::test]
 async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
-    let summary = || ["LOG(2, price)", r#""log"(2, price)"#].map(summary_by);
-    let tries = |sql| tries_beside(sql, Format::V0_3, summary());
+    let tries = |sql| tries_beside(sql, Format::V0_3, summary_of_earlier_log());
     assert_eq!(tries("SELECT price, COUNT(*) FROM events GROUP BY 1").await.len(), 1);
     // The stored key is read only in the place of the whole expression, which nodes lack.
     let of_key = tries("SELECT LOG(2, price), COUNT(*) FROM events GROUP BY 1").await;
@@ -258,7 +263,7 @@ async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
 #[tokio::test]
 async fn during_an_upgrade_the_stages_after_an_earlier_summary_have_only_what_nodes_know() {
     let sql = "SELECT LOG(2, price), COUNT(*) FROM events GROUP BY 1 ORDER BY LOG(2, COUNT(*)) LIMIT 1";
-    let tries = tries_beside(sql, Format::V0_3, ["LOG(2, price)", r#""log"(2, price)"#].map(summary_by)).await;
+    let tries = tries_beside(sql, Format::V0_3, summary_of_earlier_log()).await;
     assert!(!tries.last().unwrap().contains("logarithm") && tries.len() == 3, "{tries:?}");
 }
 
