@@ -216,8 +216,17 @@ async fn only_the_expressions_of_an_earlier_summary_get_their_earlier_meaning() 
 
 /// The scans that are tried for `sql` at `format` when its rows are gone, beside a summary with the text `declared` and the
 /// definition that the text `stored` has now.
-async fn tries_beside(sql: &str, format: Format, [declared, stored]: [serde_json::Value; 2]) -> Vec<String> {
-    let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(SPEC).unwrap());
+async fn tries_beside(sql: &str, format: Format, texts: [serde_json::Value; 2]) -> Vec<String> {
+    tries_in_table(SPEC, sql, format, texts).await
+}
+
+async fn tries_in_table(
+    table: &str,
+    sql: &str,
+    format: Format,
+    [declared, stored]: [serde_json::Value; 2],
+) -> Vec<String> {
+    let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(table).unwrap());
     spec.summaries = vec![serde_json::from_value(stored).unwrap()];
     let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
     let compiled = serde_json::to_string(&spec.summaries[0].compiled).unwrap().replace("atan2", "log");
@@ -265,6 +274,24 @@ async fn during_an_upgrade_the_stages_after_an_earlier_summary_have_only_what_no
     let sql = "SELECT LOG(2, price), COUNT(*) FROM events GROUP BY 1 ORDER BY LOG(2, COUNT(*)) LIMIT 1";
     let tries = tries_beside(sql, Format::V0_3, summary_of_earlier_log()).await;
     assert!(!tries.last().unwrap().contains("logarithm") && tries.len() == 3, "{tries:?}");
+}
+
+#[tokio::test]
+async fn during_an_upgrade_a_scan_beside_an_earlier_summary_has_only_what_nodes_know() {
+    let sql = "SELECT LOG(3, price) FROM events UNION ALL SELECT LOG(2, price) FROM events GROUP BY 1";
+    let tries = tries_beside(sql, Format::V0_3, summary_of_earlier_log()).await;
+    assert!(tries.iter().all(|it| !it.contains("Double(3.0)")), "{tries:?}");
+}
+
+#[tokio::test]
+async fn an_earlier_summary_of_a_json_number_answers_only_for_its_own_spelling() {
+    let summary = |value| serde_json::json!({"aggregates": ["COUNT(*)"], "where": format!("{value} = '1'")});
+    for (number, tries) in [("1", 2), ("1.0", 1)] {
+        let sql = format!("SELECT COUNT(*) FROM events WHERE ext = '{number}'");
+        let texts = ["ext", "TO_JSON_STRING(ext)"].map(summary);
+        let tried = tries_in_table(NESTED_SPEC, &sql, Format::NEWEST, texts).await;
+        assert_eq!(tried.len(), tries, "{tried:?}");
+    }
 }
 
 #[tokio::test]
