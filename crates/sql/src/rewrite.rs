@@ -34,8 +34,8 @@ const LATER_MACROS: &[(Format, Macro)] = &[
     (Format::V0_3, (&["regexp_extract"], &[2], "regexp_extract($1, java_pattern($2))")),
     (Format::V0_3, (&["regexp_extract"], &[3], "regexp_extract($1, java_pattern($2), $3)")),
     (Format::V0_3, (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)")),
-    (Format::V0_3_1, (&["log"], &[1], "log10($1)")),
-    (Format::V0_3_1, (&["log"], &[2], "logarithm($1, $2)")),
+    (Format::V0_3_1, (&["log", r#""log""#], &[1], "log10($1)")),
+    (Format::V0_3_1, (&["log", r#""log""#], &[2], "logarithm($1, $2)")),
     (Format::V0_3_1, (&["string_as_long"], &[1], "$1 + 0")),
     (Format::V0_3_1, (&["string_as_double"], &[1], "$1 * 1.0")),
 ];
