@@ -9,4 +9,8 @@
 **What was tried.** Lending the other slots' unused memory helps only while the sum fits. With a maximum on the long job's run, it never ended
 ([broker_long_query_is_preempted_for_ever](broker_long_query_is_preempted_for_ever.md)). No order of the jobs serves both. A fix needs a paused job's memory to go to disk.
 
+Two ways to do that were worked out, and not built. A worker could write its heap to a file in a signal handler, give the pages back, and read them
+again; any slip there would be a silently wrong answer, where today there is an error. Or a long job's heap could be a mapped file from the start; then a full
+disk would kill the worker, and the kernel would write it back all the time. Both would put rows on the broker's disk, where no erasure looks.
+
 **Test.** The script, which is expected to fail.
