@@ -132,7 +132,8 @@ pub async fn update(
              summaries of them; add ?dry_run=true to count them, or ?confirm=true to go ahead"
         )));
     }
-    if spec.field_of(TIME) != access.table.spec.field_of(TIME) {
+    let origin_of_time = |spec: &TableSpec| spec.origin_of(spec.columns.find(TIME)?).ok();
+    if origin_of_time(&spec) != origin_of_time(&access.table.spec) {
         let consequence =
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
         wait_until_saved(&access.service, &access.table, |_| true, consequence).await?;
