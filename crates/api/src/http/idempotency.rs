@@ -145,8 +145,9 @@ impl KeyedRequest {
             return None;
         }
         reply["version"] = version.0.into();
-        // The first copy may have been committed by a leader that did not live to note it.
-        let noted = service.broker.confirm(version).await;
+        // The first copy may have been committed by a leader that did not live to note it. The catalog's version covers
+        // the change's, which may be so old that a note of it alone would look like another history.
+        let noted = service.broker.confirm(catalog.version).await;
         Some(noted.map(|()| axum::Json(reply).into_response()).map_err(ApiError::from))
     }
 }
