@@ -50,9 +50,9 @@ pub struct Catalog {
     /// The keys of those `receipts` that have a [`crate::Receipt::sender`], oldest first.
     #[serde(with = "Since0_3_1")]
     pub(crate) receipts_by_sender: Arc<BTreeMap<u64, Vector<RequestKey>>>,
-    /// How many users have been dropped since the catalog has had format 8.
+    /// By name, how many users have been dropped since the catalog has had format 8.
     #[serde(with = "Since0_3_1")]
-    pub(crate) users_dropped: u64,
+    pub(crate) users_dropped: RecentMap<String, u64, { crate::user::DROPPED_NAMES_KEPT }>,
     /// How many node ids have been given out. An id is never used again.
     pub(crate) nodes_ever: u32,
     /// The highest table id that has been given out.

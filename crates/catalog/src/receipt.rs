@@ -55,7 +55,7 @@ pub(crate) enum LoadEnd {
 }
 
 /// A map that keeps only the `LIMIT` entries that were inserted last.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(bound(deserialize = "K: Deserialize<'de>, V: Deserialize<'de>"))]
 pub(crate) struct RecentMap<K: Ord + Clone, V: Clone, const LIMIT: usize> {
     #[serde(deserialize_with = "crate::codec::map")]

@@ -6,6 +6,9 @@ use baton_types::{Format, TableId, format::Since0_3_1, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZero, sync::Arc};
 
+/// The catalog counts the dropped users of this many names. A new user of an older one may get the first one's producers.
+pub(crate) const DROPPED_NAMES_KEPT: usize = 10_000;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct User {
     /// The SHA-256 of the user's token. Tokens are random and long, so a slower hash would add nothing.
@@ -16,8 +19,8 @@ pub struct User {
     /// created. Invariant: an entry with rights was granted on the table that has this name now.
     pub tables: BTreeMap<String, Grant>,
     pub limits: UserLimits,
-    /// How many users had been dropped when this one was created. It tells users of one name apart, and comes out the same if
-    /// their changes are repeated after a restore.
+    /// How many users of its name had been dropped when this one was created. It tells those apart, and comes out the same
+    /// after a restore, whatever happens to other users.
     #[serde(with = "Since0_3_1")]
     pub generation: u64,
 }
@@ -109,7 +112,7 @@ impl Catalog {
 
     pub(crate) fn change_user(&mut self, name: String, op: UserOp) -> Result<(), Refusal> {
         if let UserOp::Create(_) = op {
-            let user = User { generation: self.users_dropped, ..User::default() };
+            let user = User { generation: self.users_dropped.get(&name).copied().unwrap_or(0), ..User::default() };
             require!(self.users.insert(name.clone(), user.into()).is_none(), Invalid, "user {name} exists");
         }
         let unknown = || Refusal::NotFound(format!("there is no user {name:?}; see `baton user list`"));
@@ -131,10 +134,26 @@ impl Catalog {
             UserOp::Inherit(table) => drop(user.tables.remove(&table)),
             UserOp::Limit(limits) => user.limits = limits,
             UserOp::Drop => {
-                self.users.remove(&name);
-                self.users_dropped += u64::from(self.format >= Format::V0_3_1);
+                if let Some(user) = self.users.remove(&name).filter(|_| self.format >= Format::V0_3_1) {
+                    self.users_dropped.insert(name, user.generation + 1);
+                }
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_users_generation_counts_only_the_dropped_users_of_its_name() {
+        let mut catalog = Catalog { format: Format::NEWEST, ..Catalog::default() };
+        for (name, generation) in [("guest", 0), ("loader", 0), ("guest", 1), ("guest", 2), ("loader", 1)] {
+            catalog.change_user(name.into(), UserOp::Create([0; 32])).unwrap();
+            assert_eq!(catalog.users[name].generation, generation);
+            catalog.change_user(name.into(), UserOp::Drop).unwrap();
+        }
     }
 }
