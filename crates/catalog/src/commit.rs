@@ -77,6 +77,11 @@ pub enum Op {
     ColdScrubbed(TableId, FileId),
     /// Allows this format to be written, and so ends the time in which nodes can go back to the release before.
     FinishUpgrade(Format),
+    /// A drop, if the table's definition is still the one that was committed at `declared_at`.
+    DropTableIfUnchanged {
+        table: TableId,
+        declared_at: Version,
+    },
 }
 
 /// One change to a table.
@@ -437,6 +442,10 @@ impl Catalog {
                 if let Some(partitions) = table.builtin_partitions() {
                     self.dropped_logs.insert(id, partitions);
                 }
+            }
+            Op::DropTableIfUnchanged { table, declared_at } => {
+                self.tables.get(&table).ok_or_else(no_table)?.require_declared_at(declared_at)?;
+                self.perform(Op::DropTable(table), nonce, retired)?;
             }
             Op::StartClocks(wall) => {
                 let mut step =

@@ -106,6 +106,16 @@ impl Load {
 }
 
 impl Table {
+    pub(crate) fn require_declared_at(&self, declared_at: Version) -> Result<(), Refusal> {
+        require!(
+            declared_at == self.declared_at,
+            Stale,
+            "somebody else has changed the table since revision {declared_at}; read it again, at revision {}",
+            self.declared_at
+        );
+        Ok(())
+    }
+
     pub(crate) fn new(id: TableId, spec: Arc<TableSpec>, declared_at: Version) -> Result<Self, Refusal> {
         let mut table = Self {
             id,
@@ -230,12 +240,7 @@ impl Table {
                 self.apply_ages(&before, ends_tuned || self.summaries_to_keep() != list, step)
             }
             TableOp::UpdateIfUnchanged { declared_at, spec } => {
-                require!(
-                    declared_at == self.declared_at,
-                    Stale,
-                    "somebody else has changed the table since revision {declared_at}; read it again, at revision {}",
-                    self.declared_at
-                );
+                self.require_declared_at(declared_at)?;
                 self.perform(TableOp::Update(spec), step)
             }
             TableOp::Partitions(count) => {

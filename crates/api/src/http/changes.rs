@@ -95,7 +95,12 @@ pub async fn drop(access: TableAdmin, revision: IfMatch, Options(mode): Options<
         // includes hidden rows.
         return Ok(json!({"rows": access.table.stored_rows()}).into());
     }
-    access.commit(&format!("the drop of table {}", access.table.spec.name), Op::DropTable(access.table.id)).await
+    // Until an upgrade is finished, only the check above is made.
+    let op = match revision.0.filter(|_| access.caller.catalog.format >= Format::V0_3_1) {
+        Some(declared_at) => Op::DropTableIfUnchanged { table: access.table.id, declared_at },
+        None => Op::DropTable(access.table.id),
+    };
+    access.commit(&format!("the drop of table {}", access.table.spec.name), op).await
 }
 
 pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what): Json<Delete>) -> Reply {

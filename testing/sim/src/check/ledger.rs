@@ -152,7 +152,7 @@ impl Ledger {
 fn name(op: &Op) -> &'static str {
     match op {
         Op::Lead { .. } => "ops: elections",
-        Op::DropTable(_) => "ops: tables dropped",
+        Op::DropTable(_) | Op::DropTableIfUnchanged { .. } => "ops: tables dropped",
         Op::RaiseFloor(_) => "ops: floors raised",
         Op::Table(_, op) => match op {
             TableOp::Checkpoint(it) if it.file.as_ref().is_some_and(|it| it.file.packed.is_some()) => {
