@@ -5,7 +5,7 @@ use crate::{
     estimate, machine, terminal,
 };
 use anyhow::Context;
-use baton_types::Span;
+use baton_types::{Span, comments::Comments};
 use reqwest::Method;
 use rustyline::{DefaultEditor, error::ReadlineError};
 use serde_json::{Value, json};
@@ -127,18 +127,21 @@ fn describe(table: &str) -> String {
 /// comment does not count.
 fn split(text: &str) -> (Vec<&str>, Option<&str>) {
     let (mut statements, mut start, mut at) = (Vec::new(), None, 0);
+    let mut comments = Comments::default();
     while let Some(next) = text[at..].chars().next() {
-        let pairs = [("--", "\n"), ("/*", "*/"), ("'", "'"), ("\"", "\"")];
-        let pair = pairs.into_iter().find(|(open, _)| text[at..].starts_with(open));
+        if let Some(length) = comments.length(&text[at..]) {
+            at += length;
+            continue;
+        }
         if next == ';' {
             statements.extend(start.take().map(|start| &text[start..at]));
-        } else if !next.is_whitespace() && pair.is_none_or(|(open, _)| open.len() == 1) {
+        } else if !next.is_whitespace() {
             start.get_or_insert(at);
         }
-        at += pair.map_or(next.len_utf8(), |(open, close)| {
-            let length = text[at + open.len()..].find(close);
-            length.map_or(text.len() - at, |length| open.len() + length + close.len())
-        });
+        at += next.len_utf8();
+        if matches!(next, '\'' | '"') {
+            at = text[at..].find(next).map_or(text.len(), |length| at + length + 1);
+        }
     }
     (statements, start.map(|start| &text[start..]))
 }

@@ -6,7 +6,7 @@ use crate::{
     error::{carry, invalid, unsupported},
     grammar, pitfalls, shape, syntax,
 };
-use baton_types::{ColumnType, DRAW, QueryError};
+use baton_types::{ColumnType, DRAW, QueryError, comments};
 use datafusion::{
     error::Result,
     sql::sqlparser::{
@@ -14,7 +14,7 @@ use datafusion::{
         dialect::{Dialect, Precedence},
         keywords::Keyword,
         parser::{Parser, ParserError},
-        tokenizer::{Token, TokenWithSpan, Tokenizer},
+        tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace},
     },
 };
 
@@ -103,10 +103,54 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
             return Err(carry(QueryError::Syntax(format!("write the number{} without {suffix}", pair[0].span.start))));
         }
     }
+    check_comments(text, &tokens)?;
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    // Across a line break they are one string in SQL. The parser would take the second for an alias.
+    if let Some(pair) = tokens.windows(2).find(|pair| pair.iter().all(|it| is_string(&it.token))) {
+        let message = format!("a string follows another{}; join them with ||, or write AS", pair[1].span.start);
+        return Err(carry(QueryError::Syntax(message)));
+    }
     bounds::check_tokens(&tokens)?;
     crate::nested::syntax::list_members(&mut tokens);
     Ok(tokens)
+}
+
+fn is_string(token: &Token) -> bool {
+    use Token::{DollarQuotedString, EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral};
+    matches!(token, SingleQuotedString(_) | EscapedStringLiteral(_) | UnicodeStringLiteral(_) | DollarQuotedString(_))
+}
+
+/// Refuses a comment that ends elsewhere in PostgreSQL than for the tokenizer. To end it there would change the meaning of
+/// the texts in table files.
+fn check_comments(text: &str, tokens: &[TokenWithSpan]) -> Result<()> {
+    let mut may_nest = true;
+    for TokenWithSpan { token, span } in tokens {
+        let advice = match token {
+            Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) if comment.trim_end().contains('\r') => {
+                "has a carriage return; end its line with a line feed"
+            }
+            Token::Whitespace(Whitespace::MultiLineComment(inside))
+                if may_nest && (inside.contains("/*") || inside.ends_with('/')) =>
+            {
+                // If it never ends as a nested one, the text has only the tokenizer's reading.
+                may_nest = comments::nested_length(text_from(text, span.start)).is_some();
+                if !may_nest {
+                    continue;
+                }
+                "has another inside it; remove the inner /*"
+            }
+            _ => continue,
+        };
+        return Err(carry(QueryError::Syntax(format!("the comment{} {advice}", span.start))));
+    }
+    Ok(())
+}
+
+/// The text from a token's place on. Lines and characters are counted from 1.
+fn text_from(text: &str, Location { line, column }: Location) -> &str {
+    let line_start: usize = text.split_inclusive('\n').take(line as usize - 1).map(str::len).sum();
+    let before: usize = text[line_start..].chars().take(column as usize - 1).map(char::len_utf8).sum();
+    &text[line_start + before..]
 }
 
 fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {

@@ -2,6 +2,7 @@
 
 mod budget;
 mod column_type;
+pub mod comments;
 pub mod convert;
 pub mod cpu_usage;
 mod env;

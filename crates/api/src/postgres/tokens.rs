@@ -1,6 +1,8 @@
 //! Just enough of SQL's lexical structure to find statements, keywords and parameters. It takes linear time and
 //! allocates nothing, so it is safe on a broker's own threads, where a parser is not.
 
+use baton_types::comments::Comments;
+
 /// A word, a number, a parameter, a quoted text with its quotes, or one other character.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Token<'a> {
@@ -63,6 +65,7 @@ impl<'a> Token<'a> {
 pub struct Tokens<'a> {
     text: &'a str,
     at: usize,
+    comments: Comments,
 }
 
 fn is_word(byte: u8) -> bool {
@@ -91,7 +94,7 @@ fn dollar_quote(text: &str) -> Option<&str> {
 
 impl<'a> Tokens<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: 0 }
+        Self { text, at: 0, comments: Comments::default() }
     }
 
     pub fn peek(&self) -> Option<Token<'a>> {
@@ -133,8 +136,7 @@ impl<'a> Iterator for Tokens<'a> {
                 |from: usize, end: &str| rest[from..].find(end).map_or(rest.len(), |at| from + at + end.len());
             let (length, is_token) = match rest.as_bytes() {
                 [] => return None,
-                [b'-', b'-', ..] => (through(2, "\n"), false),
-                [b'/', b'*', ..] => (through(2, "*/"), false),
+                _ if let Some(length) = self.comments.length(rest) => (length, false),
                 [space, ..] if space.is_ascii_whitespace() => (1, false),
                 quoted @ [b'\'' | b'"', ..] => (quoted_length(quoted, false), true),
                 [b'E' | b'e', quoted @ ..] if quoted.starts_with(b"'") => (1 + quoted_length(quoted, true), true),
