@@ -465,7 +465,7 @@ impl Session {
             portal.rights.into_iter().try_for_each(|rights| self.runner.require_unchanged(rights))?;
             let cells = Cells::new(&schema, batch, &portal.formats, self.runner.settings.current.zone);
             for row in 0..batch.num_rows() {
-                link.send(cells.message(row))?;
+                link.send(cells.message(row)?)?;
                 link.flush_if_full().await?;
             }
         }

@@ -1,6 +1,6 @@
 //! The values of a result, in PostgreSQL's text and binary forms.
 
-use crate::encode;
+use crate::{ApiError, Code, encode};
 use arrow_array::{
     Array, ArrayRef, RecordBatch,
     cast::AsArray,
@@ -60,10 +60,20 @@ impl<'a> Cells<'a> {
         self.of_row(row).for_each(|value| put_with_length(value, out));
     }
 
-    pub fn message(&self, row: usize) -> DataRow {
+    /// Fails if a value in the text form has a zero byte. The protocol allows none, and psql would show only what precedes it.
+    pub fn message(&self, row: usize) -> Result<DataRow, ApiError> {
         let mut data = BytesMut::new();
-        self.write_with_lengths(row, &mut data);
-        DataRow::new(data, self.width() as i16)
+        for (place, (value, (_, form))) in self.of_row(row).zip(&self.columns).enumerate() {
+            if !form.is_binary && value.as_ref().is_some_and(|text| text.contains(&0)) {
+                return Err(Code::InvalidQuery.because(format!(
+                    "a string in column {} has a zero byte, which PostgreSQL's text format cannot carry; select \
+                     TO_JSON_STRING of it, or ask for binary values",
+                    place + 1
+                )));
+            }
+            put_with_length(value, &mut data);
+        }
+        Ok(DataRow::new(data, self.width() as i16))
     }
 }
 
