@@ -27,6 +27,8 @@ pub enum Argument {
     One(Parameter),
     /// An array's elements, and the array's type.
     Array(Vec<Parameter>, Type),
+    /// A null of this type of array.
+    NullArray(Type),
     /// The text of an `INTERVAL` literal. Our SQL has interval literals but no interval values, so this is written into
     /// the query.
     Interval(String),
@@ -47,7 +49,13 @@ fn is_readable(kind: Type) -> bool {
 
 impl Argument {
     pub fn read(bytes: Option<&[u8]>, kind: Type, is_binary: bool, zone: Option<Tz>) -> Result<Self, ApiError> {
-        let Some(bytes) = bytes else { return Ok(Self::One(Parameter::null(own_type(kind)))) };
+        let Some(bytes) = bytes else {
+            return Ok(if kind.is_array() {
+                Self::NullArray(kind)
+            } else {
+                Self::One(Parameter::null(own_type(kind)))
+            });
+        };
         let reader = Reader { kind: kind.element(), is_binary, zone };
         let argument = match kind {
             Type::INTERVAL => reader.interval(bytes).map(Self::Interval),
@@ -75,6 +83,7 @@ impl Argument {
         match self {
             Self::One(parameter) => of(parameter),
             Self::Array(elements, _) => elements.iter().map(of).sum(),
+            Self::NullArray(_) => size_of::<Self>(),
             Self::Interval(text) => size_of::<Self>() + text.len(),
         }
     }
@@ -233,7 +242,7 @@ pub fn expand(sql: &str, may_have_arrays: bool, arguments: &[Argument]) -> Resul
     let first = |argument: &Argument| match argument {
         Argument::One(parameter) => parameter.clone(),
         Argument::Array(elements, _) => elements.first().cloned().unwrap_or(NULL),
-        Argument::Interval(_) => NULL,
+        Argument::NullArray(_) | Argument::Interval(_) => NULL,
     };
     let expanded = Expanded { parameters: arguments.iter().map(first).collect(), ..Expanded::default() };
     if !may_have_arrays && arguments.iter().all(|it| matches!(it, Argument::One(_))) {
@@ -321,6 +330,9 @@ impl Expander<'_> {
         match self.arguments.get(place)? {
             Argument::One(_) => None,
             Argument::Array(..) => Some(format!("ARRAY[{}]", self.elements(place).0.join(", "))),
+            Argument::NullArray(kind) => {
+                Some(format!("CAST({} AS {}[])", token.text, own_type(kind.element()).sql_name()))
+            }
             Argument::Interval(text) => {
                 after.eat(": : interval");
                 Some(format!("INTERVAL {}", Value::String(text.clone())))

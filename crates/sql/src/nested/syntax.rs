@@ -1,8 +1,8 @@
 //! The syntax of arrays and JSON, as plain calls of the functions in [`calls`].
 
 use super::calls::{
-    CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, TRY_CAST_TO_ARRAY,
-    UNNESTED,
+    CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, OVERLAPS, SORTED_SET, TO_ARRAY,
+    TRY_CAST_TO_ARRAY, UNNESTED,
 };
 use super::literals;
 use crate::{
@@ -16,10 +16,10 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
         ast::{
-            AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, DuplicateTreatment, Expr, Function,
-            FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident,
-            ObjectName, SelectItem, SetExpr, Subscript, TableFactor, UnaryOperator, Value, ValueWithSpan, VisitMut,
-            VisitorMut,
+            AccessExpr, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, DataType, DuplicateTreatment, Expr,
+            Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList, FunctionArguments,
+            Ident, ObjectName, SelectItem, SetExpr, Subscript, TableFactor, UnaryOperator, Value, ValueWithSpan,
+            VisitMut, VisitorMut, helpers::attached_token::AttachedToken,
         },
         keywords::Keyword,
         tokenizer::{Token, TokenWithSpan},
@@ -135,6 +135,7 @@ fn rewrite(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         Expr::BinaryOp { left: whole, op: AtArrow, right: part }
         | Expr::BinaryOp { left: part, op: ArrowAt, right: whole } => {
             *expr = call(HAS_ALL, [take(whole), take(part)]);
+            rewrite_call(expr, dialect)?;
         }
         Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
             read_as_number(left);
@@ -225,7 +226,8 @@ fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Resu
             return Ok(value);
         }
     } else if has_size
-        && !matches!(value, Expr::Value(ValueWithSpan { value: Value::Null | Value::Placeholder(_), .. }))
+        && !is_null(&value)
+        && !matches!(value, Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. }))
     {
         return Err(unsupported(format!("only an array that is written out can be cast to {to}; leave out the size")));
     }
@@ -253,6 +255,14 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         && let Some(path) = list.args.get_mut(1..).and_then(first_argument)
     {
         check_path(path)?;
+    }
+    // The operands of these operators are arrays, so a null is no element, as it is to Druid's functions.
+    if is_current
+        && [HAS_ALL, OVERLAPS].iter().any(|it| is_named(name, it))
+        && list.args.chunks_mut(1).filter_map(first_argument).any(|it| is_null(it))
+    {
+        *expr = never(take(expr));
+        return Ok(());
     }
     let is_concat = is_named(name, "array_concat_agg");
     if is_named(name, json::VALUE_FUNCTION)
@@ -290,6 +300,24 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether `expr` is `NULL`, with or without casts.
+fn is_null(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => is_null(inner),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) if is_named(name, CAST_TO_ARRAY) => {
+            matches!(list.args.first(), Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(value))) if is_null(value))
+        }
+        other => matches!(other, Expr::Value(ValueWithSpan { value: Value::Null, .. })),
+    }
+}
+
+/// A null of the type of `value`, whose names and types are still checked.
+fn never(value: Expr) -> Expr {
+    let conditions = vec![CaseWhen { condition: Expr::value(Value::Boolean(false)), result: value }];
+    let token = AttachedToken::empty;
+    Expr::Case { case_token: token(), end_token: token(), operand: None, conditions, else_result: None }
 }
 
 fn check_path(path: &Expr) -> Result<()> {
