@@ -3,11 +3,12 @@
 //! A sketch is not a value here. `THETA_SKETCH_ESTIMATE(DS_THETA(x))` and the like become the aggregates that give the
 //! same number, which run where the data is.
 
-use super::{Rewriter, arguments, number, take};
-use crate::error::unsupported;
+use super::{Rewriter, arguments, digits, number, take, text};
+use crate::error::{invalid, unsupported};
+use baton_types::Format;
 use datafusion::{
     error::{DataFusionError, Result},
-    sql::sqlparser::ast::{BinaryOperator, Expr},
+    sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator},
 };
 
 /// The functions that give a sketch, or that show one.
@@ -23,6 +24,18 @@ const MAX_UNIONS: usize = 31;
 const QUANTILE: &str = "approx_percentile_cont($1, $2)";
 /// The share of the values that are at most another.
 const RANK: &str = "AVG(CASE WHEN $1 <= $2 THEN 1 WHEN $1 > $2 THEN 0 END)";
+const BIN: &str = "COUNT(CASE WHEN $1 > $2 AND $1 <= $3 THEN 1 END)";
+/// For ends that are computed. If they are not in order, a remark is cast to a number, which fails and shows that remark.
+const CHECKED_BIN: &str = "COUNT(CASE WHEN $1 > $2 AND $1 <= $3 THEN 1 ELSE CAST(CASE WHEN ($2 <= $3) IS NOT TRUE \
+    THEN 'split points of DS_HISTOGRAM that do not ascend' END AS BIGINT) END)";
+
+/// The value of a number that is written out, with or without quotes.
+fn signed_number(expr: &Expr) -> Option<f64> {
+    match expr {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => signed_number(expr).map(|it| -it),
+        other => digits(other).or_else(|| text(other))?.parse().ok(),
+    }
+}
 
 pub fn refusal() -> DataFusionError {
     unsupported(
@@ -133,11 +146,13 @@ impl Rewriter<'_> {
                 let sketch = quantiles(sketch)?;
                 let mut items = vec![self.read(&sketch, "COUNT(CASE WHEN $1 <= $2 THEN 1 END)", &[splits[0]])?];
                 for ends in splits.windows(2) {
-                    items.push(self.read(
-                        &sketch,
-                        "COUNT(CASE WHEN $1 > $2 AND $1 <= $3 THEN 1 END)",
-                        &[ends[0], ends[1]],
-                    )?);
+                    let form = match signed_number(ends[0]).zip(signed_number(ends[1])) {
+                        _ if self.dialect.release < Format::V0_3_1 => BIN,
+                        Some((low, high)) if low <= high => BIN,
+                        Some(_) => return Err(invalid("the split points of DS_HISTOGRAM must ascend")),
+                        None => CHECKED_BIN,
+                    };
+                    items.push(self.read(&sketch, form, &[ends[0], ends[1]])?);
                 }
                 items.push(self.read(&sketch, "COUNT(CASE WHEN $1 > $2 THEN 1 END)", &[splits[splits.len() - 1]])?);
                 self.list(items)?
