@@ -294,6 +294,9 @@ impl ExprPlanner for Operands {
                         "|| joins strings; write OR to join conditions, or CONCAT for a boolean's text",
                     ));
                 }
+                if self.0 >= Format::V0_3_1 && would_merge_json([&raw.left, &raw.right], schema) {
+                    return Err(invalid("|| does not join JSON; use JSON_MERGE, or cast the JSON to VARCHAR first"));
+                }
                 return Ok(PlannerResult::Planned(functions::call("concat", None, vec![raw.left, raw.right])));
             }
             _ => return Ok(PlannerResult::Original(raw)),
@@ -315,7 +318,12 @@ impl ExprPlanner for Operands {
         };
         for (place, argument) in raw.args.iter_mut().enumerate() {
             if own.is_some_and(|it| it.takes_time_at(place)) {
+                let is_string = is_text(argument);
                 read_as(argument, Timestamp.arrow());
+                // A bare cast in this function stands for a cast to a date: see `inference::cast_to_date`.
+                if is_string && raw.func.name() == "date_trunc" && matches!(argument, Expr::Cast(_)) {
+                    *argument = functions::library_call(functions::NAMED, vec![mem::take(argument), lit("")]);
+                }
             }
         }
         let mut takes_text = false;
@@ -382,6 +390,15 @@ impl ExprPlanner for Operands {
 
 fn spelled(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
+}
+
+/// Whether PostgreSQL's `||` would give JSON for these operands. A placeholder may spell JSON.
+fn would_merge_json(operands: [&Expr; 2], schema: &DFSchema) -> bool {
+    let is_json = |it: &Expr| it.get_type(schema).is_ok_and(|kind| kind == JSON);
+    let spells_json =
+        |it: &Expr| spelled(it).is_some_and(|text| json::canonical(text.as_bytes(), ColumnType::Json).is_ok());
+    operands.into_iter().any(is_json)
+        && operands.into_iter().all(|it| is_json(it) || matches!(it, Expr::Placeholder(_)) || spells_json(it))
 }
 
 fn spells_number(expr: &Expr) -> bool {

@@ -12,7 +12,7 @@ use datafusion::{
         tree_node::{TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator},
+    logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -146,8 +146,10 @@ impl<'a> Walk<'a> {
                 self.unify_keeping_digits(&results)
             }
             _ if name == "sum" => Some(Type::NUMERIC),
-            // This is how `CAST(x AS DATE)` is rewritten. A cast that the query itself spells out is wrapped in a call.
-            _ if name == "date_trunc" && matches!(operands[..], [_, (Expr::Cast(_) | Expr::TryCast(_), _), ..]) => {
+            _ if let Some(value) = cast_to_date(expr) => {
+                if let Expr::Placeholder(placeholder) = value {
+                    self.placeholders.entry(placeholder.id.clone()).or_insert(Some(Type::DATE));
+                }
                 Some(Type::DATE)
             }
             // A bucket of a date starts on the wall clock, in whichever zone the client is.
@@ -195,6 +197,18 @@ impl<'a> Walk<'a> {
             }
         }
         kind
+    }
+}
+
+/// The `x` of a rewritten `CAST(x AS DATE)`. A cast that the query itself spells out is wrapped in a call, so it does not match.
+pub fn cast_to_date(expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    match (call.name(), &call.args[..]) {
+        (
+            "date_trunc",
+            [Expr::Literal(unit, _), Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }), ..],
+        ) if unit.try_as_str() == Some(Some("day")) => Some(expr),
+        _ => None,
     }
 }
 

@@ -18,6 +18,7 @@ mod catalog;
 mod comparisons;
 mod conversions;
 mod cost;
+mod days;
 mod decimals;
 mod durations;
 mod earlier;

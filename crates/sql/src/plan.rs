@@ -5,9 +5,10 @@
 
 use crate::{
     Description, Dialect, aggregate_names, bounds,
-    catalog::{NameResolver, PlanSource},
+    catalog::{NameResolver, PlanSource, SourceKind},
     comparisons, conversions,
     cost::Cost,
+    days,
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
     exact,
@@ -197,7 +198,10 @@ impl Planner {
         query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(own_type))).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
-            Mode::Run => self.analyze(resolved.logical, None, Dialect::BATON)?.1,
+            Mode::Run => {
+                bounds::check_plan(&resolved.logical)?;
+                self.resolve_types(resolved.logical, None, Dialect::BATON)?.1
+            }
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
         Ok(Description { schema, parameters, long_quantities })
@@ -208,9 +212,15 @@ impl Planner {
     fn over_rows(&self, text: &str, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
         let mut expression = parse::expression(text)?;
         rewrite::apply(&mut expression, &[], Now::Refused, Dialect::BATON)?;
-        let schema = Arc::new(DFSchema::try_from(nested::planned_schema(&table.arrow_schema()))?);
+        let columns = nested::planned_schema(&table.arrow_schema());
+        let schema = Arc::new(DFSchema::try_from(columns.clone())?);
         let expression =
             SqlToRel::new(&self.names(None, None)).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
+        // Only a scan of the table shows which columns are dates.
+        let source = PlanSource { origin: SourceKind::Table(Arc::new(table.clone())), schema: columns };
+        let scan = LogicalPlanBuilder::scan("rows", Arc::new(source), None)?.build()?;
+        let computed = LogicalPlan::Projection(Projection::try_new(vec![expression.alias("value")], scan.into())?);
+        let expression = days::apply(computed, None, Dialect::BATON)?.expressions().remove(0).unalias();
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
         Ok((expression, LogicalPlanBuilder::from(rows)))
     }
@@ -335,10 +345,15 @@ impl Planner {
         Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
     }
 
-    /// Resolves the types, and also gives the columns of the result as a client is shown them.
+    /// Checks a plan that is to be run, and resolves its types.
     fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
-        let release = dialect.release;
         bounds::check_plan(&plan)?;
+        self.resolve_types(days::apply(plan, zone, dialect)?, zone, dialect)
+    }
+
+    /// Resolves the types, and also gives the columns of the result as a client is shown them.
+    fn resolve_types(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
+        let release = dialect.release;
         pitfalls::refuse_ranges(&plan)?;
         conversions::refuse_quoted_numbers(&plan)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, release)?)?;

@@ -6,7 +6,7 @@
 //! it gives up on any text where they might not.
 
 use crate::{
-    Dialect, Options, Parameter, conversions,
+    Dialect, Options, Parameter, conversions, days,
     decimals::{self, Neighbours},
     functions::calendar,
     nested::literals::may_be_array,
@@ -88,7 +88,7 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         _ if matches!(parameter, Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it) || it.is_nan()) => {
             Argument::Known(parameter.clone())
         }
-        _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it)) => {
+        _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it) || days::is_in_doubt(it, zone)) => {
             Argument::Known(parameter.clone())
         }
         Some(kind) if lift == Lift::Values => Argument::Slot(Some(kind)),
@@ -272,6 +272,7 @@ impl Lexer<'_> {
                 }
                 return;
             }
+            _ if quoted.is_some_and(|it| days::is_in_doubt(it, self.zone)) => return,
             (PreviousToken::Date(word), _) if quoted.is_some() => {
                 self.replace(word, start, "CAST(");
                 self.literal(start, end, PreviousToken::Open, PreviousToken::TimeParser, true);

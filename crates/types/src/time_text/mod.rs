@@ -39,6 +39,28 @@ pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
     Some((time, inexact))
 }
 
+/// The day in a text that has an offset.
+#[derive(Clone, Copy)]
+pub struct OffsetDay {
+    pub day: NaiveDate,
+    /// Whether a time of day is written too.
+    pub has_clock: bool,
+    /// Whether that is midnight, or there is none.
+    pub is_midnight: bool,
+}
+
+/// The day that is written, if the text's offset moves it in `zone`: to another day, or away from midnight.
+pub fn day_with_foreign_offset(text: &str, zone: Option<Tz>) -> Option<OffsetDay> {
+    let mut rest = Cursor(text.trim());
+    let day = read_date(&mut rest)?;
+    let has_clock = (rest.word("T") || rest.word(" ")) && rest.0.starts_with(|it: char| it.is_ascii_digit());
+    let is_midnight = !has_clock || read_time_of_day(&mut rest)? == (0, false);
+    read_offset(rest.0.trim_start())?;
+    let (time, start) = (parse_time(text, zone)?, instant(day.and_time(NaiveTime::MIN), zone)?);
+    let end = if is_midnight { start + 1 } else { instant(day.succ_opt()?.and_time(NaiveTime::MIN), zone)? };
+    (!(start..end).contains(&time)).then_some(OffsetDay { day, has_clock, is_midnight })
+}
+
 /// Whether a text that ISO 8601 reads is more likely a clock's time with other separators: `08-15` would have an offset of 15
 /// hours, and `08.15` would be nine minutes past eight. Only seconds may have a fraction, and a negative offset after an hour needs
 /// a colon. A date alone may have one, since midnight at `-08:15` is the same instant as 08:15 in UTC.
