@@ -10,7 +10,7 @@ const SPEC: &str = r#"{"name": "events", "columns": [{"name": "__time", "type": 
     {"name": "t", "type": "timestamp"}, {"name": "a", "type": "long[]"}, {"name": "j", "type": "json"}]}"#;
 const EVENTS: [&str; 2] = [
     r#"{"__time": "2027-01-04", "l": 2, "d": 2.0, "s": "2", "b": true, "t": "2027-01-04", "a": [10], "j": 10}"#,
-    r#"{"__time": "2027-01-05", "l": 1, "d": 0.5, "s": "3.5", "b": false, "t": "2027-01-03", "a": [9], "j": 9}"#,
+    r#"{"__time": "2027-01-05", "l": 1, "d": 0.5, "s": "3.0", "b": false, "t": "2027-01-03", "a": [9], "j": 9}"#,
 ];
 /// The columns, and `i` for an interval.
 const TYPES: &str = "ldsbtaji";
