@@ -1,4 +1,4 @@
-# A number from JSON loses its fraction after a ROLLUP (open)
+# A number from JSON loses its fraction after a ROLLUP
 
 **How it showed.** `price * sold` was 57 for 59.97 if `price` was a `JSON_VALUE` by which a subquery grouped with `ROLLUP`, `CUBE` or `GROUPING SETS`.
 
@@ -6,8 +6,9 @@
 
 **Cause.** `crates/sql/src/nested/json_text.rs` does not follow the keys of a grouping set, so the value is a plain string.
 
-**Why it stays.** No fix was built, for lack of time.
+**Fix.** Arithmetic no longer depends on where a string came from: see [the general case](sql_string_beside_long_loses_its_fraction.md). The search for a
+string's origin, now `crates/sql/src/origins.rs`, follows the keys of a grouping set too, so that JSON's `true` is 1 there.
 
-**Test.** `testing/bugs/repro/sql_json_number_loses_fraction_after_rollup.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_json_number_loses_fraction_after_rollup.py`.
 
-**Cost.** None.
+**Cost.** Such a product fails on a fraction, as it does after a plain `GROUP BY`.

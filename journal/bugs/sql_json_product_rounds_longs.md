@@ -1,4 +1,4 @@
-# A product with a choice of JSON_VALUE rounds longs (open)
+# A product with a choice of JSON_VALUE rounds longs
 
 **How it showed.** `COALESCE(JSON_VALUE(j, '$.id'), id) * 1` was 9007199254740992 for an `id` of 9007199254740993. Such a product is also divided
 without truncation, and `MILLIS_TO_TIMESTAMP` refuses it.
@@ -7,8 +7,10 @@ without truncation, and `MILLIS_TO_TIMESTAMP` refuses it.
 
 **Cause.** `crates/sql/src/conversions.rs` reads the factor as a double, as it does a bare `JSON_VALUE`, so that a fraction is kept.
 
-**Why it stays.** No fix was built, for lack of time.
+**Fix.** The product stays a double, since prices need that and the reference promises it. It passes through `exact_double`, which fails from 2^53 on. So does
+each further step of arithmetic with a long or a string, and that operand. To read the factor as a long was turned down: it would refuse `COALESCE(JSON_VALUE(j, '$.price'), 0) * n`.
 
-**Test.** `testing/bugs/repro/sql_json_product_rounds_longs.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_json_product_rounds_longs.py`.
 
-**Cost.** None.
+**Cost.** Such large products need `RETURNING`, though 0.3.0 answered them. A stored condition cannot have such a product, as in 0.3.0. Until an upgrade is finished, it is
+computed above the scan. Once it has passed through `SUM`, a subquery or a function, it is a double like any other, as a bare `JSON_VALUE` in arithmetic is.

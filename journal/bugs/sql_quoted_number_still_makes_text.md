@@ -1,4 +1,4 @@
-# A quoted number still makes text in some places (open)
+# A quoted number still makes text in some places
 
 **How it showed.** The `MAX` of 9 and 100 is 9 if a quoted number stands in a nested `CASE`, or in a branch of a `UNION` with `GROUP BY`, `VALUES` or `WITH`.
 A date in a `UNION` with `NULL` shows as a time.
@@ -7,8 +7,10 @@ A date in a `UNION` with `NULL` shows as a time.
 
 **Cause.** `crates/sql/src/conversions.rs` looks only at a branch's top projection, and at a `CASE`'s own results. A `UNION` gives dates only if all its branches do.
 
-**Why it stays.** No fix was built, for lack of time.
+**Fix.** There is one rule: numbers in quotes never make text of other numbers. `crates/sql/src/origins.rs` follows a string through every kind of plan and every
+choice. If all its values are such literals, a `CASE`, `COALESCE`, `NULLIF`, `GREATEST` or `LEAST` that has them written in it reads them as numbers. Any other meeting with
+numbers is refused once the query is planned. A branch of a `UNION` that has only nulls has no say in whether a column holds dates.
 
-**Test.** `testing/bugs/repro/sql_quoted_number_still_makes_text.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_quoted_number_still_makes_text.py`.
 
-**Cost.** None.
+**Cost.** A column of `VALUES` or `WITH` that has only numbers in quotes needs a cast beside a number in a `CASE` or its like.

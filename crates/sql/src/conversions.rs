@@ -11,8 +11,9 @@ use crate::{
     comparisons, decimals, durations,
     error::invalid,
     exact::WIDE_INTEGER,
-    functions::{self, TYPED_CASE, conversion::*, time::ROUND_DOWN},
-    nested::{JSON, json_text::Scope},
+    functions::{self, NAMED, TYPED_CASE, conversion::*, time::ROUND_DOWN},
+    nested::JSON,
+    origins::{self, Origin, Scope},
     values,
 };
 use baton_types::{
@@ -22,16 +23,22 @@ use baton_types::{
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, IntervalUnit},
-    common::{DFSchema, ScalarValue, tree_node::TreeNodeRecursion},
+    common::{
+        DFSchema, ScalarValue,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
     error::Result,
     logical_expr::{
-        Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
+        Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast,
+        expr::{InSubquery, SetComparison},
+        lit,
         planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr},
         try_cast,
+        utils::merge_schema,
     },
     sql::sqlparser::ast::BinaryOperator,
 };
-use std::mem;
+use std::{cell::LazyCell, mem, ptr};
 
 /// The functions that read a string as a double.
 const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degrees exp floor ln log log10 log2 logarithm \
@@ -39,6 +46,12 @@ const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degree
 
 fn call(name: &str, argument: Expr) -> Expr {
     functions::call(name, None, vec![argument])
+}
+
+/// Puts `value` in a cast to its own type, which is later removed. To find the type of nested calls and `CASE`s, DataFusion takes
+/// twice as long for each level, but it does not look into such a cast.
+fn typed(value: Expr, kind: ColumnType) -> Expr {
+    try_cast(value, kind.arrow())
 }
 
 fn either(condition: Expr, then: Expr, otherwise: Option<Expr>) -> Expr {
@@ -62,6 +75,15 @@ fn has_stand_in(long: Expr) -> Expr {
 
 fn is_json_value(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
+}
+
+fn is_exact_double(expr: &Expr) -> bool {
+    match expr {
+        Expr::Negative(inner) => is_exact_double(inner),
+        Expr::TryCast(it) if it.field.data_type().is_floating() => is_exact_double(&it.expr),
+        Expr::ScalarFunction(call) if call.name() == NAMED => is_exact_double(&call.args[0]),
+        other => matches!(other, Expr::ScalarFunction(call) if call.name() == EXACT_DOUBLE),
+    }
 }
 
 /// Makes a call that reads a string as a long keep all its digits.
@@ -94,9 +116,9 @@ impl Converter<'_> {
         values::kind(&expr.get_type(self.schema).ok()?)
     }
 
-    /// Whether `text` shows by itself that it comes from `JSON_VALUE`. The origins of columns are not known yet.
-    fn is_json_text(self, text: &Expr) -> bool {
-        self.release >= Format::V0_3_1 && Scope { schema: self.schema, inputs: &[], outer: &[] }.is_json_text(text)
+    /// What `expr` shows of its origin by itself. The origins of columns are not known yet.
+    fn origin(self, expr: &Expr) -> Origin {
+        Scope { schema: self.schema, inputs: &[], outer: &[] }.origin(expr)
     }
 
     /// A string as a double, or null if it is not a finite number.
@@ -104,19 +126,7 @@ impl Converter<'_> {
         if is_json_value(&text) || self.release < Format::V0_3_1 {
             return try_cast(text, Double.arrow());
         }
-        either(call(TEXT_TO_LONG, text.clone()).is_not_null(), call(TEXT_TO_EQUAL_DOUBLE, text), None)
-    }
-
-    /// A string as a long, without its fraction. A number that is too large is an error.
-    fn long(self, text: Expr) -> Expr {
-        let long = call(TEXT_TO_LONG, text.clone());
-        if self.release < Format::V0_3_1 {
-            return long;
-        }
-        let long = with_all_digits(long);
-        // DataFusion reports a cast of a constant that fails, even in a branch that is never taken.
-        let doubtful = either(has_stand_in(long.clone()), text, None);
-        either(has_stand_in(long.clone()), cast(doubtful, Long.arrow()), Some(long))
+        typed(either(call(TEXT_TO_LONG, text.clone()).is_not_null(), call(TEXT_TO_EQUAL_DOUBLE, text), None), Double)
     }
 
     /// Converts the string `text` for use as the left operand of `op`, whose right operand has the type `other`.
@@ -128,9 +138,8 @@ impl Converter<'_> {
             (Long, _) if is_equality => call(TEXT_TO_EQUAL_LONG, text),
             (Long, GtEq | Lt) => call(TEXT_TO_LONG_FLOOR, text),
             (Long, LtEq | Gt) => call(TEXT_TO_LONG_CEIL, text),
-            // As a bare `JSON_VALUE` is. Sums and remainders stay longs, in which ids and times keep all their digits.
-            (Long, Multiply) if self.is_json_text(&text) => try_cast(text, Double.arrow()),
-            (Long, _) => self.long(text),
+            (Long, _) if self.release < Format::V0_3_1 => call(TEXT_TO_LONG, text),
+            (Long, _) => typed(call(DIGITS_TO_WHOLE, text), Long),
             _ if is_equality => call(TEXT_TO_EQUAL_DOUBLE, text),
             _ => self.double(text),
         }
@@ -158,12 +167,46 @@ impl Converter<'_> {
         let (swapped, kinds) = (op.swap().unwrap_or(op), [self.kind(&left), self.kind(&right)]);
         let compares = self.release >= Format::V0_3_1 && !op.is_numerical_operators();
         match kinds {
+            _ if self.needs_exact_doubles([&left, &right], op, kinds) => {
+                self.in_exact_doubles([left, right], op, kinds)
+            }
             [Some(Text), Some(Long | Double)] if compares && !is_spelled_out(&left) => self.compare(left, op, right),
             [Some(Long | Double), Some(Text)] if compares && !is_spelled_out(&right) => {
                 self.compare(right, swapped, left)
             }
             _ => binary_expr(self.convert(left, op, kinds), op, self.convert(right, swapped, [kinds[1], kinds[0]])),
         }
+    }
+
+    /// Whether an operation is a product of a long and a choice of `JSON_VALUE`, such as a price, or goes on with one
+    /// without a further double. Such a product keeps a fraction, as a bare `JSON_VALUE` does.
+    fn needs_exact_doubles(self, operands: [&Expr; 2], op: Operator, kinds: [Option<ColumnType>; 2]) -> bool {
+        if self.release < Format::V0_3_1 || !op.is_numerical_operators() {
+            return false;
+        }
+        match kinds {
+            [Some(Text), Some(Long)] => op == Operator::Multiply && self.origin(operands[0]) == Origin::Json,
+            [Some(Long), Some(Text)] => op == Operator::Multiply && self.origin(operands[1]) == Origin::Json,
+            _ => {
+                let may_be_whole = |(it, kind)| matches!(kind, Some(Text | Long)) || is_exact_double(it);
+                operands.into_iter().any(is_exact_double) && operands.into_iter().zip(kinds).all(may_be_whole)
+            }
+        }
+    }
+
+    /// The operation in doubles. It fails where those would round a whole number.
+    fn in_exact_doubles(self, [left, right]: [Expr; 2], op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
+        let read = |operand: Expr, kind| {
+            let double = match kind {
+                Some(Text) if self.origin(&operand) == Origin::Json => try_cast(operand, Double.arrow()),
+                Some(Text) => self.double(operand),
+                Some(Long) => cast(operand, Double.arrow()),
+                _ => return operand,
+            };
+            // A product of whole numbers is as large as its factors, or is zero.
+            if op == Operator::Multiply { double } else { call(EXACT_DOUBLE, double) }
+        };
+        typed(call(EXACT_DOUBLE, binary_expr(read(left, kinds[0]), op, read(right, kinds[1]))), Double)
     }
 
     /// Like [`Self::convert`], for an operand that is compared with values of which nothing is known but their type. For
@@ -229,18 +272,16 @@ impl Converter<'_> {
         }
     }
 
-    /// Reads the strings among the results of a `CASE` as numbers, if each spells one and the other results are numbers.
-    fn read_quoted_numbers(self, case: &mut Case) {
-        let thens = case.when_then_expr.iter_mut().map(|(_, then)| then);
-        let results: Vec<_> = thens.chain(&mut case.else_expr).collect();
-        let kinds: Vec<_> = results.iter().map(|it| (self.kind(it), spells_number(it))).collect();
-        if !has_quoted_numbers(&kinds) {
+    /// Reads the strings among values of one type as numbers, if they are numbers in quotes and the others are numbers.
+    fn read_quoted_numbers(self, values: Vec<&mut Expr>) {
+        let kinds: Vec<_> = values.iter().map(|it| self.kind(it)).collect();
+        if !has_quoted_numbers(&kinds, values.iter().map(|it| self.origin(it))) {
             return;
         }
-        for result in results {
-            let Some(digits) = spelled(result) else { continue };
-            let is_double = digits.contains(['.', 'e', 'E']) || kinds.contains(&(Some(Double), false));
-            **result = cast(lit(digits.trim()), if is_double { Double } else { Long }.arrow());
+        for (value, _) in values.into_iter().zip(&kinds).filter(|(_, kind)| **kind == Some(Text)) {
+            let is_double = kinds.contains(&Some(Double)) || self.origin(value) == Origin::QuotedDouble;
+            let digits = spelled(value).map(|digits| lit(digits.trim())).unwrap_or_else(|| mem::take(value));
+            *value = cast(digits, if is_double { Double } else { Long }.arrow());
         }
     }
 
@@ -289,7 +330,7 @@ impl ExprPlanner for Operands {
             BinaryOperator::StringConcat | BinaryOperator::Custom(_) => {
                 let kinds = [&raw.left, &raw.right].map(|it| converter.kind(it));
                 let is_of_text = raw.op == BinaryOperator::StringConcat && kinds.contains(&Some(Text));
-                if kinds.contains(&Some(Boolean)) && !is_of_text {
+                if self.0 >= Format::V0_3_1 && kinds.contains(&Some(Boolean)) && !is_of_text {
                     return Err(invalid(
                         "|| joins strings; write OR to join conditions, or CONCAT for a boolean's text",
                     ));
@@ -335,11 +376,16 @@ impl ExprPlanner for Operands {
                 if let Some(kind) = kinds.find(|it| it.is_temporal() && !durations::is_duration(it) || *it == JSON) {
                     arguments.iter_mut().for_each(|it| read_as(it, kind.clone()));
                 }
+                // DataFusion reads a literal by itself.
+                if self.0 >= Format::V0_3_1 && arguments.iter().any(|it| !is_spelled_out(it) && is_text(it)) {
+                    converter.read_quoted_numbers(arguments.iter_mut().collect());
+                }
                 takes_text = arguments.iter().any(|it| is_text(it) && !spells_number(it));
             }
             (TYPED_CASE, [value]) => {
                 if let Expr::Case(case) = value {
-                    converter.read_quoted_numbers(case);
+                    let thens = case.when_then_expr.iter_mut().map(|(_, then)| &mut **then);
+                    converter.read_quoted_numbers(thens.chain(case.else_expr.as_deref_mut()).collect());
                 }
                 return Ok(PlannerResult::Planned(mem::take(value)));
             }
@@ -405,40 +451,75 @@ fn spells_number(expr: &Expr) -> bool {
     spelled(expr).and_then(number).is_some()
 }
 
-/// Whether values that must have one type mix numbers with strings, all of which spell numbers. Each value is given by its
-/// type, and by whether it is such a string.
-fn has_quoted_numbers(values: &[(Option<ColumnType>, bool)]) -> bool {
-    values.iter().any(|(kind, _)| comparisons::is_number(*kind))
-        && values.iter().any(|(_, is_quoted)| *is_quoted)
-        && !values.contains(&(Some(Text), false))
+/// Whether values that must have one type mix numbers with strings, all of which are numbers in quotes.
+fn has_quoted_numbers(kinds: &[Option<ColumnType>], origins: impl Iterator<Item = Origin>) -> bool {
+    let of_strings = kinds.iter().zip(origins).filter(|(kind, _)| **kind == Some(Text)).map(|(_, origin)| origin);
+    kinds.contains(&Some(Text))
+        && kinds.iter().copied().any(comparisons::is_number)
+        && of_strings.max().is_some_and(Origin::is_quoted_number)
 }
 
-/// Refuses a `UNION` whose numbers would become text because a branch has a number in quotes. It is too late to read that
-/// as a number, since whatever uses the column has been planned for a string.
+/// Numbers in quotes never make text of other numbers. This refuses a plan in which they still would, since they come by way
+/// of a `UNION` or a column. It is too late to read them as numbers: whatever uses the result has been planned for a string.
 pub fn refuse_quoted_numbers(plan: &LogicalPlan) -> Result<()> {
-    fn is_quoted(branch: &LogicalPlan, place: usize) -> bool {
-        match branch {
-            LogicalPlan::Projection(it) => spells_number(&it.expr[place].clone().unalias()),
-            LogicalPlan::Union(_) | LogicalPlan::Distinct(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => {
-                branch.inputs().into_iter().all(|input| is_quoted(input, place))
-            }
-            _ => false,
-        }
-    }
+    let outer = origins::outer_columns(plan)?;
+    let refusal = |what: &str| {
+        Err(invalid(format!("{what} has numbers, and a number in quotes; leave out the quotes, or CAST it")))
+    };
+    // The unions whose text is read as a number again, before anything else is done with it.
+    let mut harmless = Vec::new();
     let check = |node: &LogicalPlan| {
-        let LogicalPlan::Union(union) = node else { return Ok(TreeNodeRecursion::Continue) };
-        for (place, field) in union.schema.fields().iter().enumerate().filter(|(_, it)| it.data_type().is_string()) {
-            let of = |branch: &LogicalPlan| {
-                (values::kind(branch.schema().field(place).data_type()), is_quoted(branch, place))
-            };
-            if has_quoted_numbers(&node.inputs().into_iter().map(of).collect::<Vec<_>>()) {
-                return Err(invalid(format!(
-                    "the column {} of a UNION has numbers, and a number in quotes; leave out the quotes, or CAST it",
-                    field.name()
-                )));
+        if let LogicalPlan::Union(union) = node
+            && !harmless.contains(&ptr::from_ref(node))
+        {
+            for (place, field) in union.schema.fields().iter().enumerate() {
+                let kinds = union.inputs.iter().map(|branch| match &**branch {
+                    // In a `UNION BY NAME`, a branch claims to have the union's types.
+                    LogicalPlan::Projection(it) => values::kind(&it.expr[place].get_type(it.input.schema()).ok()?),
+                    other => values::kind(other.schema().field(place).data_type()),
+                });
+                let origins = union.inputs.iter().map(|it| origins::of_place(it, place, &outer));
+                if has_quoted_numbers(&kinds.collect::<Vec<_>>(), origins) {
+                    return refusal(&format!("the column {} of a UNION", field.name()));
+                }
             }
         }
-        Ok(TreeNodeRecursion::Continue)
+        let (inputs, schema) = (node.inputs(), LazyCell::new(|| merge_schema(&node.inputs())));
+        let kind = |expr: &Expr| Converter { schema: &schema, release: Format::NEWEST }.kind(expr);
+        let origin = |expr: &Expr| Scope { schema: &schema, inputs: &inputs, outer: &outer }.origin(expr);
+        let mut check_term = |term: &Expr| {
+            if let Expr::InSubquery(InSubquery { expr, subquery, .. })
+            | Expr::SetComparison(SetComparison { expr, subquery, .. }) = term
+                && comparisons::is_number(kind(expr))
+            {
+                list_unions(&subquery.subquery, &mut harmless);
+            }
+            let choices = origins::choices(term);
+            if choices.is_empty() || kind(term) != Some(Text) {
+                return Ok(TreeNodeRecursion::Continue);
+            }
+            let own_kind = |value: &&Expr| match value {
+                // The query did not write this cast.
+                Expr::Cast(it) if it.field.data_type().is_string() => kind(&it.expr),
+                _ => kind(value),
+            };
+            let kinds: Vec<_> = choices.iter().map(own_kind).collect();
+            match has_quoted_numbers(&kinds, choices.into_iter().map(origin)) {
+                true => refusal("a CASE, a COALESCE or their like"),
+                false => Ok(TreeNodeRecursion::Continue),
+            }
+        };
+        node.apply_expressions(|expr| expr.apply(&mut check_term))
     };
     plan.apply_with_subqueries(check).map(drop)
+}
+
+/// Lists the unions whose rows `plan` passes on as they are.
+fn list_unions(plan: &LogicalPlan, unions: &mut Vec<*const LogicalPlan>) {
+    match plan {
+        LogicalPlan::Union(_) => unions.push(plan),
+        LogicalPlan::Distinct(_) => {}
+        _ => return,
+    }
+    plan.inputs().into_iter().for_each(|input| list_unions(input, unions));
 }

@@ -62,7 +62,7 @@ impl Translation {
     }
 
     /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits. This needs no
-    /// text, and so serves the summaries that [`text_of`] cannot write as they were written.
+    /// text, and so serves the summaries that [`texts_of`] cannot write as they were written.
     fn of_digits(table: &str, stored: &Summary) -> Option<Self> {
         let mut translation = Self { table: table.into(), ..Self::default() };
         scan_of(stored).walk(&mut |part| {
@@ -236,13 +236,16 @@ fn without_calls(scan: &Scan, is_chosen: fn(&str) -> bool) -> Option<Scan> {
     scan.map_children(&mut |it| value(it, is_chosen), &mut |it| filter(it, is_chosen))
 }
 
-/// A text for a summary that no table file declares. It leaves out the conversions of strings to longs, as queries do.
-fn text_of(stored: &Summary, table: &TableSpec) -> Option<DeclaredSummary> {
+/// The texts for a summary that no table file declares. One leaves out the conversions of strings to longs, as queries
+/// do, and the other has them, as errors show it.
+fn texts_of(stored: &Summary, table: &TableSpec) -> Option<Vec<DeclaredSummary>> {
     let declared = table.columns.declared_summary(stored)?;
     let is_conversion = |name: &str| TEXT_TO_NUMBER.contains(&name) && name != TEXT_TO_EQUAL_DOUBLE;
     let scan = without_calls(&scan_of(&declared), is_conversion)?;
     let Output::Groups { keys, aggregates } = scan.output else { return None };
-    Some(DeclaredSummary::of(&Summary::groups(scan.filter, keys, aggregates)))
+    let mut texts = [&Summary::groups(scan.filter, keys, aggregates), &declared].map(DeclaredSummary::of).to_vec();
+    texts.dedup();
+    Some(texts)
 }
 
 impl Engine {
@@ -259,31 +262,44 @@ impl Engine {
         let declared = planned.filter_map(|text| Some((text.clone(), text.definition(&table).ok()??, true)));
         let undeclared = snapshot.undeclared_summaries(&table.name);
         let of_digits: Vec<_> = undeclared.iter().filter_map(|it| Translation::of_digits(&table.name, it)).collect();
-        let undeclared = undeclared.into_iter().filter_map(|stored| Some((text_of(&stored, &table)?, stored, false)));
+        let undeclared = undeclared.iter().flat_map(|stored| {
+            texts_of(stored, &table).into_iter().flatten().map(|text| (text, stored.clone(), false))
+        });
         let (mut translations, dialect) = (Vec::new(), query.options.dialect);
         for (text, stored, is_declared) in declared.chain(undeclared).collect::<Vec<_>>() {
-            for earlier in std::iter::once(Dialect::BATON).chain(Dialect::earlier()) {
-                let old = summary::unless_refused(self.scan_of_summary(&text, &table, earlier, Format::NEWEST).await)?;
-                let is_stored = |scan: &Arc<Scan>| summary::of_scan(scan, &text, &table).is_ok_and(|it| it == *stored);
-                let Some(old) = old.filter(is_stored) else { continue };
-                let now = Dialect { heeds_sizes: dialect.heeds_sizes || earlier.heeds_sizes, ..Dialect::BATON };
-                if earlier != Dialect::BATON
-                    && let Some(now) = self.whole_scan_of_summary(&text, &table, now, format).await?
-                    && let Some(translation) = Translation::between(&table.name, &now, &old)
-                {
-                    let translation = if is_declared { translation } else { translation.without_ambiguous() };
-                    let heeds_sizes = dialect.heeds_sizes && earlier.heeds_sizes;
-                    let dialect = Dialect { release: earlier.release, heeds_sizes, ..dialect };
-                    let options = Options { dialect, estimate: false, ..query.options };
-                    let scans = self.scans_of(&Statement { options, ..query.to_static() }, snapshot).await;
-                    let scans = summary::unless_refused(scans)?.filter(|scans| !scans.is_empty());
-                    translations.extend(scans.map(|scans| translation.for_query(&scans)));
-                }
-                break;
+            let Some((earlier, old)) = self.dialect_of(&text, &stored, &table).await? else { continue };
+            let now = Dialect { heeds_sizes: dialect.heeds_sizes || earlier.heeds_sizes, ..Dialect::BATON };
+            if earlier != Dialect::BATON
+                && let Some(now) = self.whole_scan_of_summary(&text, &table, now, format).await?
+                && let Some(translation) = Translation::between(&table.name, &now, &old)
+            {
+                let translation = if is_declared { translation } else { translation.without_ambiguous() };
+                let heeds_sizes = dialect.heeds_sizes && earlier.heeds_sizes;
+                let dialect = Dialect { release: earlier.release, heeds_sizes, ..dialect };
+                let options = Options { dialect, estimate: false, ..query.options };
+                let scans = self.scans_of(&Statement { options, ..query.to_static() }, snapshot).await;
+                let scans = summary::unless_refused(scans)?.filter(|scans| !scans.is_empty());
+                translations.extend(scans.map(|scans| translation.for_query(&scans)));
             }
         }
         translations.extend(of_digits);
         Ok(translations)
+    }
+
+    /// The latest dialect in which a summary's text compiles to what is `stored`, and the scan that it gives there.
+    pub(crate) async fn dialect_of(
+        &self,
+        text: &DeclaredSummary,
+        stored: &Summary,
+        table: &Arc<TableSpec>,
+    ) -> Result<Option<(Dialect, Arc<Scan>)>, QueryError> {
+        for dialect in std::iter::once(Dialect::BATON).chain(Dialect::earlier()) {
+            let scan = summary::unless_refused(self.scan_of_summary(text, table, dialect, Format::NEWEST).await)?;
+            if let Some(scan) = scan.filter(|it| summary::of_scan(it, text, table).is_ok_and(|it| it == *stored)) {
+                return Ok(Some((dialect, scan)));
+            }
+        }
+        Ok(None)
     }
 
     /// The scan of a summary's text, unless nodes at `format` cannot compute all of it. It would then have the inputs of the

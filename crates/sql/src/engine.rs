@@ -115,7 +115,7 @@ impl Engine {
     /// unchanged.
     ///
     /// Days without raw rows may have only summaries that an earlier release compiled. So a query that finds its rows
-    /// gone is tried again with those summaries' expressions: see [`crate::earlier`].
+    /// gone is tried again with those summaries' expressions: see [`crate::earlier`] and [`crate::earlier_text`].
     pub async fn run(
         &self,
         sql: &str,
@@ -123,9 +123,23 @@ impl Engine {
         options: Options,
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
+        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
+        match self.run_translating(&statement, &snapshot).await {
+            Err(error @ (QueryError::RowsGone(_) | QueryError::Invalid(_) | QueryError::Unsupported(_))) => {
+                Box::pin(self.run_by_earlier_text(&statement, &error, &snapshot)).await?.ok_or(error)
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) async fn run_translating(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        let (sql, parameters, options) = (&*statement.sql, &*statement.parameters, statement.options);
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
         let Err(QueryError::RowsGone(missing)) = &result else { return result };
-        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
         let mut formats = vec![snapshot.format(), Format::NEWEST];
         formats.dedup();
         for format in formats {
@@ -134,7 +148,7 @@ impl Engine {
             let mut translations = Vec::new();
             // Once one table is answered, it may be another whose rows are gone.
             while let Some(table) = next.take().filter(|table| !tables.contains(table)) {
-                let more = Box::pin(self.translations(&table, (&statement, format), &snapshot)).await?;
+                let more = Box::pin(self.translations(&table, (statement, format), snapshot)).await?;
                 if more.is_empty() {
                     break;
                 }

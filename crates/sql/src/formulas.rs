@@ -13,7 +13,18 @@ pub const MAX_FORMULA_BYTES: usize = 1 << 20;
 
 impl Engine {
     /// Returns `spec` with its [`TableSpec::formulas`] compiled from the SQL of its computed columns and its filter.
-    pub async fn compile_formulas(&self, mut spec: TableSpec) -> Result<TableSpec, QueryError> {
+    pub async fn compile_formulas(&self, spec: TableSpec) -> Result<TableSpec, QueryError> {
+        self.compile_formulas_after(spec, None).await
+    }
+
+    /// [`Self::compile_formulas`] for an update of `current`. A text that is unchanged keeps its formula, also if it is
+    /// refused now.
+    pub async fn compile_formulas_after(
+        &self,
+        mut spec: TableSpec,
+        current: Option<&TableSpec>,
+    ) -> Result<TableSpec, QueryError> {
+        let stored = |column: Option<&String>| Some(unchanged(column, &spec, current?)?.value.clone());
         let declared = spec.columns.declared();
         let columns = declared.iter().map(DeclaredColumn::column).collect();
         let table = Arc::new(TableSpec { columns, ..spec.clone() });
@@ -30,7 +41,12 @@ impl Engine {
         for (i, column) in declared.iter().enumerate() {
             let Some(text) = &column.sql else { continue };
             let place = format!("columns[{i}].as");
-            let value = self.compile_formula(text, column.kind, &table, &place).await?;
+            let value = match self.compile_formula(text, column.kind, &table, &place).await {
+                Err(refusal @ QueryError::Invalid(_)) => {
+                    stored(Some(&column.name)).filter(|it| fits(it.kind(), column.kind)).ok_or(refusal)?
+                }
+                compiled => compiled?,
+            };
             count(&value, &place)?;
             let needed = columns_in(&value);
             if let Some(later) = declared[i + 1..].iter().find(|it| it.sql.is_some() && needed.contains(&it.name)) {
@@ -41,31 +57,28 @@ impl Engine {
         }
         spec.formulas = match &spec.source.condition {
             Some(text) => {
-                let filter = self.untrusted_filter(text, &table).await.map_err(|it| located(it, "source.where"))?;
-                let condition = Expr::condition(filter);
+                let condition =
+                    match self.untrusted_filter(text, &table).await.map_err(|it| located(it, "source.where")) {
+                        Err(refusal @ QueryError::Invalid(_)) => stored(None).ok_or(refusal)?,
+                        filter => Expr::condition(filter?),
+                    };
                 count(&condition, "source.where")?;
                 in_order(computed, condition)
             }
             None => computed,
         };
+        if let Some(current) = current {
+            Self::keep_earlier_formulas(&mut spec, current);
+        }
         Ok(spec)
     }
 
     /// Gives each compiled formula of `spec` the expression that `current` has for the same text over the same types. An
     /// earlier release may have compiled that text otherwise, and an update of something else must not change its meaning.
     pub fn keep_earlier_formulas(spec: &mut TableSpec, current: &TableSpec) {
-        let kind =
-            |table: &TableSpec, name: &str| Some(table.columns.declared().iter().find(|it| it.name == name)?.kind);
-        let has_same_inputs =
-            |formula: &Formula| columns_in(&formula.value).iter().all(|name| kind(spec, name) == kind(current, name));
-        let text = |table: &TableSpec, formula: &Formula| match &formula.column {
-            Some(name) => table.columns.declared().iter().find(|it| it.name == *name)?.sql.clone(),
-            None => table.source.condition.clone(),
-        };
         let kept = spec.formulas.iter().map(|new| {
-            let is_unchanged = text(spec, new) == text(current, new) && has_same_inputs(new);
-            let stored = current.formulas.iter().find(|stored| stored.column == new.column);
-            stored.filter(|stored| is_unchanged && has_same_inputs(stored)).unwrap_or(new).clone()
+            let stored = unchanged(new.column.as_ref(), spec, current);
+            stored.filter(|_| has_same_inputs(new, spec, current)).unwrap_or(new).clone()
         });
         spec.formulas = kept.collect();
     }
@@ -79,13 +92,33 @@ impl Engine {
     ) -> Result<Expr, QueryError> {
         let value = self.untrusted_value(text, table).await.map_err(|error| located(error, place))?;
         let found = value.kind();
-        if found.stored() != kind.stored() && !(found.is_number() && kind.is_number()) {
+        if !fits(found, kind) {
             return Err(QueryError::Invalid(format!(
                 "{place}: it gives a {found} where a {kind} is needed; add a CAST"
             )));
         }
         Ok(value)
     }
+}
+
+/// Whether a column of the type `wanted` takes what a formula of the type `found` gives.
+fn fits(found: ColumnType, wanted: ColumnType) -> bool {
+    found.stored() == wanted.stored() || (found.is_number() && wanted.is_number())
+}
+
+fn has_same_inputs(formula: &Formula, spec: &TableSpec, current: &TableSpec) -> bool {
+    let kind = |table: &TableSpec, name: &str| Some(table.columns.declared().iter().find(|it| it.name == name)?.kind);
+    columns_in(&formula.value).iter().all(|name| kind(spec, name) == kind(current, name))
+}
+
+/// The formula that `current` has for a column, or else for its filter, if `spec` has the same text over the same types.
+fn unchanged<'a>(column: Option<&String>, spec: &TableSpec, current: &'a TableSpec) -> Option<&'a Formula> {
+    let text = |table: &TableSpec| match column {
+        Some(name) => table.columns.declared().iter().find(|it| it.name == *name)?.sql.clone(),
+        None => table.source.condition.clone(),
+    };
+    let stored = current.formulas.iter().find(|stored| stored.column.as_ref() == column);
+    stored.filter(|stored| text(spec) == text(current) && has_same_inputs(stored, spec, current))
 }
 
 /// Says where in the table file the SQL is, if the error is that SQL's fault.

@@ -22,6 +22,7 @@ mod days;
 mod decimals;
 mod durations;
 mod earlier;
+mod earlier_text;
 mod engine;
 mod error;
 mod estimate;
@@ -37,6 +38,7 @@ mod information;
 mod input_names;
 mod nested;
 mod optimizer;
+mod origins;
 mod parse;
 pub mod pg_catalog;
 mod pitfalls;
@@ -57,6 +59,7 @@ mod values;
 mod windows;
 mod workers;
 
+pub use earlier_text::EarlierSummary;
 pub use engine::Engine;
 pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
 pub use formulas::MAX_FORMULA_BYTES;
@@ -69,9 +72,14 @@ pub use pushdown::BeyondNodes;
 
 use baton_types::{ColumnType, Format, Millis, Value};
 use chrono_tz::Tz;
-use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
+use datafusion::arrow::{
+    array::RecordBatch,
+    compute::cast,
+    datatypes::{FieldRef, Schema, SchemaRef},
+    error::ArrowError,
+};
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 /// The resources that an [`Engine`] may use.
 #[derive(Clone, Debug)]
@@ -125,10 +133,13 @@ pub struct Dialect {
     /// one that outlives its raw rows cannot be built again. So whatever changes the expression of a text must keep the
     /// old one for earlier releases.
     pub release: Format,
+    /// The summary whose own text keeps the meaning that it had in an earlier release. Only the engine sets it.
+    pub earlier_summary: Option<EarlierSummary>,
 }
 
 impl Dialect {
-    pub const BATON: Self = Self { is_druids: false, heeds_sizes: true, is_summary: false, release: Format::NEWEST };
+    pub const BATON: Self =
+        Self { is_druids: false, heeds_sizes: true, is_summary: false, release: Format::NEWEST, earlier_summary: None };
     pub const DRUID: Self = Self { is_druids: true, heeds_sizes: false, ..Self::BATON };
 
     /// The dialects in which an earlier release may have compiled a text, from the nearest to [`Self::BATON`] on.
@@ -199,6 +210,20 @@ pub struct Rows {
 impl Rows {
     pub fn exact(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
         Self { schema, batches, accuracy: Accuracy::Exact }
+    }
+
+    /// The same rows, with the numbers of the chosen columns as their text.
+    pub fn with_numbers_as_text(self, is_chosen: impl Fn(usize) -> bool) -> Result<Self, ArrowError> {
+        let as_text = |(place, field): (usize, &FieldRef)| match field.data_type().is_numeric() && is_chosen(place) {
+            true => Arc::new(ColumnType::String.field(field.name())),
+            false => field.clone(),
+        };
+        let schema = Arc::new(Schema::new(self.schema.fields().iter().enumerate().map(as_text).collect::<Vec<_>>()));
+        let convert = |batch: &RecordBatch| {
+            let columns = batch.columns().iter().zip(schema.fields()).map(|(it, to)| cast(it, to.data_type()));
+            RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)
+        };
+        Ok(Self { batches: self.batches.iter().map(convert).collect::<Result<_, _>>()?, schema, ..self })
     }
 
     pub fn count(&self) -> usize {

@@ -158,17 +158,22 @@ fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
 }
 
 pub fn expression(text: &str) -> Result<Expr> {
+    let expression = unchecked_expression(text)?;
+    syntax::check(&expression).map(|()| expression)
+}
+
+/// Leaves [`syntax::check`] to the caller. Earlier releases did without it.
+pub fn unchecked_expression(text: &str) -> Result<Expr> {
     let mut parser = parser(tokens(text)?);
     let expression = parser.parse_expr()?;
     parser.expect_token(&Token::EOF)?;
     bounds::check_tree(&expression)?;
-    syntax::check(&expression)?;
     pitfalls::refuse(&expression)?;
     Ok(expression)
 }
 
 /// Parses a query, with or without `EXPLAIN`. `is_shape` says that the text comes from [`shape::of`], not from a
-/// client.
+/// client. [`syntax::check`] is left to the caller.
 pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     let mut tokens = tokens(text)?;
     let (parameters, lifted) = number_placeholders(&mut tokens, is_shape)?;
@@ -194,7 +199,6 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
         parser.expected_ref::<()>("the end of the query", parser.peek_token_ref())?;
     }
     bounds::check_tree(&query)?;
-    syntax::check(&query)?;
     pitfalls::refuse(&query)?;
     Ok(Parsed { mode, query, parameters, lifted, names_draws })
 }

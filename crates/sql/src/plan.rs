@@ -9,6 +9,7 @@ use crate::{
     comparisons, conversions,
     cost::Cost,
     days,
+    earlier_text::{self, Compiled},
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
     exact,
@@ -24,7 +25,7 @@ use crate::{
     relations::DruidRelations,
     rewrite::{self, Now},
     shape::{Argument, Shape},
-    subqueries, values,
+    subqueries, syntax, values,
 };
 use baton_pg_catalog::Type;
 use baton_types::{
@@ -45,7 +46,7 @@ use datafusion::{
     prelude::SessionConfig,
     sql::{
         planner::{PlannerContext, SqlToRel},
-        sqlparser::ast::Statement,
+        sqlparser::ast::{self, Statement},
     },
 };
 use std::sync::Arc;
@@ -100,6 +101,8 @@ struct Resolved {
     is_plain: bool,
     logical: LogicalPlan,
     tables: Vec<Arc<TableSpec>>,
+    /// What the markers of [`earlier_text`] stand for.
+    marked: Vec<Compiled>,
 }
 
 impl Planner {
@@ -200,35 +203,53 @@ impl Planner {
         let schema = match resolved.mode {
             Mode::Run => {
                 bounds::check_plan(&resolved.logical)?;
-                self.resolve_types(resolved.logical, None, Dialect::BATON)?.1
+                self.resolve_types(resolved.logical, None, Dialect::BATON, &[])?.1
             }
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
         Ok(Description { schema, parameters, long_quantities })
     }
 
-    /// Parses an expression over one row of `table`, and returns it with an empty relation that has the table's
+    /// Plans an expression over one row of `table`, and returns it with an empty relation that has the table's
     /// columns. An expression that depends on the current time is refused.
-    fn over_rows(&self, text: &str, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
-        let mut expression = parse::expression(text)?;
-        rewrite::apply(&mut expression, &[], Now::Refused, Dialect::BATON)?;
+    fn over_rows(
+        &self,
+        mut expression: ast::Expr,
+        table: &TableSpec,
+        zone: Option<Tz>,
+        dialect: Dialect,
+    ) -> Result<(Expr, LogicalPlanBuilder)> {
+        rewrite::apply(&mut expression, &[], Now::Refused, dialect)?;
+        let names = NameResolver { release: dialect.release, ..self.names(zone, None) };
         let columns = nested::planned_schema(&table.arrow_schema());
         let schema = Arc::new(DFSchema::try_from(columns.clone())?);
-        let expression =
-            SqlToRel::new(&self.names(None, None)).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
+        let expression = SqlToRel::new(&names).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
         // Only a scan of the table shows which columns are dates.
         let source = PlanSource { origin: SourceKind::Table(Arc::new(table.clone())), schema: columns };
         let scan = LogicalPlanBuilder::scan("rows", Arc::new(source), None)?.build()?;
         let computed = LogicalPlan::Projection(Projection::try_new(vec![expression.alias("value")], scan.into())?);
-        let expression = days::apply(computed, None, Dialect::BATON)?.expressions().remove(0).unalias();
+        let expression = days::apply(computed, zone, dialect)?.expressions().remove(0).unalias();
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
         Ok((expression, LogicalPlanBuilder::from(rows)))
     }
 
+    /// Compiles a part of a summary's text as far as [`Self::lower`] goes.
+    fn part(&self, part: ast::Expr, table: &TableSpec, zone: Option<Tz>, dialect: Dialect) -> Result<Compiled> {
+        let (value, rows) = self.over_rows(part, table, zone, dialect)?;
+        let plan = rows.project([value.alias("value")])?.build()?;
+        bounds::check_plan(&plan)?;
+        match self.lower(plan, zone, dialect)? {
+            (LogicalPlan::Projection(top), kinds) => {
+                Ok(Compiled { value: top.expr[0].clone().unalias(), kind: kinds[0], row: top.input.schema().clone() })
+            }
+            _ => Err(unsupported("it must be computed from one row alone")),
+        }
+    }
+
     /// Translates the text of an expression over one row of `table` into an expression that a scan can compute.
     pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
-        let (value, rows) = self.over_rows(text, table)?;
-        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON)?;
+        let (value, rows) = self.over_rows(parse::expression(text)?, table, None, Dialect::BATON)?;
+        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON, &[])?;
         let is_condition = *schema.field(0).data_type() == DataType::Boolean;
         let pushed = match self.simplify(with_types(plan, &schema)?)? {
             LogicalPlan::Projection(top) => match &*top.input {
@@ -249,8 +270,8 @@ impl Planner {
 
     /// Translates the text of a condition on one row of `table` into a filter that a scan can evaluate.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
-        let (condition, rows) = self.over_rows(text, table)?;
-        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Dialect::BATON)?;
+        let (condition, rows) = self.over_rows(parse::expression(text)?, table, None, Dialect::BATON)?;
+        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Dialect::BATON, &[])?;
         let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,
@@ -299,6 +320,14 @@ impl Planner {
         now: Option<Millis>,
         snapshot: &dyn Snapshot,
     ) -> Result<Resolved> {
+        let compile = |part, table: &TableSpec, dialect| self.part(part, table, query.zone, dialect);
+        let marked = match query.dialect.earlier_summary {
+            Some(summary) => summary.mark(&mut parsed.query, snapshot, compile)?,
+            None => Vec::new(),
+        };
+        if query.dialect.release >= Format::V0_3_1 {
+            syntax::check(&parsed.query)?;
+        }
         if parsed.parameters != query.parameters.len() {
             let given = query.parameters.len();
             return Err(invalid(format!("the query has {} parameters, but {given} were given", parsed.parameters)));
@@ -342,27 +371,46 @@ impl Planner {
             Some(rows) => LogicalPlanBuilder::from(logical).limit(0, Some(rows))?.build()?,
             None => logical,
         };
-        Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
+        Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take(), marked })
     }
 
     /// Checks a plan that is to be run, and resolves its types.
-    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
+    fn analyze(
+        &self,
+        plan: LogicalPlan,
+        zone: Option<Tz>,
+        dialect: Dialect,
+        marked: &[Compiled],
+    ) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
-        self.resolve_types(days::apply(plan, zone, dialect)?, zone, dialect)
+        self.resolve_types(days::apply(plan, zone, dialect)?, zone, dialect, marked)
     }
 
     /// Resolves the types, and also gives the columns of the result as a client is shown them.
-    fn resolve_types(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
+    fn resolve_types(
+        &self,
+        plan: LogicalPlan,
+        zone: Option<Tz>,
+        dialect: Dialect,
+        marked: &[Compiled],
+    ) -> Result<(LogicalPlan, SchemaRef)> {
+        let (plan, kinds) = self.lower(plan, zone, dialect)?;
+        let schema = result_schema(plan.schema(), kinds);
+        Ok((exact::expressions(earlier_text::replace_markers(plan, marked)?, zone)?, schema))
+    }
+
+    /// Resolves the types, and then replaces those that are not stored: see [`nested::lower::lower`].
+    fn lower(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
         let release = dialect.release;
         pitfalls::refuse_ranges(&plan)?;
-        conversions::refuse_quoted_numbers(&plan)?;
+        if release >= Format::V0_3_1 {
+            conversions::refuse_quoted_numbers(&plan)?;
+        }
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, release)?)?;
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
-        let (plan, kinds) = nested::lower::lower(plan, zone, dialect)?;
-        let schema = result_schema(plan.schema(), kinds);
-        Ok((exact::expressions(plan, zone)?, schema))
+        nested::lower::lower(plan, zone, dialect)
     }
 
     fn context(&self) -> OptimizerContext {
@@ -389,11 +437,11 @@ impl Planner {
     /// Takes a resolved query through analysis, optimization and pushdown.
     fn finish(
         &self,
-        Resolved { mode, is_plain, logical, tables }: Resolved,
+        Resolved { mode, is_plain, logical, tables, marked }: Resolved,
         query: &Shape,
         attempt: Attempt,
     ) -> Result<QueryPlan> {
-        let (logical, schema) = self.analyze(logical, query.zone, query.dialect)?;
+        let (logical, schema) = self.analyze(logical, query.zone, query.dialect, &marked)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
             let marked = self.optimizer.optimize(logical.clone(), false, &self.context())?;

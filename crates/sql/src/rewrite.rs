@@ -36,7 +36,16 @@ const LATER_MACROS: &[(Format, Macro)] = &[
     (Format::V0_3, (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)")),
     (Format::V0_3_1, (&["log", r#""log""#], &[1], "log10($1)")),
     (Format::V0_3_1, (&["log", r#""log""#], &[2], "logarithm($1, $2)")),
-    (Format::V0_3_1, (&["string_as_long"], &[1], "$1 + 0")),
+    // As in Druid it drops a fraction, but a number that is too large is an error.
+    (
+        Format::V0_3_1,
+        (
+            &["string_as_long"],
+            &[1],
+            "CASE WHEN digits_to_long($1) BETWEEN -9223372036854775807 AND 9223372036854775806 THEN digits_to_long($1) \
+                ELSE digits_to_whole($1) END",
+        ),
+    ),
     (Format::V0_3_1, (&["string_as_double"], &[1], "$1 * 1.0")),
 ];
 
@@ -315,7 +324,7 @@ impl Rewriter<'_> {
                 for operand in operands(&mut other).into_iter().filter(|operand| is_operation(operand)) {
                     *operand = self.expand("named($1, '')", [take(operand)])?;
                 }
-                let needs_types = self.dialect.release >= Format::V0_3_1 && has_string_result(&other);
+                let needs_types = self.dialect.release >= Format::V0_3_1 && matches!(other, Expr::Case { .. });
                 Ok(if needs_types { grammar::call(TYPED_CASE, [other]) } else { other })
             }
         }
@@ -586,7 +595,7 @@ fn unit(field: &DateTimeField) -> Expr {
     string(field.to_string().trim_matches('\'').to_owned())
 }
 
-fn arguments(function: &mut ast::Function) -> Vec<&mut Expr> {
+pub fn arguments(function: &mut ast::Function) -> Vec<&mut Expr> {
     let FunctionArguments::List(list) = &mut function.args else { return Vec::new() };
     let plain = list.args.iter_mut().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
@@ -676,12 +685,6 @@ fn text(expr: &Expr) -> Option<&str> {
 
 fn is_string(expr: &Expr) -> bool {
     text(expr).is_some()
-}
-
-/// Whether `expr` is a `CASE` that spells out a string as one of its results.
-fn has_string_result(expr: &Expr) -> bool {
-    let Expr::Case { conditions, else_result, .. } = expr else { return false };
-    conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()).any(is_string)
 }
 
 /// Whether a replacement has two digits after a `$`.

@@ -85,6 +85,25 @@ impl Engine {
         Ok(spec)
     }
 
+    /// Gives each summary of `spec` whose text is now refused the definition that `current` has for it. An update of
+    /// something else must not have to give up a summary of an earlier release.
+    pub async fn keep_refused_summaries(&self, spec: &mut TableSpec, current: &TableSpec) -> Result<(), QueryError> {
+        let table = Arc::new(spec.clone());
+        for declared in &mut spec.summaries {
+            let has_same_text =
+                |it: &&DeclaredSummary| DeclaredSummary { compiled: None, ..(*it).clone() } == *declared;
+            let Some(stored) = current.summaries.iter().find(has_same_text).and_then(|it| it.compiled.clone()) else {
+                continue;
+            };
+            if unless_refused(self.compile_summary(declared, &table, Dialect::BATON).await)?.is_none()
+                && (table.columns == current.columns || self.dialect_of(declared, &stored, &table).await?.is_some())
+            {
+                declared.compiled = Some(stored);
+            }
+        }
+        Ok(())
+    }
+
     /// Gives each compiled summary of `spec` the definition that `current` has for the same text, if an earlier release
     /// compiled that one and it cannot be given up: days without raw rows keep it, and a query across them and later days
     /// needs one definition. Nor can it while the cluster's `format` cannot express the new one.

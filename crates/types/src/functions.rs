@@ -24,13 +24,17 @@ pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
 pub const TEXT_TO_NUMBER: [&str; 5] =
     [TEXT_TO_LONG, TEXT_TO_LONG_FLOOR, TEXT_TO_LONG_CEIL, TEXT_TO_EQUAL_LONG, TEXT_TO_EQUAL_DOUBLE];
 
-/// The functions above read a string that has a point or an exponent as a double, which loses digits. Each that gives a long
-/// is paired here with one that keeps them.
-pub const WITH_ALL_DIGITS: [(&str, &str); 4] = [
+/// Reads a string for arithmetic with a long. It fails on a number that is no long, and gives null for any other string.
+pub const DIGITS_TO_WHOLE: &str = "digits_to_whole";
+
+/// The functions of [`TEXT_TO_NUMBER`] read a string that has a point or an exponent as a double, which loses digits.
+/// Each that gives a long is paired here with those that keep them.
+pub const WITH_ALL_DIGITS: [(&str, &str); 5] = [
     (TEXT_TO_LONG, "digits_to_long"),
     (TEXT_TO_LONG_FLOOR, "digits_to_long_floor"),
     (TEXT_TO_LONG_CEIL, "digits_to_long_ceil"),
     (TEXT_TO_EQUAL_LONG, "digits_to_equal_long"),
+    (TEXT_TO_LONG, DIGITS_TO_WHOLE),
 ];
 
 /// The function that `name` is paired with in [`WITH_ALL_DIGITS`], or else `name` itself.

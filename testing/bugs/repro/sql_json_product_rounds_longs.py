@@ -12,6 +12,10 @@ ID, SECONDS = 2**53 + 1, 1709251200
 CASES = [  # The value, and the right answer.
     ("COALESCE(JSON_VALUE(j, '$.id'{}), id) * n", ID),
     ("COALESCE(JSON_VALUE(j, '$.seconds'{}), 0) * 1000000000 + n", SECONDS * 10**9 + 1),
+    ("COALESCE(JSON_VALUE(j, '$.seconds'{}), 0) * 1000 * 1000000 + n", SECONDS * 10**9 + 1),
+    ("id + (n * COALESCE(JSON_VALUE(j, '$.none'{}), 2))", ID + 2),
+    ("-(COALESCE(JSON_VALUE(j, '$.none'{}), 2) * n) + id", ID - 2),
+    ("id % (CASE WHEN n > 0 THEN JSON_VALUE(j, '$.seconds'{}) END * n)", ID % SECONDS),
 ]
 
 

@@ -16,6 +16,21 @@ FORMS = [
     "SELECT MAX(n) FROM (SELECT n FROM t UNION ALL VALUES ({0})) u",
     "WITH z AS (SELECT {0} AS n) SELECT MAX(n) FROM (SELECT n FROM t UNION ALL SELECT n FROM z) u",
     "SELECT MAX(CASE WHEN n > 8 THEN n ELSE CASE WHEN n > 0 THEN {0} END END) FROM t",
+    "SELECT MAX(n) FROM (SELECT n FROM t UNION ALL SELECT {0} FROM t GROUP BY ROLLUP(1)) u",
+    "SELECT MAX(n) FROM (SELECT n FROM t UNION ALL SELECT MAX({0}) OVER () FROM t) u",
+    "SELECT MAX(n) FROM (SELECT n FROM t UNION ALL SELECT (SELECT {0})) u",
+    "SELECT MAX(n) FROM (SELECT n FROM t UNION ALL SELECT z FROM t JOIN (VALUES ({0}), (NULL)) v(z) ON TRUE) u",
+    "SELECT MAX(n) FROM (SELECT NULL AS n UNION ALL SELECT {0} UNION ALL SELECT n FROM t) u",
+    "SELECT MAX(n) FROM (SELECT n FROM t UNION ALL BY NAME SELECT {0} AS n) u",
+    "SELECT MAX(n) FROM (VALUES (9), (100), ({0})) v(n)",
+    "SELECT MAX(COALESCE(n, CASE WHEN n > 0 THEN {0} END)) FROM t",
+    "SELECT MAX(GREATEST(n, COALESCE(NULL, {0}))) FROM t",
+    "SELECT MAX(CASE WHEN n > 8 THEN n ELSE NULLIF({0}, NULL) END) FROM t",
+    "SELECT MAX(CASE WHEN n > 8 THEN n ELSE (SELECT {0}) END) FROM t",
+    "SELECT MAX(CASE WHEN n > 8 THEN n ELSE z END) FROM t, (SELECT {0} AS z) v",
+    "SELECT MAX(COALESCE(n, z)) FROM t, (SELECT {0} AS z) v",
+    "SELECT MAX(m) FROM (SELECT n, {0} AS z FROM t) o, LATERAL (SELECT COALESCE(o.n, o.z) AS m) l",
+    "SELECT MAX(m) FROM (SELECT LEAD(n, 1, COALESCE(NULL, {0})) OVER (ORDER BY n) AS m FROM t) u",
 ]
 
 
@@ -29,7 +44,8 @@ def main():
             promised(status == 400 or reply["rows"] == [[100]], f"{query} gave {reply.get('rows')}")
         latest = lambda other: c.rows(f"SELECT MAX(d) FROM (SELECT d FROM t UNION ALL SELECT {other} FROM t) u", time_zone="Asia/Tokyo")
         need(latest("d") == [["2020-01-02"]], "the control of dates is wrong")
-        promised(latest("NULL") == [["2020-01-02"]], f"a UNION of the date 2020-01-02 and NULL gave {latest('NULL')}")
+        for null in "NULL", "CAST(NULL AS DATE)", "(SELECT NULL)", "CASE WHEN n > 0 THEN d ELSE CAST(NULL AS DATE) END":
+            promised(latest(null) == [["2020-01-02"]], f"a UNION of the date 2020-01-02 and {null} gave {latest(null)}")
 
 
 run(main)

@@ -28,10 +28,12 @@ pub async fn compile(
     if spec.source.schema.is_some() && current.is_none_or(|it| !has_same_schema(&it.source, &spec.source)) {
         Task::CheckSchema.run(service, &spec, bytes).await.map_err(bad_input)?;
     }
-    let spec = service.engine.compile_formulas(spec).await?;
+    let mut spec = service.engine.compile_formulas_after(spec, current).await?;
+    if let Some(current) = current {
+        service.engine.keep_refused_summaries(&mut spec, current).await?;
+    }
     let mut spec = service.engine.compile_summaries(spec).await?;
     if let Some(current) = current {
-        baton_sql::Engine::keep_earlier_formulas(&mut spec, current);
         service.engine.keep_earlier_definitions(&mut spec, current, service.broker.head().await?.format).await;
     }
     Ok(spec)

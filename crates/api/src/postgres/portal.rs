@@ -6,8 +6,11 @@ use crate::{ApiError, buffer::off_network_thread};
 use arrow_array::RecordBatch;
 use arrow_schema::{FieldRef, SchemaRef};
 use baton_pg_catalog::Type;
-use baton_sql::{Rows, pg_catalog::type_of};
-use baton_types::in_flight::{Reservation, SMALL_BYTES};
+use baton_sql::{Parameter, Rows, pg_catalog::type_of};
+use baton_types::{
+    Value,
+    in_flight::{Reservation, SMALL_BYTES},
+};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
@@ -174,6 +177,19 @@ impl Portal {
         let latest = self.described.clone().or_else(|| Some(last_described.lock().as_ref()?.0.clone()));
         let fits = self.rows.iter().all(|rows| promised.iter().chain(&latest).all(|told| has_columns(rows, told)));
         fits.then_some(()).ok_or(Failure::ChangedColumns)
+    }
+
+    /// A string parameter makes text of the numbers beside it in a `CASE` or its like, unless its value spells a number.
+    /// A client that asked before it gave the value has been promised text, so it gets those numbers as text.
+    pub fn as_promised(&self, rows: Rows) -> Rows {
+        let spells_number = |it: &Argument| matches!(it, Argument::One(Parameter::Value(Value::String(it))) if it.trim().parse::<f64>().is_ok());
+        match &self.statement.promised {
+            Some(told) if !has_columns(&rows, told) && self.arguments.iter().any(spells_number) => {
+                let is_text = |place| told.fields().get(place).is_some_and(|it: &FieldRef| type_of(it) == Type::TEXT);
+                rows.clone().with_numbers_as_text(is_text).unwrap_or(rows)
+            }
+            _ => rows,
+        }
     }
 
     pub fn fill(&mut self, mut rows: Rows, rights: Option<Rights>) -> Result<(), ApiError> {

@@ -431,7 +431,7 @@ impl Session {
         };
         let (rows, rights) = self.runner.run(&sql, &portal.arguments).await?;
         self.require_same_types(&portal.statement).await?;
-        Ok(portal.fill(rows, Some(rights))?)
+        Ok(portal.fill(portal.as_promised(rows), Some(rights))?)
     }
 
     /// Returns a cursor with its rows. It may also be a portal that was bound and has not run.

@@ -9,9 +9,12 @@ use baton_types::{
 use datafusion::error::Result;
 
 pub use baton_types::functions::{
-    TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, WITH_ALL_DIGITS,
+    DIGITS_TO_WHOLE, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR,
+    WITH_ALL_DIGITS,
 };
 
+/// Passes on a double that stands in for a long, and fails if it is too large to have all the digits of one.
+pub const EXACT_DOUBLE: &str = "exact_double";
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
 
@@ -29,6 +32,13 @@ pub const FUNCTIONS: &[Definition] = &[
     define(WITH_ALL_DIGITS[3].1, &[Text], 1..=1, Long, |c| {
         let equal = by_digits(c, |down, up| if down == up { down } else { i64::MIN })?;
         Ok(if equal == Value::Null { Value::Long(i64::MIN) } else { equal })
+    }),
+    define(DIGITS_TO_WHOLE, &[Text], 1..=1, Long, to_whole),
+    define(EXACT_DOUBLE, &[Double], 1..=1, Double, |c| match c.double(0) {
+        large if large.is_finite() && large.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64 => Err(invalid(format!(
+            "{large:e} may have lost digits in arithmetic with JSON_VALUE; write RETURNING BIGINT or RETURNING DOUBLE"
+        ))),
+        double => Ok(Value::Double(double)),
     }),
     define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))),
     define(
@@ -67,6 +77,23 @@ fn by_digits(call: &Call, choose: fn(i64, i64) -> i64) -> Result<Value> {
         (Some([down, up]), ..) | (None, Value::Long(down), Value::Long(up)) => Value::Long(choose(down, up)),
         _ => Value::Null,
     })
+}
+
+fn to_whole(call: &Call) -> Result<Value> {
+    let text = call.text(0).trim();
+    if let Ok(long) = text.parse() {
+        return Ok(Value::Long(long));
+    }
+    match (by_digits(call, |down, _| down)?, by_digits(call, |_, up| up)?) {
+        (Value::Null, _) => Ok(Value::Null),
+        // The least and the greatest long stand in for the numbers beyond them.
+        (Value::Long(down), Value::Long(up)) if down == up && down != i64::MIN && up != i64::MAX => {
+            Ok(Value::Long(down))
+        }
+        _ => Err(invalid(format!(
+            "the string '{text:.200}' is no BIGINT, as arithmetic with one needs; multiply it by 1.0 first, or CAST it"
+        ))),
+    }
 }
 
 /// Takes PostgreSQL's words, and Druid's numbers, of which the positive ones are true.

@@ -4,11 +4,12 @@
 use crate::{
     catalog::{PlanSource, SourceKind},
     functions::{self, NAMED},
+    origins::{self, Origin, Scope},
 };
 use baton_types::ColumnType;
 use chrono_tz::Tz;
 use datafusion::{
-    common::{Column, ScalarValue},
+    common::Column,
     logical_expr::{Case, Expr, LogicalPlan, cast, lit, utils::grouping_set_to_exprlist},
 };
 
@@ -40,10 +41,8 @@ pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
 fn picks_date(expr: &Expr, input: &LogicalPlan, outer: Option<&LogicalPlan>) -> bool {
     let picks = |value: &Expr| picks_date(value, input, outer);
     let picks_all = |values: Vec<&Expr>| {
-        let is_null = |value: &Expr| match value {
-            Expr::Cast(it) => it.expr.as_literal().is_some_and(ScalarValue::is_null),
-            other => other.as_literal().is_some_and(ScalarValue::is_null),
-        };
+        let is_null =
+            |value| Scope { schema: input.schema(), inputs: &[input], outer: &[] }.origin(value) == Origin::Null;
         let mut values = values.into_iter().filter(|value| !is_null(value)).peekable();
         values.peek().is_some() && values.all(picks)
     };
@@ -93,7 +92,11 @@ fn holds_dates(plan: &LogicalPlan, place: usize, outer: Option<&LogicalPlan>) ->
             passes_on(&it.window_expr[call], &it.input)
         }
         LogicalPlan::Subquery(it) => holds_dates(&it.subquery, place, outer),
-        LogicalPlan::Union(union) => union.inputs.iter().all(|input| holds_dates(input, place, outer)),
+        LogicalPlan::Union(union) => {
+            let mut inputs =
+                union.inputs.iter().filter(|it| origins::of_place(it, place, &[]) != Origin::Null).peekable();
+            inputs.peek().is_some() && inputs.all(|input| holds_dates(input, place, outer))
+        }
         LogicalPlan::SubqueryAlias(it) => holds_dates(&it.input, place, outer),
         // The right side of a `LATERAL` join reads the row of the left.
         LogicalPlan::Join(it) if let Some(place) = it.right.schema().maybe_index_of_column(&column()) => {

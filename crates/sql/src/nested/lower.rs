@@ -3,9 +3,7 @@
 use super::{
     JSON,
     calls::{self, TypedFunction},
-    dates, element_of, equality, is_nested,
-    json_text::{Scope, outer_json_columns},
-    lowered_type, shown_kind,
+    dates, element_of, equality, is_nested, lowered_type, shown_kind,
     syntax::PATH_FUNCTIONS,
     typed::{self, Typed, read_scalar},
 };
@@ -14,12 +12,13 @@ use crate::{
     catalog::{PlanSource, SourceKind},
     comparisons::is_constant,
     error::{invalid, unsupported},
-    functions::{self, APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
+    functions::{APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
+    origins::{Origin, Scope, outer_columns},
     pushdown::project_as,
 };
 use baton_types::{
     ColumnType, Format,
-    functions::{TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
+    functions::{TEXT_TO_NUMBER, through_doubles},
     json,
 };
 use chrono_tz::Tz;
@@ -33,8 +32,7 @@ use datafusion::{
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{
         Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Subquery,
-        TryCast, Union, WindowFrameBound, cast, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema,
-        when,
+        TryCast, Union, WindowFrameBound, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema,
     },
 };
 use std::{mem, sync::Arc};
@@ -75,7 +73,7 @@ pub fn lower(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(L
         true => plan.transform_up_with_subqueries(json_extremes)?.data.transform_up_with_subqueries(by_value)?.data,
         false => plan,
     };
-    let outer = outer_json_columns(&plan)?;
+    let outer = outer_columns(&plan)?;
     let plan = plan
         .transform_down_up_with_subqueries(
             |node| lower_expressions(node, &outer, release),
@@ -159,7 +157,11 @@ fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 
 /// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have their nested
 /// types.
-fn lower_expressions(mut node: LogicalPlan, outer: &[Column], release: Format) -> Result<Transformed<LogicalPlan>> {
+fn lower_expressions(
+    mut node: LogicalPlan,
+    outer: &[(Column, Origin)],
+    release: Format,
+) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&node.inputs());
     let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
     let inputs: Vec<_> = inputs.iter().collect();
@@ -256,6 +258,11 @@ impl Lowering<'_> {
         expr.get_type(self.schema).is_ok_and(|kind| shown_kind(&kind) == ColumnType::Json)
     }
 
+    /// Releases before 0.3.1 compared JSON as its text.
+    fn lacks_order(self, expr: &Expr) -> bool {
+        self.scope.is_some() && self.is_json(expr)
+    }
+
     fn is_json_value(self, expr: &Expr) -> bool {
         match self.scope {
             Some(scope) => scope.is_json_text(expr),
@@ -273,7 +280,9 @@ impl Lowering<'_> {
             Expr::ScalarFunction(call) if let Some(function) = TypedFunction::of(call) => {
                 let arguments = call.args.iter().map(|argument| self.typed(argument.clone()));
                 let arguments = arguments.collect::<Result<Vec<_>>>()?;
-                function.check_types(&arguments)?;
+                if self.scope.is_some() {
+                    function.check_types(&arguments)?;
+                }
                 let lowered = function.lower(arguments)?.expr;
                 let has_path = self.scope.is_some() && PATH_FUNCTIONS.contains(&call.name());
                 return Ok(if has_path { with_checked_path(lowered) } else { lowered });
@@ -295,14 +304,10 @@ impl Lowering<'_> {
                 if TEXT_TO_NUMBER.contains(&through_doubles(call.name())) && self.is_json_value(&call.args[0]) =>
             {
                 call.args[0] = typed::call(json::BOOLEAN_DIGIT_FUNCTION, [self.expr(mem::take(&mut call.args[0]))?]);
-                let cuts_fraction = (call.name() == WITH_ALL_DIGITS[0].1).then(|| call.args[0].clone());
-                return match cuts_fraction {
-                    Some(text) => failing_on_fraction(expr, text),
-                    None => Ok(expr),
-                };
+                return Ok(expr);
             }
             Expr::ScalarFunction(call)
-                if matches!(call.name(), "greatest" | "least") && call.args.iter().any(|it| self.is_json(it)) =>
+                if matches!(call.name(), "greatest" | "least") && call.args.iter().any(|it| self.lacks_order(it)) =>
             {
                 return Err(unordered_json());
             }
@@ -320,7 +325,7 @@ impl Lowering<'_> {
             Expr::BinaryExpr(BinaryExpr { left: value, op: Lt | LtEq | Gt | GtEq, .. })
             | Expr::Between(Between { expr: value, .. })
             | Expr::SetComparison(SetComparison { expr: value, op: Lt | LtEq | Gt | GtEq, .. })
-                if self.is_json(value) =>
+                if self.lacks_order(value) =>
             {
                 return Err(unordered_json());
             }
@@ -436,15 +441,6 @@ fn with_checked_path(mut lowered: Expr) -> Expr {
         *path = typed::call(CHECKED_PATH, Vec::from_iter([mem::take(path)].into_iter().chain(document)));
     }
     lowered
-}
-
-/// Arithmetic has read `text` as this `long`, before it was known to be JSON. Its type can no longer change.
-fn failing_on_fraction(long: Expr, text: Expr) -> Result<Expr> {
-    let [floor, ceiling] = [1, 2].map(|place| functions::call(WITH_ALL_DIGITS[place].1, None, vec![text.clone()]));
-    let has_fraction = floor.lt(ceiling);
-    // DataFusion reports a cast of a constant that fails, even in a branch that is never taken.
-    let failing = cast(when(has_fraction.clone(), text).end()?, DataType::Int64);
-    when(has_fraction, failing).otherwise(long)
 }
 
 /// No query can write a list or JSON as a literal, but DataFusion makes nulls of those types.

@@ -8,7 +8,6 @@
 pub mod calls;
 pub mod dates;
 pub mod equality;
-pub mod json_text;
 pub mod lists;
 pub mod literals;
 pub mod lower;

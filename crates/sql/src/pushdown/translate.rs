@@ -202,8 +202,8 @@ impl Translator<'_> {
                 (canonical::NAME, [double], _) => self.plain(double),
                 (_, _, Some((time, Effect::Floor(grain)))) if is_time(time) => Some(scan::Expr::TimeFloor(grain)),
                 ("nullif", [value, unless], _) => self.null_if(value, unless),
-                (name, [text], _) if let Some(released) = super::upgrade::substitute_for(name) => {
-                    Some(super::upgrade::read_or_fail(released, self.plain(text)?))
+                (name, [text], _) if super::upgrade::has_substitute(name) => {
+                    Some(super::upgrade::read_or_fail(name, self.plain(text)?))
                 }
                 // Nodes of 0.2 lack this function.
                 (EMPTY_TO_NULL, [text], _) if !super::upgrade::is_at_least(Format::V0_3) => {

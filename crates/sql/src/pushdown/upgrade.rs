@@ -5,10 +5,10 @@
 //! which is right for nearly all strings. So scans use its functions as substitutes, and fail on any other string. The query
 //! is then planned again without substitutes.
 
-use crate::{bounds, functions::kernel, template};
+use crate::{bounds, conversions::STAND_INS, functions::kernel, template};
 use baton_types::{
     ColumnType, Format, Value, format,
-    functions::{TEXT_TO_EQUAL_DOUBLE, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, through_doubles},
+    functions::{DIGITS_TO_WHOLE, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, through_doubles},
     scan::{Call, Expr, Filter},
 };
 use datafusion::{
@@ -120,9 +120,9 @@ pub(super) fn may_push(table: &str, value: &Expr) -> bool {
     is_known_to_all_nodes(value) && TARGET.get().beyond_nodes.is_none_or(is_replaced)
 }
 
-/// The function of the previous release that scans are to call in the place of this one.
-pub(super) fn substitute_for(name: &str) -> Option<&str> {
-    Some(through_doubles(name)).filter(|released| *released != name && TARGET.get().may_substitute)
+/// Whether scans are to call a function of the previous release in the place of this one.
+pub(super) fn has_substitute(name: &str) -> bool {
+    through_doubles(name) != name && TARGET.get().may_substitute
 }
 
 /// Whether the scans of this plan may get a substitute.
@@ -130,14 +130,14 @@ pub fn may_substitute_in(plan: &LogicalPlan) -> Result<bool> {
     let mut found = false;
     if TARGET.get().may_substitute {
         bounds::for_each_term(plan, |term| {
-            found |= matches!(term, logical_expr::Expr::ScalarFunction(it) if substitute_for(it.name()).is_some());
+            found |= matches!(term, logical_expr::Expr::ScalarFunction(it) if has_substitute(it.name()));
         })?;
     }
     Ok(found)
 }
 
-/// Reads a string as a long with the function `released`, and fails if that could lose a digit.
-pub(super) fn read_or_fail(released: &str, text: Expr) -> Expr {
+/// Reads a string as a long with the substitute for the function `name`, and fails if that could give another result.
+pub(super) fn read_or_fail(name: &str, text: Expr) -> Expr {
     /// Two numbers with at most so many digits are never the same double.
     const SAFE_DIGITS: usize = 15;
     /// All numbers from this magnitude on are read as the least or the greatest long.
@@ -167,8 +167,13 @@ pub(super) fn read_or_fail(released: &str, text: Expr) -> Expr {
         ]),
     ]);
     // The previous release has no function that only fails, but its cast quotes the string that it cannot read.
-    let reason =
-        with("concat", " has too many digits to be compared in a scan until `baton upgrade finish` has been run");
+    let reason = with("concat", " cannot be read as a long in a scan until `baton upgrade finish` has been run");
     let failure = kernel::call(Call::CAST, vec![reason], ColumnType::Long, None);
-    Expr::Case(vec![(may_lose_digits, failure)], Box::new(read(released, ColumnType::Long)))
+    let mut doubts = vec![may_lose_digits];
+    if name == DIGITS_TO_WHOLE {
+        let [floor, ceiling] = [TEXT_TO_LONG_FLOOR, TEXT_TO_LONG_CEIL].map(|it| read(it, ColumnType::Long));
+        doubts.extend([Filter::In(floor.clone(), STAND_INS.map(Value::Long).into()), Filter::Less(floor, ceiling)]);
+    }
+    let branches = doubts.into_iter().map(|doubt| (doubt, failure.clone())).collect();
+    Expr::Case(branches, Box::new(read(through_doubles(name), ColumnType::Long)))
 }

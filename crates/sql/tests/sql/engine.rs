@@ -261,6 +261,47 @@ async fn another_text_does_not_get_the_earlier_meaning_of_a_summary() {
 }
 
 #[tokio::test]
+async fn an_earlier_summary_is_read_by_a_text_that_is_now_refused_or_of_another_type() {
+    let choice = "COALESCE(JSON_VALUE(ext, '$.n'), 0)";
+    let cases = [
+        [
+            "MAX(CASE WHEN id > 5 THEN id ELSE '0' END)".into(),
+            "MAX(CASE WHEN id > 5 THEN id ELSE '0'::varchar END)".into(),
+        ],
+        [format!("SUM({choice} * id)"), format!("SUM(TEXT_TO_LONG(CAST({choice} AS VARCHAR)) * id)")],
+        [
+            "COUNT(*) FILTER (WHERE ext < JSON_QUERY(ext, '$.a'))".into(),
+            "COUNT(*) FILTER (WHERE TO_JSON_STRING(ext) < TO_JSON_STRING(JSON_QUERY(ext, '$.a')))".into(),
+        ],
+        ["SUM('1' || id + 1)".into(), "SUM(TEXT_TO_LONG('1' || id) + 1)".to_owned()],
+    ];
+    for [declared, stored] in cases {
+        let with = |total: &str| {
+            let summaries = vec![DeclaredSummary { aggregates: vec![total.into()], ..Default::default() }];
+            TableSpec { summaries, ..TableSpec::from_json(NESTED_SPEC).unwrap() }
+        };
+        let compiled = ENGINE.compile_summaries(with(&stored)).await.unwrap().summaries.remove(0).compiled;
+        let mut current = with(&declared);
+        current.summaries[0].compiled.clone_from(&compiled);
+        let asks_for_stored = async |sql: String, are_rows_gone: bool| {
+            let fixture = Fixture::nested();
+            *fixture.spec.lock() = current.clone().into();
+            let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
+            *fixture.failure.lock() = are_rows_gone.then(|| QueryError::RowsGone(vec![missing]));
+            let _ = fixture.run(&sql, &[], Options::default()).await;
+            let stored = format!("{:?}", compiled.as_ref().unwrap().aggregates().last().unwrap());
+            fixture.scans.lock().iter().any(|it| format!("{:?}", it.scan).contains(&stored))
+        };
+        assert!(asks_for_stored(format!("SELECT {declared} FROM events"), true).await, "{declared}");
+        assert!(!asks_for_stored(format!("SELECT {declared} FROM events"), false).await, "{declared}");
+        assert!(!asks_for_stored(format!("SELECT {declared}, 1 < 2 < 3 FROM events"), true).await, "{declared}");
+        let mut next = with(&declared);
+        ENGINE.keep_refused_summaries(&mut next, &current).await.unwrap();
+        assert!(ENGINE.compile_summaries(next).await.is_ok(), "{declared}");
+    }
+}
+
+#[tokio::test]
 async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
     let tries = |sql| tries_beside(sql, Format::V0_3, summary_of_earlier_log());
     assert_eq!(tries("SELECT price, COUNT(*) FROM events GROUP BY 1").await.len(), 1);
@@ -327,20 +368,21 @@ async fn during_an_upgrade_a_scan_compares_a_string_with_a_long_unless_it_could_
     let fine =
         ["1.0000000000000000001", "0.99999999999999999999", "1e-400", "9007199254740993.0", "10000000000000000001E-19"];
     for (text, tries) in safe.map(|it| (it, 1)).into_iter().chain(fine.map(|it| (it, 2))) {
-        for test in ["= 1", "> 0", ">= 1", "= 9007199254740993", "+ 0 = 1"]
-            .into_iter()
-            .filter(|it| text != "1e30" || *it != "+ 0 = 1")
-        {
-            let sql =
-                format!("SELECT COUNT(*) FROM events WHERE LOWER(CASE WHEN won THEN '{text}' ELSE '7' END) {test}");
-            let expected = lines(&Fixture::sample().run(&sql, &[], Options::default()).await.unwrap());
+        for test in ["s = 1", "s > 0", "s >= 1", "s = 9007199254740993", "STRING_AS_LONG(s) = 1", "s + 0 = 1"] {
+            let test = test.replace('s', &format!("LOWER(CASE WHEN won THEN '{text}' ELSE '7' END)"));
+            let sql = format!("SELECT COUNT(*) FROM events WHERE {test}");
+            let expected = Fixture::sample().run(&sql, &[], Options::default()).await.map(|rows| lines(&rows));
+            let is_whole = !["0.5", "1e30"].contains(&text) && (tries == 1 || text == "9007199254740993.0");
+            let fails = test.contains('+') && !is_whole || test.starts_with("STRING") && text == "1e30";
+            assert_eq!(expected.is_err(), fails, "{sql}");
             for format in [Format::V0_2, Format::V0_3] {
                 let fixture = Fixture::sample();
                 *fixture.format.lock() = format;
-                assert_eq!(lines(&fixture.run(&sql, &[], Options::default()).await.unwrap()), expected, "{sql}");
+                let answer = fixture.run(&sql, &[], Options::default()).await.map(|rows| lines(&rows));
+                assert_eq!(answer, expected, "{sql}");
                 let scans = fixture.scans.lock();
                 assert!(scans.iter().all(|it| format.check(&it.scan).is_ok()), "{sql}");
-                assert_eq!(scans.len(), tries, "{sql}");
+                assert_eq!(scans.len(), if fails { 2 } else { tries }, "{sql}");
             }
         }
     }

@@ -134,3 +134,19 @@ async fn an_update_keeps_an_earlier_formula_beside_one_that_is_refused_now_unles
         assert_eq!(next.formulas == earlier, is_kept, "{kind}");
     }
 }
+
+#[tokio::test]
+async fn an_update_keeps_a_formula_whose_unchanged_text_is_refused_now() {
+    let earlier = table(&[("x", "string", "CASE WHEN a > 5 THEN a ELSE '0'::varchar END")], None).await.unwrap();
+    let with = |sql: &str| {
+        let mut columns = Vec::from(earlier.columns.clone());
+        columns.last_mut().unwrap().sql = Some(sql.into());
+        TableSpec { columns: columns.into(), ..earlier.clone() }
+    };
+    let refused = with("CASE WHEN a > 5 THEN a ELSE '0' END");
+    assert_eq!(
+        ENGINE.compile_formulas_after(refused.clone(), Some(&refused)).await.unwrap().formulas,
+        earlier.formulas
+    );
+    assert!(ENGINE.compile_formulas_after(refused, Some(&earlier)).await.is_err());
+}

@@ -1,0 +1,164 @@
+//! Finds where a string comes from: from `JSON_VALUE`, or from numbers in quotes. Its type does not tell. The search goes
+//! through every kind of plan, and through each expression that picks one of its operands.
+
+use crate::functions::{NAMED, conversion::number};
+use baton_types::json;
+use datafusion::{
+    common::{
+        Column, DFSchema,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
+    logical_expr::{
+        Distinct, Expr, ExprSchemable, LogicalPlan,
+        utils::{grouping_set_to_exprlist, merge_schema},
+    },
+};
+
+/// Where a value comes from. One that has several origins has the last of them in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// A null date, or a null for which the query names no type.
+    Null,
+    /// A number in quotes, for which the query names no type.
+    QuotedLong,
+    QuotedDouble,
+    /// Any other constant, or a number. It may stand in for a JSON value.
+    Fallback,
+    Json,
+    Other,
+}
+
+impl Origin {
+    pub fn is_quoted_number(self) -> bool {
+        matches!(self, Self::QuotedLong | Self::QuotedDouble)
+    }
+}
+
+/// What is known of the columns that an expression reads.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    pub schema: &'a DFSchema,
+    /// The plans that give the columns of `schema`.
+    pub inputs: &'a [&'a LogicalPlan],
+    /// What [`outer_columns`] gave.
+    pub outer: &'a [(Column, Origin)],
+}
+
+/// The columns of a known origin that a correlated or `LATERAL` subquery of `plan` reads from outside itself.
+pub fn outer_columns(plan: &LogicalPlan) -> Result<Vec<(Column, Origin)>> {
+    let mut found = Vec::new();
+    let mut search = |subquery: &LogicalPlan, inputs: &[&LogicalPlan]| {
+        let mut note = |term: &Expr| {
+            if let Expr::OuterReferenceColumn(_, column) = term
+                && let origin = of_column(column, inputs, &found)
+                && origin != Origin::Other
+            {
+                found.push((column.clone(), origin));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        subquery.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)))
+    };
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Join(join) = node {
+            search(&join.right, &[&join.left])?;
+        }
+        node.apply_subqueries(|subquery| search(subquery, &node.inputs()))
+    })?;
+    Ok(found)
+}
+
+/// The values among which `expr` chooses, and which so must have one type.
+pub fn choices(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::Case(it) => it.when_then_expr.iter().map(|(_, then)| &**then).chain(it.else_expr.as_deref()).collect(),
+        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "greatest" | "least" | "nullif") => {
+            call.args.iter().collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Scope<'_> {
+    /// Whether `expr` is what a `JSON_VALUE` gave, or a constant or a number in its place.
+    pub fn is_json_text(self, expr: &Expr) -> bool {
+        self.origin(expr) == Origin::Json
+    }
+
+    pub fn origin(self, expr: &Expr) -> Origin {
+        let of = |expr| self.origin(expr);
+        let chosen = || choices(expr).into_iter().map(of).max().unwrap_or(Origin::Other);
+        let picked = |name: &str, arguments: &[Expr]| match (name, arguments) {
+            // A cast that the query writes names a type.
+            (NAMED, [cast @ Expr::Cast(_), ..]) => self.origin(cast).max(Origin::Fallback),
+            (
+                "min" | "max" | "first_value" | "last_value" | "nth_value" | "lag" | "lead" | "nullif" | NAMED,
+                [first, ..],
+            ) => self.origin(first),
+            _ => Origin::Other,
+        };
+        let origin = match expr {
+            Expr::Literal(value, _) => match value.try_as_str().flatten().filter(|it| number(it).is_some()) {
+                Some(digits) if digits.contains(['.', 'e', 'E']) => Origin::QuotedDouble,
+                Some(_) => Origin::QuotedLong,
+                None if value.is_null() => Origin::Null,
+                None => Origin::Fallback,
+            },
+            Expr::Placeholder(_) => Origin::Fallback,
+            Expr::Cast(it) if it.field.data_type().is_numeric() => Origin::Fallback,
+            Expr::Cast(it) => Some(of(&it.expr)).filter(|it| *it <= Origin::Fallback).unwrap_or(Origin::Other),
+            Expr::Alias(it) => of(&it.expr),
+            Expr::Column(column) => of_column(column, self.inputs, self.outer),
+            Expr::OuterReferenceColumn(_, column) => {
+                self.outer.iter().filter(|it| it.0 == *column).map(|it| it.1).max().unwrap_or(Origin::Other)
+            }
+            // Its results have been asked for their types. To ask each of nested ones again would take very long.
+            Expr::Case(_) => return chosen(),
+            Expr::ScalarFunction(call) => match call.name() {
+                json::VALUE_FUNCTION => Origin::Json,
+                "coalesce" => return chosen(),
+                // This is how `CAST(NULL AS DATE)` is rewritten.
+                "date_trunc" if call.args.get(1).is_some_and(|it| of(it) == Origin::Null) => Origin::Null,
+                "greatest" | "least" => Some(chosen()).filter(|it| *it != Origin::Json).unwrap_or(Origin::Other),
+                name => picked(name, &call.args),
+            },
+            Expr::AggregateFunction(call) => picked(call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => picked(call.fun.name(), &call.params.args),
+            Expr::ScalarSubquery(it) => of_place(&it.subquery, 0, self.outer),
+            _ => Origin::Other,
+        };
+        match origin {
+            Origin::Other if expr.get_type(self.schema).is_ok_and(|kind| kind.is_numeric()) => Origin::Fallback,
+            _ => origin,
+        }
+    }
+}
+
+fn of_column(column: &Column, inputs: &[&LogicalPlan], outer: &[(Column, Origin)]) -> Origin {
+    let of = |input: &&LogicalPlan| Some(of_place(input, input.schema().maybe_index_of_column(column)?, outer));
+    inputs.iter().find_map(of).unwrap_or(Origin::Other)
+}
+
+pub fn of_place(plan: &LogicalPlan, place: usize, outer: &[(Column, Origin)]) -> Origin {
+    let inputs = plan.inputs();
+    let origin = |expr: &Expr| Scope { schema: &merge_schema(&inputs), inputs: &inputs, outer }.origin(expr);
+    let of = |expr: Option<&Expr>| expr.map_or(Origin::Other, origin);
+    match plan {
+        LogicalPlan::Projection(it) => of(it.expr.get(place)),
+        // Grouping sets have one more column between the keys and the aggregates, which says what is grouped.
+        LogicalPlan::Aggregate(it) => match place.checked_sub(it.schema.fields().len() - it.aggr_expr.len()) {
+            Some(call) => of(it.aggr_expr.get(call)),
+            None => of(grouping_set_to_exprlist(&it.group_expr).unwrap_or_default().get(place).copied()),
+        },
+        LogicalPlan::Values(it) => it.values.iter().map(|row| of(row.get(place))).max().unwrap_or(Origin::Other),
+        LogicalPlan::Window(it) if let Some(own) = place.checked_sub(it.input.schema().fields().len()) => {
+            of(it.window_expr.get(own))
+        }
+        LogicalPlan::Subquery(it) => of_place(&it.subquery, place, outer),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::Distinct(Distinct::All(_)) => {
+            inputs.iter().map(|input| of_place(input, place, outer)).max().unwrap_or(Origin::Other)
+        }
+        _ => of_column(&Column::from(plan.schema().qualified_field(place)), &inputs, outer),
+    }
+}
