@@ -38,13 +38,47 @@ pub struct TakeOver {
     security: Security,
 }
 
+/// What a takeover would do, as of one look at the storage.
+struct Survey {
+    takeover: Takeover,
+    gap: Option<Gap>,
+    catalog: Arc<Catalog>,
+}
+
+/// Reads the catalog and checks its files. It changes nothing.
+async fn survey(args: &TakeOver, deep: &Arc<dyn Store>, home: &CatalogHome) -> anyhow::Result<Survey> {
+    let (location, address) = (args.storage.location()?, home.address());
+    let takeover = Takeover::plan(&**deep, home).await?;
+    let gap = if matches!(home, CatalogHome::Files) { Gap::find(&**deep, &takeover.snapshots).await? } else { None };
+    let (head, sequence) = match &gap {
+        Some(gap) => (Version(gap.at.0 - 1), gap.commits_before(deep.clone()).await?),
+        None => (home.head(&**deep).await?, args.storage.open_sequence(home, Duration::ZERO).await?),
+    };
+    ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
+
+    // Later snapshots are the former owner's, from a history that this catalog does not have.
+    let snapshots = Snapshots::new(Arc::new(SystemEnv), deep.clone(), &takeover.snapshots).up_to(head);
+    let catalog = Replica::start_with(&SystemEnv, sequence, snapshots).head().await.with_context(|| {
+        format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
+    })?;
+    if !args.allow_missing_files {
+        let present = takeover.segments(&**deep).await?;
+        let faults = [missing_files(&catalog, &present), truncated_files(&catalog, &present, &**deep).await?];
+        let faults: String = faults.into_iter().flatten().map(|fault| fault + "\n").collect();
+        ensure!(
+            faults.is_empty(),
+            "{faults}Nothing was changed. Copy them from the backup, or add --allow-missing-files"
+        );
+    }
+    Ok(Survey { takeover, gap, catalog })
+}
+
 pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     let (storage, location) = (&args.storage, args.storage.location()?);
     let deep = storage.open_deep(Duration::ZERO).await?;
     let home = storage.open_home(&args.security, Duration::ZERO).await?;
-    let takeover = Takeover::plan(&*deep, &home).await?;
-    let gap = if matches!(home, CatalogHome::Files) { Gap::find(&*deep, &takeover.snapshots).await? } else { None };
-    if let Some(gap) = &gap {
+    let (shown, address) = (survey(&args, &deep, &home).await?, home.address());
+    if let Some(gap) = &shown.gap {
         let effect = format!(
             "Commit {} is missing, as it can be from the end of a backup, so no later commit can be read. Those will be set \
              aside, and the changes from that version on are undone.",
@@ -52,44 +86,32 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
         );
         terminal::confirm(&effect, args.yes)?;
     }
-    let address = home.address();
-    let snapshots = |folder: &str| Snapshots::new(Arc::new(SystemEnv), deep.clone(), folder);
-    let (head, sequence) = match &gap {
-        Some(gap) => (Version(gap.at.0 - 1), gap.commits_before(deep.clone()).await?),
-        None => (home.head(&*deep).await?, storage.open_sequence(&home, Duration::ZERO).await?),
-    };
-    ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
-
-    // Later snapshots are the former owner's, from a history that this catalog does not have.
-    let replica = Replica::start_with(&SystemEnv, sequence, snapshots(&takeover.snapshots).up_to(head));
-    let catalog = replica.head().await.with_context(|| {
-        format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
-    })?;
-    if !args.allow_missing_files {
-        let present = takeover.segments(&*deep).await?;
-        let faults = [missing_files(&catalog, &present), truncated_files(&catalog, &present, &*deep).await?];
-        let faults: String = faults.into_iter().flatten().map(|fault| fault + "\n").collect();
-        ensure!(
-            faults.is_empty(),
-            "{faults}Nothing was changed. Copy them from the backup, or add --allow-missing-files"
-        );
-    }
-
-    let former = takeover.former.as_ref().map_or("no known catalog".into(), |it| format!("the catalog {}", it.catalog));
-    let (cluster, version, at) = (takeover.next.membership.cluster, catalog.version, time::format(catalog.at));
+    let (owner, version) = (shown.takeover.former.clone(), shown.catalog.version);
+    let former = owner.as_ref().map_or("no known catalog".into(), |it| format!("the catalog {}", it.catalog));
+    let (cluster, at) = (shown.takeover.next.membership.cluster, time::format(shown.catalog.at));
     let effect = format!(
         "{location} is owned by {former}. From now on the catalog {address} will own it, at version {version} of {at}. \
          Every node of cluster {cluster} that uses it now will stop, and files that were written after that version \
          will be deleted."
     );
     terminal::confirm(&effect, args.yes)?;
+
+    // While the question was open, a running cluster may have deleted the commits and files that were seen.
+    let shown_gap = shown.gap.as_ref().map(|gap| gap.at);
+    let Survey { takeover, gap, catalog } = if args.yes { shown } else { survey(&args, &deep, &home).await? };
+    ensure!(
+        takeover.former == owner
+            && catalog.version >= version
+            && gap.as_ref().is_none_or(|it| Some(it.at) == shown_gap),
+        "the owner or the catalog has changed since the question. Nothing was changed; run this again"
+    );
     // Nothing is moved before this point. The missing commit may yet be found, and the catalog must not end with it then.
     if let Some(gap) = &gap {
         let folder = gap.set_aside(&*deep).await?;
         terminal::report(&format!("Commit {} is missing. The later ones are now in {location}/{folder}.\n", gap.at));
     }
     takeover.announce(&*deep).await?;
-    snapshots(&takeover.next.snapshots).store(catalog.clone()).await?;
+    Snapshots::new(Arc::new(SystemEnv), deep.clone(), &takeover.next.snapshots).store(catalog.clone()).await?;
     takeover.commit(&*deep, &home).await?;
     terminal::report(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));
     if !catalog.users.is_empty() {
