@@ -3,7 +3,7 @@
 use super::{
     Input, Layout, OnRecord,
     cells::{Cell, Cells, Quoting, Splitter},
-    fields::{field_of, is_exported_time, time_field},
+    fields::{is_exported_time, time_field},
 };
 use crate::infer::is_named_like_a_time;
 use anyhow::{Context, bail, ensure};
@@ -150,14 +150,17 @@ impl Csv {
         uses
     }
 
-    /// Whether a string column takes each of the file's columns as it is.
+    /// Whether a string column takes each of the file's columns as it is, to store it or for its `as`.
     fn taken_as_strings(&self, spec: &TableSpec) -> Vec<bool> {
         let strings = spec.columns.declared().iter().filter(|column| column.kind == ColumnType::String);
         let field = |column: &DeclaredColumn| match spec.origin_of(column).ok()? {
-            Origin::Value(path) if path.len() > 1 => None,
-            _ => field_of(spec, column),
+            Origin::Value(path) => match &path[..] {
+                [PathStep::Member(field)] => Some(field.clone()),
+                _ => None,
+            },
+            Origin::Envelope(_) => Some(column.name.clone()),
         };
-        let fields: Vec<_> = strings.filter_map(field).collect();
+        let fields: Vec<_> = strings.filter(|column| spec.reads_input_of(column)).filter_map(field).collect();
         self.names.iter().map(|name| fields.contains(name)).collect()
     }
 
