@@ -18,6 +18,9 @@ const MENDED_PRECISION: usize = i32::MAX as usize;
 /// The attribute in which we note a field's logical type and its scale: see [`note_misplaced_type`].
 const MISPLACED_TYPE: &str = "baton.logicalType";
 
+/// The values of `connect.name` by which Kafka Connect and Debezium declare a count of days.
+const CONNECT_DATES: [&str; 2] = ["org.apache.kafka.connect.data.Date", "io.debezium.time.Date"];
+
 /// A position in [`AvroSchema::types`].
 pub type TypeId = usize;
 
@@ -48,7 +51,7 @@ pub enum Type {
     /// A UUID that is written as 16 bytes. A UUID that is written as text is a `String`.
     Uuid(Option<u64>),
     Date,
-    /// A date that is declared beside its type. Releases before 0.3.1 read a plain number.
+    /// A date that is declared beside its type, or in Kafka Connect's way. Releases before 0.3.1 read a plain number.
     MendedDate,
     /// A local time counts as UTC, as a text without a zone does.
     Time(TimeUnit),
@@ -128,13 +131,43 @@ fn declare_connect_decimal(members: &mut Map<String, Value>) {
     }
 }
 
-/// Notes a `logicalType` that stands beside a field's type or around its union, where the parser ignores it.
+/// Notes what the parser ignores: a `logicalType` or a `scale` beside a field's type or around its union, and Connect's dates.
 fn note_misplaced_type(field: &mut Map<String, Value>) {
-    let around_union =
-        field.get("type").and_then(Value::as_object).filter(|it| it.get("type").is_some_and(Value::is_array));
-    let declaring = around_union.into_iter().chain([&*field]).find(|it| it.contains_key("logicalType"));
-    let noted = declaring.map(|it| json!([it["logicalType"], it.get("scale").unwrap_or(&0.into())]));
-    field.extend(noted.map(|it| (MISPLACED_TYPE.into(), it)));
+    declare_connect_decimal(field);
+    let around_union = field.get_mut("type").and_then(Value::as_object_mut);
+    around_union.filter(|it| is_around_union(it)).into_iter().for_each(declare_connect_decimal);
+    let mut within = Vec::new();
+    field.get("type").into_iter().for_each(|it| unnamed_parts(it, &mut within));
+    let misplaced = || within.iter().copied().filter(|it| is_around_union(it)).chain([&*field]);
+    let all = || misplaced().chain(within.iter().copied());
+    let is_date = all().any(|it| CONNECT_DATES.iter().any(|date| it.get("connect.name").is_some_and(|it| it == date)));
+    let logical_type = misplaced().find_map(|it| it.get("logicalType").cloned()).or(is_date.then(|| "date".into()));
+    // A scale within the type counts only for a logical type that is beside it.
+    let scale = if logical_type.is_some() {
+        Some(all().find_map(|it| it.get("scale").cloned()).unwrap_or(0.into()))
+    } else {
+        misplaced().find_map(|it| it.get("scale").cloned())
+    };
+    field.extend(scale.map(|scale| (MISPLACED_TYPE.into(), json!([logical_type, scale]))));
+}
+
+fn is_around_union(declaration: &Map<String, Value>) -> bool {
+    declaration.get("type").is_some_and(Value::is_array)
+}
+
+/// Collects the declarations that make up a field's type, from the outside in, without those of further fields.
+fn unnamed_parts<'a>(declared: &'a Value, parts: &mut Vec<&'a Map<String, Value>>) {
+    match declared {
+        Value::Array(variants) => variants.iter().for_each(|it| unnamed_parts(it, parts)),
+        Value::Object(members) => {
+            parts.push(members);
+            ["type", "items", "values"]
+                .iter()
+                .filter_map(|key| members.get(*key))
+                .for_each(|it| unnamed_parts(it, parts));
+        }
+        _ => {}
+    }
 }
 
 /// What the parser's copies of `value` take, if it is inside types of which it makes so many `copies`.
@@ -168,19 +201,26 @@ impl<'a> Builder<'a> {
 
     fn add_field(&mut self, field: &'a RecordField) -> TypeId {
         let id = self.add(&field.schema);
-        field.custom_attributes.get(MISPLACED_TYPE).map_or(id, |noted| self.with_logical_type(id, noted))
+        field.custom_attributes.get(MISPLACED_TYPE).map_or(id, |noted| self.with_logical_type(id, &field.schema, noted))
     }
 
     /// Adds the type as a field's `noted` logical type makes it. A named type stays as it is for other fields.
-    fn with_logical_type(&mut self, id: TypeId, noted: &Value) -> TypeId {
+    fn with_logical_type(&mut self, id: TypeId, schema: &Schema, noted: &Value) -> TypeId {
         let scale = noted[1].as_u64().map_or(MENDED_PRECISION, |scale| MENDED_PRECISION.min(scale as usize));
-        let made = match (&self.types[id], noted[0].as_str()) {
-            (Some(Type::Union(variants)), _) => {
-                Type::Union(variants.clone().into_iter().map(|it| self.with_logical_type(it, noted)).collect())
+        let made = match (&self.types[id], schema, noted[0].as_str()) {
+            (Some(Type::Union(variants)), Schema::Union(union), _) => {
+                let variants = variants.clone().into_iter().zip(union.variants());
+                Type::Union(variants.map(|(id, schema)| self.with_logical_type(id, schema, noted)).collect())
             }
-            (Some(Type::Bytes(size)), Some("decimal")) => Type::Decimal { size: *size, scale, is_mended: true },
-            (Some(Type::Bytes(None)), Some("big-decimal")) => Type::BigDecimal,
-            (Some(Type::Long), Some("date")) => Type::MendedDate,
+            (&Some(Type::Array(id)), Schema::Array(it), _) => Type::Array(self.with_logical_type(id, &it.items, noted)),
+            (&Some(Type::Map(id)), Schema::Map(it), _) => Type::Map(self.with_logical_type(id, &it.types, noted)),
+            (&Some(Type::Bytes(size)), _, Some("decimal")) => Type::Decimal { size, scale, is_mended: true },
+            (&Some(Type::Decimal { size, scale: 0, is_mended: true }), ..) if noted[1].is_u64() => {
+                Type::Decimal { size, scale, is_mended: true }
+            }
+            (Some(Type::Bytes(None)), _, Some("big-decimal")) => Type::BigDecimal,
+            // Avro defines a date only for an `int`. A `long` that is called one mostly has milliseconds.
+            (_, Schema::Int, Some("date")) => Type::MendedDate,
             _ => return id,
         };
         self.types.push(Some(made));
