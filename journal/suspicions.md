@@ -37,3 +37,5 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **The built-in log takes a snapshot that it cannot decode for a damaged one:** it does not. If the checksum holds, the node refuses to start and changes no file, whether the head has this format or a later one. `an_intact_snapshot_that_cannot_be_decoded_is_not_taken_for_damage` now shows that.
 - **A shift into a repeated hour differs from PostgreSQL's:** true, and no bug. PostgreSQL 15 takes the second 01:30 of 3 November 2024 in New York, and Baton the first, for literals and shifts alike and on every route. Both are that time on the wall clock, and no document promised PostgreSQL's. sql.md now says which it is.
 - **A node from a rehearsal under the original's very path stops the live cluster:** tried, and so it does, if the rehearsal left out the takeover that the guide asks for. It must. The node's folder and the deep storage are then just those of [a cluster that ran on a copy under its mount point](../testing/bugs/repro/durable_change_on_a_copy_is_forgotten.py), where going on would undo a confirmed deletion without a word. Only the operator knows which history counts. After `baton catalog take-over` the live cluster ran again with all its rows.
+- **A topic's bytes are in Base64 in a `string[]` column, and text in a `string` column:** true by reading, and not changed. Base64 loses nothing, and is what every release has stored. An array has no `format`, so reading text would reject the binary values of working topics. The guide now says so.
+- **A CSV load with `"from": "$"` leaves out a null field:** true by reading, and no bug. CSV does not tell a missing value from a null one, and a path to either is null.

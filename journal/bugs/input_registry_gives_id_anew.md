@@ -11,5 +11,6 @@ A registry that fails still leaves the cached schema in use.
 
 **Test.** The script.
 
-**Cost.** A connection for each checkpoint of each partition, with a request for each schema in it. While a registry hangs, each checkpoint waits 5 s.
+**Cost.** A connection for each checkpoint of each partition, with a request for each schema in it. While a registry hangs, each checkpoint waits 5 s,
+also for known schemas. A shorter wait after a timeout would bring the bug back just when it is likely: a restored registry is slow to answer at first.
 A record names only an id. So one that was written before the restore, and is read after it, is read by the new schema, as by any consumer.

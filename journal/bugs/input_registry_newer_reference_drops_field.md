@@ -7,6 +7,7 @@
 **Cause.** The newest version was taken, whatever it had removed or renamed.
 
 **Fix.** Both choices are compiled, and the one that has all the fields of the other is taken. If neither has, the schema cannot be used.
+[A later fix](input_registry_sibling_reference_drops_field.md) replaced this choice.
 
 **Test.** The script.
 

@@ -1,6 +1,6 @@
 //! Chooses the schemas that a registry's schema imports. Its references may lead to several versions under one name.
 
-use crate::schema::MAX_IMPORTS;
+use crate::{SchemaText, schema::MAX_IMPORTS};
 use baton_types::{MAX_SCHEMA_BYTES, RecordFormat};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -28,11 +28,11 @@ impl References {
     pub fn imports(&self, format: RecordFormat) -> Imports {
         if format == RecordFormat::Protobuf {
             // Fields have numbers, so one version can read another. The newest is likely to have the most of them.
-            return self.walk(true, |reference| self.newest(reference));
+            return self.walk(&self.own, true, |reference| self.newest(reference));
         }
         // Avro can be read only by the very version that wrote it. Confluent's clients take the first that they meet. If the
         // schema itself names another, a producer may have used either.
-        let imports = self.walk(true, |reference| reference)?;
+        let imports = self.walk(&self.own, true, |reference| reference)?;
         let differs = |own: &&Reference| self.fetched.get(*own).is_some_and(|(text, _)| *text != imports[&own.name]);
         match self.own.iter().find(differs) {
             Some(own) => Err(format!("it refers to two versions of {}, and either may be meant", own.name)),
@@ -40,10 +40,26 @@ impl References {
         }
     }
 
-    /// The choice in which the versions that the schema itself names come before newer ones.
-    pub fn own_imports(&self) -> Imports {
-        self.walk(true, |reference| {
-            self.own.iter().find(|own| own.name == reference.name).unwrap_or_else(|| self.newest(reference))
+    /// The choice in which the versions that `own` names come before the first that those lead to.
+    pub fn nearest_imports(&self, own: &[Reference]) -> Imports {
+        self.walk(own, true, |reference| own.iter().find(|own| own.name == reference.name).unwrap_or(reference))
+    }
+
+    /// The versions that are not among the `chosen`, newest first, each with the imports that it names itself. Beside
+    /// each is whether the schema itself names a newer one.
+    pub fn other_versions<'a>(
+        &'a self,
+        chosen: &'a BTreeMap<String, String>,
+    ) -> impl Iterator<Item = (SchemaText, bool)> + Send + 'a {
+        let mut others: Vec<_> = self.fetched.iter().rev().collect();
+        others.retain(|(it, (text, _))| chosen.get(&it.name) != Some(text));
+        let mut others = others.into_iter();
+        std::iter::from_fn(move || {
+            others.find_map(|(it, (text, references))| {
+                let is_newer = |own: &Reference| own.subject == it.subject && own.version > it.version;
+                let text = SchemaText { main: text.clone(), imports: self.nearest_imports(references).ok()? };
+                Some((text, self.own.iter().any(is_newer)))
+            })
         })
     }
 
@@ -57,15 +73,20 @@ impl References {
 
     /// The choice of releases before 0.3.1.
     pub fn earlier_imports(&self) -> Imports {
-        self.walk(false, |reference| reference)
+        self.walk(&self.own, false, |reference| reference)
     }
 
     /// Goes through the references depth first, and keeps what `choose` gives for the first of each name.
-    fn walk<'a>(&'a self, is_forwards: bool, choose: impl Fn(&'a Reference) -> &'a Reference) -> Imports {
+    fn walk<'a>(
+        &'a self,
+        own: &'a [Reference],
+        is_forwards: bool,
+        choose: impl Fn(&'a Reference) -> &'a Reference,
+    ) -> Imports {
         let stacked = |list: &'a [Reference]| -> Vec<_> {
             if is_forwards { list.iter().rev().collect() } else { list.iter().collect() }
         };
-        let (mut wanted, mut imports) = (stacked(&self.own), BTreeMap::<String, String>::new());
+        let (mut wanted, mut imports) = (stacked(own), BTreeMap::<String, String>::new());
         while let Some(reference) = wanted.pop() {
             if imports.contains_key(&reference.name) {
                 continue;

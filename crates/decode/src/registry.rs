@@ -18,6 +18,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     error::Error,
     ops::RangeInclusive,
+    sync::Arc,
     time::Duration,
 };
 use tokio::time::{Instant, timeout};
@@ -139,20 +140,6 @@ fn explain_status(status: StatusCode) -> String {
     }
 }
 
-/// Of a Protobuf schema with the `newest` versions of its imports and with its `own`, the one that drops no field of the other.
-fn with_all_fields(newest: Compiled, own: Compiled) -> Compiled {
-    match (&newest, &own) {
-        (Ok(Schema::Protobuf(new)), Ok(Schema::Protobuf(old))) if !new.has_fields_of(old) => {
-            if old.has_fields_of(new) {
-                own
-            } else {
-                Err("it refers to two versions of a file, and each has a field that the other lacks".into())
-            }
-        }
-        _ => newest,
-    }
-}
-
 impl Registry {
     /// Returns the compiled schemas that the records need, and fetches those that are not cached. JSON needs none.
     pub async fn schemas<'a>(
@@ -240,23 +227,44 @@ impl Registry {
         schema
     }
 
+    async fn compile_with(&self, format: RecordFormat, main: &str, imports: Imports) -> Compiled {
+        self.compile_once(format, SchemaText { main: main.into(), imports: imports? }).await
+    }
+
     async fn compile_registered(&self, format: RecordFormat, main: &str, references: &References) -> Compiled {
-        let compile = |imports: Imports| async move {
-            self.compile_once(format, SchemaText { main: main.into(), imports: imports? }).await
+        let earlier = self.compile_with(format, main, references.earlier_imports()).await;
+        let chosen = match format {
+            RecordFormat::Protobuf => self.compile_all_versions(main, references).await,
+            _ => self.compile_with(format, main, references.imports(format)).await,
         };
-        let (earlier, newest) = (references.earlier_imports(), references.imports(format));
-        let own = (format == RecordFormat::Protobuf).then(|| references.own_imports()).filter(|own| *own != newest);
-        if earlier == newest && own.is_none() {
-            return compile(newest).await;
-        }
-        let mut chosen = compile(newest).await;
-        if let Some(own) = own {
-            chosen = with_all_fields(chosen, compile(own).await);
-        }
-        match [compile(earlier).await, chosen] {
+        match [earlier, chosen] {
             [Err(_), Err(why)] => Err(why),
             both => Ok(Schema::ByDecoding(both.into())),
         }
+    }
+
+    /// A producer has one version of each Protobuf file, and nothing says which. So the schema gets the fields of all.
+    async fn compile_all_versions(&self, main: &str, references: &References) -> Compiled {
+        let format = RecordFormat::Protobuf;
+        let mut imports = references.imports(format);
+        let mut compiled = self.compile_with(format, main, imports.clone()).await;
+        // The newest versions may have removed a message that another file still uses.
+        for other in [references.nearest_imports(&references.own), references.earlier_imports()] {
+            if compiled.is_err()
+                && let usable @ Ok(_) = self.compile_with(format, main, other.clone()).await
+            {
+                (imports, compiled) = (other, usable);
+            }
+        }
+        if let (Ok(Schema::Protobuf(schema)), Ok(imports)) = (&mut compiled, &imports) {
+            for (text, is_outdated) in references.other_versions(imports) {
+                // No producer has a version that does not compile.
+                if let Ok(Schema::Protobuf(version)) = self.compile_once(format, text).await {
+                    Arc::make_mut(schema).add_version(&version, is_outdated);
+                }
+            }
+        }
+        compiled
     }
 
     /// Fetches and compiles a schema. Returns `None` if the registry has no such id.

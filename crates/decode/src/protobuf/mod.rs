@@ -4,8 +4,9 @@
 //! time that a field occurs, and these are then read field by field.
 
 mod schema;
+mod versions;
 
-pub use schema::{MessageId, ProtobufSchema, imports_of};
+pub use schema::{MessageId, OtherName, ProtobufSchema, imports_of};
 
 use crate::{
     Decoder,
@@ -262,19 +263,56 @@ impl Walk<'_, '_> {
         Ok(())
     }
 
-    fn object(&mut self, id: MessageId, mut next: usize, place: Place, depth: usize) -> Result<()> {
-        let (fields, open) = (&self.schema.messages[id].fields, self.to.open());
-        let first = self.places.start(self.to.selection, place.node, id, fields.iter().map(|it| it.name.as_str()));
+    fn object(&mut self, id: MessageId, start: usize, place: Place, depth: usize) -> Result<()> {
+        let (message, open, mut next) = (&self.schema.messages[id], self.to.open(), start);
+        let Message { fields, other_names, .. } = message;
+        let names = fields.iter().map(|it| it.name.as_str()).chain(other_names.iter().map(|it| it.0.as_str()));
+        let first = self.places.start(self.to.selection, place.node, id, names);
         for (position, field) in fields.iter().enumerate() {
             let (member, entries) = (self.places.get(first + position).under(place), self.entries_of(position, next));
             next = entries.end;
-            let is_absent = || field.label == Label::Optional || field.is_extension && self.skips_extensions();
-            if member.is_wanted() && !(entries.is_empty() && is_absent()) {
-                self.to.name(place, &field.name)?;
-                self.field(field, entries, member, depth).map_err(|rejection| rejection.within(&field.name))?;
+            self.member(&field.name, field, entries, [place, member], depth)?;
+        }
+        for (at, (name, meaning)) in (first + fields.len()..).zip(other_names) {
+            let by_path = self.places.get(at);
+            let disputed = || {
+                Rejection::new("the schema refers to two versions of a file, which disagree on this field").within(name)
+            };
+            match *meaning {
+                OtherName::Alias(number) if by_path.is_wanted() => {
+                    let position = message.position(number).expect("an alias is of a field");
+                    // If the table reads both names, nothing says under which the value was written.
+                    if self.places.get(first + position).is_wanted() {
+                        return Err(disputed());
+                    }
+                    let before = self.entries[start..].iter().take_while(|it| (it.field as usize) < position).count();
+                    let entries = self.entries_of(position, start + before);
+                    self.member(name, &fields[position], entries, [place, by_path.under(place)], depth)?;
+                }
+                OtherName::Disputed if by_path.under(place).is_wanted() => return Err(disputed()),
+                _ => {}
             }
         }
         self.to.close_object(open, place);
+        Ok(())
+    }
+
+    /// Reads a field of the object at `place` into `member`, if that is wanted and the field has a value.
+    #[inline(always)]
+    fn member(
+        &mut self,
+        name: &str,
+        field: &Field,
+        entries: Range<usize>,
+        [place, member]: [Place; 2],
+        depth: usize,
+    ) -> Result<()> {
+        let is_absent =
+            || field.label == Label::Optional || field.is_removed || field.is_extension && self.skips_extensions();
+        if member.is_wanted() && !(entries.is_empty() && is_absent()) {
+            self.to.name(place, name)?;
+            self.field(field, entries, member, depth).map_err(|rejection| rejection.within(name))?;
+        }
         Ok(())
     }
 

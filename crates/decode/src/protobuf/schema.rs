@@ -23,6 +23,7 @@ const MAX_BYTES_WITH_POSITIONS: usize = 32 << 10;
 /// A position in [`ProtobufSchema::messages`].
 pub type MessageId = usize;
 
+#[derive(Clone)]
 pub struct ProtobufSchema {
     pub messages: Vec<Message>,
     /// By an enum's id: its values' numbers and names, in the order of the numbers.
@@ -34,9 +35,11 @@ pub struct ProtobufSchema {
     /// compiled descriptor, and the entries then count among the positions by which records name their message.
     declares_map_entries: bool,
     /// The messages' ids, by full name.
-    ids: HashMap<String, MessageId>,
+    pub(super) ids: Ids,
+    pub(super) enum_ids: Ids,
 }
 
+#[derive(Clone)]
 pub struct Message {
     /// The fields, in the order of their numbers.
     pub fields: Vec<Field>,
@@ -45,6 +48,17 @@ pub struct Message {
     pub meaning: Meaning,
     /// How many of the fields are extensions, which releases before 0.3.1 skipped.
     pub extensions: usize,
+    /// Where the versions of its file disagree.
+    pub other_names: Vec<(String, OtherName)>,
+}
+
+/// What a name stands for, on which the versions of a file disagree.
+#[derive(Clone, Copy, PartialEq)]
+pub enum OtherName {
+    /// The field with this number, which was renamed.
+    Alias(u32),
+    /// Fields that are read differently, so the name cannot be read at all.
+    Disputed,
 }
 
 /// What a message stands for. Google's well-known types are read as their JSON would have them.
@@ -56,6 +70,7 @@ pub enum Meaning {
     Wrapper,
 }
 
+#[derive(Clone)]
 pub struct Field {
     pub name: String,
     pub number: u32,
@@ -64,6 +79,8 @@ pub struct Field {
     /// The number of the first field of its `oneof`, if that has others.
     pub oneof: Option<u32>,
     pub is_extension: bool,
+    /// Whether the schema itself names a version of its file that no longer has it. It has no default then.
+    pub is_removed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -101,6 +118,14 @@ pub enum Type {
 }
 
 impl Message {
+    /// Orders the fields, and makes the table in which they are found.
+    pub(super) fn index(&mut self) {
+        self.fields.sort_by_key(|field| field.number);
+        let numbers = 0..self.fields.last().map_or(0, |last| last.number + 1).min(DENSE_NUMBERS);
+        let position = |number| self.fields.binary_search_by_key(&number, |it| it.number).ok().map(|it| it as u16);
+        self.dense = numbers.map(position).collect();
+    }
+
     /// The position of the field with this number.
     #[inline(always)]
     pub fn position(&self, number: u32) -> Option<usize> {
@@ -271,21 +296,8 @@ impl ProtobufSchema {
             file,
             declares_map_entries,
             ids,
+            enum_ids,
         })
-    }
-
-    /// Whether each message that both have has all of its `other` version's fields here, by the same names.
-    pub fn has_fields_of(&self, other: &Self) -> bool {
-        other
-            .ids
-            .iter()
-            .filter_map(|(name, id)| Some((&self.messages[*self.ids.get(name)?], &other.messages[*id])))
-            .all(|(own, other)| {
-                other
-                    .fields
-                    .iter()
-                    .all(|field| own.position(field.number).is_some_and(|at| own.fields[at].name == field.name))
-            })
     }
 
     /// Finds a message by its full name, or by its name within the main file's package.
@@ -313,7 +325,7 @@ fn symbols(descriptor: &EnumDescriptor) -> Vec<(i32, String)> {
     symbols
 }
 
-type Ids = HashMap<String, usize>;
+pub(super) type Ids = HashMap<String, usize>;
 
 fn message(descriptor: &MessageDescriptor, ids: &Ids, enum_ids: &Ids) -> Message {
     let mut fields: Vec<_> = descriptor.fields().map(|it| field(&it, ids, enum_ids)).collect();
@@ -322,15 +334,15 @@ fn message(descriptor: &MessageDescriptor, ids: &Ids, enum_ids: &Ids) -> Message
     let names = fields.iter().map(|it| it.name.as_str()).chain(extended.iter().map(ExtensionDescriptor::name));
     names.for_each(|name| *uses.entry(name.into()).or_default() += 1);
     fields.extend(extended.iter().map(|it| extension(it, uses[it.name()] > 1, ids, enum_ids)));
-    fields.sort_by_key(|field| field.number);
-    let numbers = 0..fields.last().map_or(0, |last| last.number + 1).min(DENSE_NUMBERS);
-    let dense = numbers.map(|number| fields.binary_search_by_key(&number, |it| it.number).ok().map(|it| it as u16));
     let meaning = match descriptor.parent_file().name() {
         "google/protobuf/timestamp.proto" => Meaning::Timestamp,
         "google/protobuf/wrappers.proto" | "google/protobuf/struct.proto" => Meaning::Wrapper,
         _ => Meaning::Object,
     };
-    Message { dense: dense.collect(), fields, meaning, extensions: extended.len() }
+    let mut message =
+        Message { dense: Vec::new(), fields, meaning, extensions: extended.len(), other_names: Vec::new() };
+    message.index();
+    message
 }
 
 /// An extension is a field like any other. If its name is taken, it has the one that Protobuf's JSON gives it.
@@ -342,6 +354,7 @@ fn extension(descriptor: &ExtensionDescriptor, is_name_taken: bool, ids: &Ids, e
         label: if descriptor.is_list() { Label::Repeated } else { Label::Optional },
         oneof: None,
         is_extension: true,
+        is_removed: false,
     }
 }
 
@@ -384,5 +397,13 @@ fn field(descriptor: &FieldDescriptor, ids: &Ids, enum_ids: &Ids) -> Field {
     };
     let oneof = descriptor.containing_oneof().filter(|oneof| oneof.fields().len() > 1);
     let oneof = oneof.and_then(|oneof| oneof.fields().map(|it| it.number()).min());
-    Field { name: descriptor.name().into(), number: descriptor.number(), kind, label, oneof, is_extension: false }
+    Field {
+        name: descriptor.name().into(),
+        number: descriptor.number(),
+        kind,
+        label,
+        oneof,
+        is_extension: false,
+        is_removed: false,
+    }
 }
