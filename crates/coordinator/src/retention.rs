@@ -131,10 +131,9 @@ impl Doubt {
         }
     }
 
-    /// Whether all these rows have passed each of the table's ages at the time `now`. A table without one may yet get any.
+    /// Whether all these rows have expired at the time `now`. A table without a retention may yet get any.
     fn is_over(self, spec: &TableSpec, now: Millis) -> bool {
-        let longest = spec.retention.max(spec.keep.raw).max(spec.keep.local);
-        longest.is_some_and(|age| now.saturating_sub(age.0) >= self.before)
+        spec.retention.is_some_and(|age| now.saturating_sub(age.0) >= self.before)
     }
 }
 
@@ -447,6 +446,16 @@ mod tests {
                 assert!((HOUR..HOUR + 5 * MINUTE).contains(&(hurries - at)), "{hurries}");
             }
         }
+    }
+
+    #[test]
+    fn rows_that_have_only_gone_cold_are_still_in_doubt() {
+        let doubt = Doubt::new(Reading { at: Instant::now(), time: START }, START);
+        let mut spec = TableSpec::clone(&table_with_row_at(START).spec);
+        (spec.retention, spec.keep.local, spec.keep.raw) = (None, Some(Span(HOUR)), Some(Span(HOUR)));
+        assert!(!doubt.is_over(&spec, START + DAY));
+        spec.retention = Some(Span(2 * HOUR));
+        assert!(doubt.is_over(&spec, START + DAY));
     }
 
     #[test]
