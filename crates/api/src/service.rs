@@ -4,6 +4,7 @@
 use crate::{
     ApiError, Authenticator, Caller, Code, Credential,
     http::UploadShares,
+    postgres::tokens::without_values,
     running::{QueryRecord, Registry},
     view::RestrictedSnapshot,
 };
@@ -247,7 +248,9 @@ impl Service {
         let (query, ms) = (tracing::field::display(id), took.as_millis() as u64);
         match &answer {
             Err(error) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
-            _ if took >= SLOW_QUERY_THRESHOLD => tracing::info!(query, ms, rows_read, text = &*text, "a slow query"),
+            _ if took >= SLOW_QUERY_THRESHOLD => {
+                tracing::info!(query, ms, rows_read, text = without_values(&text), "a slow query")
+            }
             _ => tracing::debug!(query, ms, rows_read, text = &*text, "a query"),
         }
         answer

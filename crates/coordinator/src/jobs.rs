@@ -173,13 +173,14 @@ impl Backlog {
     }
 
     /// Replaces what operators are told about jobs of this kind on these segments. Only a first failure is logged.
-    fn note_outcome(&mut self, task: &UpkeepTask, problem: Option<String>) {
+    fn note_outcome(&mut self, task: &UpkeepTask, failure: Option<&CallError>) {
         let earlier = task.locks.iter().filter_map(|segment| self.problems.remove(&(*segment, task.kind))).count();
-        if let Some(problem) = problem {
+        if let Some(error) = failure {
+            let problem = |why| format!("a job ({}) failed: {why}", task.kind);
             if earlier == 0 {
-                tracing::warn!(table = %self.seen.id, problem);
+                tracing::warn!(table = %self.seen.id, problem = problem(without_values(error)));
             }
-            self.problems.insert((task.locks[0], task.kind), problem);
+            self.problems.insert((task.locks[0], task.kind), problem(error.to_string()));
         }
     }
 
@@ -460,6 +461,14 @@ async fn until_gone(term: &Term, table: TableId, segments: &[FileId]) -> CallErr
     Refusal::NotFound("its segments have gone".into()).into()
 }
 
+/// A job's error for records that outlive its rows. An expression's error may quote a value, which only the table's problem has.
+fn without_values(error: &CallError) -> String {
+    match error {
+        CallError::Query(QueryError::Invalid(_)) => "an expression failed; the table's problem says how".into(),
+        other => other.to_string(),
+    }
+}
+
 /// Runs a job on a server, commits its result, and unlocks its segments. The files of a job that fails or is refused are
 /// left for the sweep for garbage.
 async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task: UpkeepTask, job: Option<RunJob>) {
@@ -510,15 +519,13 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
     metrics::histogram!("baton_job_seconds", "kind" => task.kind).record(started.elapsed());
     let has_failed_alive = matches!(outcome, Err(CallError::Failed(_) | CallError::Query(_)));
     let was_overloaded = matches!(outcome, Err(CallError::Query(QueryError::Overloaded(_))));
-    let error = outcome.err().map(|error| error.to_string());
-    let problem =
-        error.as_ref().filter(|_| !is_overtaken).map(|error| format!("a job ({}) failed: {error}", task.kind));
+    let error = outcome.as_ref().err().map(without_values);
 
     let back_off = {
         let mut jobs = scheduler.jobs.lock();
         let Running { status, is_shrunk, .. } = jobs.running.remove(&(table, first)).expect("it was running");
         if let Some(backlog) = jobs.tables.get_mut(&table) {
-            backlog.note_outcome(&task, problem);
+            backlog.note_outcome(&task, outcome.as_ref().err().filter(|_| !is_overtaken));
         }
         let node = status.node.clone();
         jobs.ended.push_back(JobStatus { ended: Some(term.env.now()), error: error.clone(), ..status });

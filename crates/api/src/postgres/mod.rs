@@ -13,7 +13,7 @@ mod portal;
 mod runner;
 mod session;
 mod settings;
-mod tokens;
+pub(crate) mod tokens;
 mod values;
 
 use crate::{ApiError, Code, Credential, Service, connections};

@@ -161,6 +161,25 @@ pub fn statements(text: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// A query's text with `?` for each string and number, and without comments, for logs that no erasure reaches. A native
+/// query is all strings, so nothing of it is left.
+pub fn without_values(text: &str) -> String {
+    if text.trim_start().starts_with('{') {
+        return "{?}".into();
+    }
+    let (mut masked, mut end) = (String::new(), 0);
+    for token in Tokens::new(text) {
+        if token.start > end {
+            masked.push(' ');
+        }
+        let is_string = token.text.contains('\'') || dollar_quote(token.text).is_some();
+        let is_value = is_string || token.text.starts_with(|it: char| it.is_ascii_digit());
+        masked.push_str(if is_value { "?" } else { token.text });
+        end = token.end();
+    }
+    masked
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -179,5 +198,13 @@ mod tests {
         fn any_text_can_be_split(text in r#"[Eea'"\\/*;é \n$-]*"#) {
             statements(&text).flat_map(Tokens::new).for_each(|token| drop((token.string(), token.name())));
         }
+    }
+
+    #[test]
+    fn a_logged_text_has_no_values() {
+        let text =
+            "SELECT \"a b\", $1 FROM t2 -- ann\nWHERE e IN ('ann', E'a\\'nn', $$ann$$) AND id=7.25 OR n LIKE 'an";
+        assert_eq!(without_values(text), r#"SELECT "a b", $1 FROM t2 WHERE e IN (?, ?, ?) AND id=?.? OR n LIKE ?"#);
+        assert_eq!(without_values(r#" {"value": "ann"}"#), "{?}");
     }
 }
