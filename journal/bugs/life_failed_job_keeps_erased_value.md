@@ -7,7 +7,8 @@ and in the coordinator's log.
 
 **Cause.** The error of an expression quotes its value, and both places kept that error.
 
-**Fix.** They say only that an expression failed. The table's `problem` has the whole error, and goes with the segment that has the row.
+**Fix.** A server now tells such an error from its other failures, and both places say only that the rows cannot be summarised.
+The table's `problem` has the whole error, and goes with the segment that has the row.
 
 **Test.** `testing/bugs/repro/life_failed_job_keeps_erased_value.py`.
 

@@ -464,7 +464,9 @@ async fn until_gone(term: &Term, table: TableId, segments: &[FileId]) -> CallErr
 /// A job's error for records that outlive its rows. An expression's error may quote a value, which only the table's problem has.
 fn without_values(error: &CallError) -> String {
     match error {
-        CallError::Query(QueryError::Invalid(_)) => "an expression failed; the table's problem says how".into(),
+        CallError::Query(QueryError::Invalid(_)) => {
+            "its rows cannot be summarised; the table's problem says why".into()
+        }
         other => other.to_string(),
     }
 }

@@ -10,10 +10,10 @@ use crate::{
     summarise::{self, Candidate, Failure, MemoryGrant},
 };
 use baton_catalog::SegmentPiece;
-use baton_scan::Input;
+use baton_scan::{Input, ScanError};
 use baton_segment::{Segment, SummaryWriter};
 use baton_types::{
-    EnvExt, FileLimits, FileRef, Intervals, Reservation, SegmentMeta, TableSpec, Version, panics::contain,
+    EnvExt, FileLimits, FileRef, Intervals, QueryError, Reservation, SegmentMeta, TableSpec, Version, panics::contain,
 };
 use baton_wire::{CallError, Job, JobDone, LeafSource, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -321,8 +321,11 @@ impl Server {
             match built.transpose() {
                 Ok(sections) => return Ok(sections),
                 Err(Failure::NeedsMore(more)) => grant = more,
+                // The rows are at fault, and the error may quote one.
+                Err(Failure::CannotKeep(why) | Failure::Scan(ScanError::Invalid(why))) => {
+                    return Err(QueryError::Invalid(why).into());
+                }
                 Err(Failure::Scan(error)) => return Err(failed(error)),
-                Err(Failure::CannotKeep(why)) => return Err(failed(why)),
             }
         }
     }
