@@ -10,7 +10,7 @@ use crate::{
     rules::MAX_CHANGE_BYTES, table::Change, tombstone::fence_of,
 };
 use baton_types::{
-    Choices, FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Summary, Value, Version,
+    ChoiceId, Choices, FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Summary, Value, Version,
     scan::{Expr, Filter},
 };
 use serde::{Deserialize, Serialize};
@@ -173,14 +173,20 @@ impl Table {
         Some(pieces)
     }
 
-    /// Drops the summaries that tuning chose whose definitions list a value that the deletion's `filter` lists.
+    /// Drops the summaries that tuning chose whose definitions list a value that the deletion's `filter` lists. Those that
+    /// it has given up are only text, which cannot be searched for values, so they all lose theirs.
     pub(crate) fn drop_choices_that_list(&mut self, filter: &Filter, version: Version) {
-        if self.physical.choices.summaries.iter().any(|summary| lists_value_of(summary, filter)) {
-            let mut choices = Choices::clone(&self.physical.choices);
-            choices.summaries.retain(|summary| !lists_value_of(summary, filter));
-            if let Ok(physical) = self.physical.tuned(&self.spec, self.physical.revision, Arc::new(choices)) {
-                self.physical = Arc::new(physical);
+        let mut choices = Choices::clone(&self.physical.choices);
+        choices.summaries.retain(|summary| !lists_value_of(summary, filter));
+        for rejection in &mut choices.notes.rejected {
+            if matches!(rejection.id, ChoiceId::Summary(_)) && !filter.is_true() {
+                rejection.definition = "(forgotten at a deletion)".into();
             }
+        }
+        if choices != *self.physical.choices
+            && let Ok(physical) = self.physical.tuned(&self.spec, self.physical.revision, Arc::new(choices))
+        {
+            self.physical = Arc::new(physical);
         }
         let lists_erased = |closed: &&ClosedDays| closed.summaries.iter().any(|it| it.is_choice_that_lists(filter));
         let has_days_without_leaf =
