@@ -11,7 +11,9 @@ use crate::{
     upkeep::{self, UpkeepPolicy, UpkeepTask},
 };
 use baton_catalog::{Refusal, Role, SegmentEntry, Table};
-use baton_types::{EnvExt, FileId, Interval, Intervals, Level, Millis, NodeId, QueryError, TableId, Version};
+use baton_types::{
+    EnvExt, FileId, Interval, Intervals, Level, Millis, NodeId, QueryError, TableId, Version, scan::Precision,
+};
 use baton_wire::{CallError, JobStatus, Ping, RunJob};
 use parking_lot::Mutex;
 use std::{
@@ -485,7 +487,8 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
             // A server counts as up for a moment after its death, and a job that never reached it has not killed it.
             term.call(server, Ping, PING_TIMEOUT).await?;
             // A silence is waited out for as long as the job has run, which is what starting again elsewhere would cost.
-            let job = job.sharing_filters(term.catalog().format);
+            let format = term.catalog().format;
+            let job = RunJob { precision: Precision::of(format), ..job }.sharing_filters(format);
             let done = tokio::select! {
                 biased;
                 done = term.call_tolerating_silence(server, job, TIMEOUT, |worked| worked) => done,

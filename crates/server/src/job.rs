@@ -14,6 +14,7 @@ use baton_scan::{Input, ScanError};
 use baton_segment::{Segment, SummaryWriter};
 use baton_types::{
     EnvExt, FileLimits, FileRef, Intervals, QueryError, Reservation, SegmentMeta, TableSpec, Version, panics::contain,
+    scan::Precision,
 };
 use baton_wire::{CallError, Job, JobDone, LeafSource, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -66,6 +67,7 @@ pub struct JobContext {
     pub spec: Arc<TableSpec>,
     pub opened: JobInputs,
     pub limits: FileLimits,
+    pub precision: Precision,
     /// The most memory that one step may reserve, in bytes.
     pub memory: u64,
     pub started: Instant,
@@ -85,11 +87,11 @@ impl Server {
         let rewrites =
             matches!(request.job, Job::Compact { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples);
         let purges = rewrites && request.inputs().iter().any(|piece| !piece.hidden.is_empty());
-        let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, .. } = request;
+        let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, precision, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
         let (limits, started) = (limits.within(memory), Instant::now());
         let (slow_place, cpu) = Default::default();
-        let run = JobContext { read_at, spec, opened, limits, memory, started, slow_place, purges, cpu };
+        let run = JobContext { read_at, spec, opened, limits, precision, memory, started, slow_place, purges, cpu };
         let mut outputs = match &job {
             Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
@@ -238,8 +240,8 @@ impl Server {
         let candidates: Vec<_> = sources.iter().map(candidate).collect();
         let largest_input = largest_bytes(candidates.iter().flat_map(|candidate| &candidate.inputs));
         let cpu = candidates.iter().map(|candidate| cpu_allowance(&candidate.inputs)).max().unwrap_or_default();
-        let (definition, spans) = (sources[0].summary.clone(), spans.clone());
-        let build = move |grant| summarise::sections(&definition, candidates, &spans, grant);
+        let (definition, spans, precision) = (sources[0].summary.clone(), spans.clone(), run.precision);
+        let build = move |grant| summarise::sections(&definition, precision, candidates, &spans, grant);
         let built = self.build_summary(run, Need::Optional, MemoryGrant::first(run.memory), largest_input, cpu, build);
         Ok(built.await?.unwrap_or_else(|| {
             let (table, summary) = (&run.spec.name, sources[0].summary.id());
@@ -257,8 +259,8 @@ impl Server {
     ) -> Result<Option<Segment>, CallError> {
         let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
-            let (largest_input, cpu) = (largest_bytes(&inputs), cpu_allowance(&inputs));
-            let build = move |grant| summarise::leaf_sections(&definition, inputs, &spans, grant);
+            let (largest_input, cpu, precision) = (largest_bytes(&inputs), cpu_allowance(&inputs), run.precision);
+            let build = move |grant| summarise::leaf_sections(&definition, precision, inputs, &spans, grant);
             let grant = MemoryGrant::first_for_leaf(run.memory);
             let built = self.build_summary(run, Need::Required, grant, largest_input, cpu, build);
             built.map_ok(move |sections| (nth, sections.expect("a required step is never given up")))

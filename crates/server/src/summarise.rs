@@ -11,7 +11,7 @@ use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
 use baton_segment::SummaryWriter;
 use baton_types::{
     Intervals, Level, Summary,
-    scan::{Aggregate, Function, Scan},
+    scan::{Aggregate, Function, Precision, Scan},
 };
 
 /// A section whose groups need more memory than this is not built; queries read what is below it.
@@ -109,13 +109,14 @@ struct GroupMemory {
 /// Builds a section for each worthwhile level. `candidates` run from coarse to fine, and `spans` holds all their rows.
 pub(crate) fn sections(
     definition: &Summary,
+    precision: Precision,
     candidates: Vec<Candidate>,
     spans: &Intervals,
     grant: MemoryGrant,
 ) -> Result<SummaryWriter, Failure> {
     let (mut file, mut finer) = (SummaryWriter::default(), None::<(Level, Input)>);
     for Candidate { level, mut inputs, rows } in candidates.into_iter().rev() {
-        let scan = summary::scan(definition, level);
+        let scan = summary::scan(definition, level).with_precision(precision);
         let mut most = (rows / Summary::SHRINK) as usize;
         if let Some((finer_level, finer)) = &finer {
             // A coarser level is worth its bytes only if it at least halves the rows.
@@ -155,6 +156,7 @@ pub(crate) fn sections(
 /// All the levels that a leaf keeps of a summary, or `None` if the summary has no rows.
 pub(crate) fn leaf_sections(
     definition: &Summary,
+    precision: Precision,
     mut inputs: Vec<Input>,
     spans: &Intervals,
     grant: MemoryGrant,
@@ -168,7 +170,8 @@ pub(crate) fn leaf_sections(
     let mut file = SummaryWriter::default();
     for level in Closing::LEVELS {
         let room = GroupMemory { grant, worthwhile_bytes: u64::MAX };
-        let mut partial = match scan_copies(&summary::scan(definition, level), &inputs, room) {
+        let mut partial = match scan_copies(&summary::scan(definition, level).with_precision(precision), &inputs, room)
+        {
             Ok(partial) => partial,
             Err(ScanError::TooLarge(_)) => {
                 return Err(grant.raised().map_or_else(|| cannot_keep(&"outgrows a job's memory"), Failure::NeedsMore));

@@ -150,7 +150,24 @@ pub enum Function {
     CountDistinct(Expr),
     ApproxDistinct(Expr),
     /// The result is a double. The fraction is in millionths.
-    ApproxQuantile(Expr, u32),
+    ApproxQuantile(Expr, u32, #[serde(with = "crate::format::Since0_3_1")] Precision),
+}
+
+/// How much a sketch of quantiles may keep of its values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Precision {
+    /// 7 significant bits. Nodes before 0.3.1 can read no other sketch.
+    #[default]
+    Coarse,
+    /// As many bits as it has room for, and the least and the greatest value.
+    Fine,
+}
+
+impl Precision {
+    /// The best that all nodes of a cluster with this format can read.
+    pub fn of(format: crate::Format) -> Self {
+        if format >= crate::Format::V0_3_1 { Self::Fine } else { Self::Coarse }
+    }
 }
 
 /// A scalar expression, which has one value for each row.
@@ -510,7 +527,7 @@ impl Function {
         match self {
             Rows => None,
             Count(it) | Sum(it) | Avg(it) | Min(it) | Max(it) | CountDistinct(it) | ApproxDistinct(it) => Some(it),
-            ApproxQuantile(it, _) => Some(it),
+            ApproxQuantile(it, ..) => Some(it),
         }
     }
 
@@ -519,7 +536,7 @@ impl Function {
         match self {
             Rows => None,
             Count(it) | Sum(it) | Avg(it) | Min(it) | Max(it) | CountDistinct(it) | ApproxDistinct(it) => Some(it),
-            ApproxQuantile(it, _) => Some(it),
+            ApproxQuantile(it, ..) => Some(it),
         }
     }
 
@@ -560,6 +577,19 @@ impl Output {
 }
 
 impl Scan {
+    /// The same scan with this precision for all its quantiles.
+    #[must_use]
+    pub fn with_precision(mut self, precision: Precision) -> Self {
+        if let Output::Groups { aggregates, .. } = &mut self.output {
+            for aggregate in aggregates {
+                if let Function::ApproxQuantile(.., its) = &mut aggregate.function {
+                    *its = precision;
+                }
+            }
+        }
+        self
+    }
+
     /// Counts the rows for which `filter` holds.
     pub fn count(filter: Filter) -> Self {
         let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];

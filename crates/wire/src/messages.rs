@@ -10,7 +10,7 @@ use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
     Offsets, Partition, QueryId, SegmentMeta, Summary, TableId, TableSpec, Version,
     format::{Since0_3, Since0_3_1},
-    scan::{Grouping, Priority, Scan, Trial},
+    scan::{Grouping, Precision, Priority, Scan, Trial},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -553,6 +553,9 @@ pub struct RunJob {
     pub samples: Vec<SampleSource>,
     #[serde(with = "Since0_3_1")]
     pub filters: SharedFilters,
+    /// That of the sketches of quantiles in the summaries that it builds.
+    #[serde(with = "Since0_3_1")]
+    pub precision: Precision,
 }
 
 impl RunJob {

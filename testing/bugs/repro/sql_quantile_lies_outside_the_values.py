@@ -6,21 +6,25 @@ and theirs is one of rank, with exact ends. estimates.md treats the quantiles 0 
 Cause: crates/scan/src/sketch/quantiles.rs, `bucket` and `estimate`, round each value to 7 significant bits. That is an error of 0.8% of the value, and of
 any rank. So all quantiles of times in milliseconds, of years or of a city's latitudes are one number, which can be below the least value.
 Right: a value whose rank is within 0.8% of the fraction, or a refusal. Above all, none outside MIN and MAX.
+The quantiles 0 and 1 are those, few distinct values give one of them, and rolled-up days and the broker give the same numbers.
 """
 import bisect, random
+from _life import QUICK, TODAY, rolled_up
 from _sql import *
 
 ROWS = 20_000
 
 
 def main():
-    with Cluster("--servers", "1", "--ingesters", "1") as c:
+    with Cluster("--servers", "1", "--ingesters", "1", *QUICK) as c:
         draw = random.Random(1)
         columns = {
             "latency": [draw.uniform(1, 1000) for _ in range(ROWS)],
             "year": [draw.randint(2018, 2023) for _ in range(ROWS)],
             "sent_ms": [START + n * 60_000 for n in range(ROWS)],
             "fever": [draw.gauss(36.8, 0.3) for _ in range(ROWS)],
+            "status": draw.choices([200, 301, 404, 500, 503], [70, 5, 10, 3, 12], k=ROWS),
+            "latitude": [-draw.gauss(33.87, 0.05) if n % 500 else 0.0 for n in range(ROWS)],
         }
         c.create("t", {name: "double" if isinstance(values[0], float) else "long" for name, values in columns.items()})
         c.load("t", [{"__time": START + n, **{name: values[n] for name, values in columns.items()}} for n in range(ROWS)])
@@ -37,9 +41,21 @@ def main():
 
         for fraction in (0.1, 0.5, 0.9):
             need(*judge("latency", "APPROX_QUANTILE", fraction))
-        for name in ("year", "sent_ms", "fever"):
+        for name in ("year", "sent_ms", "fever", "status", "latitude"):
             for function, fraction in [("APPROX_QUANTILE", 0.5), ("APPROX_QUANTILE_DS", 0.9), ("APPROX_QUANTILE_DS", 0), ("APPROX_QUANTILE_DS", 1)]:
                 promised(*judge(name, function, fraction))
+
+        kinds = {name: "double" if isinstance(values[0], float) else "long" for name, values in columns.items()}
+        c.create("rolled", kinds, chunk="1d", keep={"raw": "2d"}, summaries=[{"by": [], "aggregates": [f"APPROX_QUANTILE({name})" for name in columns]}])
+        c.load("rolled", [{"__time": TODAY - 20 * DAY + n * 20_000, **{name: values[n] for name, values in columns.items()}} for n in range(ROWS)])
+        rolled_up(c, "rolled")
+        for name, values in columns.items():
+            quantiles = ", ".join(f"APPROX_QUANTILE({name}, {fraction})" for fraction in (0, 0.1, 0.5, 0.9, 1))
+            [plain] = c.rows(f"SELECT {quantiles} FROM t")
+            promised([plain[0], plain[-1]] == [min(values), max(values)], f"the quantiles 0 and 1 of {name} are {plain[0]} and {plain[-1]}")
+            promised(len(set(values)) > 2048 or set(plain) <= set(values), f"the quantiles {plain} are not all values of {name}")
+            for query in f"SELECT {quantiles} FROM rolled", f"SELECT {quantiles}, STDDEV({name}) FROM t":
+                promised(c.rows(query)[0][:5] == plain, f"{query} gave {c.rows(query)}, and not {plain}")
 
 
 run(main)

@@ -4,7 +4,7 @@ use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
 use baton_segment::{Rows, Segment, Split, SummaryWriter};
 use baton_types::{
     Column, ColumnType, Grain, Intervals, Level, Offset, Summary, TableSpec, Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, Top},
     time::HOUR,
 };
 use serde_json::json;
@@ -113,7 +113,7 @@ pub fn scans() -> Vec<Scan> {
     for column in &TABLE.columns {
         let it = Expr::Column(column.clone());
         let any = [Function::Count, Function::Min, Function::Max, Function::CountDistinct, Function::ApproxDistinct];
-        let numeric = [Function::Sum, Function::Avg, |it| Function::ApproxQuantile(it, 500_000)];
+        let numeric = [Function::Sum, Function::Avg, |it| Function::ApproxQuantile(it, 500_000, Precision::Fine)];
         let functions = any.iter().chain(numeric.iter().filter(|_| column.kind.is_number()));
         let aggregates = functions.map(|function| Aggregate { function: function(it.clone()), filter: Filter::TRUE });
         let by = |keys| Output::Groups { keys, aggregates: aggregates.clone().collect() };

@@ -69,6 +69,23 @@ fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_fin
     }
 }
 
+/// Until then, a node of the release may have to read the sketch.
+#[test]
+fn quantiles_keep_more_than_7_bits_only_once_the_upgrade_is_finished() {
+    let cluster = resume("0.3");
+    let quantile = "SELECT APPROX_QUANTILE(2018 + score * 0, 0.5)";
+    let questions = [format!("{quantile} FROM bids"), format!("{quantile} + 0 * STDDEV(score) FROM bids")];
+    let expect = |year: f64| {
+        for query in &questions {
+            let ask = || cluster.post("/v1/sql", &json!({"query": query}).to_string()).1.get("rows").cloned();
+            assert_eq!(wait_for("an answer", ask), json!([[year]]), "{query}");
+        }
+    };
+    expect(2016.0);
+    wait_for("every node to report its release", || (cluster.post("/v1/upgrade/finish", "").0 == 200).then_some(()));
+    expect(2018.0);
+}
+
 #[test]
 fn the_column_types_of_0_3_are_refused_until_the_upgrade_is_finished() {
     let cluster = resume("0.2");
@@ -142,7 +159,8 @@ fn scans() -> [Scan; 2] {
     let columns = columns.map(|(name, kind)| Expr::Column(Column { name: name.into(), kind }));
     let [_, text, long, double, boolean] = columns.clone();
     let of_any = [Function::Count, Function::Min, Function::Max, Function::CountDistinct, Function::ApproxDistinct];
-    let of_numbers = [Function::Sum, Function::Avg, |value| Function::ApproxQuantile(value, 500_000)];
+    let of_numbers =
+        [Function::Sum, Function::Avg, |value| Function::ApproxQuantile(value, 500_000, Default::default())];
     let mut functions = vec![Function::Rows];
     functions.extend([&text, &long, &double].into_iter().flat_map(|value| of_any.map(|of| of(value.clone()))));
     functions.extend([&long, &double].into_iter().flat_map(|value| of_numbers.map(|of| of(value.clone()))));

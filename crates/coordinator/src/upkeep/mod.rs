@@ -352,6 +352,7 @@ impl UpkeepTask {
             job,
             samples,
             filters: Default::default(),
+            precision: Default::default(),
         })
     }
 

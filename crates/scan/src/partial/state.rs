@@ -7,13 +7,13 @@ use super::{
 };
 use crate::{
     codec::{Malformed, Reader, Writer},
-    sketch::{Distinct, ExtremeText, Quantiles, Sketch, Sketches, bucket, hash_of_entry, hash_text, hash_word},
+    sketch::{Distinct, ExtremeText, Quantiles, Sketch, Sketches, hash_of_entry, hash_text, hash_word, quantile_key},
     vector::{Cell, Vector, to_double, to_word},
 };
 use baton_segment::{BLOCK, vectorized};
 use baton_types::{
     ColumnType, QueryError,
-    scan::{Aggregate, Expr, Function},
+    scan::{Aggregate, Expr, Function, Precision},
 };
 use std::ops::Add;
 
@@ -53,6 +53,7 @@ enum Accumulator {
     Quantiles {
         sketches: Sketches<Quantiles>,
         of_doubles: bool,
+        precision: Precision,
     },
     /// Nothing, since the state at this position serves this aggregate too.
     SameAs(usize),
@@ -102,17 +103,22 @@ fn add_to_quantiles(
     targets: Targets,
     (words, value): (&[i64], impl Fn(i64) -> f64),
     weights: Option<&[i64]>,
+    precision: Precision,
 ) {
-    let buckets = &mut [0; BLOCK][..words.len()];
+    let keys = &mut [0; BLOCK][..words.len()];
     vectorized(
         #[inline(always)]
-        || buckets.iter_mut().zip(words).for_each(|(to, &word)| *to = bucket(value(word))),
+        || keys.iter_mut().zip(words).for_each(|(to, &word)| *to = quantile_key(value(word))),
     );
     targets.for_each(
         #[inline(always)]
         |row, group| {
-            let (bucket, times) = (buckets[row], weights.map_or(1, |weights| weights[row] as u64));
-            each.change_quickly(group, |it| it.count_in_window(bucket, times), |it| it.count(bucket, times));
+            let (key, times) = (keys[row], weights.map_or(1, |weights| weights[row] as u64));
+            each.change_quickly(
+                group,
+                |it| it.count_in_window(key, times, precision),
+                |it| it.count(key, times, precision),
+            );
         },
     );
 }
@@ -120,7 +126,9 @@ fn add_to_quantiles(
 /// Whether two aggregates are quantiles of the same values, so that one sketch serves both.
 pub(crate) fn share_a_sketch(first: &Aggregate, second: &Aggregate) -> bool {
     match (&first.function, &second.function) {
-        (Function::ApproxQuantile(a, _), Function::ApproxQuantile(b, _)) => a == b && first.filter == second.filter,
+        (Function::ApproxQuantile(a, _, of_a), Function::ApproxQuantile(b, _, of_b)) => {
+            (a, of_a) == (b, of_b) && first.filter == second.filter
+        }
         _ => false,
     }
 }
@@ -157,9 +165,11 @@ impl AggregateState {
             (Function::Max(_), _) => Accumulator::Extreme { words: Vec::new(), flip: 0 },
             (Function::CountDistinct(_), _) => Accumulator::Values(Box::new((Dictionary::new(kind), Pairs::default()))),
             (Function::ApproxDistinct(_), _) => Accumulator::Distinct(Sketches::default()),
-            (Function::ApproxQuantile(..), _) => {
-                Accumulator::Quantiles { sketches: Sketches::default(), of_doubles: kind == ColumnType::Double }
-            }
+            (&Function::ApproxQuantile(.., precision), _) => Accumulator::Quantiles {
+                sketches: Sketches::default(),
+                of_doubles: kind == ColumnType::Double,
+                precision,
+            },
         };
         Self { counted: Counts::default(), accumulator }
     }
@@ -212,11 +222,11 @@ impl AggregateState {
                 add_hashes(each, targets, &hashes, |hash| hash);
             }
             Accumulator::Distinct(each) => add_hashes(each, targets, words, hash_word),
-            Accumulator::Quantiles { sketches, of_doubles: true } => {
-                add_to_quantiles(sketches, targets, (words, to_double), weights);
+            Accumulator::Quantiles { sketches, of_doubles: true, precision } => {
+                add_to_quantiles(sketches, targets, (words, to_double), weights, *precision);
             }
-            Accumulator::Quantiles { sketches, of_doubles: false } => {
-                add_to_quantiles(sketches, targets, (words, |word| word as f64), weights);
+            Accumulator::Quantiles { sketches, of_doubles: false, precision } => {
+                add_to_quantiles(sketches, targets, (words, |word| word as f64), weights, *precision);
             }
         }
     }
@@ -269,10 +279,14 @@ impl AggregateState {
         let mut outcome = Ok(());
         match &mut self.accumulator {
             Accumulator::Distinct(each) => {
-                targets.for_each(|row, group| outcome = outcome.and(each.merge_stored(group, stored.text(row))));
+                targets
+                    .for_each(|row, group| outcome = outcome.and(each.merge_stored(group, stored.text(row), |_| ())));
             }
-            Accumulator::Quantiles { sketches, .. } => {
-                targets.for_each(|row, group| outcome = outcome.and(sketches.merge_stored(group, stored.text(row))));
+            Accumulator::Quantiles { sketches, precision, .. } => {
+                let limit = |sketch: &mut Quantiles| sketch.limit_to(*precision);
+                targets.for_each(|row, group| {
+                    outcome = outcome.and(sketches.merge_stored(group, stored.text(row), limit))
+                });
             }
             _ => self.add(groups, targets, stored, None),
         }
@@ -388,7 +402,7 @@ impl AggregateState {
             }
             Accumulator::Distinct(each) => out.words.extend(groups.map(|group| each.get(group).estimate())),
             Accumulator::Quantiles { sketches, .. } => {
-                let &Function::ApproxQuantile(_, fraction) = function else { panic!("finished with another scan") };
+                let &Function::ApproxQuantile(_, fraction, _) = function else { panic!("finished with another scan") };
                 let estimate = |group| sketches.get(group).estimate(fraction).map(to_word);
                 groups.for_each(|group| out.push(estimate(group).map_or(Cell::Null, Cell::Word)));
             }

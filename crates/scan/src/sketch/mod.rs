@@ -1,7 +1,7 @@
 //! Aggregates whose state is more than a number. Their bytes are stored in summary files and must never change.
 //!
 //! Each is a function of the values alone, whatever the order in which they were added and merged, so that replicas,
-//! caches and summaries give the very same estimate.
+//! caches and summaries give the very same estimate. The exception is a summary's coarse sketch of [`quantiles`].
 
 mod distinct;
 mod extreme;
@@ -10,7 +10,7 @@ mod quantiles;
 pub(crate) use distinct::{Distinct, hash_of_entry, hash_text, hash_word, sparse_entry};
 pub(crate) use extreme::ExtremeText;
 pub use quantiles::Quantiles;
-pub(crate) use quantiles::bucket;
+pub(crate) use quantiles::key as quantile_key;
 
 use crate::codec::{Malformed, Reader, Writer};
 
@@ -63,9 +63,11 @@ impl<S: Sketch> Sketches<S> {
         groups.iter().zip(&other.each).for_each(|(&group, theirs)| self.change(group, |mine| mine.merge(theirs)));
     }
 
-    pub fn merge_stored(&mut self, group: u32, stored: &[u8]) -> Result<(), Malformed> {
+    /// Merges a sketch that a summary keeps, once `adapt` has seen it.
+    pub fn merge_stored(&mut self, group: u32, stored: &[u8], adapt: impl FnOnce(&mut S)) -> Result<(), Malformed> {
         let mut from = Reader(stored);
-        let theirs = S::read(&mut from)?;
+        let mut theirs = S::read(&mut from)?;
+        adapt(&mut theirs);
         self.change(group, |mine| mine.merge(&theirs));
         from.end()
     }

@@ -1,56 +1,117 @@
-//! Approximate quantiles: how often each value occurs once rounded to 7 significant bits.
+//! Approximate quantiles: how often each value occurs, once it has lost as few bits as leave [`MAX_BUCKETS`] values.
 //!
-//! That is DDSketch with the double's own exponent for a logarithm. An answer is within 0.8% of the value at the exact
-//! rank, and integers up to 128 are exact.
+//! A value that loses bits moves towards the nearest number of 7 significant bits, and with the last bit it arrives there.
+//! So an answer is never further from the value at the exact rank than that number, which is within 0.8% of it. Each
+//! step only joins buckets, so the bits that are lost depend on the values alone, and not on their order.
+//!
+//! A *coarse* sketch has lost all those bits, and does not know its least and greatest value. That is DDSketch with the
+//! double's own exponent for a logarithm. Releases before 0.3.1 know no other. Whatever is merged with it loses the bits too.
 
 use super::Sketch;
 use crate::{
     codec::{Malformed, Reader, Writer},
-    vector::to_word,
+    vector::{to_double, to_word},
 };
+use baton_types::scan::Precision;
 
-const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 7;
-const INFINITE: u64 = f64::INFINITY.to_bits() >> DROPPED_BITS;
-const BEFORE_FIRST: i32 = -(1 << 17) - 1;
+/// A sketch with more buckets drops another bit, unless it has dropped all that it may.
+const MAX_BUCKETS: usize = 2048;
+const MAX_DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 7;
+const INFINITE: u64 = f64::INFINITY.to_bits();
+/// The encoding of a coarse sketch counts its buckets from here.
+const BEFORE_FIRST: i64 = -(1 << 17) - 1;
+/// Starts the encoding of a sketch that is not coarse. No coarse one starts so, and earlier releases refuse it.
+const FINE: [u8; 2] = [1, 0];
 /// The window is placed, or placed anew, once the list has gained at least this many buckets.
 const MIN_NEW_BUCKETS: usize = 16;
-/// A window has at most this many counters for each bucket of the sketch, which bounds the memory that it wastes.
+/// With more new buckets, one pass over all is quicker than inserting each into the list.
+const MAX_INSERTIONS: usize = 64;
+/// A window has at most this many counters for each bucket in it, which bounds the memory that it wastes.
 const COUNTERS_PER_BUCKET: usize = 6;
 
-/// A count for each *bucket*: a rounded value, as a word without its dropped bits. There are at most 2^18 buckets.
+/// A count for each *bucket*: the [`key`] of a value that has been [`rounded`].
 ///
-/// Most values lie within a few powers of two. Their buckets are counted in an array, the *window*, and only the
-/// others are looked up in a list. Where the window lies shows in neither the bytes nor the estimates.
-#[derive(Clone, Debug, Default)]
+/// Most buckets lie close together and at even steps. They are counted in an array, the *window*, and only the others
+/// are looked up in a list. Where the window lies shows in neither the bytes nor the estimates.
+#[derive(Clone, Debug)]
 pub struct Quantiles {
-    /// Sorted. Invariant: no count is 0, and no bucket is within the window.
-    listed: Vec<(i32, u64)>,
+    /// Sorted. Invariant: no count is 0, and no bucket has a counter in the window.
+    listed: Vec<(i64, u64)>,
     window: Option<Box<Window>>,
+    /// The keys of the least and the greatest value. Invariant: they round to the first and the last bucket.
+    ends: [i64; 2],
+    /// How many buckets have a count.
+    len: u32,
+    dropped_bits: u32,
 }
 
 #[derive(Clone, Debug)]
 struct Window {
-    first: i32,
+    first: i64,
+    /// The counters are for buckets that lie `1 << step_bits` apart.
+    step_bits: u32,
     counts: Box<[u64]>,
     /// The window is placed anew when the list has grown to this length.
     max_listed: usize,
 }
 
+/// The bits of a value's magnitude, with its sign. Keys are ordered as their values.
 #[inline(always)]
-pub(crate) fn bucket(value: f64) -> i32 {
-    let nearest = (value.abs().to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS;
-    let magnitude = if value.is_finite() { nearest.min(INFINITE - 1) } else { INFINITE + u64::from(value.is_nan()) };
-    (to_word(f64::from_bits(magnitude << DROPPED_BITS).copysign(value)) >> DROPPED_BITS) as i32
+pub(crate) fn key(value: f64) -> i64 {
+    let word = to_word(value);
+    word + i64::from(word < 0)
 }
 
-fn value(bucket: i32) -> f64 {
-    let magnitude = |bucket: i32| f64::from_bits((bucket as u64) << DROPPED_BITS);
-    if bucket < 0 { -magnitude(!bucket) } else { magnitude(bucket) }
+fn value(key: i64) -> f64 {
+    to_double(key - i64::from(key < 0))
+}
+
+/// Clears the last bits of a key's distance from the nearest finite number of 7 significant bits.
+#[inline(always)]
+fn rounded(key: i64, dropped_bits: u32) -> i64 {
+    const STEP: u64 = 1 << MAX_DROPPED_BITS;
+    let magnitude = key.unsigned_abs();
+    let nearest = ((magnitude + STEP / 2) & !(STEP - 1)).min(INFINITE - STEP);
+    let distance = magnitude.abs_diff(nearest) >> dropped_bits << dropped_bits;
+    let moved = if magnitude < nearest { nearest - distance } else { nearest + distance };
+    if key < 0 { (moved as i64).wrapping_neg() } else { moved as i64 }
+}
+
+/// How many last bits are 0 in all these buckets.
+fn step_bits(buckets: &[(i64, u64)]) -> u32 {
+    buckets.iter().fold(i64::MIN, |bits, it| bits | it.0).trailing_zeros()
+}
+
+fn write_signed(number: i64, to: &mut Writer) {
+    to.number((number << 1 ^ number >> 63) as u64);
+}
+
+fn read_signed(from: &mut Reader) -> Result<i64, Malformed> {
+    from.number().map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))
+}
+
+impl Window {
+    #[inline(always)]
+    fn counter(&mut self, bucket: i64) -> Option<&mut u64> {
+        // The bits of a bucket between two steps come out at the top, far beyond the last counter.
+        self.counts.get_mut((bucket.wrapping_sub(self.first) as u64).rotate_right(self.step_bits) as usize)
+    }
+
+    fn buckets(&self) -> impl Iterator<Item = (i64, u64)> {
+        let counted = (0..).zip(&self.counts).filter(|it| *it.1 > 0);
+        counted.map(|(place, &times): (i64, _)| (self.first.wrapping_add(place << self.step_bits), times))
+    }
+}
+
+impl Default for Quantiles {
+    fn default() -> Self {
+        Self { listed: Vec::new(), window: None, ends: [i64::MAX, i64::MIN], len: 0, dropped_bits: 0 }
+    }
 }
 
 impl Quantiles {
-    pub fn add(&mut self, value: f64) {
-        self.count(bucket(value), 1);
+    pub fn add(&mut self, value: f64, precision: Precision) {
+        self.count(key(value), 1, precision);
     }
 
     pub fn bytes_held(&self) -> usize {
@@ -68,140 +129,384 @@ impl Quantiles {
         Self::read(&mut Reader(bytes)).map(|other| self.merge(&other))
     }
 
-    /// Counts a bucket if it is within the window, which allocates nothing. Returns whether it was.
+    /// Counts a key if the window has a count of its bucket already, which allocates nothing. Returns whether it had.
     #[inline(always)]
-    pub(crate) fn count_in_window(&mut self, bucket: i32, times: u64) -> bool {
+    pub(crate) fn count_in_window(&mut self, key: i64, times: u64, precision: Precision) -> bool {
         let Some(window) = &mut self.window else { return false };
-        let Some(count) = window.counts.get_mut((bucket - window.first) as usize) else { return false };
+        let Some(count @ 1..) = window.counter(rounded(key, self.dropped_bits)) else { return false };
         *count = count.saturating_add(times);
+        if precision == Precision::Fine && times > 0 {
+            self.reach([key; 2]);
+        }
         true
     }
 
-    pub(crate) fn count(&mut self, bucket: i32, times: u64) {
-        if times == 0 || self.count_in_window(bucket, times) {
-            return;
+    pub(crate) fn count(&mut self, key: i64, times: u64, precision: Precision) {
+        if times > 0 {
+            self.reach([key; 2]);
+            self.count_in_bucket(key, times);
+            self.limit_to(precision);
         }
-        match self.listed.binary_search_by_key(&bucket, |it| it.0) {
-            Ok(place) => self.listed[place].1 = self.listed[place].1.saturating_add(times),
-            Err(place) => {
-                self.listed.insert(place, (bucket, times));
-                if self.listed.len() >= self.window.as_ref().map_or(MIN_NEW_BUCKETS, |window| window.max_listed) {
-                    self.place_window();
-                }
+    }
+
+    /// Forgets what a sketch of this precision does not know.
+    pub(crate) fn limit_to(&mut self, precision: Precision) {
+        if precision == Precision::Coarse && self.len > 0 {
+            self.ends = self.ends.map(|end| rounded(end, MAX_DROPPED_BITS));
+            if self.dropped_bits < MAX_DROPPED_BITS {
+                self.rebuild(Vec::new(), MAX_DROPPED_BITS);
             }
         }
     }
 
-    /// Moves the window to where it holds the most buckets.
-    #[cold]
-    fn place_window(&mut self) {
-        let mut all: Vec<_> = self.buckets().collect();
-        let width = (all.len() * COUNTERS_PER_BUCKET) as i32;
-        let (mut fullest, mut start) = (0..0, 0);
-        for (last, &(bucket, _)) in all.iter().enumerate() {
-            while bucket - all[start].0 >= width {
-                start += 1;
-            }
-            if last + 1 - start > fullest.len() {
-                fullest = start..last + 1;
-            }
+    #[inline(always)]
+    fn reach(&mut self, [least, greatest]: [i64; 2]) {
+        self.ends = [self.ends[0].min(least), self.ends[1].max(greatest)];
+    }
+
+    /// The bucket's counter, or else where the list would have it.
+    #[inline(always)]
+    fn counter(&mut self, bucket: i64) -> Result<&mut u64, usize> {
+        match self.window.as_mut().and_then(|window| window.counter(bucket)) {
+            Some(count) => Ok(count),
+            None => self.listed.binary_search_by_key(&bucket, |it| it.0).map(|place| &mut self.listed[place].1),
         }
-        // Moving takes time for every bucket, so a large sketch waits for more new ones.
-        let max_listed = all.len() - fullest.len() + MIN_NEW_BUCKETS.max(all.len() / 8);
-        let (first, last) = (all[fullest.start].0, all[fullest.end - 1].0);
-        let mut counts = vec![0; (last - first) as usize + 1].into_boxed_slice();
-        all.drain(fullest).for_each(|(bucket, times)| counts[(bucket - first) as usize] = times);
+    }
+
+    fn count_in_bucket(&mut self, key: i64, times: u64) {
+        let bucket = rounded(key, self.dropped_bits);
+        let count = match self.counter(bucket) {
+            Ok(count) => count,
+            Err(place) => {
+                self.listed.insert(place, (bucket, 0));
+                &mut self.listed[place].1
+            }
+        };
+        let is_new = *count == 0;
+        *count = count.saturating_add(times);
+        self.len += u32::from(is_new);
+        let max_listed = self.window.as_ref().map_or(MIN_NEW_BUCKETS, |window| window.max_listed);
+        if is_new && (self.listed.len() >= max_listed || is_too_many(self.len as usize, self.dropped_bits)) {
+            self.rebuild(Vec::new(), self.dropped_bits);
+        }
+    }
+
+    /// Takes in the `added` buckets, and drops at least `dropped_bits`.
+    #[cold]
+    fn rebuild(&mut self, added: Vec<(i64, u64)>, dropped_bits: u32) {
+        let mut all = self.buckets();
+        all.extend(added);
+        all.sort_by_key(|it| it.0);
+        self.dropped_bits = dropped_bits;
+        loop {
+            all.iter_mut().for_each(|it| it.0 = rounded(it.0, self.dropped_bits));
+            all.dedup_by(|next, kept| {
+                if next.0 == kept.0 {
+                    kept.1 = kept.1.saturating_add(next.1);
+                }
+                next.0 == kept.0
+            });
+            if !is_too_many(all.len(), self.dropped_bits) {
+                break;
+            }
+            self.dropped_bits += 1;
+        }
+        self.len = all.len() as u32;
+        self.window = (all.len() >= MIN_NEW_BUCKETS).then(|| Box::new(take_window(&mut all)));
         all.shrink_to_fit();
-        *self = Self { listed: all, window: Some(Box::new(Window { first, counts, max_listed })) };
+        self.listed = all;
+    }
+
+    fn unsorted_buckets(&self) -> impl Iterator<Item = (i64, u64)> {
+        self.listed.iter().copied().chain(self.window.iter().flat_map(|window| window.buckets()))
     }
 
     /// The buckets that have a count, in order.
-    fn buckets(&self) -> impl Iterator<Item = (i32, u64)> {
-        let (first, counts) = self.window.as_ref().map_or((0, &[][..]), |window| (window.first, &window.counts));
-        let (below, above) = self.listed.split_at(self.listed.partition_point(|it| it.0 < first));
-        let within = (first..).zip(counts.iter().copied()).filter(|it| it.1 > 0);
-        below.iter().copied().chain(within).chain(above.iter().copied())
+    fn buckets(&self) -> Vec<(i64, u64)> {
+        let mut all = Vec::with_capacity(self.len as usize);
+        self.unsorted_buckets().for_each(|bucket| all.push(bucket));
+        all.sort_by_key(|it| it.0);
+        all
     }
 
     /// The least value that at least `millionths` of all values do not exceed, as in SQL's `PERCENTILE_DISC`.
     pub fn estimate(&self, millionths: u32) -> Option<f64> {
-        let total: u128 = self.buckets().map(|it| u128::from(it.1)).sum();
+        let (buckets, [least, greatest]) = (self.buckets(), self.ends);
+        let total: u128 = buckets.iter().map(|it| u128::from(it.1)).sum();
         let rank = (total * u128::from(millionths.min(1_000_000))).div_ceil(1_000_000);
         let mut seen = 0;
-        self.buckets().find_map(|(bucket, times)| {
-            seen += u128::from(times);
-            (seen >= rank).then(|| value(bucket))
-        })
+        let (bucket, _) = buckets.into_iter().find(|it| {
+            seen += u128::from(it.1);
+            seen >= rank
+        })?;
+        Some(value(match rank {
+            0 | 1 => least,
+            _ if rank == total => greatest,
+            _ => bucket.clamp(least, greatest),
+        }))
     }
+
+    /// The number of buckets, then for each its distance from the one before, and its count.
+    fn write_coarse(buckets: &[(i64, u64)], to: &mut Writer) {
+        to.number(buckets.len() as u64);
+        let mut before = BEFORE_FIRST;
+        for &(bucket, times) in buckets {
+            let number = (bucket >> MAX_DROPPED_BITS) - i64::from(bucket < 0);
+            to.number(number.abs_diff(before));
+            to.number(times);
+            before = number;
+        }
+    }
+
+    fn read_coarse(from: &mut Reader) -> Result<Self, Malformed> {
+        let mut number = BEFORE_FIRST;
+        let listed = read_buckets(from, |from, _| {
+            number = number.checked_add_unsigned(from.number()?).ok_or(Malformed)?;
+            Malformed::unless((-(1 << 17)..1 << 17).contains(&number))?;
+            Ok((number + i64::from(number < 0)) << MAX_DROPPED_BITS)
+        })?;
+        let (Some(first), Some(last)) = (listed.first(), listed.last()) else { return Ok(Self::default()) };
+        let (ends, len) = ([first.0, last.0], listed.len() as u32);
+        Ok(Self { listed, window: None, ends, len, dropped_bits: MAX_DROPPED_BITS })
+    }
+
+    /// [`FINE`], the dropped bits, the bits of a step, and the number of buckets. Then for each its steps from the one
+    /// before, or from 0, and its count. Last, if any bits are dropped, how far each end is from its bucket.
+    fn write_fine(&self, buckets: &[(i64, u64)], to: &mut Writer) {
+        let step_bits = step_bits(buckets);
+        to.0.extend(FINE);
+        [self.dropped_bits, step_bits, self.len].into_iter().for_each(|it| to.number(it.into()));
+        let mut before = None;
+        for &(bucket, times) in buckets {
+            match before.replace(bucket) {
+                None => write_signed(bucket >> step_bits, to),
+                Some(before) => to.number(bucket.abs_diff(before) >> step_bits),
+            }
+            to.number(times);
+        }
+        if self.dropped_bits > 0 {
+            self.ends.into_iter().for_each(|end| write_signed(end - rounded(end, self.dropped_bits), to));
+        }
+    }
+
+    fn read_fine(from: &mut Reader) -> Result<Self, Malformed> {
+        let (dropped_bits, step_bits) = (from.number()?, from.number()?);
+        Malformed::unless(dropped_bits <= MAX_DROPPED_BITS.into() && step_bits < 64)?;
+        let dropped_bits = dropped_bits as u32;
+        let listed = read_buckets(from, |from, before| {
+            let bucket = match before {
+                None => read_signed(from)? << step_bits,
+                Some(before) => before.wrapping_add_unsigned(from.number()? << step_bits),
+            };
+            Malformed::unless(bucket != i64::MIN && rounded(bucket, dropped_bits) == bucket).map(|()| bucket)
+        })?;
+        let mut ends = [listed.first().ok_or(Malformed)?.0, listed[listed.len() - 1].0];
+        for end in ends.iter_mut().filter(|_| dropped_bits > 0) {
+            let key = end.checked_add(read_signed(from)?).ok_or(Malformed)?;
+            Malformed::unless(rounded(key, dropped_bits) == *end)?;
+            *end = key;
+        }
+        Malformed::unless(ends[0] <= ends[1] && !is_too_many(listed.len(), dropped_bits))?;
+        Ok(Self { len: listed.len() as u32, listed, window: None, ends, dropped_bits })
+    }
+}
+
+fn is_too_many(buckets: usize, dropped_bits: u32) -> bool {
+    buckets > MAX_BUCKETS && dropped_bits < MAX_DROPPED_BITS
+}
+
+/// Moves the most buckets that a window can hold out of `all`, which is sorted and not empty.
+fn take_window(all: &mut Vec<(i64, u64)>) -> Window {
+    let step_bits = step_bits(all);
+    let steps = |from: usize, to: usize| (all[to].0.abs_diff(all[from].0) >> step_bits) as usize;
+    let width = (all.len() * COUNTERS_PER_BUCKET).min(all.len() + MAX_BUCKETS);
+    let (mut fullest, mut start) = (0..0, 0);
+    for last in 0..all.len() {
+        while steps(start, last) >= width {
+            start += 1;
+        }
+        let len = last + 1 - start;
+        if len > fullest.len() && steps(start, last) < len * COUNTERS_PER_BUCKET {
+            fullest = start..last + 1;
+        }
+    }
+    // Moving takes time for every bucket, so a large sketch waits for more new ones.
+    let max_listed = all.len() - fullest.len() + MIN_NEW_BUCKETS.max(all.len() / 8);
+    let (first, mut counts) = (all[fullest.start].0, vec![0; steps(fullest.start, fullest.end - 1) + 1]);
+    all.drain(fullest).for_each(|(bucket, times)| counts[(bucket.abs_diff(first) >> step_bits) as usize] = times);
+    Window { first, step_bits, counts: counts.into(), max_listed }
+}
+
+/// Reads a number of buckets, and then each with its count. `read_bucket` is given the one before.
+fn read_buckets(
+    from: &mut Reader,
+    mut read_bucket: impl FnMut(&mut Reader, Option<i64>) -> Result<i64, Malformed>,
+) -> Result<Vec<(i64, u64)>, Malformed> {
+    let count = from.number()?;
+    // Each bucket takes at least two bytes.
+    Malformed::unless(count <= from.0.len() as u64 / 2)?;
+    let (mut buckets, mut before) = (Vec::with_capacity(count as usize), None);
+    for _ in 0..count {
+        let (bucket, times) = (read_bucket(from, before)?, from.number()?);
+        Malformed::unless(before.replace(bucket) < Some(bucket) && times > 0)?;
+        buckets.push((bucket, times));
+    }
+    Ok(buckets)
 }
 
 impl Sketch for Quantiles {
     fn merge(&mut self, other: &Self) {
-        if self.listed.is_empty() && self.window.is_none() {
+        if self.len == 0 {
             return self.clone_from(other);
         }
-        other.buckets().for_each(|(bucket, times)| {
-            if !self.count_in_window(bucket, times) {
-                self.count(bucket, times);
+        self.reach(other.ends);
+        if other.dropped_bits > self.dropped_bits {
+            return self.rebuild(other.buckets(), other.dropped_bits);
+        }
+        let mut new = Vec::new();
+        for (key, times) in other.unsorted_buckets() {
+            match self.counter(rounded(key, self.dropped_bits)) {
+                Ok(count @ 1..) => *count = count.saturating_add(times),
+                _ => new.push((key, times)),
             }
-        });
+        }
+        if new.len() > MAX_INSERTIONS {
+            return self.rebuild(new, self.dropped_bits);
+        }
+        new.into_iter().for_each(|(key, times)| self.count_in_bucket(key, times));
     }
 
     fn heap_bytes(&self) -> usize {
         let window = self.window.as_ref().map_or(0, |window| size_of::<Window>() + size_of_val(&*window.counts));
-        self.listed.capacity() * size_of::<(i32, u64)>() + window
+        self.listed.capacity() * size_of::<(i64, u64)>() + window
     }
 
-    /// The number of buckets, then for each its distance from the one before, and its count.
     fn write(&self, to: &mut Writer) {
-        to.number(self.buckets().count() as u64);
-        let mut before = BEFORE_FIRST;
-        self.buckets().for_each(|(bucket, times)| {
-            to.number(bucket.abs_diff(before).into());
-            to.number(times);
-            before = bucket;
-        });
+        let is_rounded = |&end: &i64| end == rounded(end, MAX_DROPPED_BITS);
+        match self.len == 0 || (self.dropped_bits == MAX_DROPPED_BITS && self.ends.iter().all(is_rounded)) {
+            true => Self::write_coarse(&self.buckets(), to),
+            false => self.write_fine(&self.buckets(), to),
+        }
     }
 
     fn read(from: &mut Reader) -> Result<Self, Malformed> {
-        let count = from.number()?;
-        // Each bucket takes at least two bytes.
-        Malformed::unless(count <= from.0.len() as u64 / 2)?;
-        let (mut listed, mut bucket) = (Vec::with_capacity(count as usize), BEFORE_FIRST);
-        for _ in 0..count {
-            let (step, times) = (from.number()?, from.number()?);
-            Malformed::unless((1..1 << 19).contains(&step) && bucket + (step as i32) < 1 << 17 && times > 0)?;
-            bucket += step as i32;
-            listed.push((bucket, times));
-        }
-        Ok(Self { listed, window: None })
+        let Some(rest) = from.0.strip_prefix(&FINE) else { return Self::read_coarse(from) };
+        from.0 = rest;
+        Self::read_fine(from)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+    use Precision::{Coarse, Fine};
+    use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
     use std::collections::BTreeMap;
 
-    #[test]
-    fn the_window_shows_in_neither_bytes_nor_merges() {
-        let random = &mut SmallRng::seed_from_u64(1);
-        for (values, powers_of_two) in [(10, 1.0f64), (100, 0.2), (5_000, 3.0), (5_000, 30.0), (5_000, 900.0)] {
-            let (mut parts, mut counts) = (vec![Quantiles::default(); 3], BTreeMap::new());
-            for _ in 0..values {
-                let factor = [1.0, 1.0, 1.0, 1.0, -1.0, 0.0, 1e100, f64::NAN][random.random_range(0..8)];
-                let bucket = bucket(factor * random.random_range(0.0..powers_of_two).exp2());
-                parts[random.random_range(0..3)].count(bucket, 2);
-                *counts.entry(bucket).or_default() += 2;
+    fn sketch_of(values: &[f64], precision: Precision) -> Quantiles {
+        let mut sketch = Quantiles::default();
+        for key in values.iter().map(|&value| key(value)) {
+            if !sketch.count_in_window(key, 2, precision) {
+                sketch.count(key, 2, precision);
             }
-            let expected = Quantiles { listed: counts.into_iter().collect(), window: None }.encode();
-            for _ in 0..parts.len() {
-                let mut merged = Quantiles::read(&mut Reader(&parts[0].encode())).unwrap();
-                parts[1..].iter().for_each(|part| merged.merge(part));
+        }
+        sketch
+    }
+
+    fn samples() -> Vec<Vec<f64>> {
+        let random = &mut SmallRng::seed_from_u64(1);
+        let mut samples = Vec::new();
+        for values in [1, 10, 100, 2_048, 2_049, 20_000] {
+            for powers_of_two in [1e-9, 0.2, 3.0, 30.0, 900.0f64] {
+                let odd = [-1.0, 0.0, -0.0, 1e100, f64::NAN, f64::MAX, f64::NEG_INFINITY, -5e-324];
+                for factors in [&[1.0][..], &[[1.0; 8], odd].concat()] {
+                    let mut draw = || {
+                        factors[random.random_range(0..factors.len())] * random.random_range(0.0..powers_of_two).exp2()
+                    };
+                    samples.push((0..values).map(|_| draw()).collect());
+                }
+            }
+            samples.push((0..values).map(|_| random.random_range(-3_000..3_000).into()).collect());
+        }
+        samples.push(vec![f64::MIN, -2.0, 0.0, 2.0, f64::MAX]);
+        samples
+    }
+
+    /// The bucket that 0.2 and 0.3.0 give a value.
+    fn released_bucket(value: f64) -> i64 {
+        let (nearest, infinite) = ((value.abs().to_bits() + (1 << 45)) >> 46, INFINITE >> 46);
+        let magnitude =
+            if value.is_finite() { nearest.min(infinite - 1) } else { infinite + u64::from(value.is_nan()) };
+        to_word(f64::from_bits(magnitude << 46).copysign(value)) >> 46
+    }
+
+    #[test]
+    fn a_coarse_sketch_has_the_bytes_of_earlier_releases() {
+        for values in samples() {
+            let mut counts = BTreeMap::<_, u64>::new();
+            values.iter().for_each(|&value| *counts.entry(released_bucket(value)).or_default() += 2);
+            let (mut released, mut before) = (Writer::default(), BEFORE_FIRST);
+            released.number(counts.len() as u64);
+            for (bucket, times) in counts {
+                released.number(bucket.abs_diff(std::mem::replace(&mut before, bucket)));
+                released.number(times);
+            }
+            assert_eq!(sketch_of(&values, Coarse).encode(), released.0);
+            let mut fine = sketch_of(&values, Fine);
+            fine.limit_to(Coarse);
+            assert_eq!(fine.encode(), released.0);
+            assert_eq!(Quantiles::read(&mut Reader(&released.0)).unwrap().encode(), released.0);
+        }
+    }
+
+    #[test]
+    fn neither_order_nor_window_shows_in_the_bytes() {
+        let random = &mut SmallRng::seed_from_u64(2);
+        for mut values in samples() {
+            let expected = sketch_of(&values, Fine).encode();
+            for part_len in [3, 300, 7_000] {
+                values.shuffle(random);
+                let mut merged = Quantiles::default();
+                for part in values.chunks(part_len).chain([&[][..]]).map(|part| sketch_of(part, Fine)) {
+                    if random.random() { merged.merge(&part) } else { merged.merge_encoded(&part.encode()).unwrap() }
+                }
                 assert_eq!(merged.encode(), expected);
-                assert!(merged.heap_bytes() <= 1_000 + 80 * merged.buckets().count());
-                parts.rotate_left(1);
+                assert!(merged.heap_bytes() <= 1_000 + 80 * merged.buckets().len());
+            }
+        }
+    }
+
+    #[test]
+    fn an_answer_lies_between_the_exact_one_and_that_of_earlier_releases() {
+        for mut values in samples() {
+            let (fine, coarse) = (sketch_of(&values, Fine), sketch_of(&values, Coarse));
+            let (earlier, later) = values.split_at(values.len() / 2);
+            let mut mixed = sketch_of(later, Fine);
+            mixed.merge(&sketch_of(earlier, Coarse));
+            values.sort_by_key(|&value| key(value));
+            for millionths in (0..=1_000_000).step_by(20_000) {
+                let exact = key(values[(values.len() * millionths as usize).div_ceil(1_000_000).max(1) - 1]);
+                let [fine, mixed, coarse] = [&fine, &mixed, &coarse].map(|it| key(it.estimate(millionths).unwrap()));
+                assert!((exact.min(coarse)..=exact.max(coarse)).contains(&fine));
+                assert!((exact.min(coarse)..=exact.max(coarse)).contains(&mixed));
+                assert!((key(values[0])..=key(values[values.len() - 1])).contains(&fine));
+                assert!(fine == exact || (values.len() > MAX_BUCKETS && millionths % 1_000_000 != 0));
+            }
+        }
+    }
+
+    #[test]
+    fn values_that_lie_close_together_are_told_apart() {
+        let random = &mut SmallRng::seed_from_u64(3);
+        for (middle, spread) in [(1.8e12, 1e9), (1.8e12, 1e3), (36.8, 0.3), (-33.87, 0.01), (2048.0, 1e-6)] {
+            let bell = |_| middle + spread * (0..12).map(|_| random.random_range(-0.5..0.5)).sum::<f64>();
+            let mut values: Vec<_> = (0..100_000).map(bell).chain([0.0, 1e300]).collect();
+            let sketch = sketch_of(&values, Fine);
+            values.sort_by(f64::total_cmp);
+            for millionths in (0..=1_000_000).step_by(5_000) {
+                let answer = sketch.estimate(millionths).unwrap();
+                let rank = values.partition_point(|&it| it < answer) as f64 / values.len() as f64;
+                assert!((rank - f64::from(millionths) / 1e6).abs() < 0.004, "{answer} at {rank} for {millionths}");
             }
         }
     }

@@ -132,6 +132,6 @@ fn with_operand(function: &Function, value: Expr) -> Function {
         Function::Max(_) => Function::Max(value),
         Function::CountDistinct(_) => Function::CountDistinct(value),
         Function::ApproxDistinct(_) => Function::ApproxDistinct(value),
-        Function::ApproxQuantile(_, fraction) => Function::ApproxQuantile(value, *fraction),
+        Function::ApproxQuantile(_, fraction, precision) => Function::ApproxQuantile(value, *fraction, *precision),
     }
 }

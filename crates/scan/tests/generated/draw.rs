@@ -7,7 +7,7 @@ use baton_segment::{Compression, Rows, Split};
 use baton_types::{
     Column, ColumnType, DRAW, Grain, HiddenRows, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
     sample::{DrawGenerator, Method, Sampling, Weight},
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, Top},
     time::{DAY, HOUR, MINUTE, Period},
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -225,7 +225,10 @@ impl Draw {
             5 => Function::Max(any),
             6 => Function::CountDistinct(any),
             7 => Function::ApproxDistinct(any),
-            _ => Function::ApproxQuantile(number, self.pick(&[0, 250_000, 500_000, 990_000, 1_000_000])),
+            _ => match self.pick(&[0, 250_000, 500_000, 990_000, 1_000_000]) {
+                250_000 => Function::ApproxQuantile(number, 250_000, Precision::Coarse),
+                fraction => Function::ApproxQuantile(number, fraction, Precision::Fine),
+            },
         }
     }
 
@@ -268,7 +271,9 @@ impl Draw {
                 let function = match self.below(7) {
                     0 => Function::Count(value),
                     1 => Function::ApproxDistinct(value),
-                    2 | 3 if kind.is_number() => Function::ApproxQuantile(value, self.below(1_000_000) as u32),
+                    2 | 3 if kind.is_number() => {
+                        Function::ApproxQuantile(value, self.below(1_000_000) as u32, Precision::Fine)
+                    }
                     4 if kind == ColumnType::Long => {
                         let constant = Box::new(Expr::Literal(self.value("large"), kind));
                         Function::Sum(Expr::Arithmetic(Box::new(value), self.pick(&OPERATORS[..2]), constant))
@@ -301,7 +306,7 @@ impl Draw {
                 Function::ApproxDistinct,
                 Function::Sum,
                 Function::Avg,
-                |value| Function::ApproxQuantile(value, 0),
+                |value| Function::ApproxQuantile(value, 0, Precision::Fine),
             ];
             let function = draw.pick(&measures[..if kind.is_number() { 7 } else { 4 }])(column(name));
             Aggregate { function, filter: Filter::TRUE }

@@ -14,7 +14,7 @@ use baton_scan::{Input, Limits, Partial, Pool, ScanError, run_here, summary, vis
 use baton_segment::{Compression, Split, SummaryWriter};
 use baton_types::{
     Grain, Interval, Intervals, Level, OFFSET, Offset, QueryError, Summary, TIME, TableSpec, Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, Top},
     time::{self, DAY, HOUR, MINUTE},
 };
 use draw::Draw;
@@ -202,7 +202,7 @@ fn buckets_agree_with_the_reference_around_changes_of_the_clocks() {
 
 /// The input itself if its sums do not fit, or if an expression fails on one of its rows.
 fn summarise(definition: &Summary, level: Level, input: Input) -> Input {
-    let scan = summary::scan(definition, level);
+    let scan = summary::scan(definition, level).with_precision(Precision::Fine);
     assert!(summary::answers(definition, &scan));
     let partial = match run_here(&scan, std::slice::from_ref(&input), Limits::default()) {
         Err(ScanError::Invalid(_)) => return input,

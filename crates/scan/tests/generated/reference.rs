@@ -3,7 +3,7 @@
 use baton_types::{
     ColumnType, TIME, Value, sample,
     scan::SampleFunction,
-    scan::{Aggregate, Expr, Filter, Function, Operator, Output, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Operator, Output, Precision, Scan, Top},
 };
 use std::{
     cmp::Ordering,
@@ -154,9 +154,10 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
         Function::Avg(_) => (double(exact() as f64 / count as f64), 0.0),
         Function::Min(_) => (values[0].clone(), 0.0),
         Function::Max(_) => (values[count - 1].clone(), 0.0),
-        Function::ApproxQuantile(_, millionths) => {
+        Function::ApproxQuantile(_, millionths, precision) => {
             let at = number(&values[(count * *millionths as usize).div_ceil(1_000_000).max(1) - 1]);
-            (double(at), at.abs() * 0.008)
+            let is_exact = *precision == Precision::Fine && (count <= 2_048 || millionths % 1_000_000 == 0);
+            (double(at), if is_exact { 0.0 } else { at.abs() * 0.008 })
         }
     })
 }

@@ -10,7 +10,7 @@ use crate::{error::invalid, pushdown::place_in, template};
 use baton_types::{
     ColumnType, Value,
     sample::{Method, Sampling, ValueRanges},
-    scan::{Aggregate, Expr, Filter, Function, Operator},
+    scan::{Aggregate, Expr, Filter, Function, Operator, Precision},
 };
 use datafusion::{
     arrow::array::{Array, ArrayRef, Float64Array, Int64Array},
@@ -135,7 +135,7 @@ impl SampleScan<'_> {
                 counted: self.column(function.clone(), filter.clone()),
                 inverse_probability: self.sampling.max_inverse_probability(),
             },
-            Function::ApproxQuantile(value, fraction) => self.quantile(value, *fraction, filter),
+            Function::ApproxQuantile(value, fraction, precision) => self.quantile(value, *fraction, *precision, filter),
             Function::Min(_) | Function::Max(_) => return Err(Obstacle::Extreme),
             Function::CountDistinct(_) => return Err(Obstacle::ExactDistinct),
         })
@@ -208,14 +208,14 @@ impl SampleScan<'_> {
     }
 
     /// A sketch counts each row once, so it is given only those rows that the sample would have without weights.
-    fn quantile(&mut self, value: &Expr, fraction: u32, filter: &Filter) -> Estimator {
+    fn quantile(&mut self, value: &Expr, fraction: u32, precision: Precision, filter: &Filter) -> Estimator {
         let uniform = Sampling { method: Method::UNWEIGHTED, level: self.sampling.level };
         let filter =
             template::all([filter.clone()].into_iter().chain((uniform != *self.sampling).then(|| uniform.filter())));
         let around = |rung| [fraction - (fraction >> rung), fraction + ((MILLION - fraction) >> rung)];
         let fractions = (0..QUANTILE_RUNGS).flat_map(around).chain([fraction]);
         let rungs = fractions
-            .map(|it| (it, self.column(Function::ApproxQuantile(value.clone(), it), filter.clone())))
+            .map(|it| (it, self.column(Function::ApproxQuantile(value.clone(), it, precision), filter.clone())))
             .collect();
         let count = self.column(Function::Count(value.clone()), filter);
         Estimator::Quantile { fraction, count, rungs, values: ranges::values(value, self.ranges) }

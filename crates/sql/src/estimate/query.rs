@@ -164,7 +164,7 @@ impl Chain {
 /// The kind of sample from which an aggregate can be estimated.
 fn need(function: &Function) -> Result<Need, Obstacle> {
     match function {
-        Function::Min(_) | Function::Max(_) | Function::ApproxQuantile(_, 0 | 1_000_000) => Err(Obstacle::Extreme),
+        Function::Min(_) | Function::Max(_) | Function::ApproxQuantile(_, 0 | 1_000_000, _) => Err(Obstacle::Extreme),
         Function::CountDistinct(_) => Err(Obstacle::ExactDistinct),
         Function::ApproxDistinct(value) => value
             .as_column()

@@ -78,9 +78,11 @@ pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Functio
         ("min" | "bool_and", [value], _) => Function::Min(table.value(value)?),
         ("max" | "bool_or", [value], _) => Function::Max(table.value(value)?),
         (APPROX_DISTINCT, [value], _) => Function::ApproxDistinct(table.value(value)?),
-        (quantile::NAME, [value, fraction, ..], false) => {
-            Function::ApproxQuantile(uncast(value)?, quantile::millionths(fraction, &call.order_by)?)
-        }
+        (quantile::NAME, [value, fraction, ..], false) => Function::ApproxQuantile(
+            uncast(value)?,
+            quantile::millionths(fraction, &call.order_by)?,
+            super::precision(),
+        ),
         _ => return None,
     };
     Some(without_case(function, filter))
@@ -96,7 +98,7 @@ fn without_case(mut function: Function, mut filter: Filter) -> (Function, Filter
     | Max(value)
     | CountDistinct(value)
     | ApproxDistinct(value)
-    | ApproxQuantile(value, _) = &mut function
+    | ApproxQuantile(value, ..) = &mut function
         && let Some((when, then, Value::Null)) = single_branch(value)
     {
         (filter, *value) = (template::all([filter, when.clone()]), then.clone());

@@ -11,7 +11,7 @@ mod upgrade;
 
 pub use aggregate::grouping;
 pub use translate::Translator;
-pub use upgrade::{BeyondNodes, FormatGuard, may_substitute_in};
+pub use upgrade::{BeyondNodes, FormatGuard, may_substitute_in, precision};
 
 use crate::{
     catalog::{PlanSource, SourceKind},

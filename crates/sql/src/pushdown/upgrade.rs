@@ -9,7 +9,7 @@ use crate::{bounds, conversions::STAND_INS, functions::kernel, template};
 use baton_types::{
     ColumnType, Format, Value, format,
     functions::{DIGITS_TO_WHOLE, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, through_doubles},
-    scan::{Call, Expr, Filter},
+    scan::{Call, Expr, Filter, Precision},
 };
 use datafusion::{
     error::Result,
@@ -106,6 +106,12 @@ impl Drop for FormatGuard {
 
 pub(super) fn is_at_least(format: Format) -> bool {
     TARGET.get().format >= format
+}
+
+/// The precision of the quantiles in the plan that this thread is making.
+pub fn precision() -> Precision {
+    let target = TARGET.get();
+    Precision::of(target.beyond_nodes.map_or(target.format, |it| it.nodes))
 }
 
 /// Whether the format that this thread is planning for can express `part_of_scan`.

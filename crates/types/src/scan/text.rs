@@ -49,7 +49,7 @@ impl Style {
             Function::Max(_) => format!("MAX({argument})"),
             Function::CountDistinct(_) => format!("COUNT(DISTINCT {argument})"),
             Function::ApproxDistinct(_) => format!("APPROX_COUNT_DISTINCT({argument})"),
-            Function::ApproxQuantile(_, millionths) => {
+            Function::ApproxQuantile(_, millionths, _) => {
                 format!("APPROX_QUANTILE({argument}, {})", f64::from(*millionths) / 1e6)
             }
         };

@@ -112,7 +112,7 @@ impl DeclaredSummary {
             "MAX" => Function::Max,
             "APPROX_COUNT_DISTINCT" => Function::ApproxDistinct,
             // The sketch serves every fraction.
-            "APPROX_QUANTILE" => |value| Function::ApproxQuantile(value, 0),
+            "APPROX_QUANTILE" => |value| Function::ApproxQuantile(value, 0, Default::default()),
             _ => return Ok(None),
         };
         let unquoted = argument.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(argument);

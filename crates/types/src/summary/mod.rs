@@ -74,6 +74,7 @@ impl Summary {
     }
 
     /// The function whose state serves `function`. A sum serves averages, and one sketch serves every quantile.
+    /// A definition has no say in the precision, so that a summary keeps its id from release to release.
     pub fn stored_form(function: &Function) -> Function {
         const MEDIAN_MILLIONTHS: u32 = 500_000;
         match function {
@@ -81,7 +82,9 @@ impl Summary {
                 Function::Sum((**long).clone())
             }
             Function::Avg(value) => Function::Sum(value.clone()),
-            Function::ApproxQuantile(value, _) => Function::ApproxQuantile(value.clone(), MEDIAN_MILLIONTHS),
+            Function::ApproxQuantile(value, ..) => {
+                Function::ApproxQuantile(value.clone(), MEDIAN_MILLIONTHS, Default::default())
+            }
             other => other.clone(),
         }
     }
@@ -219,7 +222,7 @@ fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecEr
                     "{aggregate} cannot be kept; use APPROX_COUNT_DISTINCT, or make its argument a key"
                 )));
             }
-            Function::Sum(value) | Function::Avg(value) | Function::ApproxQuantile(value, _) => {
+            Function::Sum(value) | Function::Avg(value) | Function::ApproxQuantile(value, ..) => {
                 let is_number = matches!(value.kind(), ColumnType::Long | ColumnType::Double);
                 require!(is_number, "{aggregate} needs a long or double column");
             }
