@@ -7,24 +7,26 @@ use crate::{
     value::{Text, Value, children, members},
     writer::Writer,
 };
-use baton_types::convert;
+use baton_types::{convert, shaping::Decoding};
 
-const SCALAR_WRAPPERS: [&str; 10] = [
-    "string_value",
-    "stringValue",
-    "int_value",
-    "intValue",
-    "bool_value",
-    "boolValue",
-    "double_value",
-    "doubleValue",
-    "bytes_value",
-    "bytesValue",
-];
+/// What OpenTelemetry's wrapper of a value holds.
+#[derive(Clone, Copy)]
+pub enum Wrapper {
+    Scalar,
+    Array,
+    Pairs,
+}
 
-/// Whether an object that has only this member is taken for OpenTelemetry's wrapper of a value.
-pub fn is_value_wrapper(name: &str) -> bool {
-    SCALAR_WRAPPERS.contains(&name) || ["array_value", "arrayValue", "kvlist_value", "kvlistValue"].contains(&name)
+impl Wrapper {
+    /// The wrapper that an object is taken for if it has only this member.
+    pub fn named(name: &[u8]) -> Option<Self> {
+        match name.strip_suffix(b"_value").or_else(|| name.strip_suffix(b"Value"))? {
+            b"string" | b"int" | b"bool" | b"double" | b"bytes" => Some(Self::Scalar),
+            b"array" => Some(Self::Array),
+            b"kvlist" => Some(Self::Pairs),
+            _ => None,
+        }
+    }
 }
 
 impl Writer<'_> {
@@ -80,15 +82,22 @@ impl Writer<'_> {
         };
         let values = || self.find(inner, &["values"]).filter(|it| matches!(it[0], Value::Array { .. }));
         let empty = [Value::Array { tokens: 0 }];
-        match (self.bytes(name), inner[0]) {
+        // Earlier releases made an empty list of what has no `values`.
+        let is_list = self.selection.decoding < Decoding::V0_3_1
+            || matches!(inner[0], Value::Null)
+            || (matches!(inner[0], Value::Object { .. })
+                && members(inner).all(|(name, it)| {
+                    self.bytes(name) == b"values" && matches!(it[0], Value::Array { .. } | Value::Null)
+                }));
+        match (Wrapper::named(self.bytes(name)), inner[0]) {
             // JSON has 64-bit integers as strings.
-            (b"intValue", Value::String(text)) => {
+            (_, Value::String(text)) if self.bytes(name) == b"intValue" => {
                 let number = convert::long(text.as_str(self.record, &self.stage.scratch));
                 self.scalar(place, number.map_or(inner[0], Value::Long));
             }
-            (name, _) if SCALAR_WRAPPERS.iter().any(|it| it.as_bytes() == name) => self.plain(inner, place),
-            (b"array_value" | b"arrayValue", _) => self.again(values().unwrap_or(&empty), place, Self::unwrapped),
-            (b"kvlist_value" | b"kvlistValue", _) => self.pairs(values().unwrap_or(&empty), place),
+            (Some(Wrapper::Scalar), _) => self.plain(inner, place),
+            (Some(Wrapper::Array), _) if is_list => self.again(values().unwrap_or(&empty), place, Self::unwrapped),
+            (Some(Wrapper::Pairs), _) if is_list => self.pairs(values().unwrap_or(&empty), place),
             _ => self.plain(value, place),
         }
     }

@@ -29,7 +29,7 @@ mod value;
 mod writer;
 
 pub use json::is_meant_as_json;
-pub use key_values::is_value_wrapper;
+pub use key_values::Wrapper;
 pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;
 pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema};

@@ -4,7 +4,7 @@ use super::times::TimeFits;
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
-use baton_decode::is_value_wrapper;
+use baton_decode::Wrapper;
 use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
 use serde::de::{self, Deserializer};
@@ -77,6 +77,9 @@ pub struct Field {
     pair_values: BTreeSet<PairValue>,
 }
 
+/// How deep wrappers are followed. A list with deeper ones stays an array.
+const MOST_WRAPPERS: usize = 16;
+
 /// How the `value` beside a `key` is written.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum PairValue {
@@ -88,12 +91,41 @@ enum PairValue {
 }
 
 impl PairValue {
-    fn of(json: &RawValue) -> Self {
-        match serde_json::from_str(json.get()).map(|Members(members)| members).as_deref() {
-            Ok([]) => Self::Empty,
-            Ok([(Text(name), _)]) if is_value_wrapper(name) => Self::Wrapped,
-            _ => Self::Plain,
+    /// `None` if it has a wrapper's name, but would lose something if it were read as one.
+    fn of(json: &RawValue, depth: usize) -> Option<Self> {
+        #[derive(serde::Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct List<'a> {
+            #[serde(borrow, default)]
+            values: Vec<&'a RawValue>,
         }
+        #[derive(serde::Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Pair<'a> {
+            key: String,
+            #[serde(borrow)]
+            value: Option<&'a RawValue>,
+        }
+        let members = serde_json::from_str(json.get()).map(|Members(members)| members);
+        let (wrapper, inner) = match members.as_deref() {
+            Ok([]) => return Some(Self::Empty),
+            Ok([(Text(name), inner)]) if let Some(wrapper) = Wrapper::named(name.as_bytes()) => (wrapper, inner.get()),
+            _ => return Some(Self::Plain),
+        };
+        let values = || {
+            let List { values } = serde_json::from_str(inner).ok().filter(|_| inner.starts_with('{'))?;
+            (depth < MOST_WRAPPERS).then_some(values)
+        };
+        let (is_whole, mut keys) = (|it| Self::of(it, depth + 1).is_some(), BTreeSet::new());
+        let fits = match wrapper {
+            Wrapper::Scalar => true,
+            Wrapper::Array => values()?.into_iter().all(is_whole),
+            Wrapper::Pairs => values()?.into_iter().all(|it| {
+                serde_json::from_str(it.get())
+                    .is_ok_and(|Pair { key, value }| keys.insert(key) && value.is_none_or(is_whole))
+            }),
+        };
+        fits.then_some(Self::Wrapped)
     }
 }
 
@@ -200,7 +232,7 @@ impl Field {
         }
     }
 
-    /// Returns whether each element has a key of its own.
+    /// Returns whether each element has a key of its own, and a value that is read whole.
     fn add_pairs(&mut self, elements: &[&RawValue]) -> bool {
         #[derive(serde::Deserialize)]
         struct Pair<'a> {
@@ -211,8 +243,9 @@ impl Field {
         let mut keys = BTreeSet::new();
         elements.iter().all(|it| {
             let Ok(Pair { key, value }) = serde_json::from_str(it.get()) else { return false };
-            self.pair_values.extend(value.map(PairValue::of));
-            keys.insert(key)
+            let written = value.map(|it| PairValue::of(it, 0));
+            self.pair_values.extend(written.flatten());
+            keys.insert(key) && written != Some(None)
         })
     }
 
