@@ -185,6 +185,18 @@ impl TableSpec {
         column.from.as_deref().map_or_else(own_field, Origin::parse)
     }
 
+    /// All that a column's value is read or computed from.
+    pub fn origins_of(&self, column: &str) -> Vec<Origin> {
+        let mut read = vec![column];
+        for formula in self.formulas.iter().rev() {
+            if let Some(computed) = formula.column.as_deref().filter(|it| read.contains(it)) {
+                read.retain(|it| *it != computed);
+                read.extend(formula.operands());
+            }
+        }
+        read.into_iter().filter_map(|name| self.origin_of(self.columns.find(name)?).ok()).collect()
+    }
+
     /// The members that lead to the elements which become rows. Each array on the way is exploded.
     pub fn exploded_path(&self) -> Result<Option<Vec<PathStep>>, SpecError> {
         let path = self.source.explode.as_deref().map(parse_path).transpose()?;
