@@ -11,10 +11,10 @@
 Inference keeps a guess only if no number looks otherwise. A load notes every number that a column without a `format` takes for milliseconds,
 and fails before its commit if one looks like seconds or a date. A long series has such numbers by chance, so they pass if they lie between two that
 are surely in the unit. A time at the turn of a year may be a placeholder, and is not one of those two. In a declared table,
-what looks like seconds passes beside milliseconds from before 1978, beside later ones and several small numbers, or if there are several and all are whole hours.
+what looks like seconds passes as `input_one_odd_number_lets_seconds_pass` says.
 
 **Test.** The script, and the generated mixes at the end of `import/tests/infer.rs`.
 
 **Cost.** New refusals, which a format settles: milliseconds from 2 January to 26 March 1970, and an inferred time of small numbers from 1,000 on. They now
-apply with `--holds rows` too. A declared table's refusal comes when all files have been read. In such a table, seconds beside milliseconds from before
+apply with `--holds rows` too. A declared table's refusal comes when all files have been read. In such a table, seconds beside more milliseconds from before
 1978 cannot be told from those, and are read as the table file says. Each such number is looked at once more. Speed not measured.

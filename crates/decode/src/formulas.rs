@@ -117,6 +117,14 @@ impl Formulas {
         self.formulas.iter().zip(&self.results).filter_map(move |(it, cells)| Some((it.target?.1?, cells[row])))
     }
 
+    /// The row's computed times and dates that are stored.
+    pub fn stored_times(&self, row: usize) -> impl Iterator<Item = i64> {
+        self.formulas.iter().zip(&self.results).filter_map(move |(it, cells)| match (it.target?, cells[row]) {
+            ((_, Some(_)), Cell::Long(time)) if it.value.kind().stored() == ColumnType::Timestamp => Some(time),
+            _ => None,
+        })
+    }
+
     /// Computes the staged rows' columns, filters the rows, and rejects the records for which that fails. Once
     /// `is_late`, the rest is left undone, and the staged rows must be discarded.
     pub fn apply<'r>(

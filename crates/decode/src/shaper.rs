@@ -19,13 +19,17 @@ use baton_types::{
     Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
+    time::DAY,
     time_numbers::TimeNumbers,
 };
+use std::collections::BTreeMap;
 
 /// Records are staged until they have this many rows, or bytes, and are then evaluated and stored together. More would not
 /// stay in the processor's cache.
 const BATCH_ROWS: usize = 128;
 const BATCH_BYTES: usize = 1 << 20;
+/// A computed time that is this near the number that was read may have been rounded or shifted, but not converted.
+const SAME_TIME_MILLIS: u64 = 366 * DAY as u64;
 
 /// One record to decode, with what is known of it besides its payload.
 #[derive(Clone, Copy)]
@@ -96,6 +100,8 @@ struct Table {
     accepted: RowBuffer,
     /// If not, all rows of a record have its offset.
     is_numbered: bool,
+    /// By input.
+    taken_for_millis: BTreeMap<usize, TimeNumbers>,
 }
 
 impl Shaper {
@@ -126,10 +132,11 @@ impl Shaper {
         self
     }
 
-    /// The numbers of a load that columns without a `format` have taken for milliseconds, by the path that has them.
-    pub fn taken_for_millis(&self) -> impl Iterator<Item = (&str, &TimeNumbers)> {
-        let Table { inputs, stage, .. } = &self.table;
-        stage.taken_for_millis.iter().map(|(input, numbers)| (&*inputs[*input].label, numbers))
+    /// The numbers of a load that were stored as milliseconds for lack of a `format`, since the last call. They come by the
+    /// path that has them.
+    pub fn taken_for_millis(&mut self) -> impl Iterator<Item = (&str, TimeNumbers)> {
+        let Table { inputs, taken_for_millis, .. } = &mut self.table;
+        std::mem::take(taken_for_millis).into_iter().map(|(input, numbers)| (&*inputs[input].label, numbers))
     }
 
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
@@ -248,6 +255,7 @@ impl Table {
             stage: Stage::default(),
             accepted: RowBuffer::for_rows(rows),
             is_numbered: false,
+            taken_for_millis: BTreeMap::new(),
         })
     }
 
@@ -366,6 +374,17 @@ impl Table {
             }
             for (field, cell) in self.formulas.stored_cells(row) {
                 to.set(field, value_of(cell));
+            }
+            if !stage.plain_numbers.is_empty() {
+                for &(input, cell) in stage.cells_of(row) {
+                    if let Cell::Long(number) = cell
+                        && stage.plain_numbers.contains(&(input, number))
+                        && (self.fields[input].is_some()
+                            || self.formulas.stored_times(row).any(|it| it.abs_diff(number) <= SAME_TIME_MILLIS))
+                    {
+                        self.taken_for_millis.entry(input).or_default().add(number);
+                    }
+                }
             }
             let element = (row - staged.start) as u64;
             to.end_row(Offset(record.offset.0 + if self.is_numbered { element } else { 0 }), element);

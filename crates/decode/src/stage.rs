@@ -5,8 +5,7 @@ use crate::{
     rejection::{Rejection, Result},
     value::{Allowance, VALUE_BYTES, Value},
 };
-use baton_types::time_numbers::TimeNumbers;
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 /// A row that repeats a text stores only its code, but must hash it. Hashing this many bytes counts as storing one.
 const HASHED_BYTES_PER_BYTE: usize = 8;
@@ -31,8 +30,8 @@ pub struct Stage {
     pub tokens: Vec<Value>,
     /// The scopes of the record that is being read. Each scope comes after those inside it.
     pub scopes: Vec<Scope>,
-    /// By input, for all batches so far: see [`crate::cell::Input::notes_numbers`].
-    pub taken_for_millis: BTreeMap<usize, TimeNumbers>,
+    /// The times that were written as plain numbers, each with its input: see [`crate::cell::Input::notes_numbers`].
+    pub plain_numbers: hashbrown::HashSet<(usize, i64)>,
     /// While a record is exploded: its cells as they were read, and those of the values around the current scope.
     unexploded: Vec<(usize, Cell)>,
     outer: Vec<(usize, Cell)>,
@@ -70,6 +69,7 @@ impl Stage {
         self.rows.clear();
         self.cells.clear();
         self.faults.clear();
+        self.plain_numbers.clear();
     }
 
     /// Ends the record whose cells start at `first_cell`, and which was read with this outcome.

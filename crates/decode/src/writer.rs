@@ -59,7 +59,7 @@ impl Writer<'_> {
                 && let Ok(Cell::Long(time)) = converted
                 && is_number(tokens[0], time, self.record, &self.stage.scratch)
             {
-                self.stage.taken_for_millis.entry(input).or_default().add(time);
+                self.stage.plain_numbers.insert((input, time));
             }
             self.add_cell(input, converted);
         }

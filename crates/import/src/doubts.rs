@@ -1,10 +1,14 @@
 //! Whether a file's first values could be meant otherwise than the table would read them. A load then asks.
 
 use crate::{
-    input::{Fields, Format, Input, NullMarkers, is_moved},
+    input::{Fields, Format, Input, NullMarkers, field_of, is_moved},
     sample::Sample,
 };
-use arrow_array::{ArrayRef, RecordBatch, cast::AsArray, types::Int64Type};
+use arrow_array::{
+    ArrayRef, RecordBatch,
+    cast::AsArray,
+    types::{Int64Type, TimestampMillisecondType},
+};
 use arrow_schema::DataType;
 use baton_types::{
     ColumnType, Interval, TIME, TableSpec, Value,
@@ -14,7 +18,15 @@ use baton_types::{
     time::DAY,
     time_numbers::{Look, NEAR_1970},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+/// The epoch seconds of 2008 to 2039.
+const LIKELY_SECONDS: Range<i64> = 1_200_000_000..2_200_000_000;
+/// Taking less than this from the count of a time leaves a time, as for a zone. It is a day and more in milliseconds.
+const LARGEST_SHIFT: i64 = 100_000_000;
 
 /// The functions of one string of which any combination changes nothing the second time.
 const NORMALISING: [&str; 5] = ["lower", "upper", "btrim", "ltrim", "rtrim"];
@@ -162,6 +174,44 @@ fn are_numbers(
     first_rows(input, &TableSpec { columns, ..spec.clone() }, nulls).is_some_and(|other| other != *rows)
 }
 
+/// The format that these numbers seem to have, if it is not that of milliseconds.
+fn likely_format(numbers: &[i64]) -> Option<&'static str> {
+    let dates: Vec<_> =
+        numbers.iter().filter_map(|it| Look::of(*it)).filter(|it| matches!(it, Look::Date(_))).collect();
+    let are_seconds = !numbers.is_empty() && numbers.iter().all(|number| LIKELY_SECONDS.contains(number));
+    (dates.len() > numbers.len() / 2).then(|| dates[0].format()).or(are_seconds.then_some("epoch_s"))
+}
+
+/// A column of times that would take the file's first numbers for milliseconds, and the other format that they look like.
+/// Nothing later in the file speaks for them.
+pub fn of_first_numbers<'a>(
+    input: &Input,
+    spec: &'a TableSpec,
+    nulls: &NullMarkers,
+) -> Option<(&'a str, &'static str)> {
+    // Parquet's times have a unit, and its rows are costly to read.
+    let footer = (input.format() == Format::Parquet).then(|| input.parquet_footer().ok()).flatten();
+    let has_unit = |field: String| {
+        footer
+            .as_ref()
+            .is_some_and(|it| it.schema().field_with_name(&field).is_ok_and(|it| it.data_type().is_temporal()))
+    };
+    let lacks_unit = |column: &&DeclaredColumn| {
+        column.kind == ColumnType::Timestamp
+            && column.format.is_none()
+            && field_of(spec, column).is_some_and(|it| !has_unit(it))
+    };
+    let columns: Vec<_> = spec.columns.queryable().filter(lacks_unit).collect();
+    let rows = first_rows(input, columns.first().and(Some(spec))?, nulls)?;
+    let doubt = |column: &'a DeclaredColumn| {
+        let times = rows.column_by_name(&column.name).and_then(|it| it.as_primitive_opt::<TimestampMillisecondType>());
+        let times: Vec<_> = times.into_iter().flatten().flatten().collect();
+        let format = likely_format(&times)?;
+        are_numbers(input, spec, nulls, column, &rows).then_some((&*column.name, format))
+    };
+    columns.into_iter().find_map(doubt)
+}
+
 /// What a long column counts of a time or a date. Larger units come first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Unit {
@@ -243,7 +293,7 @@ pub fn counts_of_long_columns(
         formula.value.for_each_input(&mut |input| read.extend(input.as_column().map(|it| it.name.clone())));
         // Of two times it makes a duration, whose size tells no unit.
         match (&formula.column, read.iter().filter(|name| timed.contains(name)).count()) {
-            (Some(column), 1) => _ = timed.insert(column),
+            (Some(column), 1) if !makes_a_duration(&formula.value) => _ = timed.insert(column),
             (Some(column), _) => _ = timed.remove(column),
             (None, _) => {}
         }
@@ -265,6 +315,25 @@ pub fn counts_of_long_columns(
         }
     }
     Ok(counts)
+}
+
+/// Whether it may take another time from the one that it reads, or keep only a remainder.
+fn makes_a_duration(formula: &Expr) -> bool {
+    let mut does = matches!(formula, Expr::Arithmetic(_, Operator::Remainder, _));
+    formula.walk(&mut |part| {
+        does |= match part {
+            Expr::Arithmetic(_, Operator::Subtract, taken) => match **taken {
+                Expr::Literal(Value::Long(long), _) => long > LARGEST_SHIFT,
+                Expr::Arithmetic(_, Operator::Remainder, _) => false,
+                _ => true,
+            },
+            Expr::Arithmetic(left, Operator::Add, right) => [left, right]
+                .iter()
+                .any(|it| matches!(***it, Expr::Literal(Value::Long(long), _) if long < -LARGEST_SHIFT)),
+            _ => false,
+        }
+    });
+    does
 }
 
 /// What a long column would count of the times or dates at `path` in a value of this type.

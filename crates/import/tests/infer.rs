@@ -265,6 +265,8 @@ fn an_array_loses_neither_elements_nor_digits() {
         r#"[{"key":"a","value":1},{"key":"a","value":2}]"#,
         r#"[{"key":"a","value":1},2]"#,
         r#"[{"key":"a","value":{}}]"#,
+        r#"[{"key":"a","value":{"arrayValue":[77]}}]"#,
+        r#"[{"key":"a","value":{"arrayValue":{"values":[{"kvlistValue":{"values":[77]}}]}}}]"#,
         r#"[{"key":"a","value":1},{"key":"b","value":{"intValue":"007"}}]"#,
     ] {
         assert_eq!(
@@ -412,13 +414,18 @@ fn numbers_that_look_like_epoch_seconds_need_a_format() {
         ("a.csv", "__time\n0\n1704067200\n", "", true),
         ("a.csv", "__time\n0\n1728000000\n", "", true),
         ("a.csv", "__time\n864000000\n1728000000\n", "", false),
-        ("a.csv", "__time\n2764800001\n8294400001\n", "", false),
+        ("a.csv", "__time\n2764800001\n8294400001\n", "", true),
+        ("a.csv", "__time\n2764800001\n8294400001\n9294400001\n", "", false),
+        ("a.csv", "__time\n1704067201\n17096256011\n17096256011\n", "", true),
+        ("a.csv", "__time\n-5000\n12345\n1704067201\n1704067202\n1709625600000\n", "", true),
+        ("a.csv", "__time\n100000000000\n202403050815\n202403050816\n1709625600000\n", "", true),
         ("a.csv", "__time\n12345\n1704067201\n1709625600000\n", "", true),
         ("a.csv", "__time\n-5000\n12345\n1704067201\n1709625600000\n", "", false),
         ("a.csv", "__time\n500000000.0\n", "", true),
         ("a.csv", "__time\n1704067200.5\n", "", false),
         ("a.csv", "__time\n-2208988800000\n1704067200\n1709625600000\n", "", true),
-        ("a.csv", "__time\n-600000000000\n1704067200\n1709625600000\n", "", false),
+        ("a.csv", "__time\n-600000000000\n1704067200\n1709625600000\n", "", true),
+        ("a.csv", "__time\n-600000000000\n-500000000000\n1704067200\n1709625600000\n", "", false),
         ("a.csv", "__time\n1970-01-20T00:00:00Z\n", "", false),
     ] {
         assert_eq!(is_refused_for_numbers(name, text, format), is_doubted, "{text}");
@@ -484,8 +491,18 @@ fn times_that_are_written_alike_are_inferred_beside_placeholders() {
     for (name, written) in spellings(2024).into_iter().filter(|(name, _)| *name != "hour") {
         let placeholders: &[_] = match name {
             "iso" => &["0", "-1", "9999-12-31"],
-            "s" => &["0", "-1", "253402300799", "-62135596800", "-2208988800", "9999999999", "2147483647"],
-            "ms" => &["0", "-1", "253402300799000", "-62135596800000", "32503680000000"],
+            "s" => &[
+                "0",
+                "-1",
+                "253402300799",
+                "-62135596800",
+                "-2208988800",
+                "9999999999",
+                "2147483647",
+                "-3600",
+                "28800",
+            ],
+            "ms" => &["0", "-1", "253402300799000", "-62135596800000", "32503680000000", "-3600000"],
             "us" | "ns" => &["0", "-1"],
             "day" => &["99991231", "19000101"],
             _ => &[],

@@ -1,22 +1,29 @@
 //! What a number means as a time, if nothing says so, and whether all the numbers of a column mean it alike.
 //!
-//! Each number is judged by itself. No share of the others outweighs one that looks otherwise, and a placeholder speaks
-//! for nothing.
+//! Each number is judged by itself, and a placeholder speaks for nothing. One that looks otherwise than the column reads it
+//! passes only if more of the others show that it does so by chance.
 
 use crate::{
     Interval, Millis,
     convert::{LIKELY_TIMES, PLAUSIBLE_TIMES, TimeUnit},
-    time::HOUR,
+    time::{DAY, HOUR},
 };
 use chrono::{DateTime, Datelike, NaiveDate};
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 /// Smaller numbers, such as 0 and -1, stand for no time in particular.
 pub const SMALLEST_TELLING: u64 = 1_000;
 /// The first number of nine digits. As seconds, it is in 1973.
 const SMALLEST_EPOCH_TIME: u64 = 100_000_000;
+/// The years 1 to 9999 in any zone.
+const WRITTEN_TIMES: Range<Millis> = Interval::ALL.from - DAY..Interval::ALL.to + DAY;
 /// The count of any time, even in the year 1 or 9999, is this near 1970 in a smaller unit than its own.
-pub const NEAR_1970: Millis = Interval::ALL.to / 1_000;
+pub const NEAR_1970: Millis = WRITTEN_TIMES.end / 1_000;
+/// How many different numbers a [`Tally`] tells apart.
+const MOST_DISTINCT: usize = 1_000;
 
 /// What a number looks like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +44,7 @@ impl Look {
         let size = number.unsigned_abs();
         if size < SMALLEST_TELLING
             || size + 1 == 10u64.pow((size + 1).ilog10())
+            || is_zone_offset(size)
             || [i32::MIN.into(), i32::MAX.into(), u32::MAX.into()].contains(&number)
         {
             return None;
@@ -49,8 +57,12 @@ impl Look {
         }
         TimeUnit::ALL.into_iter().find_map(|unit| match unit.millis(number) {
             time if PLAUSIBLE_TIMES.contains(&time) => Some(Self::Count(unit)),
-            time => (Interval::ALL.contains(time) && is_turn_of_year(time)).then_some(Self::Far(unit)),
+            time => (WRITTEN_TIMES.contains(&time) && is_turn_of_year(time)).then_some(Self::Far(unit)),
         })
+    }
+
+    fn may_be_seconds(self) -> bool {
+        matches!(self, Self::Count(TimeUnit::Second) | Self::Far(TimeUnit::Second) | Self::Date("yyyyMMddHH"))
     }
 
     /// The `format` of a column for such numbers.
@@ -61,6 +73,11 @@ impl Look {
             Self::Small => TimeUnit::Second.format(),
         }
     }
+}
+
+/// Whether it is the start of 1970 in some zone, in seconds or milliseconds. That is a placeholder, as 0 is.
+fn is_zone_offset(size: u64) -> bool {
+    [900, 900_000].into_iter().any(|quarter_hour| size.is_multiple_of(quarter_hour) && size / quarter_hour <= 14 * 4)
 }
 
 /// Placeholders are on the first or the last day of a year, or on the day before, as that of spreadsheets is.
@@ -86,21 +103,45 @@ fn date_pattern(number: i64) -> Option<&'static str> {
     is_date.then_some(pattern)
 }
 
-/// The least and the greatest of some numbers.
+/// The least and the greatest of some numbers, and how many they are.
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Span(i64, i64);
+struct Span(i64, i64, u64);
 
 fn widen(spans: &mut BTreeMap<Look, Span>, look: Look, more: Span) {
-    let span = spans.entry(look).or_insert(more);
-    *span = Span(span.0.min(more.0), span.1.max(more.1));
+    let span = spans.entry(look).or_insert(Span(more.0, more.1, 0));
+    *span = Span(span.0.min(more.0), span.1.max(more.1), span.2 + more.2);
+}
+
+/// Counts numbers so that a placeholder which is repeated counts once.
+#[derive(Clone, Debug, Default)]
+struct Tally {
+    distinct: BTreeSet<i64>,
+    count: usize,
+}
+
+impl Tally {
+    fn add(&mut self, numbers: impl IntoIterator<Item = i64>, count: usize) {
+        if self.distinct.len() < MOST_DISTINCT {
+            self.distinct.extend(numbers);
+        }
+        self.count += count;
+    }
+
+    fn size(&self) -> usize {
+        if self.distinct.len() < MOST_DISTINCT { self.distinct.len() } else { self.count }
+    }
 }
 
 /// What the numbers of one column look like. Their order makes no difference.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct TimeNumbers {
     all: BTreeMap<Look, Span>,
     /// Without those that may be placeholders.
     firm: BTreeMap<Look, Span>,
+    /// Those that look like seconds.
+    seconds: Tally,
+    /// Those that are before 1978 as milliseconds, and look neither like seconds nor like placeholders.
+    early: Tally,
     /// Some that look like seconds are no whole hours as milliseconds.
     has_uneven_seconds: bool,
 }
@@ -108,40 +149,46 @@ pub struct TimeNumbers {
 impl TimeNumbers {
     pub fn add(&mut self, number: i64) {
         let Some(look) = Look::of(number) else { return };
-        widen(&mut self.all, look, Span(number, number));
-        self.has_uneven_seconds |= look == Look::Count(TimeUnit::Second) && number % HOUR != 0;
-        if !matches!(look, Look::Count(unit) if is_turn_of_year(unit.millis(number))) {
-            widen(&mut self.firm, look, Span(number, number));
+        widen(&mut self.all, look, Span(number, number, 1));
+        self.has_uneven_seconds |= look.may_be_seconds() && number % HOUR != 0;
+        let is_firm = !matches!(look, Look::Count(unit) if is_turn_of_year(unit.millis(number)));
+        if is_firm {
+            widen(&mut self.firm, look, Span(number, number, 1));
+        }
+        match look {
+            _ if look.may_be_seconds() => self.seconds.add([number], 1),
+            Look::Small | Look::Count(TimeUnit::Milli) if is_firm && number < NEAR_1970 => self.early.add([number], 1),
+            _ => {}
         }
     }
 
     pub fn merge(&mut self, other: &Self) {
         other.all.iter().for_each(|(look, span)| widen(&mut self.all, *look, *span));
         other.firm.iter().for_each(|(look, span)| widen(&mut self.firm, *look, *span));
+        self.seconds.add(other.seconds.distinct.iter().copied(), other.seconds.count);
+        self.early.add(other.early.distinct.iter().copied(), other.early.count);
         self.has_uneven_seconds |= other.has_uneven_seconds;
     }
 
-    /// Whether the numbers that look like `inner` all lie between two that look like `outer`. In a series of such times,
+    /// Whether the numbers that look like `inner` lie among more that look like `outer`. In a series of such times,
     /// some look otherwise by chance.
     fn surround(&self, outer: Look, inner: Look) -> bool {
-        self.firm.get(&outer).zip(self.all.get(&inner)).is_some_and(|(outer, it)| outer.0 < it.0 && it.1 < outer.1)
+        let spans = self.firm.get(&outer).zip(self.all.get(&inner));
+        spans.is_some_and(|(outer, it)| outer.0 < it.0 && it.1 < outer.1 && it.2 < outer.2)
     }
 
-    /// Whether they show themselves to be milliseconds of about 1970, when those look like seconds: some of that time cannot
-    /// be seconds, or several small ones stand beside sure milliseconds, or there are several and all are whole hours.
+    /// Whether those that look like seconds are milliseconds of about 1970: the column has milliseconds, and more of that time
+    /// which cannot be seconds. Or there are several, and each is a whole hour.
     fn are_early_millis(&self) -> bool {
         let are_several = |it: &Span| it.0 < it.1 || self.all.contains_key(&Look::Small);
-        let has_small_ones = self.all.get(&Look::Small).is_some_and(|it| it.0 < it.1);
-        self.firm.get(&Look::Count(TimeUnit::Milli)).is_some_and(|it| it.0 < NEAR_1970 || has_small_ones)
+        (self.firm.contains_key(&Look::Count(TimeUnit::Milli)) && self.early.size() > self.seconds.size())
             || (!self.has_uneven_seconds && self.all.get(&Look::Count(TimeUnit::Second)).is_some_and(are_several))
     }
 
     /// What some numbers look like that a column without a `format` has taken for milliseconds, if that is likely wrong.
     pub fn doubt_of_millis(&self) -> Option<Look> {
         self.all.keys().copied().find(|&look| match look {
-            Look::Count(TimeUnit::Second) | Look::Far(TimeUnit::Second) | Look::Date("yyyyMMddHH") => {
-                !self.are_early_millis()
-            }
+            _ if look.may_be_seconds() => !self.are_early_millis(),
             Look::Date(_) => !self.surround(Look::Count(TimeUnit::Milli), look) && !self.surround(Look::Small, look),
             Look::Count(_) | Look::Far(_) | Look::Small => false,
         })
@@ -151,7 +198,7 @@ impl TimeNumbers {
     pub fn doubts_of_guess(&self, format: Option<&str>) -> impl Iterator<Item = Look> {
         let named = format.unwrap_or(TimeUnit::Milli.format());
         let unit = TimeUnit::ALL.into_iter().find(|unit| unit.format() == named);
-        let is_safe = move |look: Look, Span(least, greatest): Span| match (look, unit) {
+        let is_safe = move |look: Look, Span(least, greatest, _): Span| match (look, unit) {
             // A pattern rejects a number that is too short for it.
             (Look::Small, None) => true,
             (Look::Date(_) | Look::Count(_) | Look::Far(_), _) if look.format() == named => true,

@@ -138,7 +138,7 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
         for (_, field) in direct.iter().flatten().filter(|(column, _)| column.kind == ColumnType::Timestamp) {
             if let Some(numbers) = batch.column_by_name(field).and_then(plain_numbers) {
-                into.context.note_millis(field, &numbers);
+                into.context.note_millis(&file.name, field, &numbers);
             }
         }
         match direct.as_ref().and_then(|direct| convert_all(&batch, direct)) {

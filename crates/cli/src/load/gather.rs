@@ -34,18 +34,18 @@ pub struct LoadContext {
     pub abandoned: AtomicBool,
     /// The number of records that gave no row.
     pub filtered: AtomicU64,
-    /// By field: the numbers that a column without a `format` has taken for milliseconds.
-    pub taken_for_millis: Mutex<BTreeMap<String, TimeNumbers>>,
+    /// By file and field: the numbers that a column without a `format` has taken for milliseconds.
+    pub taken_for_millis: Mutex<BTreeMap<(String, String), TimeNumbers>>,
 }
 
 impl LoadContext {
-    pub fn note_millis(&self, field: &str, numbers: &TimeNumbers) {
-        self.taken_for_millis.lock().entry(field.into()).or_default().merge(numbers);
+    pub fn note_millis(&self, file: &str, field: &str, numbers: &TimeNumbers) {
+        self.taken_for_millis.lock().entry((file.into(), field.into())).or_default().merge(numbers);
     }
 
-    /// Fails if some number of the load was taken for milliseconds, and looks like another time.
+    /// Fails if some number of the load was taken for milliseconds, and looks like another time. No file speaks for another.
     pub fn require_true_millis(&self, holds: Option<Holds>) -> anyhow::Result<()> {
-        for (field, numbers) in self.taken_for_millis.lock().iter() {
+        for ((file, field), numbers) in self.taken_for_millis.lock().iter() {
             if let Some(format) = numbers.doubt_of_millis().map(|look| look.format()) {
                 let advice = match holds {
                     Some(Holds::Rows) => {
@@ -56,7 +56,8 @@ impl LoadContext {
                     ),
                 };
                 bail!(
-                    "times in {field:?} look like {format}, but would be taken for milliseconds since 1970; {advice}"
+                    "{file}: times in {field:?} look like {format}, but would be taken for milliseconds since 1970; \
+                     {advice}"
                 );
             }
         }
@@ -121,6 +122,11 @@ impl<'a> Gatherer<'a> {
         Ok(self.rows.push_batch(batch)?)
     }
 
+    /// To be called after each slice, with the name of its file.
+    pub fn end_slice(&mut self, file: &str) {
+        self.shaper.taken_for_millis().for_each(|(field, numbers)| self.context.note_millis(file, field, &numbers));
+    }
+
     pub fn write_if_full(&mut self) -> anyhow::Result<()> {
         if self.rows.len() < self.measured + 64 {
             return Ok(());
@@ -133,7 +139,6 @@ impl<'a> Gatherer<'a> {
 
     pub fn write(&mut self) -> anyhow::Result<()> {
         self.shaper.flush(&mut self.rows);
-        self.shaper.taken_for_millis().for_each(|(field, numbers)| self.context.note_millis(field, numbers));
         let mut files = self.rows.write(&self.context.split)?;
         self.rows.clear();
         self.measured = 0;

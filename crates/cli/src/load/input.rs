@@ -80,6 +80,15 @@ pub fn survey(
             "{doubt}; add --holds rows to store its columns as they are, or --holds events to shape it by the table file"
         );
     }
+    // A table's own rows are read without its formats, so no format could settle that.
+    if let Some((column, format)) =
+        (holds != Some(Holds::Rows)).then(|| doubts::of_first_numbers(input, spec, nulls)).flatten()
+    {
+        anyhow::bail!(
+            "its times for {column:?} look like {format}, but would be taken for milliseconds since 1970; give that \
+             column the format {format} or epoch_ms in the table file"
+        );
+    }
     if input.format() == Format::Ndjson {
         return Ok((slices, Vec::new()));
     }

@@ -278,6 +278,7 @@ async fn build(
                 for slice in run {
                     let input = &inputs[slice.input];
                     input::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;
+                    gatherer.end_slice(&input.name);
                     bar.inc(slice.bytes);
                 }
                 gatherer.write()?;
