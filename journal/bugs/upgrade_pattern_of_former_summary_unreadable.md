@@ -9,6 +9,6 @@
 **Fix.** A literal pattern gets the flag only if it has an unescaped dot. A stored pattern with such a dot and no flag cannot be that of a `~`,
 so `REGEXP_LIKE` reads its summary.
 
-**Test.** `testing/bugs/repro/upgrade_pattern_of_former_summary_unreadable.py`.
+**Test.** `testing/bugs/repro/upgrade_pattern_of_former_summary_unreadable.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It exchanges such a `CASE` for a cast of the stored key. Aggregates are left: see `upgrade_total_of_quoted_number_unreadable`.
 
-**Test.** `testing/bugs/repro/upgrade_summary_of_quoted_number_unreadable.py`.
+**Test.** `testing/bugs/repro/upgrade_summary_of_quoted_number_unreadable.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** The keys come back as numbers, as they do from raw rows.

@@ -12,8 +12,8 @@ use crate::{
 };
 use async_trait::async_trait;
 use baton_types::{
-    ColumnType, DeclaredSummary, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan,
-    TableSpec, Value,
+    ColumnType, DeclaredSummary, EstimateBasis, Format, Intervals, Millis, Missing, QueryError, Snapshot, Summary,
+    TableScan, TableSpec, Value,
     functions::{TEXT_TO_LONG, TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
     json,
     sample::{Need, Sampling},
@@ -332,6 +332,8 @@ pub struct Translating {
     pub translations: Vec<Translation>,
     /// The format to plan for. What the nodes lack of it may be in just those expressions that are exchanged.
     pub format: Format,
+    /// A table, and the summary that must answer each scan of it. For any other scan of it the rows count as gone.
+    pub only_summary: Option<(String, Arc<Summary>)>,
 }
 
 impl Translating {
@@ -340,6 +342,13 @@ impl Translating {
         asked: &TableScan,
         read: impl Fn(TableScan) -> Reading,
     ) -> Result<T, QueryError> {
+        if let Some((table, summary)) = &self.only_summary
+            && asked.table == *table
+            && !baton_scan::summary::answers(summary, &asked.scan)
+        {
+            let missing = |interval| Missing { table: table.clone(), interval, reason: String::new() };
+            return Err(QueryError::RowsGone(asked.intervals.iter().map(missing).collect()));
+        }
         let is_unanswered = |it: &QueryError| matches!(it, QueryError::RowsGone(_) | QueryError::Unsupported(_));
         let refusal = match read(asked.clone()).await {
             Err(error) if is_unanswered(&error) => error,
@@ -366,12 +375,20 @@ impl Snapshot for Translating {
         self.format
     }
 
+    fn is_long(&self) -> bool {
+        self.inner.is_long()
+    }
+
     fn tables(&self) -> Vec<Arc<TableSpec>> {
         self.inner.tables()
     }
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
         self.inner.table(name)
+    }
+
+    fn undeclared_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
+        self.inner.undeclared_summaries(table)
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

@@ -4,20 +4,32 @@
 //! is planned again, with a marker of the earlier type wherever it has a part of the summary's text. Each part is compiled
 //! apart, as its release did, and takes the marker's place once all types are resolved. The rest of the query means what
 //! it means now.
+//!
+//! That meaning must reach nothing that the summary does not answer. So a marker must read the rows of the summary's table,
+//! and each scan of that table must lack raw rows and be one that the summary answers. Otherwise the first error stands.
 
-use crate::{Dialect, Engine, Options, Rows, Statement, error::invalid, functions, parse, rewrite};
+use crate::{
+    Dialect, Engine, Options, Rows, Statement,
+    catalog::{PlanSource, SourceKind},
+    earlier::Translating,
+    error::invalid,
+    functions, parse, rewrite,
+    summary::unless_refused,
+};
 use baton_types::{
-    ColumnType, DeclaredSummary, Format, QueryError, Snapshot, TIME, TableScan, TableSpec, json,
+    ColumnType, DeclaredSummary, Format, Missing, QueryError, Snapshot, TIME, TableScan, TableSpec,
+    functions::DIGITS_TO_WHOLE,
+    json,
     scan::{Filter, Output, Scan, Top},
 };
 use datafusion::{
     common::{
-        Column, DFSchema, DFSchemaRef,
+        Column,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
     logical_expr::{Expr, ExprSchemable, LogicalPlan, expr_rewriter::NamePreserver, lit, utils::merge_schema},
-    sql::sqlparser::ast::{self, VisitMut, VisitorMut, visit_expressions, visit_expressions_mut},
+    sql::sqlparser::ast::{self, Visit, VisitMut, Visitor, VisitorMut, visit_expressions, visit_expressions_mut},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -40,7 +52,7 @@ pub struct Compiled {
     pub value: Expr,
     /// Its type as a client is shown it.
     pub kind: ColumnType,
-    pub row: DFSchemaRef,
+    pub table: String,
 }
 
 impl EarlierSummary {
@@ -56,14 +68,15 @@ impl EarlierSummary {
         let found = tables.get(self.table).and_then(|table| Some((table, table.summaries.get(self.place)?)));
         let (table, summary) = found.ok_or_else(|| invalid("a summary has left its table"))?;
         let dialect = Dialect { release: self.release, heeds_sizes: self.heeds_sizes, ..Dialect::BATON };
-        let (mut markers, mut meanings, mut is_needed) = (Markers(Vec::new()), Vec::new(), false);
-        for part in parts(summary, table)? {
+        let (mut markers, mut meanings, mut is_needed) =
+            (Markers { parts: Vec::new(), table: only_table(query) }, Vec::new(), false);
+        for part in parts(summary, table, self.release)? {
             let Ok(earlier) = compile(part.clone(), table, dialect) else { continue };
             let now = crate::syntax::check(&part).and_then(|()| compile(part.clone(), table, Dialect::BATON));
-            is_needed |= !now.as_ref().is_ok_and(|now| now.kind == earlier.kind);
+            is_needed |= !now.as_ref().is_ok_and(|now| now.kind == earlier.kind && !now.may_fail_by_constant());
             if earlier.value.any_column_refs() && !now.is_ok_and(|now| now == earlier) {
                 let marker = marker(&part, earlier.kind, meanings.len())?;
-                markers.0.push((part, marker));
+                markers.parts.push((part, marker));
                 meanings.push(earlier);
             }
         }
@@ -71,20 +84,21 @@ impl EarlierSummary {
             return Err(invalid("a translation serves this summary"));
         }
         spell_alike(query);
-        let _ = query.visit(&mut markers);
+        let _ = VisitMut::visit(query, &mut markers);
         Ok(meanings)
     }
 }
 
 /// What a summary computes for each row: its keys, its conditions, and the arguments and conditions of its aggregates.
-fn parts(summary: &DeclaredSummary, table: &TableSpec) -> Result<Vec<ast::Expr>> {
+fn parts(summary: &DeclaredSummary, table: &TableSpec, release: Format) -> Result<Vec<ast::Expr>> {
+    let parse = |text: &str| parse::expression_of_release(text, release);
     let keys = summary.by.iter().filter(|it| !matches!(DeclaredSummary::plain_key(it, table), Ok(Some(_))));
-    let mut parts = keys.map(|it| parse::unchecked_expression(it)).collect::<Result<Vec<_>>>()?;
-    let mut conditions = Vec::from_iter(summary.condition.as_deref().map(parse::unchecked_expression).transpose()?);
+    let mut parts = keys.map(|it| parse(it)).collect::<Result<Vec<_>>>()?;
+    let mut conditions = Vec::from_iter(summary.condition.as_deref().map(parse).transpose()?);
     for text in
         summary.aggregates.iter().filter(|it| !matches!(DeclaredSummary::plain_aggregate(it, table), Ok(Some(_))))
     {
-        let _ = visit_expressions(&parse::unchecked_expression(text)?, |term| {
+        let _ = visit_expressions(&parse(text)?, |term| {
             if let ast::Expr::Function(call) = term
                 && functions::is_aggregate(rewrite::function_behind(&call.name.to_string().to_ascii_lowercase()))
             {
@@ -105,6 +119,7 @@ fn parts(summary: &DeclaredSummary, table: &TableSpec) -> Result<Vec<ast::Expr>>
         while let ast::Expr::Nested(inner) = part {
             *part = (**inner).clone();
         }
+        unqualify(part, &table.name);
         spell_alike(part);
     }
     Ok(parts)
@@ -126,6 +141,40 @@ fn spell_alike(tree: &mut impl VisitMut) {
     });
 }
 
+/// Takes the name of `table` from before the names of its columns.
+fn unqualify(value: &mut ast::Expr, table: &str) {
+    let _ = visit_expressions_mut(value, |term| {
+        if let ast::Expr::CompoundIdentifier(names) = term
+            && let [qualifier, column] = &names[..]
+            && qualifier.value == table
+        {
+            *term = ast::Expr::Identifier(ast::Ident::new(&column.value));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// The name by which a query knows its table, if it reads nothing else. A column is then the same with that name and without.
+fn only_table(query: &ast::Query) -> Option<String> {
+    struct Names(Vec<Option<String>>);
+    impl Visitor for Names {
+        type Break = ();
+
+        fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+            let name = match factor {
+                ast::TableFactor::Table { alias: Some(alias), .. } => Some(&alias.name),
+                ast::TableFactor::Table { name, .. } => name.0.last().and_then(|it| it.as_ident()),
+                _ => None,
+            };
+            self.0.push(name.map(|it| it.value.clone()));
+            ControlFlow::Continue(())
+        }
+    }
+    let mut names = Names(Vec::new());
+    let _ = Visit::visit(query, &mut names);
+    names.0.pop().flatten().filter(|_| names.0.is_empty())
+}
+
 fn label(number: usize) -> String {
     format!("$.part_of_an_earlier_summary_{number}")
 }
@@ -141,14 +190,20 @@ fn marker(part: &ast::Expr, kind: ColumnType, number: usize) -> Result<ast::Expr
     parse::expression(&format!("{function}(CAST(NULL AS {kind}), '{}')", label(number)))
 }
 
-/// Parts, each with its marker.
-struct Markers(Vec<(ast::Expr, ast::Expr)>);
+struct Markers {
+    /// Each with its marker.
+    parts: Vec<(ast::Expr, ast::Expr)>,
+    /// See [`only_table`].
+    table: Option<String>,
+}
 
 impl VisitorMut for Markers {
     type Break = ();
 
     fn pre_visit_expr(&mut self, term: &mut ast::Expr) -> ControlFlow<()> {
-        if let Some((_, marker)) = self.0.iter().find(|(part, _)| part == term) {
+        let mut plain = term.clone();
+        self.table.iter().for_each(|table| unqualify(&mut plain, table));
+        if let Some((_, marker)) = self.parts.iter().find(|(part, _)| *part == plain) {
             *term = marker.clone();
         }
         ControlFlow::Continue(())
@@ -163,12 +218,13 @@ pub fn replace_markers(plan: LogicalPlan, meanings: &[Compiled]) -> Result<Logic
     let labels: Vec<_> = (0..meanings.len()).map(|number| lit(label(number))).collect();
     let node = |plan: LogicalPlan| {
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        let input = if let [input] = plan.inputs()[..] { Some(input.clone()) } else { None };
         let replace = |term: Expr| match &term {
             Expr::ScalarFunction(call)
                 if let Some(number) = labels.iter().position(|it| call.args.get(1) == Some(it)) =>
             {
                 let kind = term.get_type(&schema)?;
-                meanings[number].over(&schema)?.cast_to(&kind, &schema).map(Transformed::yes)
+                meanings[number].over(input.as_ref())?.cast_to(&kind, &schema).map(Transformed::yes)
             }
             _ => Ok(Transformed::no(term)),
         };
@@ -185,17 +241,45 @@ pub fn replace_markers(plan: LogicalPlan, meanings: &[Compiled]) -> Result<Logic
 }
 
 impl Compiled {
-    /// The value, of the columns of `schema` that have its columns' names and types.
-    fn over(&self, schema: &DFSchema) -> Result<Expr> {
+    /// The value for each row of `input`, which must have the table's own columns.
+    fn over(&self, input: Option<&LogicalPlan>) -> Result<Expr> {
+        let refusal = || invalid("a summary's text is not applied to the rows of its table");
+        let input = input.ok_or_else(refusal)?;
         let qualify = |term: Expr| {
             let Expr::Column(column) = &term else { return Ok(Transformed::no(term)) };
-            let (table, field) = schema.qualified_field_with_unqualified_name(&column.name)?;
-            match *field.data_type() == term.get_type(&self.row)? {
-                true => Ok(Transformed::yes(Expr::Column(Column::from((table, field))))),
-                false => Err(invalid(format!("{column} is not the table's column"))),
+            let found = Column::from(input.schema().qualified_field_with_unqualified_name(&column.name)?);
+            match is_of_table(input, &column.name, &self.table) {
+                true => Ok(Transformed::yes(Expr::Column(found))),
+                false => Err(refusal()),
             }
         };
         self.value.clone().transform(qualify).data()
+    }
+
+    /// Whether it reads a constant as a whole number. If that has a fraction, no scan computes the value, and so none is translated.
+    fn may_fail_by_constant(&self) -> bool {
+        let reads_constant = |term: &Expr| {
+            Ok(matches!(term, Expr::ScalarFunction(call) if call.name() == DIGITS_TO_WHOLE) && !term.any_column_refs())
+        };
+        self.value.exists(reads_constant).unwrap_or(false)
+    }
+}
+
+/// Whether the plan gives rows of `table`, and the column of this name as it is there.
+fn is_of_table(plan: &LogicalPlan, name: &str, table: &str) -> bool {
+    match plan {
+        LogicalPlan::TableScan(scan) => {
+            PlanSource::of(scan).is_some_and(|it| matches!(&it.origin, SourceKind::Table(spec) if spec.name == table))
+        }
+        LogicalPlan::Filter(it) => is_of_table(&it.input, name, table),
+        LogicalPlan::SubqueryAlias(it) => is_of_table(&it.input, name, table),
+        LogicalPlan::Projection(it) => {
+            let is_passed_on = |value: &Expr| matches!(value.clone().unalias(), Expr::Column(it) if it.name == name);
+            let mut columns = it.schema.fields().iter().zip(&it.expr);
+            columns.all(|(field, value)| field.name() != name || is_passed_on(value))
+                && is_of_table(&it.input, name, table)
+        }
+        _ => false,
     }
 }
 
@@ -227,9 +311,13 @@ impl Engine {
             table.summaries.iter().any(|it| it.compiled.is_some()) && query.sql.contains(&table.name)
         };
         for (number, table) in snapshot.tables().into_iter().enumerate().filter(|(_, it)| may_be_read(it)) {
-            let is_gone = matches!(error, QueryError::RowsGone(days) if days.iter().any(|it| it.table == table.name));
+            let gone: Vec<_> = match error {
+                QueryError::RowsGone(days) => days.iter().filter(|it| it.table == table.name).collect(),
+                _ => Vec::new(),
+            };
             for (place, summary) in table.summaries.iter().enumerate() {
-                let Some(stored) = summary.compiled.as_ref().filter(|_| is_gone || may_have_part(&text, summary))
+                let Some(stored) =
+                    summary.compiled.as_ref().filter(|_| !gone.is_empty() || may_have_part(&text, summary))
                 else {
                     continue;
                 };
@@ -238,14 +326,26 @@ impl Engine {
                 else {
                     continue;
                 };
+                // A query that has a plan has failed on some value, and that error is right.
+                if matches!(error, QueryError::Invalid(_))
+                    && unless_refused(self.scans_of(query, snapshot).await)?.is_some()
+                {
+                    return Ok(None);
+                }
                 let earlier_summary = Some(EarlierSummary { table: number, place, release, heeds_sizes });
                 let dialect = Dialect { earlier_summary, ..query.options.dialect };
                 let options = Options { dialect, plan_cache: false, estimate: false, ..query.options };
                 let marked = Statement { options, ..query.borrowed() };
-                if !is_gone && !self.lacks_rows(&marked, &table, snapshot).await? {
+                if !self.lacks_rows(&marked, &table, &gone, snapshot).await? {
                     continue;
                 }
-                match self.run_translating(&marked, snapshot).await {
+                let confined: Arc<dyn Snapshot> = Arc::new(Translating {
+                    inner: snapshot.clone(),
+                    translations: Vec::new(),
+                    format: snapshot.format(),
+                    only_summary: Some((table.name.clone(), stored.clone())),
+                });
+                match self.run_translating(&marked, &confined).await {
                     Err(QueryError::RowsGone(_) | QueryError::Invalid(_) | QueryError::Unsupported(_)) => {}
                     found => return found.map(Some),
                 }
@@ -254,23 +354,28 @@ impl Engine {
         Ok(None)
     }
 
-    /// Whether the query reads a time of `table` that has no raw rows. Where there are some, a refusal stands.
+    /// Whether the query reads `table`, and each scan of it has a time without raw rows. Those that are `gone` are known.
     async fn lacks_rows(
         &self,
         query: &Statement<'_>,
         table: &TableSpec,
+        gone: &[&Missing],
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<bool, QueryError> {
         let output = Output::Rows(Vec::from_iter(table.columns.find(TIME).map(|it| it.value())));
         let top = Some(Top { order: Vec::new(), limit: Some(1) });
         let any_row = Arc::new(Scan { output, top, ..Scan::count(Filter::TRUE) });
-        let scans = crate::summary::unless_refused(self.scans_of(query, snapshot).await)?;
-        for scan in scans.into_iter().flatten().filter(|it| it.table == table.name) {
-            match snapshot.scan(&TableScan { scan: any_row.clone(), stages: Vec::new(), ..scan }).await {
-                Err(QueryError::RowsGone(_)) => return Ok(true),
-                other => drop(other?),
+        let mut scans = unless_refused(self.scans_of(query, snapshot).await)?.unwrap_or_default();
+        scans.retain(|it| it.table == table.name);
+        for scan in &scans {
+            if gone.iter().any(|it| !scan.intervals.intersect(&it.interval.into()).is_empty()) {
+                continue;
+            }
+            match snapshot.scan(&TableScan { scan: any_row.clone(), stages: Vec::new(), ..scan.clone() }).await {
+                Err(QueryError::RowsGone(_)) => {}
+                other => return other.map(|_| false),
             }
         }
-        Ok(false)
+        Ok(!scans.is_empty())
     }
 }

@@ -156,7 +156,12 @@ impl Engine {
                 let options = Options { beyond_nodes: Some(beyond_nodes), ..options };
                 translations.extend(more);
                 tables.push(table);
-                let translating = Translating { inner: snapshot.clone(), translations: translations.clone(), format };
+                let translating = Translating {
+                    inner: snapshot.clone(),
+                    translations: translations.clone(),
+                    format,
+                    only_summary: None,
+                };
                 match Box::pin(self.run_once(sql, parameters, options, Arc::new(translating))).await {
                     Err(QueryError::RowsGone(more)) => next = more.first().map(|it| it.table.clone()),
                     Err(QueryError::Unsupported(_)) => {}

@@ -240,7 +240,7 @@ impl Planner {
         bounds::check_plan(&plan)?;
         match self.lower(plan, zone, dialect)? {
             (LogicalPlan::Projection(top), kinds) => {
-                Ok(Compiled { value: top.expr[0].clone().unalias(), kind: kinds[0], row: top.input.schema().clone() })
+                Ok(Compiled { value: top.expr[0].clone().unalias(), kind: kinds[0], table: table.name.clone() })
             }
             _ => Err(unsupported("it must be computed from one row alone")),
         }
@@ -301,11 +301,12 @@ impl Planner {
     /// Parses the query and resolves its names. `now` is `None` when a shape is planned: the time is then a
     /// placeholder.
     fn resolve(&self, query: &Shape, now: Option<Millis>, snapshot: &dyn Snapshot) -> Result<Resolved> {
-        let mut parsed = parse::query(&query.text, now.is_none())?;
+        let parse = || parse::query_of_release(&query.text, now.is_none(), query.dialect.release);
+        let mut parsed = parse()?;
         match self.resolve_parsed(parsed, query, now, snapshot) {
             // Druid writes `PI` without brackets. A column of that name comes first.
             Err(error) if error::missing_column(&error).is_some_and(|name| name.eq_ignore_ascii_case("pi")) => {
-                parsed = parse::query(&query.text, now.is_none())?;
+                parsed = parse()?;
                 rewrite::call_pi(&mut parsed.query);
                 self.resolve_parsed(parsed, query, now, snapshot)
             }

@@ -95,7 +95,8 @@ impl Engine {
             let Some(stored) = current.summaries.iter().find(has_same_text).and_then(|it| it.compiled.clone()) else {
                 continue;
             };
-            if unless_refused(self.compile_summary(declared, &table, Dialect::BATON).await)?.is_none()
+            let now = unless_refused(self.compile_summary(declared, &table, Dialect::BATON).await)?;
+            if now.is_none_or(|it| it.validate(&table).is_err())
                 && (table.columns == current.columns || self.dialect_of(declared, &stored, &table).await?.is_some())
             {
                 declared.compiled = Some(stored);

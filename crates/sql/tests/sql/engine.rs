@@ -301,6 +301,93 @@ async fn an_earlier_summary_is_read_by_a_text_that_is_now_refused_or_of_another_
     }
 }
 
+fn summary_of(total: &str) -> serde_json::Value {
+    serde_json::json!({"aggregates": [total]})
+}
+
+/// A table with a summary of the text `declared`, and of the definition that the text `stored` has now.
+async fn table_with_earlier([declared, stored]: [serde_json::Value; 2]) -> TableSpec {
+    let summaries = vec![serde_json::from_value(stored).unwrap()];
+    let mut spec =
+        ENGINE.compile_summaries(TableSpec { summaries, ..TableSpec::from_json(SPEC).unwrap() }).await.unwrap();
+    let compiled = spec.summaries[0].compiled.take();
+    spec.summaries = vec![DeclaredSummary { compiled, ..serde_json::from_value(declared).unwrap() }];
+    spec
+}
+
+#[tokio::test]
+async fn an_earlier_text_keeps_its_meaning_only_where_its_summary_answers() {
+    let value = "CASE WHEN cost > 5 THEN cost ELSE '0' END";
+    let total = format!("MAX({value})");
+    let spec = table_with_earlier([&*total, &*total.replace("'0'", "'0'::varchar")].map(summary_of)).await;
+    let [old, recent] = ["<", ">="].map(|op| format!("events WHERE __time {op} TIMESTAMP '2026-06-01'"));
+    let cases = [
+        (format!("SELECT {total} FROM events"), true),
+        (format!("SELECT {} FROM events e", total.replace("cost", "e.cost")), true),
+        (format!("SELECT {total} FROM (SELECT * FROM {old})"), true),
+        (format!("SELECT {total}, (SELECT COUNT(*) FROM (VALUES (1)) t(cost)) FROM {old}"), true),
+        (format!("SELECT (SELECT {total} FROM {old}), (SELECT {total} FROM {recent})"), false),
+        (format!("SELECT (SELECT {total} FROM {old}), (SELECT {total} FROM (VALUES (9), (10)) t(cost))"), false),
+    ];
+    for (sql, is_answered) in cases {
+        let fixture = Fixture::sample();
+        *fixture.spec.lock() = spec.clone().into();
+        *fixture.rolled_up.lock() = Interval::new(0, time::parse("2026-06-01").unwrap()).into();
+        let answer = fixture.run(&sql, &[], Options::default()).await.map(|rows| lines(&rows));
+        assert_eq!(answer.is_ok(), is_answered, "{sql}: {answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_summary_with_a_number_in_quotes_is_read() {
+    let choice = ["'0'", "'0'::varchar"].map(|it| summary_by(&format!("CASE WHEN cost > 5 THEN cost ELSE {it} END")));
+    let cases = [
+        ("SELECT SUM(cost * '2.5') FROM events", ["SUM(cost * '2.5')", "SUM(cost * 2)"].map(summary_of)),
+        ("SELECT '2.5' + cost, COUNT(*) FROM events GROUP BY 1", ["'2.5' + cost", "2 + cost"].map(summary_by)),
+        ("SELECT CASE WHEN cost > 5 THEN cost ELSE '0' END, COUNT(*) FROM events GROUP BY 1", choice),
+    ];
+    for (sql, texts) in cases {
+        let (fixture, spec) = (Fixture::sample(), table_with_earlier(texts).await);
+        (*fixture.spec.lock(), *fixture.rolled_up.lock()) = (spec.into(), Interval::ALL.into());
+        assert_eq!(fixture.run(sql, &[], Options::default()).await.err(), None, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_summary_with_a_comment_that_is_now_refused_allows_a_new_column() {
+    for key in ["cost + 2 /* a /* b */ -- */\n", "cost + 2 -- a\r b\n"] {
+        let mut current = table_with_earlier([key, "cost + 2"].map(summary_by)).await;
+        let mut next = current.clone();
+        next.summaries[0].compiled = None;
+        current.columns = TableSpec::from_json(NESTED_SPEC).unwrap().columns;
+        assert!(ENGINE.compile_summaries(next.clone()).await.is_err(), "{key}");
+        ENGINE.keep_refused_summaries(&mut next, &current).await.unwrap();
+        assert!(ENGINE.compile_summaries(next).await.is_ok(), "{key}");
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_summary_whose_condition_could_now_fail_allows_an_update() {
+    let summary = |condition| serde_json::json!({"aggregates": ["SUM(cost)"], "where": condition});
+    let current = table_with_earlier(["domain ~ '^a'", "domain LIKE 'a%'"].map(summary)).await;
+    let mut next = current.clone();
+    next.summaries[0].compiled = None;
+    ENGINE.keep_refused_summaries(&mut next, &current).await.unwrap();
+    assert!(ENGINE.compile_summaries(next).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_former_summary_by_a_pattern_is_read_with_the_operator() {
+    let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(SPEC).unwrap());
+    spec.summaries = vec![serde_json::from_value(summary_by(r#""regexp_like"(domain, '\d')"#)).unwrap()];
+    let stored = ENGINE.compile_summaries(spec).await.unwrap().summaries.remove(0).compiled.unwrap();
+    (*fixture.undeclared_summaries.lock(), *fixture.rolled_up.lock()) = (vec![stored], Interval::ALL.into());
+    for (key, is_read) in [(r"domain ~ '\d'", true), (r"REGEXP_LIKE(domain, '\d')", false)] {
+        let sql = format!("SELECT {key}, COUNT(*) FROM events GROUP BY 1");
+        assert_eq!(fixture.run(&sql, &[], Options::default()).await.is_ok(), is_read, "{key}");
+    }
+}
+
 #[tokio::test]
 async fn during_an_upgrade_a_key_of_a_summary_does_not_stand_for_its_input() {
     let tries = |sql| tries_beside(sql, Format::V0_3, summary_of_earlier_log());

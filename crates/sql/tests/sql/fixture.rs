@@ -45,6 +45,8 @@ pub struct Fixture {
     /// Every scan that was asked for.
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
+    /// The time for which only what a summary answers may be read.
+    pub rolled_up: Mutex<Intervals>,
     pub format: Mutex<Format>,
     pub shares: Mutex<Shares>,
     pub undeclared_summaries: Mutex<Vec<Arc<Summary>>>,
@@ -103,6 +105,7 @@ impl Fixture {
             now: Mutex::new(time::parse("2026-11-01T07:00").unwrap()),
             scans: Mutex::default(),
             failure: Mutex::default(),
+            rolled_up: Mutex::default(),
             format: Mutex::new(Format::NEWEST),
             shares: Mutex::default(),
             undeclared_summaries: Mutex::default(),
@@ -188,6 +191,14 @@ impl Snapshot for Fixture {
         };
         if let Some(error) = self.failure.lock().clone() {
             return Err(error);
+        }
+        let gone = scan.intervals.intersect(&self.rolled_up.lock());
+        let mut summaries = self.undeclared_summaries.lock().clone();
+        summaries.extend(self.spec.lock().summaries.iter().filter_map(|it| it.compiled.clone()));
+        if !gone.is_empty() && !summaries.iter().any(|it| baton_scan::summary::answers(it, &scan.scan)) {
+            let missing =
+                |interval| baton_types::Missing { table: scan.table.clone(), interval, reason: String::new() };
+            return Err(QueryError::RowsGone(gone.iter().map(missing).collect()));
         }
         if let Some(plan) = ExchangePlan::new(&scan.scan, &scan.stages).filter(|_| partitions_all) {
             return Ok(self.read_partitions(scan, plan, std::slice::from_ref(&(0..PARTITIONS))).await?.remove(0));
