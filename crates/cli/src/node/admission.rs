@@ -108,17 +108,30 @@ async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
             return Ok(Admitted::LogAlone(None));
         }
         let folder = DirStore::shared(&args.dir)?;
-        let (remembered, has_run_alone) =
-            (Identity::of_folder(&folder).await?, lone_log::noted_in(&folder).await?.is_some());
-        if remembered.is_some() || has_run_alone {
-            return match timeout(LOG_START_TIMEOUT, join(catalog_use, Duration::ZERO)).await {
+        let (remembered, served) = (Identity::of_folder(&folder).await?, lone_log::noted_in(&folder).await?);
+        if remembered.is_some() || served.is_some() {
+            let attempt = async {
+                // The join compares deep storage only with the folder's identity.
+                if let (None, Some(served)) = (&remembered, served) {
+                    require_storage_of(served, &args.storage).await?;
+                }
+                join(catalog_use, Duration::ZERO).await
+            };
+            return match timeout(LOG_START_TIMEOUT, attempt).await {
                 Ok(Ok(joined)) => Ok(Admitted::WithStorage(joined)),
                 Ok(Err(error)) if matches!(error.downcast_ref(), Some(JoinError::Mismatch(_))) => Err(error),
-                Ok(Err(_)) | Err(_) => Ok(Admitted::LogAlone(remembered.filter(|_| !has_run_alone))),
+                Ok(Err(_)) | Err(_) => Ok(Admitted::LogAlone(remembered.filter(|_| served.is_none()))),
             };
         }
     }
     Ok(Admitted::WithStorage(join(catalog_use, START_TIMEOUT).await?))
+}
+
+async fn require_storage_of(served: Membership, storage: &Storage) -> anyhow::Result<()> {
+    let owner = Identity::of_deep_storage(&*storage.open_deep(Duration::ZERO).await?).await?;
+    let (folder, deep) = (served.cluster, owner.ok_or(JoinError::NotFounded)?.membership.cluster);
+    anyhow::ensure!(folder == deep, JoinError::from(Mismatch::ForeignFolder { folder, deep }));
+    Ok(())
 }
 
 impl Admitted {

@@ -215,6 +215,11 @@ impl Identity {
         Ok(folder.get_if_exists(IN_NODE_FOLDER).await?.and_then(|bytes| read_checked_line(&bytes)))
     }
 
+    /// The owner that a deep storage names, unless that record is missing or damaged.
+    pub async fn of_deep_storage(deep: &dyn Store) -> Result<Option<Self>, StoreError> {
+        Ok(Owner::of(deep).await?.identity)
+    }
+
     fn owner_path(&self) -> String {
         format!("{OWNERS}/{:010}", self.generation)
     }
