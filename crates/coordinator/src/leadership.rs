@@ -113,7 +113,8 @@ impl Leadership {
 
     pub async fn propose(&self, proposal: Propose) -> Result<Version, CallError> {
         let version = propose::run(&self.term, &self.loader, proposal).await?;
-        self.term.replica.confirm(version).await.map_err(CallError::unnoted)?;
+        // A repeat has its first copy's version, which may be so old that a note of it alone would look like another history.
+        self.term.replica.confirm(version.max(self.term.catalog().version)).await.map_err(CallError::unnoted)?;
         Ok(version)
     }
 
