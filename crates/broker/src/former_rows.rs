@@ -5,6 +5,8 @@
 //! is left out only if the rule covers it by the definition that rejected it.** The present one must say the same. Every other
 //! record is held back.
 //!
+//! A definition that lacks a column has null in it, as have the rows that it stored. To be safe, it also counts as unable to read it.
+//!
 //! A definition may be unable to read what a part of the rule tests, which may be why it rejected the record. A later one then
 //! stands in for it, but only one that changes none of the values that could be read, whether they are tested or go into an `as`.
 //! Without such a definition the part may have had either answer.
@@ -253,25 +255,27 @@ impl<'a> FormerRows<'a> {
         let mut evidence = Evidence::default();
         for (definition, (_, spec)) in self.definitions.iter().enumerate() {
             let mut unread = std::mem::take(&mut asked_of[definition]);
-            if let Some(spec) = spec.reading_only(columns).filter(|_| !unread.is_empty()) {
+            if !unread.is_empty() {
+                let (has_columns, spec) = (!spec.needed_for(columns).is_empty(), spec.reading_only(columns));
                 let reading = self.read(spec.clone(), Numbering::ReadableElements)?;
                 let read = unread.iter().filter(|(row, _)| reading.has(self.rows[**row]));
                 evidence.add(reading.clone(), read.map(|(row, is_first)| (*row, *is_first)).collect());
-                unread.retain(|row, _| !reading.has_all_of(self.rows[*row]));
+                unread.retain(|row, _| !(has_columns && reading.has_all_of(self.rows[*row])));
                 // The `as` that stands in may mean something else. What this one makes of its other operands can only add doubt.
-                if !unread.is_empty() {
+                if has_columns && !unread.is_empty() {
                     let guess = self.read(spec, Numbering::GuessedElements)?;
                     let guessed = unread.keys().filter(|row| guess.has(self.rows[**row])).map(|row| (*row, false));
                     evidence.add(guess.clone(), guessed.collect());
                 }
             }
             for (later, asked) in asked_of.iter_mut().enumerate().skip(definition + 1) {
-                let Some(spec) = self.definitions[later].1.reading_only(columns).filter(|_| !unread.is_empty()) else {
+                let spec = self.definitions[later].1;
+                if unread.is_empty() || spec.needed_for(columns).is_empty() {
                     continue;
-                };
+                }
                 let rows: Vec<_> = unread.keys().map(|it| self.rows[*it]).collect();
                 let changed = self.changed_rows(definition, later, columns, &rows)?;
-                let reading = self.read(spec, Numbering::ReadableElements)?;
+                let reading = self.read(spec.reading_only(columns), Numbering::ReadableElements)?;
                 let is_unchanged = |row: usize| !changed.contains(&self.rows[row]);
                 ask(
                     asked,
@@ -297,6 +301,15 @@ impl<'a> FormerRows<'a> {
         let inputs = spec.columns.declared().iter().filter(|it| needed.contains(&*it.name) && spec.reads_input_of(it));
         let has_one_input = inputs.count() == 1;
         let mut changed = BTreeSet::new();
+        // A tested column that has been added since was null. That matters if it is tested together with earlier ones.
+        let is_added =
+            |it: &&DeclaredColumn| it.stored_columns().iter().all(|it| spec.columns.owner_of(&it.name).is_none());
+        let tested = columns.iter().filter_map(|it| later_spec.columns.owner_of(it));
+        for added in tested.filter(|it| !needed.is_empty() && is_added(it)) {
+            let after = self.texts(later_spec, Some(added), ValueOf::Column, rows)?;
+            changed
+                .extend(rows.iter().zip(after).filter(|(_, texts)| texts.iter().any(Option::is_some)).map(|it| *it.0));
+        }
         for column in spec.columns.declared() {
             let is_needed = needed.contains(&*column.name);
             let successor = later_spec.columns.successor_of(column).filter(|it| needed_later.contains(&*it.name));

@@ -167,7 +167,8 @@ impl Table {
         if next.source != self.spec.source || is_reshaped {
             self.restart_readers();
         }
-        if is_reshaped {
+        let makes_other_rows = is_reshaped || next.columns != self.spec.columns;
+        if makes_other_rows {
             self.note_former_reading(step);
         }
         // While nodes of release 0.2 may replay this commit, it must leave nothing that they do not keep.
@@ -179,7 +180,7 @@ impl Table {
         }
         let until: Vec<_> = self.tails.iter().map(|tail| tail.saved).collect();
         let has_made_rows = self.earlier_definitions.last().is_none_or(|last| last.until != until);
-        if has_made_rows && (is_reshaped || next.columns != self.spec.columns) {
+        if has_made_rows && makes_other_rows {
             let spec = self.spec.clone();
             let declared_at = self.declared_at;
             self.earlier_definitions.push(Arc::new(EarlierDefinition { spec, declared_at, until }));

@@ -89,6 +89,7 @@ enum Condition {
     Coalesce7,
     P7,
     P14,
+    PNull,
     A7AndB2,
 }
 
@@ -100,12 +101,13 @@ impl Condition {
             Self::Coalesce7 => is(Term::Coalesce.expr(), 7),
             Self::P7 => is(column("p"), 7),
             Self::P14 => is(column("p"), 14),
+            Self::PNull => Filter::IsNull(column("p")),
             Self::A7AndB2 => Filter::All(vec![is(column("a"), 7), is(column("b"), 2)]),
         }
     }
 
     fn reads_p(self) -> bool {
-        matches!(self, Self::P7 | Self::P14)
+        matches!(self, Self::P7 | Self::P14 | Self::PNull)
     }
 
     /// Whether it covers the event by the first of these definitions. What that cannot read is as the next reads it that can.
@@ -113,12 +115,13 @@ impl Condition {
     fn covers(self, event: Event, definitions: &[Definition]) -> Option<bool> {
         let read = |column: usize| definitions.iter().map(|it| event[it.fields[column]]).find(|it| *it != Read::Fault);
         let (a, b) = (read(0)?, read(1)?);
-        let p = || definitions[0].p.map(|it| it.of(a, b)).filter(|it| *it != Read::Fault);
+        let p = || Some(definitions[0].p.map_or(Read::Null, |it| it.of(a, b))).filter(|it| *it != Read::Fault);
         Some(match self {
             Self::ANull => a == Read::Null,
             Self::Coalesce7 => Term::Coalesce.of(a, b) == Read::Long(7),
             Self::P7 => p()? == Read::Long(7),
             Self::P14 => p()? == Read::Long(14),
+            Self::PNull => p()? == Read::Null,
             Self::A7AndB2 => (a, b) == (Read::Long(7), Read::Long(2)),
         })
     }
@@ -189,6 +192,8 @@ fn check(events: &[Event], history: &[Definition], deleted_under: usize, conditi
                 let readable = [a, a, b, b].map(null_if_fault);
                 let is_guess = condition.reads_p() && !is_formula_lasting && readable != [a, a, b, b];
                 let verdict = match is_guess {
+                    // That says nothing of whether its result would have been null.
+                    true if matches!(condition, Condition::PNull) && history[definition].p.is_some() => None,
                     true => condition.covers(readable, &history[definition..=definition]),
                     false => covers(definition),
                 };
@@ -196,13 +201,16 @@ fn check(events: &[Event], history: &[Definition], deleted_under: usize, conditi
             }
         } else if !is_kept {
             assert_eq!(covers(history.len() - 1), Some(true), "it is not covered now, and is gone: {}", case());
-            let was_spared = covers(0) == Some(false) && (is_formula_lasting || !condition.reads_p());
+            let was_spared =
+                covers(0) == Some(false) && (is_formula_lasting || history[0].p.is_none() || !condition.reads_p());
             assert!(!was_spared, "it was not covered, and is gone: {}", case());
         }
         // An update that only mends what could not be read is the ordinary one, and holds nothing back.
         let only_mends = |it: &Definition| (0..2).all(|i| [[a, b][i], Read::Fault].contains(&event[it.fields[i]]));
         let reads_all = |it: &Definition| it.fields.iter().all(|field| event[*field] != Read::Fault);
         let has_no_guess = !condition.reads_p() || a != Read::Null || history.iter().all(reads_all);
+        // A null in place of an operand that could not be read may make `p` null.
+        let has_no_guess = has_no_guess && (!matches!(condition, Condition::PNull) || history.iter().all(reads_all));
         if history.iter().all(only_mends) && (is_formula_lasting || !condition.reads_p()) && has_no_guess {
             assert!(!is_kept, "it is held back for nothing: {}", case());
         }
@@ -218,7 +226,8 @@ fn a_replay_stores_no_event_that_a_deletion_covered_by_any_definition_and_discar
             histories.extend(Definition::all().map(|third| vec![first, second, third]));
         }
     }
-    let conditions = [Condition::ANull, Condition::Coalesce7, Condition::P7, Condition::P14, Condition::A7AndB2];
+    let conditions =
+        [Condition::ANull, Condition::Coalesce7, Condition::P7, Condition::P14, Condition::PNull, Condition::A7AndB2];
     for (history, condition) in histories.iter().flat_map(|history| conditions.map(|it| (history, it))) {
         // A column that has been dropped does not come back.
         let has_p: Vec<_> = history.iter().map(|it| it.p.is_some()).collect();

@@ -269,16 +269,13 @@ impl TableSpec {
         };
         spec.columns = self.columns.declared().iter().map(column).collect();
         spec.formulas.retain(|it| !it.column.as_deref().is_some_and(is_as_read));
-        spec.reading_only(&[name.into()].into()).expect("it has that column")
+        spec.reading_only(&[name.into()].into())
     }
 
     /// The definition that gives these stored columns the same values, stores no other, and reads nothing that they do not need.
-    /// Unless they need `__time`, it is 0. `None` if this definition fills none of them.
-    pub fn reading_only(&self, stored: &BTreeSet<String>) -> Option<Self> {
+    /// Unless they need `__time`, it is 0.
+    pub fn reading_only(&self, stored: &BTreeSet<String>) -> Self {
         let needed = self.needed_for(stored);
-        if needed.is_empty() {
-            return None;
-        }
         let mut formulas = self.formulas.clone();
         formulas.retain(|it| it.column.as_deref().is_some_and(|it| needed.contains(it)));
         let is_wanted =
@@ -297,7 +294,7 @@ impl TableSpec {
             columns.push(DeclaredColumn { sql: Some("0".into()), ..time.into() });
             source.time_field = None;
         }
-        Some(Self { columns, source, formulas, sort_by: Vec::new(), indexes: Vec::new(), ..self.clone() })
+        Self { columns, source, formulas, sort_by: Vec::new(), indexes: Vec::new(), ..self.clone() }
     }
 
     /// Whether both make the same rows of a loaded file.
