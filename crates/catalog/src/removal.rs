@@ -34,7 +34,7 @@ pub(crate) struct Removal {
     bytes: u64,
 }
 
-/// A definition that an update has replaced by one that reads records in another way.
+/// A definition that an update has replaced by one that reads records in another way, or has further columns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FormerReading {
     /// The version that replaced it.
@@ -191,14 +191,19 @@ impl Table {
             if !is_too_large && self.removals.len() <= MAX_REMOVALS {
                 return;
             }
-            let oldest = self.removals.pop_front().expect("there are too many");
+            // One without a condition would make the other lose its own, so two of a kind are merged if that is enough.
+            let is_alike = |&(one, other): &(usize, usize)| {
+                !is_too_large && self.removals[one].filter.is_true() == self.removals[other].filter.is_true()
+            };
+            let (one, other) = [(0, 1), (0, 2), (1, 2)].into_iter().find(is_alike).unwrap_or((0, 1));
+            let oldest = self.removals.remove(one);
             if self.removals.is_empty() {
                 self.removals.push_back(oldest.clone());
             }
-            let next = &mut self.removals[0];
+            let next = &mut self.removals[other - 1];
             let hull =
                 Interval::new(oldest.interval.from.min(next.interval.from), oldest.interval.to.max(next.interval.to));
-            let (filter, bytes) = if is_too_large || oldest.filter.is_true() || next.filter.is_true() {
+            let (filter, bytes) = if is_too_large || oldest.filter.is_true() {
                 (Filter::TRUE, 0)
             } else {
                 (either(Arc::unwrap_or_clone(oldest.filter), &next.filter), oldest.bytes + next.bytes)

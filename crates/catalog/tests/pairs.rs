@@ -380,6 +380,25 @@ fn rejected_events_are_held_back_once_their_deletion_has_been_forgotten_among_to
 }
 
 #[test]
+fn a_removal_without_a_condition_does_not_spread_to_the_time_of_the_deletions_around_it() {
+    for position in 0..3 {
+        let (mut world, emptied) = (World::new(), Interval::new(-DAY, 0));
+        world.reject(NOW);
+        for number in 0..1_100 {
+            let (interval, filter) = if number == position {
+                (emptied, Filter::TRUE)
+            } else {
+                (Interval::new(0, DAY), is_user(PERSON + number))
+            };
+            world.change(TableOp::Delete { interval, filter, probe: None }).unwrap();
+        }
+        let rules = world.table().replay_rules();
+        let unconditional: Vec<_> = rules.iter().filter(|it| it.filter.is_true()).map(|it| it.interval).collect();
+        assert_eq!((rules.len(), unconditional), (1_000, vec![emptied]));
+    }
+}
+
+#[test]
 fn rejected_events_are_held_back_once_the_definition_that_rejected_them_has_been_forgotten() {
     let mut world = World::new();
     world.reject(NOW);
