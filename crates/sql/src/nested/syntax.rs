@@ -323,10 +323,11 @@ fn never(value: Expr) -> Expr {
 fn check_path(path: &Expr) -> Result<()> {
     match path {
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => check_path(inner),
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. })
-            if json::Path::has_unsupported_syntax(text) =>
+        Expr::Value(literal)
+            if let Some(text) = literal.value.clone().into_string()
+                && json::Path::has_unsupported_syntax(&text) =>
         {
-            Err(unsupported(unsupported_path(text)))
+            Err(unsupported(unsupported_path(&text)))
         }
         _ => Ok(()),
     }
