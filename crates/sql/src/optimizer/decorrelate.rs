@@ -64,7 +64,7 @@ fn with_true_correlations(node: LogicalPlan) -> Result<LogicalPlan> {
     node.map_expressions(|expr| expr.transform_up(correct)).data()
 }
 
-fn needs_join(term: &Expr) -> bool {
+pub fn needs_join(term: &Expr) -> bool {
     is_test(term) || matches!(term, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty())
 }
 

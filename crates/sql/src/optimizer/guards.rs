@@ -6,7 +6,7 @@
 
 use super::{
     columns, condition_of,
-    decorrelate::{as_outer, has_subquery},
+    decorrelate::{as_outer, has_subquery, needs_join},
     detach::is_correlated,
     is_cast_of_string,
 };
@@ -25,7 +25,7 @@ use datafusion::{
         expr::{Exists, InSubquery, SetComparison},
         expr_rewriter::NamePreserver,
         lit,
-        utils::{merge_schema, split_binary_owned},
+        utils::{conjunction, merge_schema, split_binary_owned, split_conjunction_owned},
     },
 };
 use std::{cell::RefCell, mem, sync::Arc};
@@ -72,7 +72,7 @@ pub fn copy_into_operands(plan: LogicalPlan, per_outer_row: bool) -> Result<Logi
 
 /// `per_row` is set in a plan per outer row, and names the guards that become columns.
 fn copy_in(plan: LogicalPlan, is_grouped: bool, per_row: Option<&AliasGenerator>) -> Result<Transformed<LogicalPlan>> {
-    let plan = if per_row.is_some() { with_subqueries_above_join(plan)? } else { plan };
+    let plan = if per_row.is_some() { with_subqueries_in_filter(plan)? } else { plan };
     let is_input_grouped = match &plan {
         LogicalPlan::Aggregate(it) if it.group_expr.is_empty() && per_row.is_none() => true,
         LogicalPlan::Window(_) => true,
@@ -107,13 +107,43 @@ fn copy_in(plan: LogicalPlan, is_grouped: bool, per_row: Option<&AliasGenerator>
     with_named_guards(node, inputs.named.take()).map(Transformed::yes)
 }
 
-/// Makes a filter of an inner join's `ON` that has a subquery, since only a single input can get further columns.
-fn with_subqueries_above_join(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let LogicalPlan::Join(mut join @ Join { join_type: JoinType::Inner, .. }) = plan else { return Ok(plan) };
-    match join.filter.take_if(|it| has_subquery(it)) {
-        Some(condition) => Filter::try_new(condition, Arc::new(LogicalPlan::Join(join))).map(LogicalPlan::Filter),
-        None => Ok(LogicalPlan::Join(join)),
+/// Makes a filter of the subqueries in a join's `ON`, since only a single input can get further columns.
+fn with_subqueries_in_filter(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Join(mut join) = plan else { return Ok(plan) };
+    match join.join_type {
+        JoinType::Inner if let Some(condition) = join.filter.take_if(|it| has_subquery(it)) => {
+            return Filter::try_new(condition, Arc::new(LogicalPlan::Join(join))).map(LogicalPlan::Filter);
+        }
+        JoinType::Left => filter_nullable_side(&mut join.filter, &mut join.right)?,
+        JoinType::Right => filter_nullable_side(&mut join.filter, &mut join.left)?,
+        _ => {}
     }
+    Ok(LogicalPlan::Join(join))
+}
+
+/// If an outer join's `ON` has several subqueries, moves the parts that read only the `side` that can be null into a filter
+/// of it. Those after the last subquery stay if a part that reads the other side guards them.
+fn filter_nullable_side(on: &mut Option<Expr>, side: &mut Arc<LogicalPlan>) -> Result<()> {
+    let parts = on.clone().map(split_conjunction_owned).unwrap_or_default();
+    let mut subqueries = 0;
+    for part in &parts {
+        part.apply(|term| {
+            subqueries += usize::from(needs_join(term));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    let Some(last) = parts.iter().rposition(has_subquery).filter(|_| subqueries > 1) else { return Ok(()) };
+    let (mut moved, mut kept) = (Vec::new(), Vec::new());
+    for (place, part) in parts.into_iter().enumerate() {
+        let is_of_side = !part.is_volatile() && part.column_refs().iter().all(|it| side.schema().has_column(it));
+        let list = if is_of_side && (place <= last || kept.is_empty()) { &mut moved } else { &mut kept };
+        list.push(part);
+    }
+    if let Some(condition) = conjunction(moved) {
+        *side = Arc::new(LogicalPlan::Filter(Filter::try_new(condition, side.clone())?));
+        *on = conjunction(kept);
+    }
+    Ok(())
 }
 
 /// Computes [`Inputs::named`] below the node. Each may read those before it.
