@@ -8,7 +8,7 @@ use super::{OperatorChain, Translator, aggregate, column, place_in, project_as, 
 use crate::durations;
 use crate::functions::{self, APPROX_DISTINCT};
 use baton_types::{
-    ColumnType,
+    ColumnType, json,
     scan::{self, Filter, Function},
 };
 use datafusion::{
@@ -99,7 +99,19 @@ pub fn in_two_steps(aggregate: &Aggregate, scan_number: usize) -> Result<Option<
 fn finer_key(key: Expr, chain: &mut OperatorChain) -> Result<Expr> {
     match Translator(&chain.table).value(&key).filter(|value| chain.residual.is_empty() || !value.can_fail()) {
         Some(value) => Ok(chain.outputs.value(value)),
-        None => chain.inputs_of(key),
+        None => inputs_in_every_row(key, chain),
+    }
+}
+
+/// Adds the inputs of a value that is computed for each row of the chain. The input of an equality key is its JSON value,
+/// which a summary may have without the columns that it is made of.
+fn inputs_in_every_row(value: Expr, chain: &mut OperatorChain) -> Result<Expr> {
+    match value {
+        Expr::ScalarFunction(mut call) if call.name() == json::EQUALITY_KEY_FUNCTION => {
+            call.args = call.args.into_iter().map(|it| finer_key(it, chain)).collect::<Result<_>>()?;
+            Ok(Expr::ScalarFunction(call))
+        }
+        other => chain.inputs_of(other),
     }
 }
 
@@ -131,6 +143,7 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
 impl Step {
     /// Adds the aggregate's inputs to the scan's keys, and rewrites the aggregate to read those keys.
     fn read_inputs(mut self, chain: &mut OperatorChain) -> Result<Self> {
+        let is_of_all_rows = matches!(&self, Self::Reapply(call) if call.params.filter.is_none());
         let inputs: Vec<&mut Expr> = match &mut self {
             Self::Merge(_, _, above) => above.iter_mut().collect(),
             Self::ByTime(call) => call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).collect(),
@@ -140,7 +153,11 @@ impl Step {
             }
         };
         for input in inputs {
-            *input = chain.inputs_of(input.clone())?;
+            *input = if is_of_all_rows {
+                inputs_in_every_row(input.clone(), chain)
+            } else {
+                chain.inputs_of(input.clone())
+            }?;
         }
         Ok(self)
     }

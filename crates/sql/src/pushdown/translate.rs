@@ -88,6 +88,8 @@ impl Translator<'_> {
     }
 
     fn is_null(self, expr: &Expr) -> Option<Condition> {
+        // Nodes may lack the key, which is null only for null.
+        let expr = keyed_json(expr).unwrap_or(expr);
         match hole(expr) {
             Some(hole) => Some(Condition::Is(hole, Value::Null)),
             None => Some(Condition::Fixed(template::is_null(&self.operand(expr)?))),
@@ -296,6 +298,12 @@ pub fn literal(expr: &Expr) -> Option<Value> {
 
 fn text(expr: &Expr) -> Option<String> {
     if let Value::String(text) = literal(expr)? { Some(text) } else { None }
+}
+
+/// The JSON value of which `expr` is the equality key, if it is one.
+pub fn keyed_json(expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    call.args.first().filter(|_| call.name() == baton_types::json::EQUALITY_KEY_FUNCTION)
 }
 
 pub fn is_time(expr: &Expr) -> bool {
