@@ -17,7 +17,7 @@ use baton_types::{
     functions::{TEXT_TO_LONG, TEXT_TO_NUMBER, WITH_ALL_DIGITS, through_doubles},
     json,
     sample::{Need, Sampling},
-    scan::{Call, Expr, Filter, Output, Scan},
+    scan::{Call, Expr, Filter, Output, Scan, Top},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
@@ -31,8 +31,8 @@ pub struct Translation {
     conditions: Vec<(Filter, Filter)>,
     /// What the summary's filter tests. A scan's filter may test those more narrowly.
     tested: Vec<(Expr, Expr)>,
-    /// What its text now selects beside what the summary has, such as `1.0` beside the JSON value `1`.
-    lacked: Vec<(Expr, Value)>,
+    /// The lists of its filter that now have more values, such as `1.0` beside the JSON value `1`. A scan may list fewer.
+    lists: Vec<(Filter, Filter)>,
 }
 
 impl Translation {
@@ -55,9 +55,11 @@ impl Translation {
         }
         translation.add_condition(&now.filter, &stored.filter);
         translation.add_tested(&now.filter, &stored.filter);
-        let kept = listed(stored);
-        translation.lacked = listed(now);
-        translation.lacked.retain(|it| !kept.contains(it) && kept.iter().any(|(value, _)| *value == it.0));
+        for (now, stored) in pairs(&now.filter.conjuncts(), &stored.filter.conjuncts()).into_iter().flatten() {
+            if matches!((now, stored), (Filter::In(it, _), Filter::In(same, _)) if it == same) && now != stored {
+                translation.lists.push(((*now).clone(), (*stored).clone()));
+            }
+        }
         Some(translation)
     }
 
@@ -129,9 +131,21 @@ impl Translation {
         }
     }
 
+    /// A condition of a scan that lists some of what the summary's filter lists now, without what the summary lacks.
+    fn within_lists(&self, condition: &Filter) -> Option<Filter> {
+        let Filter::In(tested, asked) = condition else { return None };
+        self.lists.iter().find_map(|lists| {
+            let (Filter::In(same, now), Filter::In(_, stored)) = lists else { return None };
+            let kept: Vec<_> = asked.iter().filter(|it| stored.contains(it)).cloned().collect();
+            let is_within = same == tested && asked.iter().all(|it| now.contains(it));
+            (is_within && !kept.is_empty()).then(|| Filter::In(tested.clone(), kept))
+        })
+    }
+
     /// Leaves out each part that this release too may have stored, for a text with another meaning. That is for a summary
     /// whose own text is not known.
     fn without_ambiguous(mut self) -> Self {
+        self.lists.clear();
         for values in [&mut self.values, &mut self.tested] {
             values.retain(|(now, stored)| {
                 ambiguous_parts(|mut visit| now.walk(&mut visit))
@@ -146,18 +160,22 @@ impl Translation {
 
     /// Leaves out each part that the query has in the earlier dialect too, in which its scans are `earlier`. The query then
     /// does not have the summary's text, but another that has always meant what that text means now. Leaves out all if
-    /// the query spells out a value that the summary lacks.
+    /// the query spells a JSON number of some part in another way, since the two now compile alike.
     fn for_query(self, earlier: &[TableScan]) -> Self {
         let none = || Self { table: self.table.clone(), ..Self::default() };
-        if earlier.iter().flat_map(|it| listed(&it.scan)).any(|it| self.lacked.contains(&it)) {
+        let asked = Constants::of(|found| _ = earlier.iter().try_for_each(|it| found.in_scan(&it.scan)));
+        let of_values = self.values.iter().map(|it| Constants::of(|found| _ = found.in_value(&it.1)));
+        let of_conditions = self.conditions.iter().map(|it| Constants::of(|found| _ = found.in_filter(&it.1)));
+        if of_values.chain(of_conditions).any(|stored| asked.respells(&stored)) {
             return none();
         }
         let is_new = |part: Self| earlier.iter().all(|scan| part.apply(scan).is_none());
-        let (mut values, mut conditions, mut tested) = (self.values, self.conditions, self.tested);
+        let Self { mut values, mut conditions, mut tested, mut lists, .. } = self;
         values.retain(|it| is_new(Self { values: vec![it.clone()], ..none() }));
         conditions.retain(|it| is_new(Self { conditions: vec![it.clone()], ..none() }));
         tested.retain(|it| is_new(Self { tested: vec![it.clone()], ..none() }));
-        Self { values, conditions, tested, ..none() }
+        lists.retain(|it| is_new(Self { lists: vec![it.clone()], ..none() }));
+        Self { values, conditions, tested, lists, ..none() }
     }
 
     /// Visits every expression in the parts that it replaces.
@@ -169,7 +187,12 @@ impl Translation {
     /// The scan with the summary's stored expressions, if it has any of their texts.
     fn apply(&self, asked: &TableScan) -> Option<TableScan> {
         let scan = asked.scan.map_children(&mut |it| self.value(it, &[]), &mut |it| self.filter(it, &[]))?;
-        let scan = Scan { filter: self.filter(&asked.scan.filter, &self.tested)?, ..scan };
+        let narrow = |part: Filter| self.within_lists(&part).unwrap_or(part);
+        let filter = match self.filter(&asked.scan.filter, &self.tested)? {
+            Filter::All(parts) => Filter::All(parts.into_iter().map(narrow).collect()),
+            only => narrow(only),
+        };
+        let scan = Scan { filter, ..scan };
         (asked.table == self.table && scan != *asked.scan).then(|| TableScan { scan: Arc::new(scan), ..asked.clone() })
     }
 }
@@ -196,21 +219,56 @@ fn operator_may_give(pattern: &Expr) -> bool {
     !has_wildcard(text) || text.starts_with("(?s)") || text.starts_with("(?is)")
 }
 
-/// Each value in a list of the scan, with what is tested for it.
-fn listed(scan: &Scan) -> Vec<(Expr, Value)> {
-    type Found = RefCell<Vec<(Expr, Value)>>;
-    fn value(it: &Expr, found: &Found) -> Option<Expr> {
-        it.map_children(&mut |it| value(it, found), &mut |it| filter(it, found))
+/// The strings in some expressions that may be JSON, each with its equality key and the place where it is used.
+#[derive(Default)]
+struct Constants(RefCell<Vec<(Place, String, String)>>);
+
+#[derive(PartialEq)]
+enum Place {
+    /// The list for which this value is tested.
+    List(Expr),
+    /// Anywhere in a computed value.
+    Literal,
+}
+
+impl Constants {
+    fn of(find: impl FnOnce(&Self)) -> Self {
+        let found = Self::default();
+        find(&found);
+        found
     }
-    fn filter(it: &Filter, found: &Found) -> Option<Filter> {
-        if let Filter::In(tested, list) = it {
-            found.borrow_mut().extend(list.iter().map(|item| (tested.clone(), item.clone())));
+
+    fn add(&self, place: Place, constant: &Value) {
+        if let Value::String(text) = constant {
+            self.0.borrow_mut().push((place, json::equality_key(text), text.to_string()));
         }
-        it.map_children(&mut |it| value(it, found), &mut |it| filter(it, found))
     }
-    let found = Found::default();
-    scan.map_children(&mut |it| value(it, &found), &mut |it| filter(it, &found));
-    found.into_inner()
+
+    fn in_scan(&self, scan: &Scan) -> Option<()> {
+        scan.map_children(&mut |it| self.in_value(it), &mut |it| self.in_filter(it)).map(drop)
+    }
+
+    fn in_value(&self, value: &Expr) -> Option<Expr> {
+        if let Expr::Literal(constant, _) = value {
+            self.add(Place::Literal, constant);
+        }
+        value.map_children(&mut |it| self.in_value(it), &mut |it| self.in_filter(it))
+    }
+
+    fn in_filter(&self, filter: &Filter) -> Option<Filter> {
+        if let Filter::In(tested, list) = filter {
+            list.iter().for_each(|item| self.add(Place::List(tested.clone()), item));
+        }
+        filter.map_children(&mut |it| self.in_value(it), &mut |it| self.in_filter(it))
+    }
+
+    /// Whether one of these is not among the `others`, but equals one of them as JSON.
+    fn respells(&self, others: &Self) -> bool {
+        let others = others.0.borrow();
+        let is_other_spelling =
+            |it: &(_, _, _)| !others.contains(it) && others.iter().any(|other| other.0 == it.0 && other.1 == it.1);
+        self.0.borrow().iter().any(is_other_spelling)
+    }
 }
 
 fn pairs<'a, T>(now: &'a [T], stored: &'a [T]) -> Option<impl Iterator<Item = (&'a T, &'a T)>> {
@@ -234,6 +292,26 @@ fn without_calls(scan: &Scan, is_chosen: fn(&str) -> bool) -> Option<Scan> {
         it.map_children(&mut |it| value(it, is_chosen), &mut |it| filter(it, is_chosen))
     }
     scan.map_children(&mut |it| value(it, is_chosen), &mut |it| filter(it, is_chosen))
+}
+
+/// A scan that needs the same rows or summaries as `scan`, and that nodes at `format` can run. Its values mean nothing: each
+/// call that they lack only reads its arguments.
+fn with_stand_ins(scan: &Scan, format: Format) -> Option<Scan> {
+    fn value(it: &Expr, format: Format) -> Option<Expr> {
+        let known = it.map_children(&mut |it| value(it, format), &mut |it| filter(it, format))?;
+        let null = Expr::Literal(Value::Null, it.kind());
+        Some(match &known {
+            Expr::Call(call) if format.check(&known).is_err() => {
+                let read = call.arguments.iter().filter(|it| !matches!(it, Expr::Literal(..)));
+                Expr::Case(read.map(|it| (Filter::IsNull(it.clone()), null.clone())).collect(), Box::new(null))
+            }
+            _ => known,
+        })
+    }
+    fn filter(it: &Filter, format: Format) -> Option<Filter> {
+        it.map_children(&mut |it| value(it, format), &mut |it| filter(it, format))
+    }
+    scan.map_children(&mut |it| value(it, format), &mut |it| filter(it, format))
 }
 
 /// The texts for a summary that no table file declares. One leaves out the conversions of strings to longs, as queries
@@ -337,6 +415,17 @@ pub struct Translating {
 }
 
 impl Translating {
+    /// Whether a scan that the nodes cannot run yet would get `rows_gone` if they could. If not, it keeps its meaning.
+    async fn would_find_rows_gone(&self, asked: &TableScan) -> Result<bool, QueryError> {
+        let Some(scan) = with_stand_ins(&asked.scan, self.inner.format()) else { return Ok(false) };
+        let scan = Scan { top: Some(Top { order: Vec::new(), limit: Some(1) }), ..scan };
+        match self.inner.scan(&TableScan { scan: Arc::new(scan), stages: Vec::new(), ..asked.clone() }).await {
+            Err(QueryError::RowsGone(_)) => Ok(true),
+            Ok(_) | Err(QueryError::Invalid(_) | QueryError::Unsupported(_) | QueryError::TooLarge(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn read<T, Reading: Future<Output = Result<T, QueryError>>>(
         &self,
         asked: &TableScan,
@@ -354,8 +443,12 @@ impl Translating {
             Err(error) if is_unanswered(&error) => error,
             result => return result,
         };
-        for translation in &self.translations {
-            let Some(translated) = translation.apply(asked) else { continue };
+        let all_translated: Vec<_> = self.translations.iter().filter_map(|it| it.apply(asked)).collect();
+        let is_gone = matches!(refusal, QueryError::RowsGone(_));
+        if all_translated.is_empty() || !is_gone && !self.would_find_rows_gone(asked).await? {
+            return Err(refusal);
+        }
+        for translated in all_translated {
             match read(translated).await {
                 Err(error) if is_unanswered(&error) => {}
                 result => return result,

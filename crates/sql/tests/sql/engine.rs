@@ -7,7 +7,7 @@ use baton_types::{
     scan::{Expr, Filter},
     time,
 };
-use std::ops::Bound;
+use std::{ops::Bound, sync::Arc};
 
 #[tokio::test]
 async fn parameters_work_anywhere() {
@@ -220,12 +220,8 @@ async fn tries_beside(sql: &str, format: Format, texts: [serde_json::Value; 2]) 
     tries_in_table(SPEC, sql, format, texts).await
 }
 
-async fn tries_in_table(
-    table: &str,
-    sql: &str,
-    format: Format,
-    [declared, stored]: [serde_json::Value; 2],
-) -> Vec<String> {
+/// A table whose rows are gone: see [`tries_beside`].
+async fn with_earlier_summary(table: &str, format: Format, [declared, stored]: [serde_json::Value; 2]) -> Arc<Fixture> {
     let (fixture, mut spec) = (Fixture::sample(), TableSpec::from_json(table).unwrap());
     spec.summaries = vec![serde_json::from_value(stored).unwrap()];
     let mut spec = ENGINE.compile_summaries(spec).await.unwrap();
@@ -235,6 +231,11 @@ async fn tries_in_table(
     (*fixture.spec.lock(), *fixture.format.lock()) = (spec.into(), format);
     let missing = Missing { table: "events".into(), interval: Interval::ALL, reason: String::new() };
     *fixture.failure.lock() = Some(QueryError::RowsGone(vec![missing]));
+    fixture
+}
+
+async fn tries_in_table(table: &str, sql: &str, format: Format, texts: [serde_json::Value; 2]) -> Vec<String> {
+    let fixture = with_earlier_summary(table, format, texts).await;
     assert!(matches!(fixture.run(sql, &[], Options::default()).await, Err(QueryError::RowsGone(_))));
     let mut tries: Vec<_> =
         fixture.scans.lock().iter().map(|it| format!("{:?} then {:?}", it.scan, it.stages)).collect();
@@ -419,6 +420,58 @@ async fn an_earlier_summary_of_a_json_number_answers_only_for_its_own_spelling()
         let texts = ["ext", "TO_JSON_STRING(ext)"].map(summary);
         let tried = tries_in_table(NESTED_SPEC, &sql, Format::NEWEST, texts).await;
         assert_eq!(tried.len(), tries, "{tried:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_summary_of_a_long_json_constant_answers_only_for_its_own_spelling() {
+    let summary = |value| serde_json::json!({"aggregates": ["COUNT(*)"], "where": format!("{value} = '[1,2,3,4,5]'")});
+    for (first, tries) in [("1", 2), ("1.0", 1)] {
+        let sql = format!("SELECT COUNT(*) FROM events WHERE ext = '[{first},2,3,4,5]'");
+        let tried =
+            tries_in_table(NESTED_SPEC, &sql, Format::NEWEST, ["ext", "TO_JSON_STRING(ext)"].map(summary)).await;
+        assert_eq!(tried.len(), tries, "{tried:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_summary_of_a_list_of_json_numbers_answers_for_one_of_them() {
+    let summary = |value| serde_json::json!({"aggregates": ["COUNT(*)"], "where": format!("{value} IN ('1', '2')")});
+    for (test, tries) in [("= '2'", 2), ("= '2.0'", 1), ("IN ('2', '3')", 1), ("<> '2'", 1)] {
+        let sql = format!("SELECT COUNT(*) FROM events WHERE ext {test}");
+        let tried =
+            tries_in_table(NESTED_SPEC, &sql, Format::NEWEST, ["ext", "TO_JSON_STRING(ext)"].map(summary)).await;
+        assert_eq!(tried.len(), tries, "{tried:?}");
+    }
+}
+
+#[tokio::test]
+async fn during_an_upgrade_raw_rows_do_not_get_the_earlier_meaning_of_a_summary() {
+    let fixture = with_earlier_summary(SPEC, Format::V0_3, summary_of_earlier_log()).await;
+    let end = time::parse("2020-01-01").unwrap();
+    *fixture.rolled_up.lock() = Interval { to: end, ..Interval::ALL }.into();
+    *fixture.failure.lock() = None;
+    let part = |test| format!("SELECT LOG(2, price) FROM events WHERE __time {test} TIMESTAMP '2020-01-01' GROUP BY 1");
+    let sql = [">=", "<"].map(part).join(" UNION ALL ");
+    assert!(matches!(fixture.run(&sql, &[], Options::default()).await, Err(QueryError::RowsGone(_))));
+    let raw = Interval { from: end, ..Interval::ALL }.into();
+    let scans = fixture.scans.lock();
+    let mut of_raw_rows = scans.iter().filter(|it| !it.intervals.intersect(&raw).is_empty());
+    assert!(of_raw_rows.all(|it| !format!("{:?}", it.scan).contains("\"log\"")));
+}
+
+#[tokio::test]
+async fn during_an_upgrade_a_scan_has_computed_json_and_not_its_inputs() {
+    for (rest, expected) in [
+        ("1 FROM events GROUP BY JSON_QUERY_ARRAY(ext, '$.a')", "keys: [Call("),
+        ("COUNT(DISTINCT JSON_QUERY_ARRAY(ext, '$.a')) FROM events", "keys: [Call("),
+        ("MAX(id) FROM events WHERE JSON_QUERY(ext, '$.a') IS DISTINCT FROM '1'", "keys: []"),
+    ] {
+        let fixture = Fixture::nested();
+        *fixture.format.lock() = Format::V0_3;
+        fixture.run(&format!("SELECT {rest}"), &[], Options::default()).await.unwrap();
+        let scan = format!("{:?}", fixture.scans.lock()[0].scan);
+        assert!(scan.contains(expected), "{scan}");
     }
 }
 

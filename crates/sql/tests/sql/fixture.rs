@@ -45,7 +45,7 @@ pub struct Fixture {
     /// Every scan that was asked for.
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
-    /// The time for which only what a summary answers may be read.
+    /// The time for which only what a summary answers may be read. If there is any, a scan must also fit `format`.
     pub rolled_up: Mutex<Intervals>,
     pub format: Mutex<Format>,
     pub shares: Mutex<Shares>,
@@ -191,6 +191,9 @@ impl Snapshot for Fixture {
         };
         if let Some(error) = self.failure.lock().clone() {
             return Err(error);
+        }
+        if !self.rolled_up.lock().is_empty() {
+            self.format().check(scan).map_err(|error| QueryError::Unsupported(error.to_string()))?;
         }
         let gone = scan.intervals.intersect(&self.rolled_up.lock());
         let mut summaries = self.undeclared_summaries.lock().clone();
