@@ -13,4 +13,4 @@ each further step of arithmetic with a long or a string, and that operand. To re
 **Test.** `testing/bugs/repro/sql_json_product_rounds_longs.py`.
 
 **Cost.** Such large products need `RETURNING`, though 0.3.0 answered them. A stored condition cannot have such a product, as in 0.3.0. Until an upgrade is finished, it is
-computed above the scan. Once it has passed through `SUM`, a subquery or a function, it is a double like any other, as a bare `JSON_VALUE` in arithmetic is.
+computed above the scan. The check has since become part of [a wider one](sql_json_arithmetic_still_rounds_longs.md).

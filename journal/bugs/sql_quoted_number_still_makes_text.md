@@ -10,6 +10,7 @@ A date in a `UNION` with `NULL` shows as a time.
 **Fix.** There is one rule: numbers in quotes never make text of other numbers. `crates/sql/src/origins.rs` follows a string through every kind of plan and every
 choice. If all its values are such literals, a `CASE`, `COALESCE`, `NULLIF`, `GREATEST` or `LEAST` that has them written in it reads them as numbers. Any other meeting with
 numbers is refused once the query is planned. A branch of a `UNION` that has only nulls has no say in whether a column holds dates.
+The elements of an `ARRAY` follow the same rule, and the search goes through `UNNEST`.
 
 **Test.** `testing/bugs/repro/sql_quoted_number_still_makes_text.py`.
 

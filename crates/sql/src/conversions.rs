@@ -11,8 +11,8 @@ use crate::{
     comparisons, decimals, durations,
     error::invalid,
     exact::WIDE_INTEGER,
-    functions::{self, NAMED, TYPED_CASE, conversion::*, time::ROUND_DOWN},
-    nested::JSON,
+    functions::{self, TYPED_CASE, conversion::*, time::ROUND_DOWN},
+    nested::{JSON, calls::MAKE_ARRAY},
     origins::{self, Origin, Scope},
     values,
 };
@@ -75,15 +75,6 @@ fn has_stand_in(long: Expr) -> Expr {
 
 fn is_json_value(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
-}
-
-fn is_exact_double(expr: &Expr) -> bool {
-    match expr {
-        Expr::Negative(inner) => is_exact_double(inner),
-        Expr::TryCast(it) if it.field.data_type().is_floating() => is_exact_double(&it.expr),
-        Expr::ScalarFunction(call) if call.name() == NAMED => is_exact_double(&call.args[0]),
-        other => matches!(other, Expr::ScalarFunction(call) if call.name() == EXACT_DOUBLE),
-    }
 }
 
 /// Makes a call that reads a string as a long keep all its digits.
@@ -167,9 +158,8 @@ impl Converter<'_> {
         let (swapped, kinds) = (op.swap().unwrap_or(op), [self.kind(&left), self.kind(&right)]);
         let compares = self.release >= Format::V0_3_1 && !op.is_numerical_operators();
         match kinds {
-            _ if self.needs_exact_doubles([&left, &right], op, kinds) => {
-                self.in_exact_doubles([left, right], op, kinds)
-            }
+            [Some(Text), Some(Long)] if self.is_json_factor(&left, op) => try_cast(left, Double.arrow()) * right,
+            [Some(Long), Some(Text)] if self.is_json_factor(&right, op) => left * try_cast(right, Double.arrow()),
             [Some(Text), Some(Long | Double)] if compares && !is_spelled_out(&left) => self.compare(left, op, right),
             [Some(Long | Double), Some(Text)] if compares && !is_spelled_out(&right) => {
                 self.compare(right, swapped, left)
@@ -178,35 +168,9 @@ impl Converter<'_> {
         }
     }
 
-    /// Whether an operation is a product of a long and a choice of `JSON_VALUE`, such as a price, or goes on with one
-    /// without a further double. Such a product keeps a fraction, as a bare `JSON_VALUE` does.
-    fn needs_exact_doubles(self, operands: [&Expr; 2], op: Operator, kinds: [Option<ColumnType>; 2]) -> bool {
-        if self.release < Format::V0_3_1 || !op.is_numerical_operators() {
-            return false;
-        }
-        match kinds {
-            [Some(Text), Some(Long)] => op == Operator::Multiply && self.origin(operands[0]) == Origin::Json,
-            [Some(Long), Some(Text)] => op == Operator::Multiply && self.origin(operands[1]) == Origin::Json,
-            _ => {
-                let may_be_whole = |(it, kind)| matches!(kind, Some(Text | Long)) || is_exact_double(it);
-                operands.into_iter().any(is_exact_double) && operands.into_iter().zip(kinds).all(may_be_whole)
-            }
-        }
-    }
-
-    /// The operation in doubles. It fails where those would round a whole number.
-    fn in_exact_doubles(self, [left, right]: [Expr; 2], op: Operator, kinds: [Option<ColumnType>; 2]) -> Expr {
-        let read = |operand: Expr, kind| {
-            let double = match kind {
-                Some(Text) if self.origin(&operand) == Origin::Json => try_cast(operand, Double.arrow()),
-                Some(Text) => self.double(operand),
-                Some(Long) => cast(operand, Double.arrow()),
-                _ => return operand,
-            };
-            // A product of whole numbers is as large as its factors, or is zero.
-            if op == Operator::Multiply { double } else { call(EXACT_DOUBLE, double) }
-        };
-        typed(call(EXACT_DOUBLE, binary_expr(read(left, kinds[0]), op, read(right, kinds[1]))), Double)
+    /// Whether `text` is a choice of `JSON_VALUE` in a product, such as a price. It keeps a fraction, as a bare `JSON_VALUE` does.
+    fn is_json_factor(self, text: &Expr, op: Operator) -> bool {
+        self.release >= Format::V0_3_1 && op == Operator::Multiply && self.origin(text) == Origin::Json
     }
 
     /// Like [`Self::convert`], for an operand that is compared with values of which nothing is known but their type. For
@@ -382,10 +346,12 @@ impl ExprPlanner for Operands {
                 }
                 takes_text = arguments.iter().any(|it| is_text(it) && !spells_number(it));
             }
+            (MAKE_ARRAY, elements) if self.0 >= Format::V0_3_1 => {
+                converter.read_quoted_numbers(elements.iter_mut().collect())
+            }
             (TYPED_CASE, [value]) => {
-                if let Expr::Case(case) = value {
-                    let thens = case.when_then_expr.iter_mut().map(|(_, then)| &mut **then);
-                    converter.read_quoted_numbers(thens.chain(case.else_expr.as_deref_mut()).collect());
+                if let Expr::Case(_) = value {
+                    converter.read_quoted_numbers(origins::choices_mut(value));
                 }
                 return Ok(PlannerResult::Planned(mem::take(value)));
             }
@@ -495,7 +461,8 @@ pub fn refuse_quoted_numbers(plan: &LogicalPlan) -> Result<()> {
                 list_unions(&subquery.subquery, &mut harmless);
             }
             let choices = origins::choices(term);
-            if choices.is_empty() || kind(term) != Some(Text) {
+            let is_array = matches!(term, Expr::ScalarFunction(call) if call.name() == MAKE_ARRAY);
+            if choices.is_empty() || !is_array && kind(term) != Some(Text) {
                 return Ok(TreeNodeRecursion::Continue);
             }
             let own_kind = |value: &&Expr| match value {
@@ -505,7 +472,7 @@ pub fn refuse_quoted_numbers(plan: &LogicalPlan) -> Result<()> {
             };
             let kinds: Vec<_> = choices.iter().map(own_kind).collect();
             match has_quoted_numbers(&kinds, choices.into_iter().map(origin)) {
-                true => refusal("a CASE, a COALESCE or their like"),
+                true => refusal("a CASE, a COALESCE, an ARRAY or their like"),
                 false => Ok(TreeNodeRecursion::Continue),
             }
         };

@@ -56,6 +56,7 @@ mod summary;
 mod syntax;
 mod template;
 mod values;
+mod whole_numbers;
 mod windows;
 mod workers;
 

@@ -1,7 +1,10 @@
 //! Finds where a string comes from: from `JSON_VALUE`, or from numbers in quotes. Its type does not tell. The search goes
 //! through every kind of plan, and through each expression that picks one of its operands.
 
-use crate::functions::{NAMED, conversion::number};
+use crate::{
+    functions::{NAMED, conversion::*},
+    nested::calls::{MAKE_ARRAY, TO_ARRAY, UNNESTED},
+};
 use baton_types::json;
 use datafusion::{
     common::{
@@ -25,6 +28,10 @@ pub enum Origin {
     QuotedDouble,
     /// Any other constant, or a number. It may stand in for a JSON value.
     Fallback,
+    /// A double that was read from a string although the query has no cast. See [`crate::whole_numbers`].
+    ReadDouble,
+    /// A `SUM` of such doubles that is still to be checked.
+    ReadTotal,
     Json,
     Other,
 }
@@ -33,7 +40,21 @@ impl Origin {
     pub fn is_quoted_number(self) -> bool {
         matches!(self, Self::QuotedLong | Self::QuotedDouble)
     }
+
+    pub fn is_read_double(self) -> bool {
+        matches!(self, Self::ReadDouble | Self::ReadTotal)
+    }
 }
+
+/// The label with which [`NAMED`] marks an [`Origin::ReadDouble`].
+pub const READ_DOUBLE: &str = "read as a double";
+
+pub fn is_marked(expr: &Expr) -> bool {
+    let label = |it: &Expr| it.as_literal().and_then(|it| it.try_as_str()?) == Some(READ_DOUBLE);
+    matches!(expr, Expr::ScalarFunction(call) if call.name() == NAMED && call.args.get(1).is_some_and(label))
+}
+
+const CHOOSING: [&str; 5] = ["coalesce", "greatest", "least", "nullif", MAKE_ARRAY];
 
 /// What is known of the columns that an expression reads.
 #[derive(Clone, Copy)]
@@ -73,9 +94,17 @@ pub fn outer_columns(plan: &LogicalPlan) -> Result<Vec<(Column, Origin)>> {
 pub fn choices(expr: &Expr) -> Vec<&Expr> {
     match expr {
         Expr::Case(it) => it.when_then_expr.iter().map(|(_, then)| &**then).chain(it.else_expr.as_deref()).collect(),
-        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "greatest" | "least" | "nullif") => {
-            call.args.iter().collect()
+        Expr::ScalarFunction(call) if CHOOSING.contains(&call.name()) => call.args.iter().collect(),
+        _ => Vec::new(),
+    }
+}
+
+pub fn choices_mut(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::Case(it) => {
+            it.when_then_expr.iter_mut().map(|(_, then)| &mut **then).chain(it.else_expr.as_deref_mut()).collect()
         }
+        Expr::ScalarFunction(call) if CHOOSING.contains(&call.name()) => call.args.iter_mut().collect(),
         _ => Vec::new(),
     }
 }
@@ -96,6 +125,9 @@ impl Scope<'_> {
                 "min" | "max" | "first_value" | "last_value" | "nth_value" | "lag" | "lead" | "nullif" | NAMED,
                 [first, ..],
             ) => self.origin(first),
+            // The sum of a bare `JSON_VALUE` is one of doubles.
+            ("sum", [value]) if is_marked(value) => Origin::ReadDouble,
+            ("sum", [value]) if self.origin(value).is_read_double() => Origin::ReadTotal,
             _ => Origin::Other,
         };
         let origin = match expr {
@@ -107,7 +139,12 @@ impl Scope<'_> {
             },
             Expr::Placeholder(_) => Origin::Fallback,
             Expr::Cast(it) if it.field.data_type().is_numeric() => Origin::Fallback,
-            Expr::Cast(it) => Some(of(&it.expr)).filter(|it| *it <= Origin::Fallback).unwrap_or(Origin::Other),
+            Expr::Cast(it) => match of(&it.expr) {
+                Origin::Json | Origin::Other => Origin::Other,
+                origin => origin.min(Origin::Fallback),
+            },
+            Expr::Negative(it) => Some(of(it)).filter(|it| it.is_read_double()).unwrap_or(Origin::Other),
+            _ if is_marked(expr) => Origin::ReadDouble,
             Expr::Alias(it) => of(&it.expr),
             Expr::Column(column) => of_column(column, self.inputs, self.outer),
             Expr::OuterReferenceColumn(_, column) => {
@@ -117,6 +154,13 @@ impl Scope<'_> {
             Expr::Case(_) => return chosen(),
             Expr::ScalarFunction(call) => match call.name() {
                 json::VALUE_FUNCTION => Origin::Json,
+                EXACT_DIGITS => of(&call.args[0]),
+                EXACT_SUM | EXACT_DIFFERENCE | EXACT_PRODUCT | EXACT_TOTAL => Origin::ReadDouble,
+                // An array has the origin of its elements.
+                MAKE_ARRAY => Some(chosen()).filter(|it| it.is_quoted_number()).unwrap_or(Origin::Other),
+                TO_ARRAY | UNNESTED => {
+                    call.args.first().map(of).filter(|it| it.is_quoted_number()).unwrap_or(Origin::Other)
+                }
                 "coalesce" => return chosen(),
                 // This is how `CAST(NULL AS DATE)` is rewritten.
                 "date_trunc" if call.args.get(1).is_some_and(|it| of(it) == Origin::Null) => Origin::Null,
@@ -154,6 +198,9 @@ pub fn of_place(plan: &LogicalPlan, place: usize, outer: &[(Column, Origin)]) ->
         LogicalPlan::Values(it) => it.values.iter().map(|row| of(row.get(place))).max().unwrap_or(Origin::Other),
         LogicalPlan::Window(it) if let Some(own) = place.checked_sub(it.input.schema().fields().len()) => {
             of(it.window_expr.get(own))
+        }
+        LogicalPlan::Unnest(it) => {
+            it.dependency_indices.get(place).map_or(Origin::Other, |place| of_place(&it.input, *place, outer))
         }
         LogicalPlan::Subquery(it) => of_place(&it.subquery, place, outer),
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::Distinct(Distinct::All(_)) => {

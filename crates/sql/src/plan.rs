@@ -25,7 +25,7 @@ use crate::{
     relations::DruidRelations,
     rewrite::{self, Now},
     shape::{Argument, Shape},
-    subqueries, syntax, values,
+    subqueries, syntax, values, whole_numbers,
 };
 use baton_pg_catalog::Type;
 use baton_types::{
@@ -411,6 +411,7 @@ impl Planner {
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
+        let plan = if release >= Format::V0_3_1 { whole_numbers::guard(plan, dialect)? } else { plan };
         nested::lower::lower(plan, zone, dialect)
     }
 

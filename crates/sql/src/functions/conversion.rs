@@ -15,6 +15,14 @@ pub use baton_types::functions::{
 
 /// Passes on a double that stands in for a long, and fails if it is too large to have all the digits of one.
 pub const EXACT_DOUBLE: &str = "exact_double";
+/// Passes on a string, and fails if it spells a whole number that large.
+pub const EXACT_DIGITS: &str = "exact_digits";
+/// Like [`EXACT_DOUBLE`], for a sum that may be one of floats. Beyond all 64-bit numbers it is taken for that.
+pub const EXACT_TOTAL: &str = "exact_total";
+/// Operators on doubles, which fail if two smaller whole numbers give one that large.
+pub const EXACT_SUM: &str = "exact_double_sum";
+pub const EXACT_DIFFERENCE: &str = "exact_double_difference";
+pub const EXACT_PRODUCT: &str = "exact_double_product";
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
 
@@ -34,12 +42,15 @@ pub const FUNCTIONS: &[Definition] = &[
         Ok(if equal == Value::Null { Value::Long(i64::MIN) } else { equal })
     }),
     define(DIGITS_TO_WHOLE, &[Text], 1..=1, Long, to_whole),
-    define(EXACT_DOUBLE, &[Double], 1..=1, Double, |c| match c.double(0) {
-        large if large.is_finite() && large.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64 => Err(invalid(format!(
-            "{large:e} may have lost digits in arithmetic with JSON_VALUE; write RETURNING BIGINT or RETURNING DOUBLE"
-        ))),
-        double => Ok(Value::Double(double)),
+    define(EXACT_DOUBLE, &[Double], 1..=1, Double, |c| exact(c.double(0), true)),
+    define(EXACT_DIGITS, &[Text], 1..=1, Text, |c| {
+        let text = c.text(0);
+        exact(number(text).unwrap_or_default(), is_written_whole(text)).map(|_| Value::String(text.into()))
     }),
+    define(EXACT_TOTAL, &[Double], 1..=1, Double, |c| exact(c.double(0), c.double(0).abs() <= u64::MAX as f64)),
+    define(EXACT_SUM, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left + right)),
+    define(EXACT_DIFFERENCE, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left - right)),
+    define(EXACT_PRODUCT, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left * right)),
     define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))),
     define(
         TRY_TEXT_TO_BOOLEAN,
@@ -57,6 +68,29 @@ pub const FUNCTIONS: &[Definition] = &[
 /// The number that a string spells. `nan` and `inf` spell none.
 pub fn number(text: &str) -> Option<f64> {
     text.trim().parse().ok().filter(|number: &f64| number.is_finite())
+}
+
+const FIRST_INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// Whether a number has no exponent, and only zeros after its point.
+fn is_written_whole(text: &str) -> bool {
+    let fraction = text.trim().split_once('.').map_or("", |it| it.1);
+    !text.contains(['e', 'E']) && fraction.bytes().all(|it| it == b'0')
+}
+
+fn exact(double: f64, is_whole: bool) -> Result<Value> {
+    if is_whole && double.abs() >= FIRST_INEXACT {
+        return Err(invalid(format!(
+            "{double:e} may have lost digits, since arithmetic reads a string as a double; \
+            write a CAST, or RETURNING BIGINT or RETURNING DOUBLE in JSON_VALUE"
+        )));
+    }
+    Ok(Value::Double(double))
+}
+
+fn exact_result(call: &Call, operator: fn(f64, f64) -> f64) -> Result<Value> {
+    let operands = [call.double(0), call.double(1)];
+    exact(operator(operands[0], operands[1]), operands.iter().all(|it| it.fract() == 0.0 && it.abs() < FIRST_INEXACT))
 }
 
 /// Parses a string as a long, rounding a fraction with `round`. A number out of range becomes the nearest long, so it

@@ -8,7 +8,11 @@ use super::literals;
 use crate::{
     Dialect,
     error::{flow, invalid, unsupported},
-    functions::json::{TIME_TEXT, unsupported_path},
+    functions::{
+        NAMED,
+        json::{TIME_TEXT, unsupported_path},
+    },
+    origins::READ_DOUBLE,
     parse,
 };
 use baton_types::{Format, json};
@@ -138,10 +142,10 @@ fn rewrite(expr: &mut Expr, dialect: Dialect) -> Result<()> {
             rewrite_call(expr, dialect)?;
         }
         Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
-            read_as_number(left);
-            read_as_number(right);
+            read_as_number(left, dialect);
+            read_as_number(right, dialect);
         }
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr, dialect),
         Expr::Function(_) => rewrite_call(expr, dialect)?,
         _ => {}
     }
@@ -237,11 +241,14 @@ fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Resu
 }
 
 /// `JSON_VALUE` without `RETURNING` gives a string, except where only a number will do.
-fn read_as_number(expr: &mut Expr) {
+fn read_as_number(expr: &mut Expr, dialect: Dialect) {
     match expr {
-        Expr::Nested(inner) => read_as_number(inner),
+        Expr::Nested(inner) => read_as_number(inner, dialect),
         Expr::Function(function) if is_named(&function.name, json::VALUE_FUNCTION) => {
             *expr = scalar_cast(CastKind::Cast, take(expr), DataType::DoublePrecision);
+            if dialect.release >= Format::V0_3_1 {
+                *expr = call(NAMED, [take(expr), Expr::value(Value::SingleQuotedString(READ_DOUBLE.into()))]);
+            }
         }
         _ => {}
     }
@@ -296,7 +303,7 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         if is_named(name, "unnest") {
             *first = call(TO_ARRAY, [take(first)]);
         } else if NUMERIC_FUNCTIONS.iter().any(|numeric| is_named(name, numeric)) {
-            read_as_number(first);
+            read_as_number(first, dialect);
         }
     }
     Ok(())

@@ -1,0 +1,172 @@
+//! Keeps whole numbers from being rounded by a double that the query did not ask for.
+//!
+//! Arithmetic reads `JSON_VALUE`, and a string beside a string, as a double, since it may have a fraction. Such a double
+//! [stands in](Origin::ReadDouble) for a long as well. So the query fails if a whole number from 2^53 on is read into one, is
+//! computed from two, or becomes a double by meeting one. A value that is still that large was written as a float, like
+//! `1e300`. Beside any other double, arithmetic is that of doubles.
+
+use crate::{
+    Dialect,
+    functions::{self, NAMED, conversion::*},
+    origins::{self, Origin, READ_DOUBLE, Scope},
+};
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::{
+        DFSchema,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::Result,
+    logical_expr::{
+        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, expr_rewriter::NamePreserver, lit,
+        utils::merge_schema,
+    },
+};
+use std::{mem, sync::Arc};
+
+/// Adds the checks to a plan whose types are resolved.
+pub fn guard(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
+    let mut reads_text = false;
+    crate::bounds::for_each_term(&plan, |term| {
+        reads_text |=
+            origins::is_marked(term) || matches!(term, Expr::TryCast(it) if it.field.data_type().is_floating())
+    })?;
+    if !reads_text {
+        return Ok(plan);
+    }
+    let outer = origins::outer_columns(&plan)?;
+    let guard_node = |mut node: LogicalPlan| {
+        if let LogicalPlan::Union(_) = node {
+            guard_union(&mut node);
+            return Ok(Transformed::yes(node));
+        }
+        let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
+        let inputs: Vec<_> = inputs.iter().collect();
+        let scope = Scope { schema: &merge_schema(&inputs), inputs: &inputs, outer: &outer };
+        let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !dialect.is_summary;
+        let names = NamePreserver::new(&node);
+        let rewrite = |expr: Expr| {
+            let name = names.save(&expr);
+            let guarded = expr.transform_up(|term| Ok(Transformed::yes(guard_term(term, scope, shows_totals))))?;
+            Ok(guarded.update_data(|expr| name.restore(expr)))
+        };
+        node.map_expressions(|expr| match expr {
+            Expr::GroupingSet(_) => expr.map_children(rewrite),
+            _ => rewrite(expr),
+        })
+    };
+    plan.transform_up_with_subqueries(guard_node).data()
+}
+
+fn wrap(expr: &mut Expr, function: &str) {
+    *expr = functions::call(function, None, vec![mem::take(expr)]);
+}
+
+fn marked(expr: Expr) -> Expr {
+    functions::library_call(NAMED, vec![expr, lit(READ_DOUBLE)])
+}
+
+/// The string that `double` reads, unless the query wrote that cast.
+fn text_of<'a>(double: &'a mut Expr, schema: &DFSchema) -> Option<&'a mut Expr> {
+    let is_marked = origins::is_marked(double);
+    let mut read = double;
+    while is_marked && matches!(read, Expr::ScalarFunction(call) if call.name() == NAMED) {
+        let Expr::ScalarFunction(call) = read else { return None };
+        read = &mut call.args[0];
+    }
+    let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) = read else {
+        return None;
+    };
+    if !field.data_type().is_floating() {
+        return None;
+    }
+    if value.get_type(schema).ok()?.is_string() {
+        return Some(value);
+    }
+    let Expr::Case(case) = &mut **value else { return None };
+    match &mut *case.when_then_expr[0].1 {
+        Expr::ScalarFunction(call) if call.name() == TEXT_TO_EQUAL_DOUBLE => call.args.first_mut(),
+        _ => None,
+    }
+}
+
+/// Whether `expr` is a long that became a double only by meeting one. A cast that the query wrote is inside [`NAMED`].
+fn is_widened(expr: &Expr, schema: &DFSchema) -> bool {
+    matches!(expr, Expr::Cast(it) if *it.field.data_type() == DataType::Float64
+        && it.expr.get_type(schema).is_ok_and(|kind| kind.is_integer()))
+}
+
+fn guard_long(expr: &mut Expr, schema: &DFSchema) {
+    match expr {
+        Expr::Alias(alias) => guard_long(&mut alias.expr, schema),
+        _ if is_widened(expr, schema) => wrap(expr, EXACT_DOUBLE),
+        _ => {}
+    }
+}
+
+fn guard_text(expr: &mut Expr, schema: &DFSchema) -> bool {
+    text_of(expr, schema).map(|text| wrap(text, EXACT_DIGITS)).is_some()
+}
+
+/// Guards one term, whose operands are guarded already.
+fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
+    let schema = scope.schema;
+    if !origins::choices(&term).is_empty() {
+        if origins::choices(&term).into_iter().any(|it| scope.origin(it).is_read_double()) {
+            origins::choices_mut(&mut term).into_iter().for_each(|it| guard_long(it, schema));
+        }
+        return term;
+    }
+    if shows_totals && matches!(term, Expr::Column(_)) && scope.origin(&term) == Origin::ReadTotal {
+        wrap(&mut term, EXACT_TOTAL);
+        return term;
+    }
+    let is_read = |it: &mut Expr| text_of(it, schema).is_some() || scope.origin(it).is_read_double();
+    match &mut term {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_numerical_operators() => {
+            let is_exact = match (is_read(left), is_read(right)) {
+                (true, false) => is_widened(right, schema),
+                (false, true) => is_widened(left, schema),
+                (both, _) => both,
+            };
+            if !is_exact {
+                return term;
+            }
+            guard_text(left, schema);
+            guard_text(right, schema);
+            guard_long(left, schema);
+            // To divide by a long that large leaves only a fraction.
+            if *op != Operator::Divide {
+                guard_long(right, schema);
+            }
+            let function = match op {
+                Operator::Plus => EXACT_SUM,
+                Operator::Minus => EXACT_DIFFERENCE,
+                Operator::Multiply => EXACT_PRODUCT,
+                _ => return marked(term),
+            };
+            return functions::call(function, None, vec![mem::take(left), mem::take(right)]);
+        }
+        Expr::Negative(value) => _ = guard_text(value, schema),
+        Expr::ScalarFunction(call) if matches!(call.name(), "abs" | "ceil" | "floor" | "round" | "trunc") => {
+            guard_text(&mut call.args[0], schema);
+            if is_read(&mut call.args[0]) {
+                return marked(term);
+            }
+        }
+        _ => {}
+    }
+    term
+}
+
+/// Guards the longs that a `UNION` joins to such doubles. Their casts are in the projections of its branches.
+fn guard_union(node: &mut LogicalPlan) {
+    let places = 0..node.schema().fields().len();
+    let places: Vec<_> = places.filter(|place| origins::of_place(node, *place, &[]).is_read_double()).collect();
+    let LogicalPlan::Union(union) = node else { return };
+    for branch in &mut union.inputs {
+        if let LogicalPlan::Projection(top) = Arc::make_mut(branch) {
+            places.iter().for_each(|place| guard_long(&mut top.expr[*place], top.input.schema()));
+        }
+    }
+}
