@@ -13,5 +13,5 @@ fails if a whole number from 2^53 on is read into one, is computed from two, or 
 **Test.** `testing/bugs/repro/sql_json_arithmetic_still_rounds_longs.py`.
 
 **Cost.** Such arithmetic parses the string, and is computed above the scan until an upgrade is finished. It can fail, so a new deletion, row filter or summary's
-condition needs `RETURNING DOUBLE` for it. So does a query that is to read an earlier summary of it which no table file declares. A `SUM` of such results fails
+condition needs `RETURNING DOUBLE` for it. A `SUM` of such results fails
 between 2^53 and 2^64 even if they are floats. `SUM` and `AVG` of a bare `JSON_VALUE` are still those of doubles, as the reference says.

@@ -8,7 +8,7 @@ use crate::{
     Dialect, Engine, Options, Statement,
     functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE, kernel},
     rewrite::has_wildcard,
-    summary, template,
+    summary, template, whole_numbers,
 };
 use async_trait::async_trait;
 use baton_types::{
@@ -63,8 +63,9 @@ impl Translation {
         Some(translation)
     }
 
-    /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits. This needs no
-    /// text, and so serves the summaries that [`texts_of`] cannot write as they were written.
+    /// Pairs each call by which the summary compares a string with a long with the call that keeps all digits, and its
+    /// arithmetic on `JSON_VALUE` with the guarded one. This needs no text, and so serves the summaries that
+    /// [`texts_of`] cannot write as they were written.
     fn of_digits(table: &str, stored: &Summary) -> Option<Self> {
         let mut translation = Self { table: table.into(), ..Self::default() };
         scan_of(stored).walk(&mut |part| {
@@ -72,6 +73,9 @@ impl Translation {
                 && let Some((_, exact)) = WITH_ALL_DIGITS.iter().find(|it| it.0 == call.name && it.0 != TEXT_TO_LONG)
             {
                 translation.add_value(&Expr::Call(Box::new(Call { name: (*exact).into(), ..(**call).clone() })), part);
+            }
+            if let Some(guarded) = whole_numbers::guarded_form(part) {
+                translation.add_value(&guarded, part);
             }
         });
         (!translation.values.is_empty()).then_some(translation)

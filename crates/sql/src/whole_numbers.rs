@@ -7,9 +7,10 @@
 
 use crate::{
     Dialect,
-    functions::{self, NAMED, conversion::*},
+    functions::{self, NAMED, conversion::*, kernel},
     origins::{self, Origin, READ_DOUBLE, Scope},
 };
+use baton_types::{ColumnType, Value, json, scan};
 use datafusion::{
     arrow::datatypes::DataType,
     common::{
@@ -23,6 +24,9 @@ use datafusion::{
     },
 };
 use std::{mem, sync::Arc};
+
+/// The functions that give a whole number for a whole number.
+const KEEP_WHOLE: [&str; 5] = ["abs", "ceil", "floor", "round", "trunc"];
 
 /// Adds the checks to a plan whose types are resolved.
 pub fn guard(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
@@ -148,7 +152,7 @@ fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
             return functions::call(function, None, vec![mem::take(left), mem::take(right)]);
         }
         Expr::Negative(value) => _ = guard_text(value, schema),
-        Expr::ScalarFunction(call) if matches!(call.name(), "abs" | "ceil" | "floor" | "round" | "trunc") => {
+        Expr::ScalarFunction(call) if KEEP_WHOLE.contains(&call.name()) => {
             guard_text(&mut call.args[0], schema);
             if is_read(&mut call.args[0]) {
                 return marked(term);
@@ -168,5 +172,43 @@ fn guard_union(node: &mut LogicalPlan) {
         if let LogicalPlan::Projection(top) = Arc::make_mut(branch) {
             places.iter().for_each(|place| guard_long(&mut top.expr[*place], top.input.schema()));
         }
+    }
+}
+
+/// What [`guard`] makes of the text that earlier releases compiled to `stored`, if that is an operation on `JSON_VALUE`.
+pub fn guarded_form(stored: &scan::Expr) -> Option<scan::Expr> {
+    use scan::{Expr::*, Operator::*};
+    let of_doubles = |name, arguments| kernel::call(name, arguments, ColumnType::Double, None);
+    let read = |operand: &scan::Expr| match operand {
+        Call(call) if call.name == json::DOUBLE_FUNCTION => {
+            let text = kernel::call(EXACT_DIGITS, call.arguments.clone(), ColumnType::String, None);
+            Some(of_doubles(json::DOUBLE_FUNCTION, vec![text]))
+        }
+        other => guarded_form(other),
+    };
+    let long = |operand: &scan::Expr, is_divisor: bool| match operand {
+        ToDouble(_) if !is_divisor => Some(of_doubles(EXACT_DOUBLE, vec![operand.clone()])),
+        ToDouble(_) => Some(operand.clone()),
+        Literal(Value::Double(double), _) if double.fract() == 0.0 => Some(operand.clone()),
+        _ => None,
+    };
+    match stored {
+        Call(call) if KEEP_WHOLE.contains(&&*call.name) => {
+            let (first, others) = call.arguments.split_first()?;
+            Some(of_doubles(&call.name, [&[read(first)?], others].concat()))
+        }
+        Arithmetic(left, op, right) => {
+            let [left, right] = match (read(left), read(right)) {
+                (Some(left), read) => [left, read.or_else(|| long(right, *op == Divide))?],
+                (None, read) => [long(left, false)?, read?],
+            };
+            Some(match op {
+                Add => of_doubles(EXACT_SUM, vec![left, right]),
+                Subtract => of_doubles(EXACT_DIFFERENCE, vec![left, right]),
+                Multiply => of_doubles(EXACT_PRODUCT, vec![left, right]),
+                Divide | Remainder => Arithmetic(left.into(), *op, right.into()),
+            })
+        }
+        _ => None,
     }
 }
