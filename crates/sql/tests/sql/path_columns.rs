@@ -18,7 +18,16 @@ const MIXES: [&[&str]; 6] = [
 ];
 
 /// `{}` is `JSON_VALUE` of the path, less its closing bracket.
-const VALUES: [&str; 5] = ["{})", "{} RETURNING BIGINT)", "{} RETURNING DOUBLE)", "{} RETURNING BOOLEAN)", "{}) * 2"];
+const VALUES: [&str; 6] = [
+    "{})",
+    "{} RETURNING BIGINT)",
+    "{} RETURNING DOUBLE)",
+    "{} RETURNING BOOLEAN)",
+    "{} RETURNING DOUBLE) * 2",
+    "{}) * 2.0",
+];
+/// It fails where the path has a whole number that a double would round.
+const EXACT_PRODUCT: &str = "SELECT {}) * 2, COUNT(*) FROM events GROUP BY 1 ORDER BY 1";
 const CONDITIONS: [&str; 16] = [
     "= '12'",
     "IN ('012', '7', '+7', '-3', '12.0')",
@@ -60,6 +69,22 @@ async fn give_what_the_json_gives() {
             for path in ["$.a.n", "$.a", "$.a.n[0]", "$.k2500", "$.absent"] {
                 let parsed = answer(&fixture, sql, "JSON_QUERY(ext, '$')", path).await;
                 assert_eq!(answer(&fixture, sql, "ext", path).await, parsed, "{sql} at {path}");
+            }
+        }
+        for document in ["JSON_QUERY(ext, '$')", "ext"] {
+            for path in ["$.a.n", "$.a", "$.a.n[0]", "$.k2500", "$.absent"] {
+                if path == "$.a.n" && mixes[0] == MIXES[0] {
+                    let sql = EXACT_PRODUCT.replace("{}", &format!("JSON_VALUE({document}, '{path}'"));
+                    let refusal = fixture.run(&sql, &[], Options::default()).await.err();
+                    assert!(refusal.is_some_and(|it| it.to_string().contains("may have lost digits")), "{sql}");
+                } else {
+                    let of_doubles = answer(&fixture, &groups[4], document, path).await;
+                    assert_eq!(
+                        answer(&fixture, EXACT_PRODUCT, document, path).await,
+                        of_doubles,
+                        "{document} at {path}"
+                    );
+                }
             }
         }
     }
