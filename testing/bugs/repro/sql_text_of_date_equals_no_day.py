@@ -13,7 +13,7 @@ def main():
         c.create("t", {"day": "date"})
         c.load("t", [{"__time": START, "day": f"2024-01-{day}"} for day in (30, 31)])
         count = "SELECT COUNT(*) FROM t WHERE {}".format
-        for condition in ("day = '2024-01-31'", "day::text >= '2024-01-31'", "day::varchar(10) = '2024-01-31'", "day::text = '2024-01-31 00:00:00'"):
+        for condition in ("day = '2024-01-31'", "day::text >= '2024-01-31'", "day::varchar(10) = '2024-01-31'", "day::timestamp::text = '2024-01-31 00:00:00'"):
             control(c, count(condition), [[1]])
         control(c, count("__time::text > '2023-11-14'"), [[2]])
         for test in ("= '2024-01-31'", "<> '2024-01-31'", "IN ('2024-01-31')", "<= '2024-01-30'", "LIKE '2024-01-31'", "BETWEEN '2024-01-01' AND '2024-01-30'"):
