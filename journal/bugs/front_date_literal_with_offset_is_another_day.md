@@ -8,10 +8,9 @@ for `setDate` in its simple mode.
 **Cause.** Only the reader of parameters kept just the day. A literal was an instant. A cast of a parameter in brackets was overlooked.
 
 **Fix.** `sql/src/days.rs` reads a midnight with an offset as the day that is written, where it is cast to a date or meets one. It asks
-the inference of parameters which strings meet a date, so both agree. Another time of day that is cast to a date is refused if it is on
-another day in the query's zone, since Druid and PostgreSQL differ there. Druid's route and earlier releases' dialects are as before.
-So is a cast of a column of strings, which rounds the instant down.
+the inference of parameters which strings meet a date, so both agree. Druid's route and earlier releases' dialects are as before.
+Other times of day, and columns of strings, [came later](sql_string_with_offset_is_cast_to_another_day.md).
 
 **Test.** The script.
 
-**Cost.** That refusal. A string whose offset moves it to another day, or off midnight, is part of the plan cache's key.
+**Cost.** A string whose offset moves it to another day, or off midnight, is part of the plan cache's key.

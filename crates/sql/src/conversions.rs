@@ -323,12 +323,7 @@ impl ExprPlanner for Operands {
         };
         for (place, argument) in raw.args.iter_mut().enumerate() {
             if own.is_some_and(|it| it.takes_time_at(place)) {
-                let is_string = is_text(argument);
                 read_as(argument, Timestamp.arrow());
-                // A bare cast in this function stands for a cast to a date: see `inference::cast_to_date`.
-                if is_string && raw.func.name() == "date_trunc" && matches!(argument, Expr::Cast(_)) {
-                    *argument = functions::library_call(functions::NAMED, vec![mem::take(argument), lit("")]);
-                }
             }
         }
         let mut takes_text = false;

@@ -1,155 +1,234 @@
-//! Strings that stand for a day. To the planner a date is only a time at midnight, so it would read `'2024-02-29 +00'` as
-//! an instant, which in New York is on the day before. And it would look for `'2024-02-29'` among the texts of times.
-//!
-//! [`inference`] knows which placeholders meet a date. So it is asked about a copy of the plan, which has placeholders where
-//! the strings in doubt were.
+//! Conversions between dates and strings. To the planner a date is only a time at midnight. So it would write one with a time
+//! of day, and read `'2024-02-29 +00'` as an instant, which in New York is on the day before.
 
-use crate::{Dialect, bounds, error::invalid, functions::NAMED, inference};
+use crate::{
+    Dialect, bounds, exact,
+    functions::{
+        self,
+        time::{WRITTEN_DAY, WRITTEN_MIDNIGHT},
+    },
+    inference,
+    nested::dates::{self, Dates},
+};
 use baton_pg_catalog::Type;
 use baton_types::{
     ColumnType, Format,
     time_text::{OffsetDay, day_with_foreign_offset},
 };
-use chrono::NaiveDate;
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::Field,
-    common::tree_node::{Transformed, TransformedResult, TreeNode},
+    common::{
+        DFSchema,
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    },
     error::Result,
     logical_expr::{
-        Between, BinaryExpr, Cast, Expr, Like, LogicalPlan, Operator, TryCast,
-        expr::{InList, Placeholder},
+        Cast, Expr, ExprSchemable, LogicalPlan, TryCast, cast,
+        expr::{InSubquery, Placeholder, SetComparison},
         expr_rewriter::NamePreserver,
         lit,
+        utils::merge_schema,
     },
 };
+use std::{mem, sync::Arc};
 
-/// How the ids of the copy's placeholders start: for a day with an offset, and for a day beside the text of a value.
+/// How the ids of the placeholders start that stand for a day with an offset.
 const OFFSET_DAY: &str = "day ";
-const BESIDE_TEXT: &str = "text ";
 
 /// Whether a string may stand for another day than that of its instant. The plan cache must let the planner see it.
 pub fn is_in_doubt(text: &str, zone: Option<Tz>) -> bool {
     day_with_foreign_offset(text, zone).is_some()
 }
 
-/// Reads a day with an offset as that day, where a date is needed. The plan's types must not be resolved yet.
+/// Reads a literal with an offset as its day, where a parameter would be a date. The plan's types must not be resolved yet.
+///
+/// [`inference`] knows which placeholders meet a date. So it is asked about a copy of the plan, which has placeholders where
+/// the strings in doubt were.
 pub fn apply(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<LogicalPlan> {
-    // Druid has no dates but rounded instants.
-    let in_doubt = |term: &Expr| day_with_foreign_offset(spelled(term).filter(|_| !dialect.is_druids)?, zone);
+    let in_doubt = |term: &Expr| day_with_foreign_offset(term.as_literal()?.try_as_str()??, zone);
     let mut has_doubt = false;
-    bounds::for_each_term(&plan, |term| has_doubt |= in_doubt(term).is_some() || text_beside_day(term).is_some())?;
-    if !has_doubt || dialect.release < Format::V0_3_1 {
+    bounds::for_each_term(&plan, |term| has_doubt |= in_doubt(term).is_some())?;
+    if !has_doubt || !reads_written_days(dialect) {
         return Ok(plan);
     }
-    let plan = map_terms(plan, |term| {
-        let Some(written) = cast_to_date(term).and_then(in_doubt) else { return Ok(None) };
-        if !written.is_midnight {
-            return Err(invalid(format!(
-                "a time on {} is cast to DATE, but is on another day in the query's zone; write the day alone, or cast to TIMESTAMP first",
-                written.day
-            )));
-        }
-        term.clone().transform_up(|it| Ok(replaced(in_doubt(&it).map(day_alone), it))).data().map(Some)
-    })?;
-    let (mut days, mut texts) = (0, 0);
-    let copy = map_terms(plan.clone(), |term| {
-        Ok(match term {
-            _ if in_doubt(term).is_some() => Some(placeholder(next_id(OFFSET_DAY, &mut days), ColumnType::String)),
-            // `COALESCE` and its like have cast their strings already.
-            Expr::Cast(cast) if let Expr::Placeholder(it) = &*cast.expr => {
-                let is_marked_time = it.id.starts_with(OFFSET_DAY) && cast.field.data_type().is_temporal();
-                is_marked_time.then(|| placeholder(it.id.clone(), ColumnType::Timestamp))
-            }
-            _ => text_beside_day(term)
-                .map(|value| value.clone().eq(placeholder(next_id(BESIDE_TEXT, &mut texts), ColumnType::String))),
-        })
-    })?;
-    let types = inference::finer_types(&copy)?;
-    if types.iter().any(|(id, kind)| id.starts_with(BESIDE_TEXT) && *kind == Some(Type::DATE)) {
-        return Err(invalid(
-            "the text of a date ends in 00:00:00, so it is never a day's text; compare the date itself, without the cast",
-        ));
-    }
     let mut days = 0;
+    let copy = map_terms(plan.clone(), |term| match term {
+        _ if in_doubt(term).is_some() => Some(placeholder(next_id(&mut days), ColumnType::String)),
+        // `COALESCE` and its like have cast their strings already.
+        Expr::Cast(cast) if let Expr::Placeholder(it) = &*cast.expr => {
+            let is_marked_time = it.id.starts_with(OFFSET_DAY) && cast.field.data_type().is_temporal();
+            is_marked_time.then(|| placeholder(it.id.clone(), ColumnType::Timestamp))
+        }
+        _ => None,
+    })?;
+    let (types, mut days) = (inference::finer_types(&copy)?, 0);
     map_terms(plan, |term| {
-        let means_day = |written: &OffsetDay| match types.get(&next_id(OFFSET_DAY, &mut days)).copied().flatten() {
+        let means_day = |written: &OffsetDay| match types.get(&next_id(&mut days)).copied().flatten() {
             Some(Type::DATE) => written.is_midnight,
             Some(Type::TIMESTAMP) => !written.has_clock,
             _ => false,
         };
-        Ok(in_doubt(term).filter(means_day).map(day_alone))
+        in_doubt(term).filter(means_day).map(|written| lit(written.day.to_string()))
     })
 }
 
-fn spelled(term: &Expr) -> Option<&str> {
-    term.as_literal()?.try_as_str()?
+/// Druid has no dates but rounded instants.
+fn reads_written_days(dialect: Dialect) -> bool {
+    dialect.release >= Format::V0_3_1 && !dialect.is_druids
 }
 
-fn day_alone(written: OffsetDay) -> Expr {
-    lit(written.day.to_string())
-}
-
-fn next_id(start: &str, count: &mut usize) -> String {
+fn next_id(count: &mut usize) -> String {
     *count += 1;
-    format!("{start}{count}")
+    format!("{OFFSET_DAY}{count}")
 }
 
 fn placeholder(id: String, kind: ColumnType) -> Expr {
     Expr::Placeholder(Placeholder::new_with_field(id, Some(Field::new("", kind.arrow(), true).into())))
 }
 
-/// The value that the query casts to a string here.
-fn cast_to_text(term: &Expr) -> Option<&Expr> {
-    let Expr::ScalarFunction(call) = term else { return None };
-    let (Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })) = call.args.first()? else {
-        return None;
+/// Replaces terms from the leaves up, always in the same order.
+fn map_terms(plan: LogicalPlan, mut replace: impl FnMut(&Expr) -> Option<Expr>) -> Result<LogicalPlan> {
+    let mut term = |old: Expr| Ok(replace(&old).map_or(Transformed::no(old), Transformed::yes));
+    plan.transform_up_with_subqueries(|node| map_keeping_names(node, |expr| expr.transform_up(&mut term))).data()
+}
+
+fn map_keeping_names(
+    node: LogicalPlan,
+    mut map: impl FnMut(Expr) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let names = NamePreserver::new(&node);
+    let mut rewrite = |expr: Expr| {
+        let (name, new) = (names.save(&expr), map(expr)?);
+        Ok(if new.transformed { new.update_data(|expr| name.restore(expr)) } else { new })
     };
-    (call.name() == NAMED && field.data_type().is_string()).then_some(expr)
+    node.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(&mut rewrite),
+        _ => rewrite(expr),
+    })
 }
 
-/// The value that the query casts to a date here, less any cast to a string.
-fn cast_to_date(term: &Expr) -> Option<&Expr> {
-    inference::cast_to_date(term).map(|value| cast_to_text(value).unwrap_or(value))
-}
-
-/// The value whose text `term` compares with what may be a day's, if a time of day after that text would change the result.
-/// A placeholder may be one, so such a query is planned with its value.
-fn text_beside_day(term: &Expr) -> Option<&Expr> {
-    use Operator::{Eq, Gt, IsDistinctFrom, IsNotDistinctFrom, LtEq, NotEq};
-    fn beside<'a>(text: &'a Expr, day: &Expr) -> Option<&'a Expr> {
-        let is_day = || spelled(day).is_some_and(|it| it.parse::<NaiveDate>().is_ok());
-        cast_to_text(text).filter(|_| matches!(day, Expr::Placeholder(_)) || is_day())
+/// Makes the casts between dates and strings go by the day, in a plan whose types are resolved.
+pub fn convert(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<LogicalPlan> {
+    let mut has_dates = false;
+    bounds::for_each_term(&plan, |term| has_dates |= dates::cast_to_date(term).is_some())?;
+    plan.apply_with_subqueries(|node| {
+        has_dates |= matches!(node, LogicalPlan::TableScan(_))
+            && (0..node.schema().fields().len()).any(|place| dates::is_date(node, place));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if has_dates && dialect.release >= Format::V0_3_1 {
+        convert_node(plan, &[], zone, dialect).data()
+    } else {
+        Ok(plan)
     }
-    let matters = |op| matches!(op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom | LtEq | Gt);
-    match term {
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) => beside(left, right)
-            .filter(|_| matters(*op))
-            .or_else(|| beside(right, left).filter(|_| op.swap().is_some_and(matters))),
-        Expr::Between(Between { expr, high: day, .. }) | Expr::Like(Like { expr, pattern: day, .. }) => {
-            beside(expr, day)
+}
+
+/// `outer` has the rows around a subquery.
+fn convert_node(
+    node: LogicalPlan,
+    outer: &[&LogicalPlan],
+    zone: Option<Tz>,
+    dialect: Dialect,
+) -> Result<Transformed<LogicalPlan>> {
+    let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
+    let (schema, rows) = (merge_schema(&node.inputs()), Vec::from_iter(outer.iter().copied().chain(&inputs)));
+    let converter = Converter { dates: Dates { with_casts: true, rows: &rows }, schema: &schema, zone, dialect };
+    // The right side of a `LATERAL` join reads the row of the left.
+    let below = if matches!(node, LogicalPlan::Join(_)) { &rows[..=outer.len()] } else { outer };
+    node.map_subqueries(|subquery| convert_node(subquery, &rows, zone, dialect))?
+        .transform_data(|node| map_keeping_names(node, |expr| expr.transform_down(|term| converter.term(term))))?
+        .transform_data(|node| node.map_children(|input| convert_node(input, below, zone, dialect)))
+}
+
+/// Converts the expressions of one node.
+struct Converter<'a> {
+    dates: Dates<'a>,
+    schema: &'a DFSchema,
+    zone: Option<Tz>,
+    dialect: Dialect,
+}
+
+impl Converter<'_> {
+    fn term(&self, mut term: Expr) -> Result<Transformed<Expr>> {
+        let (is_cast_to_date, is_among_dates) = (dates::cast_to_date(&term).is_some(), self.is_among_dates(&term)?);
+        match &mut term {
+            Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
+                if field.data_type().is_string() && self.dates.include(expr) =>
+            {
+                let day = dates::day_text(cast(mem::take(&mut **expr), ColumnType::Timestamp.arrow()), self.zone);
+                return Ok(Transformed::yes(cast(day, field.data_type().clone())));
+            }
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => exact::join_times_as_millis(&mut term, self.schema),
+            _ if !reads_written_days(self.dialect) => return Ok(Transformed::no(term)),
+            Expr::ScalarFunction(named) if is_cast_to_date => {
+                if let Expr::ScalarFunction(rounded) = &mut named.args[0] {
+                    self.read_with(WRITTEN_DAY, &mut rounded.args[1], self.schema);
+                }
+            }
+            Expr::InSubquery(InSubquery { expr, subquery, .. })
+            | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+                if self.dates.are_in(&subquery.subquery, 0) {
+                    self.read_beside_date(expr);
+                } else if self.dates.include(expr)
+                    && let LogicalPlan::Projection(top) = Arc::make_mut(&mut subquery.subquery)
+                {
+                    self.read_with(WRITTEN_MIDNIGHT, &mut top.expr[0], top.input.schema());
+                }
+            }
+            _ if is_among_dates => {
+                return term.map_children(|mut value| {
+                    self.read_beside_date(&mut value);
+                    Ok(Transformed::yes(value))
+                });
+            }
+            _ => return Ok(Transformed::no(term)),
         }
-        Expr::InList(InList { expr, list, .. }) => list.iter().find_map(|day| beside(expr, day)),
-        _ => None,
+        Ok(Transformed::yes(term))
+    }
+
+    /// Whether `term` compares or picks values, some of which are strings that are read as times, and the others dates.
+    fn is_among_dates(&self, term: &Expr) -> Result<bool> {
+        let has_one_type = match term {
+            Expr::ScalarFunction(call) => matches!(call.name(), "coalesce" | "greatest" | "least" | "nullif"),
+            other => matches!(other, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) | Expr::Case(_)),
+        };
+        let mut values = Vec::new();
+        term.apply_children(|value| {
+            values.push(value);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if !has_one_type || !values.iter().any(|it| reads_time(it, self.schema)) {
+            return Ok(false);
+        }
+        values.retain(|it| !reads_time(it, self.schema) && it.get_type(self.schema).is_ok_and(|it| it.is_temporal()));
+        Ok(!values.is_empty() && values.into_iter().all(|it| self.dates.include(it)))
+    }
+
+    /// A string that is spelled out has been read by [`apply`], and may have a fraction of a millisecond.
+    fn read_beside_date(&self, value: &mut Expr) {
+        if !matches!(dates::uncast(value), Some(Expr::Literal(..) | Expr::Placeholder(_))) {
+            self.read_with(WRITTEN_MIDNIGHT, value, self.schema);
+        }
+    }
+
+    /// If `value` reads a string as a time, the string first goes through `function`.
+    fn read_with(&self, function: &str, value: &mut Expr, schema: &DFSchema) {
+        let reads_time = reads_time(value, schema);
+        match value {
+            Expr::Alias(it) => self.read_with(function, &mut it.expr, schema),
+            Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) if reads_time => {
+                let text = cast(mem::take(&mut **expr), ColumnType::String.arrow());
+                **expr = functions::call(function, self.zone, vec![text]);
+            }
+            _ => {}
+        }
     }
 }
 
-fn replaced(new: Option<Expr>, old: Expr) -> Transformed<Expr> {
-    new.map_or(Transformed::no(old), Transformed::yes)
-}
-
-/// Replaces terms from the leaves up, always in the same order. Columns keep their names.
-fn map_terms(plan: LogicalPlan, mut replace: impl FnMut(&Expr) -> Result<Option<Expr>>) -> Result<LogicalPlan> {
-    let node = |node: LogicalPlan| {
-        let names = NamePreserver::new(&node);
-        let mut rewrite = |expr: Expr| {
-            let (name, new) = (names.save(&expr), expr.transform_up(|term| Ok(replaced(replace(&term)?, term)))?);
-            Ok(if new.transformed { new.update_data(|expr| name.restore(expr)) } else { new })
-        };
-        node.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(&mut rewrite),
-            _ => rewrite(expr),
-        })
-    };
-    plan.transform_up_with_subqueries(node).data()
+/// Whether `value` is a cast of a string to a time.
+fn reads_time(value: &Expr, schema: &DFSchema) -> bool {
+    dates::uncast(value).is_some_and(|text| {
+        value.get_type(schema).is_ok_and(|it| it.is_temporal()) && text.get_type(schema).is_ok_and(|it| it.is_string())
+    })
 }

@@ -107,17 +107,7 @@ impl Rewriter<'_> {
 
     /// Runs before the operands are rewritten, while DataFusion's casts can still be told from the query's own.
     fn fix_implicit_casts(&self, mut expr: Expr) -> Result<Expr> {
-        let joined = match &mut expr {
-            Expr::AggregateFunction(it) if it.func.name() == STRING_AGG => it.params.args.first_mut(),
-            Expr::WindowFunction(it) if it.fun.name() == STRING_AGG => it.params.args.first_mut(),
-            _ => None,
-        };
-        // As in Druid, STRING_AGG writes a time as its milliseconds.
-        if let Some(Expr::Cast(Cast { expr: value, .. })) = joined
-            && value.get_type(self.schema)?.is_temporal()
-        {
-            **value = cast(std::mem::take(value), DataType::Int64);
-        }
+        join_times_as_millis(&mut expr, self.schema);
         // DataFusion would read the default itself, in UTC.
         if let Expr::WindowFunction(window) = &mut expr
             && let ("lag" | "lead", [value, _, default]) = (window.fun.name(), &mut window.params.args[..])
@@ -250,6 +240,20 @@ impl Rewriter<'_> {
             Expr::ScalarFunction(call) if is_written_time(&expr) => self.call(how, call.args),
             other => other,
         }
+    }
+}
+
+/// As in Druid, `STRING_AGG` writes a time as its milliseconds.
+pub fn join_times_as_millis(expr: &mut Expr, schema: &DFSchema) {
+    let joined = match expr {
+        Expr::AggregateFunction(it) if it.func.name() == STRING_AGG => it.params.args.first_mut(),
+        Expr::WindowFunction(it) if it.fun.name() == STRING_AGG => it.params.args.first_mut(),
+        _ => None,
+    };
+    if let Some(Expr::Cast(Cast { expr: value, .. })) = joined
+        && value.get_type(schema).is_ok_and(|it| it.is_temporal())
+    {
+        **value = cast(std::mem::take(value), DataType::Int64);
     }
 }
 

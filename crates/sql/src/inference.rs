@@ -12,7 +12,7 @@ use datafusion::{
         tree_node::{TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast},
+    logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -146,7 +146,7 @@ impl<'a> Walk<'a> {
                 self.unify_keeping_digits(&results)
             }
             _ if name == "sum" => Some(Type::NUMERIC),
-            _ if let Some(value) = cast_to_date(expr) => {
+            _ if let Some(value) = dates::cast_to_date(expr) => {
                 if let Expr::Placeholder(placeholder) = value {
                     self.placeholders.entry(placeholder.id.clone()).or_insert(Some(Type::DATE));
                 }
@@ -197,18 +197,6 @@ impl<'a> Walk<'a> {
             }
         }
         kind
-    }
-}
-
-/// The `x` of a rewritten `CAST(x AS DATE)`. A cast that the query itself spells out is wrapped in a call, so it does not match.
-pub fn cast_to_date(expr: &Expr) -> Option<&Expr> {
-    let Expr::ScalarFunction(call) = expr else { return None };
-    match (call.name(), &call.args[..]) {
-        (
-            "date_trunc",
-            [Expr::Literal(unit, _), Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }), ..],
-        ) if unit.try_as_str() == Some(Some("day")) => Some(expr),
-        _ => None,
     }
 }
 

@@ -412,7 +412,7 @@ impl Planner {
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
         let plan = if release >= Format::V0_3_1 { whole_numbers::guard(plan, dialect)? } else { plan };
-        nested::lower::lower(plan, zone, dialect)
+        nested::lower::lower(days::convert(plan, zone, dialect)?, zone, dialect)
     }
 
     fn context(&self) -> OptimizerContext {

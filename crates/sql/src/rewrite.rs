@@ -11,7 +11,9 @@ use crate::{
     decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
     functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP, TYPED_CASE},
-    grammar, nested, parse,
+    grammar, nested,
+    nested::dates::DATE_LABEL,
+    parse,
     shape::Argument,
 };
 use baton_types::{Format, Millis, Value};
@@ -410,7 +412,7 @@ impl Rewriter<'_> {
         };
         let cast = if matches!(kind, CastKind::TryCast | CastKind::SafeCast) { "TRY_CAST" } else { "CAST" };
         let form = match name.as_str() {
-            "DATE" => format!("date_trunc('day', {cast}($1 AS {nearest}))"),
+            "DATE" => format!("named(date_trunc('day', {cast}($1 AS {nearest})), '{DATE_LABEL}')"),
             _ => format!("named({cast}($1 AS {nearest}), '{cast} {nearest}')"),
         };
         let sizes = written
@@ -468,7 +470,7 @@ impl Rewriter<'_> {
             }
             ("current_date", []) => {
                 let now = self.now()?;
-                return self.expand("date_trunc('day', CAST($1 AS TIMESTAMP(3)))", [now]);
+                return self.cast(CastKind::Cast, now, DataType::Date);
             }
             ("to_timestamp", [seconds]) if !is_current && !is_string(seconds) => {
                 return self.expand("millis_to_timestamp(CAST($1 * 1000 AS BIGINT))", [take(seconds)]);

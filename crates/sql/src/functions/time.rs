@@ -9,7 +9,7 @@ use baton_types::{
     ColumnType::{Long, String as Text, Timestamp},
     Grain, Interval, Millis, Value,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
-    time_text::Pattern,
+    time_text::{OffsetDay, Pattern, day_with_foreign_offset},
 };
 use chrono::{Datelike, NaiveTime, SecondsFormat, Timelike};
 use datafusion::{
@@ -28,6 +28,10 @@ pub const ROUND_UP: &str = "to_timestamp_up";
 pub const ROUND_NEVER: &str = "to_timestamp_exact";
 /// Gives the start of a day in the query's zone as the start of the same day in UTC, and refuses any other time.
 pub const CALENDAR_DAY: &str = "calendar_day";
+/// Gives the day alone for the text of a time whose offset moves it in the query's zone, and any other text as it is.
+pub const WRITTEN_DAY: &str = "written_day";
+/// Does so only for the text of a midnight.
+pub const WRITTEN_MIDNIGHT: &str = "written_midnight";
 
 /// Monday, 3 January 2000, from which TimescaleDB counts its buckets.
 const TIME_BUCKET_ORIGIN: Millis = 10_959 * DAY;
@@ -64,6 +68,8 @@ pub const FUNCTIONS: &[Definition] = &[
         length.add_to(c.time(0)?, 1, c.query_zone()).map(Value::Long)
     }),
     define(CALENDAR_DAY, &[Timestamp], 1..=1, Timestamp, calendar_day),
+    define(WRITTEN_DAY, &[Text], 1..=1, Text, |c| Ok(written_day(c, |_| true))),
+    define(WRITTEN_MIDNIGHT, &[Text], 1..=1, Text, |c| Ok(written_day(c, |it| it.is_midnight))),
     define("timestampdiff", &[Text, Timestamp, Timestamp], 3..=3, Long, difference),
     define("time_extract", &[Timestamp, Text, Text], 2..=3, Long, |c| {
         let time = calendar::local(c.time(0)?, c.zone(2)?)?;
@@ -114,6 +120,11 @@ fn calendar_day(call: &Call) -> Result<Value> {
         return Err(unsupported("in a time zone, a RANGE of months needs whole days; order by DATE_TRUNC('day', t)"));
     }
     Ok(Value::Long(date.and_time(NaiveTime::MIN).and_utc().timestamp_millis()))
+}
+
+fn written_day(call: &Call, is_chosen: fn(&OffsetDay) -> bool) -> Value {
+    let written = day_with_foreign_offset(call.text(0), call.query_zone()).filter(is_chosen);
+    Value::String(written.map_or_else(|| call.text(0).into(), |it| it.day.to_string()))
 }
 
 fn pattern(text: &str) -> Result<Pattern> {

@@ -32,7 +32,7 @@ use datafusion::{
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{
         Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Subquery,
-        TryCast, Union, WindowFrameBound, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema,
+        TryCast, Union, WindowFrameBound, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema, when,
     },
 };
 use std::{mem, sync::Arc};
@@ -283,7 +283,15 @@ impl Lowering<'_> {
                 if self.scope.is_some() {
                     function.check_types(&arguments)?;
                 }
-                let lowered = function.lower(arguments)?.expr;
+                // The operands of these operators are arrays, so a null is no element, as it is to Druid's functions.
+                let is_operator = self.scope.is_some() && [calls::HAS_ALL, calls::OVERLAPS].contains(&call.name());
+                let scalars = arguments.iter().filter(|it| is_operator && element_of(&it.kind).is_none());
+                let nullable = scalars.filter(|it| it.expr.as_literal().is_none_or(ScalarValue::is_null));
+                let is_known = nullable.map(|it| it.expr.clone().is_not_null()).reduce(Expr::and);
+                let mut lowered = function.lower(arguments)?.expr;
+                if let Some(is_known) = is_known {
+                    lowered = when(is_known, lowered).end()?;
+                }
                 let has_path = self.scope.is_some() && PATH_FUNCTIONS.contains(&call.name());
                 return Ok(if has_path { with_checked_path(lowered) } else { lowered });
             }

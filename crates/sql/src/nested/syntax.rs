@@ -1,8 +1,8 @@
 //! The syntax of arrays and JSON, as plain calls of the functions in [`calls`].
 
 use super::calls::{
-    CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, OVERLAPS, SORTED_SET, TO_ARRAY,
-    TRY_CAST_TO_ARRAY, UNNESTED,
+    CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, TRY_CAST_TO_ARRAY,
+    UNNESTED,
 };
 use super::literals;
 use crate::{
@@ -20,10 +20,10 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
         ast::{
-            AccessExpr, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, DataType, DuplicateTreatment, Expr,
-            Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList, FunctionArguments,
-            Ident, ObjectName, SelectItem, SetExpr, Subscript, TableFactor, UnaryOperator, Value, ValueWithSpan,
-            VisitMut, VisitorMut, helpers::attached_token::AttachedToken,
+            AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, DuplicateTreatment, Expr, Function,
+            FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident,
+            ObjectName, SelectItem, SetExpr, Subscript, TableFactor, UnaryOperator, Value, ValueWithSpan, VisitMut,
+            VisitorMut,
         },
         keywords::Keyword,
         tokenizer::{Token, TokenWithSpan},
@@ -263,14 +263,6 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
     {
         check_path(path)?;
     }
-    // The operands of these operators are arrays, so a null is no element, as it is to Druid's functions.
-    if is_current
-        && [HAS_ALL, OVERLAPS].iter().any(|it| is_named(name, it))
-        && list.args.chunks_mut(1).filter_map(first_argument).any(|it| is_null(it))
-    {
-        *expr = never(take(expr));
-        return Ok(());
-    }
     let is_concat = is_named(name, "array_concat_agg");
     if is_named(name, json::VALUE_FUNCTION)
         && let [FunctionArgumentClause::JsonReturningClause(returning)] = &list.clauses[..]
@@ -318,13 +310,6 @@ fn is_null(expr: &Expr) -> bool {
         }
         other => matches!(other, Expr::Value(ValueWithSpan { value: Value::Null, .. })),
     }
-}
-
-/// A null of the type of `value`, whose names and types are still checked.
-fn never(value: Expr) -> Expr {
-    let conditions = vec![CaseWhen { condition: Expr::value(Value::Boolean(false)), result: value }];
-    let token = AttachedToken::empty;
-    Expr::Case { case_token: token(), end_token: token(), operand: None, conditions, else_result: None }
 }
 
 fn check_path(path: &Expr) -> Result<()> {
