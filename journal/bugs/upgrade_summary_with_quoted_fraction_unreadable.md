@@ -8,7 +8,7 @@ were written with their table, as in `t.j`.
 **Cause.** The text kept its type, so it was left to a translation. But a constant that fails stays out of the scan, and so there was nothing to translate.
 Texts were compared with their columns' tables.
 
-**Fix.** `crates/sql/src/earlier_text.rs` also serves a text that reads a constant as a whole number. In a query of one table, it disregards that table's name
+**Fix.** Such a constant [is cut again](sql_string_beside_long_loses_its_fraction.md). In a query of one table, `crates/sql/src/earlier_text.rs` disregards that table's name
 before a column.
 
 **Test.** `testing/bugs/repro/upgrade_summary_with_quoted_fraction_unreadable.py` and `crates/sql/tests/sql/engine.rs`.

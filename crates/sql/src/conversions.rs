@@ -13,7 +13,7 @@ use crate::{
     exact::WIDE_INTEGER,
     functions::{self, TYPED_CASE, conversion::*, time::ROUND_DOWN},
     nested::{JSON, calls::MAKE_ARRAY},
-    origins::{self, Origin, Scope},
+    origins::{self, Origin, Scope, is_json_value},
     values,
 };
 use baton_types::{
@@ -73,10 +73,6 @@ fn has_stand_in(long: Expr) -> Expr {
     long.clone().eq(lit(STAND_INS[0])).or(long.eq(lit(STAND_INS[1])))
 }
 
-fn is_json_value(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
-}
-
 /// Makes a call that reads a string as a long keep all its digits.
 fn with_all_digits(read: Expr) -> Expr {
     match read {
@@ -130,7 +126,7 @@ impl Converter<'_> {
             (Long, GtEq | Lt) => call(TEXT_TO_LONG_FLOOR, text),
             (Long, LtEq | Gt) => call(TEXT_TO_LONG_CEIL, text),
             (Long, _) if self.release < Format::V0_3_1 => call(TEXT_TO_LONG, text),
-            (Long, _) => typed(call(DIGITS_TO_WHOLE, text), Long),
+            (Long, _) => typed(call(DIGITS_TO_WHOLE_PART, text), Long),
             _ if is_equality => call(TEXT_TO_EQUAL_DOUBLE, text),
             _ => self.double(text),
         }

@@ -17,9 +17,7 @@ use crate::{
     summary::unless_refused,
 };
 use baton_types::{
-    ColumnType, DeclaredSummary, Format, Missing, QueryError, Snapshot, TIME, TableScan, TableSpec,
-    functions::DIGITS_TO_WHOLE,
-    json,
+    ColumnType, DeclaredSummary, Format, Missing, QueryError, Snapshot, TIME, TableScan, TableSpec, json,
     scan::{Filter, Output, Scan, Top},
 };
 use datafusion::{
@@ -73,7 +71,7 @@ impl EarlierSummary {
         for part in parts(summary, table, self.release)? {
             let Ok(earlier) = compile(part.clone(), table, dialect) else { continue };
             let now = crate::syntax::check(&part).and_then(|()| compile(part.clone(), table, Dialect::BATON));
-            is_needed |= !now.as_ref().is_ok_and(|now| now.kind == earlier.kind && !now.may_fail_by_constant());
+            is_needed |= !now.as_ref().is_ok_and(|now| now.kind == earlier.kind);
             if earlier.value.any_column_refs() && !now.is_ok_and(|now| now == earlier) {
                 let marker = marker(&part, earlier.kind, meanings.len())?;
                 markers.parts.push((part, marker));
@@ -254,14 +252,6 @@ impl Compiled {
             }
         };
         self.value.clone().transform(qualify).data()
-    }
-
-    /// Whether it reads a constant as a whole number. If that has a fraction, no scan computes the value, and so none is translated.
-    fn may_fail_by_constant(&self) -> bool {
-        let reads_constant = |term: &Expr| {
-            Ok(matches!(term, Expr::ScalarFunction(call) if call.name() == DIGITS_TO_WHOLE) && !term.any_column_refs())
-        };
-        self.value.exists(reads_constant).unwrap_or(false)
     }
 }
 

@@ -115,6 +115,19 @@ impl Scope<'_> {
         self.origin(expr) == Origin::Json
     }
 
+    /// Whether any `JSON_VALUE` may have a part in `expr`. It follows no column, and so errs only towards yes.
+    pub fn may_read_json(self, expr: &Expr) -> bool {
+        let may_read = |term: &Expr| {
+            Ok(match term {
+                Expr::Column(_) => self.inputs.iter().any(|input| computes_json_value(input)),
+                Expr::ScalarSubquery(it) => computes_json_value(&it.subquery),
+                Expr::OuterReferenceColumn(..) => true,
+                other => is_json_value(other),
+            })
+        };
+        expr.exists(may_read).unwrap_or(true)
+    }
+
     pub fn origin(self, expr: &Expr) -> Origin {
         let of = |expr| self.origin(expr);
         let chosen = || choices(expr).into_iter().map(of).max().unwrap_or(Origin::Other);
@@ -177,6 +190,22 @@ impl Scope<'_> {
             _ => origin,
         }
     }
+}
+
+pub fn is_json_value(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
+}
+
+/// Whether `plan` has a `JSON_VALUE`, or a column from outside itself, other than to pick, pair or order its rows.
+fn computes_json_value(plan: &LogicalPlan) -> bool {
+    let is_found = |term: &Expr| Ok(is_json_value(term) || matches!(term, Expr::OuterReferenceColumn(..)));
+    let search = |node: &LogicalPlan| match node {
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Sort(_) => Ok(TreeNodeRecursion::Continue),
+        _ => node.apply_expressions(|expr| {
+            Ok(if expr.exists(is_found)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        }),
+    };
+    !matches!(plan.apply_with_subqueries(search), Ok(TreeNodeRecursion::Continue))
 }
 
 fn of_column(column: &Column, inputs: &[&LogicalPlan], outer: &[(Column, Origin)]) -> Origin {

@@ -24,17 +24,21 @@ pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
 pub const TEXT_TO_NUMBER: [&str; 5] =
     [TEXT_TO_LONG, TEXT_TO_LONG_FLOOR, TEXT_TO_LONG_CEIL, TEXT_TO_EQUAL_LONG, TEXT_TO_EQUAL_DOUBLE];
 
-/// Reads a string for arithmetic with a long. It fails on a number that is no long, and gives null for any other string.
+/// Reads a string for arithmetic with a long. As in Druid, it drops a fraction. It fails on a number beyond all longs, and gives
+/// null for a string that is no number.
+pub const DIGITS_TO_WHOLE_PART: &str = "digits_to_whole_part";
+/// Like [`DIGITS_TO_WHOLE_PART`], for what may be a number from JSON. It fails on a fraction too.
 pub const DIGITS_TO_WHOLE: &str = "digits_to_whole";
 
 /// The functions of [`TEXT_TO_NUMBER`] read a string that has a point or an exponent as a double, which loses digits.
 /// Each that gives a long is paired here with those that keep them.
-pub const WITH_ALL_DIGITS: [(&str, &str); 5] = [
+pub const WITH_ALL_DIGITS: [(&str, &str); 6] = [
     (TEXT_TO_LONG, "digits_to_long"),
     (TEXT_TO_LONG_FLOOR, "digits_to_long_floor"),
     (TEXT_TO_LONG_CEIL, "digits_to_long_ceil"),
     (TEXT_TO_EQUAL_LONG, "digits_to_equal_long"),
     (TEXT_TO_LONG, DIGITS_TO_WHOLE),
+    (TEXT_TO_LONG, DIGITS_TO_WHOLE_PART),
 ];
 
 /// The function that `name` is paired with in [`WITH_ALL_DIGITS`], or else `name` itself.

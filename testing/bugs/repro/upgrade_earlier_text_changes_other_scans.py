@@ -7,15 +7,15 @@ Right: what that part of the query gives when it is asked alone, or a refusal. N
 """
 from _upgrade import *
 
-COLUMNS = {"n": "long", "s": "string", "j": "json"}
-PRODUCT, QUOTED, STRING = "SUM(COALESCE(JSON_VALUE(j, '$.price'), 0) * n)", "MAX(CASE WHEN n > 5 THEN n ELSE '0' END)", "SUM(s * n)"
+COLUMNS, S = {"n": "long", "j": "json"}, "TRIM(JSON_VALUE(j, '$.s'))"
+PRODUCT, QUOTED, STRING = "SUM(COALESCE(JSON_VALUE(j, '$.price'), 0) * n)", "MAX(CASE WHEN n > 5 THEN n ELSE '0' END)", f"SUM({S} * n)"
 OLD_DAYS, RECENT = (f"t WHERE __time {op} TIMESTAMP '{iso(TODAY - 10 * DAY)}'" for op in ("<", ">="))
 
 
 def main():
     with OldCluster(*QUICK) as c:
-        rows = lambda at: [{"__time": at, "n": n, "s": "1.5", "j": {"price": 19.99}} for n in (3, 9, 100)]
-        for table, more in ("t", []), ("keyed", [{"by": ["s", "n"], "aggregates": ["COUNT(*)"]}]):
+        rows = lambda at: [{"__time": at, "n": n, "j": {"price": 19.99, "s": 1.5}} for n in (3, 9, 100)]
+        for table, more in ("t", []), ("keyed", [{"by": [S, "n"], "aggregates": ["COUNT(*)"]}]):
             c.create(table, COLUMNS, keep={"raw": "30d"}, summaries=[{"aggregates": [PRODUCT, QUOTED, STRING]}, *more])
             c.load(table, rows(TODAY - 99 * DAY))
         for table in "t", "keyed":
@@ -33,7 +33,7 @@ def main():
                 status, reply = c.sql(query)
                 promised("rows" not in reply or is_right(status, reply), f"{query} gave {reply.get('rows')}, where the first is {right}")
         # These products are computed from the keys of the second summary, or from a subquery's columns.
-        for query, right in ("SELECT MAX(s * n) FROM keyed", 150), ("SELECT SUM(s * n) FROM keyed", 168), (f"SELECT s * n FROM (SELECT '2.5' AS s, COUNT(*) AS n FROM {OLD_DAYS})", 7.5):
+        for query, right in (f"SELECT MAX({S} * n) FROM keyed", 150), (f"SELECT {STRING} FROM keyed", 168), (f"SELECT {S} * n FROM (SELECT JSON_OBJECT(KEY 's' VALUE 2.5) AS j, COUNT(*) AS n FROM {OLD_DAYS})", 7.5):
             status, reply = c.sql(query)
             promised("rows" not in reply or reply["rows"] == [[right]], f"{query} gave {reply.get('rows')}, not {right}")
 

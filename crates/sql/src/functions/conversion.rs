@@ -9,8 +9,8 @@ use baton_types::{
 use datafusion::error::Result;
 
 pub use baton_types::functions::{
-    DIGITS_TO_WHOLE, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR,
-    WITH_ALL_DIGITS,
+    DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL,
+    TEXT_TO_LONG_FLOOR, WITH_ALL_DIGITS,
 };
 
 /// Passes on a double that stands in for a long, and fails if it is too large to have all the digits of one.
@@ -26,44 +26,44 @@ pub const EXACT_PRODUCT: &str = "exact_double_product";
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
 
-pub const FUNCTIONS: &[Definition] = &[
-    define(TEXT_TO_LONG, &[Text], 1..=1, Long, |c| to_long(c, f64::trunc)),
-    define(TEXT_TO_LONG_FLOOR, &[Text], 1..=1, Long, |c| to_long(c, f64::floor)),
-    define(TEXT_TO_LONG_CEIL, &[Text], 1..=1, Long, |c| to_long(c, f64::ceil)),
-    define(TEXT_TO_EQUAL_LONG, &[Text], 1..=1, Long, |c| {
-        let (floor, ceil) = (to_long(c, f64::floor)?, to_long(c, f64::ceil)?);
-        Ok(if floor == ceil && floor != Value::Null { floor } else { Value::Long(i64::MIN) })
-    }),
-    define(WITH_ALL_DIGITS[0].1, &[Text], 1..=1, Long, |c| by_digits(c, |down, up| if down < 0 { up } else { down })),
-    define(WITH_ALL_DIGITS[1].1, &[Text], 1..=1, Long, |c| by_digits(c, |down, _| down)),
-    define(WITH_ALL_DIGITS[2].1, &[Text], 1..=1, Long, |c| by_digits(c, |_, up| up)),
-    define(WITH_ALL_DIGITS[3].1, &[Text], 1..=1, Long, |c| {
-        let equal = by_digits(c, |down, up| if down == up { down } else { i64::MIN })?;
-        Ok(if equal == Value::Null { Value::Long(i64::MIN) } else { equal })
-    }),
-    define(DIGITS_TO_WHOLE, &[Text], 1..=1, Long, to_whole),
-    define(EXACT_DOUBLE, &[Double], 1..=1, Double, |c| exact(c.double(0), true)),
-    define(EXACT_DIGITS, &[Text], 1..=1, Text, |c| {
-        let text = c.text(0);
-        exact(number(text).unwrap_or_default(), is_written_whole(text)).map(|_| Value::String(text.into()))
-    }),
-    define(EXACT_TOTAL, &[Double], 1..=1, Double, |c| exact(c.double(0), c.double(0).abs() <= u64::MAX as f64)),
-    define(EXACT_SUM, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left + right)),
-    define(EXACT_DIFFERENCE, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left - right)),
-    define(EXACT_PRODUCT, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left * right)),
-    define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))),
-    define(
-        TRY_TEXT_TO_BOOLEAN,
-        &[Text],
-        1..=1,
-        Boolean,
-        |c| Ok(boolean(c.text(0)).map_or(Value::Null, Value::Boolean)),
-    ),
-    define(TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
-        let refusal = || invalid(format!("{:?} is not a boolean; TRY_CAST gives null instead", c.text(0)));
-        boolean(c.text(0)).map(Value::Boolean).ok_or_else(refusal)
-    }),
-];
+pub const FUNCTIONS: &[Definition] =
+    &[
+        define(TEXT_TO_LONG, &[Text], 1..=1, Long, |c| to_long(c, f64::trunc)),
+        define(TEXT_TO_LONG_FLOOR, &[Text], 1..=1, Long, |c| to_long(c, f64::floor)),
+        define(TEXT_TO_LONG_CEIL, &[Text], 1..=1, Long, |c| to_long(c, f64::ceil)),
+        define(TEXT_TO_EQUAL_LONG, &[Text], 1..=1, Long, |c| {
+            let (floor, ceil) = (to_long(c, f64::floor)?, to_long(c, f64::ceil)?);
+            Ok(if floor == ceil && floor != Value::Null { floor } else { Value::Long(i64::MIN) })
+        }),
+        define(WITH_ALL_DIGITS[0].1, &[Text], 1..=1, Long, |c| by_digits(c, towards_zero)),
+        define(WITH_ALL_DIGITS[1].1, &[Text], 1..=1, Long, |c| by_digits(c, |down, _| down)),
+        define(WITH_ALL_DIGITS[2].1, &[Text], 1..=1, Long, |c| by_digits(c, |_, up| up)),
+        define(WITH_ALL_DIGITS[3].1, &[Text], 1..=1, Long, |c| {
+            let equal = by_digits(c, |down, up| if down == up { down } else { i64::MIN })?;
+            Ok(if equal == Value::Null { Value::Long(i64::MIN) } else { equal })
+        }),
+        define(DIGITS_TO_WHOLE, &[Text], 1..=1, Long, |c| to_whole(c, |down, up| (down == up).then_some(down))),
+        define(DIGITS_TO_WHOLE_PART, &[Text], 1..=1, Long, |c| to_whole(c, |down, up| Some(towards_zero(down, up)))),
+        define(EXACT_DOUBLE, &[Double], 1..=1, Double, |c| exact(c.double(0), true)),
+        define(EXACT_DIGITS, &[Text], 1..=1, Text, |c| {
+            let text = c.text(0);
+            exact(number(text).unwrap_or_default(), is_written_whole(text)).map(|_| Value::String(text.into()))
+        }),
+        define(EXACT_TOTAL, &[Double], 1..=1, Double, |c| exact(c.double(0), c.double(0).abs() <= u64::MAX as f64)),
+        define(EXACT_SUM, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left + right)),
+        define(EXACT_DIFFERENCE, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left - right)),
+        define(EXACT_PRODUCT, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left * right)),
+        define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| {
+            Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))
+        }),
+        define(TRY_TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
+            Ok(boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
+        }),
+        define(TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
+            let refusal = || invalid(format!("{:?} is not a boolean; TRY_CAST gives null instead", c.text(0)));
+            boolean(c.text(0)).map(Value::Boolean).ok_or_else(refusal)
+        }),
+    ];
 
 /// The number that a string spells. `nan` and `inf` spell none.
 pub fn number(text: &str) -> Option<f64> {
@@ -113,7 +113,12 @@ fn by_digits(call: &Call, choose: fn(i64, i64) -> i64) -> Result<Value> {
     })
 }
 
-fn to_whole(call: &Call) -> Result<Value> {
+fn towards_zero(down: i64, up: i64) -> i64 {
+    if down < 0 { up } else { down }
+}
+
+/// Like [`by_digits`], but it fails on a number beyond all longs, and if `choose` takes neither.
+fn to_whole(call: &Call, choose: fn(i64, i64) -> Option<i64>) -> Result<Value> {
     let text = call.text(0).trim();
     if let Ok(long) = text.parse() {
         return Ok(Value::Long(long));
@@ -121,8 +126,12 @@ fn to_whole(call: &Call) -> Result<Value> {
     match (by_digits(call, |down, _| down)?, by_digits(call, |_, up| up)?) {
         (Value::Null, _) => Ok(Value::Null),
         // The least and the greatest long stand in for the numbers beyond them.
-        (Value::Long(down), Value::Long(up)) if down == up && down != i64::MIN && up != i64::MAX => {
-            Ok(Value::Long(down))
+        (Value::Long(down), Value::Long(up))
+            if down != i64::MIN
+                && up != i64::MAX
+                && let Some(long) = choose(down, up) =>
+        {
+            Ok(Value::Long(long))
         }
         _ => Err(invalid(format!(
             "the string '{text:.200}' is no BIGINT, as arithmetic with one needs; multiply it by 1.0 first, or CAST it"

@@ -12,13 +12,13 @@ use crate::{
     catalog::{PlanSource, SourceKind},
     comparisons::is_constant,
     error::{invalid, unsupported},
-    functions::{APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
-    origins::{Origin, Scope, outer_columns},
+    functions::{self, APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
+    origins::{Origin, Scope, is_json_value, outer_columns},
     pushdown::project_as,
 };
 use baton_types::{
     ColumnType, Format,
-    functions::{TEXT_TO_NUMBER, through_doubles},
+    functions::{DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_NUMBER, through_doubles},
     json,
 };
 use chrono_tz::Tz;
@@ -266,7 +266,7 @@ impl Lowering<'_> {
     fn is_json_value(self, expr: &Expr) -> bool {
         match self.scope {
             Some(scope) => scope.is_json_text(expr),
-            None => matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION),
+            None => is_json_value(expr),
         }
     }
 
@@ -306,6 +306,13 @@ impl Lowering<'_> {
             {
                 call.args[0] = read_scalar(self.expr((**value).clone())?, field.data_type());
                 return Ok(expr);
+            }
+            // A string loses its fraction beside a long, but a number from JSON must not.
+            Expr::ScalarFunction(call)
+                if call.name() == DIGITS_TO_WHOLE_PART
+                    && self.scope.is_some_and(|it| it.may_read_json(&call.args[0])) =>
+            {
+                return self.expr(functions::call(DIGITS_TO_WHOLE, None, mem::take(&mut call.args)));
             }
             // As in Druid, a JSON boolean is 1 or 0 beside a number.
             Expr::ScalarFunction(call)

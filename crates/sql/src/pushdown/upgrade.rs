@@ -8,7 +8,10 @@
 use crate::{bounds, conversions::STAND_INS, functions::kernel, template};
 use baton_types::{
     ColumnType, Format, Value, format,
-    functions::{DIGITS_TO_WHOLE, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR, through_doubles},
+    functions::{
+        DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR,
+        through_doubles,
+    },
     scan::{Call, Expr, Filter, Precision},
 };
 use datafusion::{
@@ -176,9 +179,10 @@ pub(super) fn read_or_fail(name: &str, text: Expr) -> Expr {
     let reason = with("concat", " cannot be read as a long in a scan until `baton upgrade finish` has been run");
     let failure = kernel::call(Call::CAST, vec![reason], ColumnType::Long, None);
     let mut doubts = vec![may_lose_digits];
-    if name == DIGITS_TO_WHOLE {
+    if [DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART].contains(&name) {
         let [floor, ceiling] = [TEXT_TO_LONG_FLOOR, TEXT_TO_LONG_CEIL].map(|it| read(it, ColumnType::Long));
-        doubts.extend([Filter::In(floor.clone(), STAND_INS.map(Value::Long).into()), Filter::Less(floor, ceiling)]);
+        doubts.push(Filter::In(floor.clone(), STAND_INS.map(Value::Long).into()));
+        doubts.extend((name == DIGITS_TO_WHOLE).then_some(Filter::Less(floor, ceiling)));
     }
     let branches = doubts.into_iter().map(|doubt| (doubt, failure.clone())).collect();
     Expr::Case(branches, Box::new(read(through_doubles(name), ColumnType::Long)))

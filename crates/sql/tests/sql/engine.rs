@@ -512,8 +512,7 @@ async fn during_an_upgrade_a_scan_compares_a_string_with_a_long_unless_it_could_
             let test = test.replace('s', &format!("LOWER(CASE WHEN won THEN '{text}' ELSE '7' END)"));
             let sql = format!("SELECT COUNT(*) FROM events WHERE {test}");
             let expected = Fixture::sample().run(&sql, &[], Options::default()).await.map(|rows| lines(&rows));
-            let is_whole = !["0.5", "1e30"].contains(&text) && (tries == 1 || text == "9007199254740993.0");
-            let fails = test.contains('+') && !is_whole || test.starts_with("STRING") && text == "1e30";
+            let fails = text == "1e30" && (test.contains('+') || test.starts_with("STRING"));
             assert_eq!(expected.is_err(), fails, "{sql}");
             for format in [Format::V0_2, Format::V0_3] {
                 let fixture = Fixture::sample();

@@ -33,8 +33,6 @@ const CHOSEN: &str = "ll ld ls dd ds ss bb tt aa jj ii sj";
 #[tokio::test]
 async fn only_the_listed_pairs_of_types_are_taken() {
     let fixture = Fixture::of_table(SPEC, &EVENTS.map(String::from));
-    // Arithmetic with a long fails on a string that has a fraction.
-    let whole = Fixture::of_table(SPEC, &EVENTS.map(|it| it.replace("3.5", "3.0")));
     let value = |kind: char| if kind == 'i' { "(__time - t)".into() } else { kind.to_string() };
     let query = |form: &str| format!("SELECT {form} FROM events ORDER BY __time");
     let queries = FORMS.iter().flat_map(|(forms, taken)| forms.iter().map(|form| (query(form), *taken)));
@@ -44,8 +42,6 @@ async fn only_the_listed_pairs_of_types_are_taken() {
         for (x, y) in pairs.filter(|pair| !matches!(pair, ('s', 't') | ('t', 's'))) {
             let sql = query.replace(" X", &format!(" {}", value(x))).replace("(X", &format!("({}", value(x)));
             let sql = sql.replace(" Y", &format!(" {}", value(y))).replace("(Y", &format!("({}", value(y)));
-            let is_arithmetic = ["X * Y", "X % Y", "X + Y"].iter().any(|form| query.contains(form));
-            let fixture = if is_arithmetic && matches!((x, y), ('l', 's') | ('s', 'l')) { &whole } else { &fixture };
             let run = async |sql: &str| fixture.run(sql, &[], Options::default()).await.map(|rows| lines(&rows));
             let is_listed = [format!("{x}{y}"), format!("{y}{x}")].iter().any(|pair| taken.contains(pair));
             let is_right = match run(&sql).await {
