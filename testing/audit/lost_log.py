@@ -13,12 +13,11 @@ from .waiting import poll, wait
 def check(nemesis):
     cluster, record = nemesis.cluster, nemesis.record
     (log,), broker, appended = cluster.of("log"), cluster.brokers[0], []
-    times = {}  # Of each batch, since a repeat must have the same events.
 
     def send():
         """Each batch is longer than all before it, so the log passes the saved offset again."""
         size = 10 * 3 ** len(appended)
-        lines = "\n".join([json.dumps({"__time": times.setdefault(len(appended), now_ms()), "batch": len(appended)})] * size).encode()
+        lines = "\n".join([json.dumps({"__time": now_ms(), "batch": len(appended)})] * size).encode()
         path = f"/v1/tables/lost/events?partition=0&producer=p&sequence={len(appended)}"
         is_acknowledged = web.call(broker, path, lines)[0] == 200
         if is_acknowledged:

@@ -182,7 +182,9 @@ impl Index {
             at += batch.bytes as usize;
             if let Some(once) = once {
                 self.receipts.note(once, batch.first..batch.end());
-                self.receipts.note_checksum(id, batch);
+                if !group.has_users {
+                    self.receipts.note_checksum(id, batch);
+                }
             }
         }
         for (partition, batch) in group.moved {

@@ -302,7 +302,7 @@ fn plan<'a>(
     let mut batches = Vec::new();
     // The partitions' ends and the receipts, as the earlier appends of this group have changed them.
     let mut ends = BTreeMap::new();
-    let mut planned = BTreeMap::<_, BatchMeta>::new();
+    let mut planned = BTreeMap::new();
     let outcomes = appends.map(|append @ &Append { partition, once, records, batch: ref bytes, .. }| {
         // The append may have been made under its user's name: by a repeat that overtook it at the end of an upgrade, or
         // before a restore took the catalog back to an earlier format.
@@ -310,16 +310,13 @@ fn plan<'a>(
             let why = "it knows producers by their users, which only a broker of 0.3.1 or later names";
             return Err(Refusal::Stale(why.into()).into());
         }
-        let seen = |once| match planned.get(&once) {
-            Some(batch) => Seen::At(batch.first..batch.end(), Some(batch.checksum)),
-            None => index.receipts.seen(partition, once),
+        let seen = |once| planned.get(&once).cloned().map_or_else(|| index.receipts.seen(once), Seen::At);
+        let seen = match once.map_or(Seen::Never, seen) {
+            Seen::Never => seen_before_users(index, append, append.shared_id.map_or(Seen::Never, seen)),
+            seen => Ok(seen),
         };
-        let (seen, may_be_anothers) = match once.map_or(Seen::Never, seen) {
-            Seen::Never => (append.shared_id.map_or(Seen::Never, seen), !append.is_anonymous),
-            seen => (seen, false),
-        };
-        Ok(match seen {
-            Seen::At(offsets, checksum) => as_repeat(append, offsets, checksum, may_be_anothers),
+        Ok(seen.and_then(|seen| match seen {
+            Seen::At(offsets) => Ok(offsets),
             Seen::TooLongAgo => Err("this producer's sequence is too old to tell whether it was appended".into()),
             Seen::Never => {
                 let end = ends.entry(partition).or_insert_with(|| index.end(partition));
@@ -327,44 +324,41 @@ fn plan<'a>(
                     BatchMeta { first: *end, records, bytes: bytes.len() as u32, checksum: format::checksum(bytes) };
                 *end = batch.end();
                 if let Some(once) = once {
-                    planned.insert(once, batch);
+                    planned.insert(once, batch.first..batch.end());
                 }
                 has_users |= append.shared_id.is_some();
                 entries.push(GroupEntry { partition, once, batch });
                 batches.push(bytes.clone());
                 Ok(batch.first..batch.end())
             }
-        })
+        }))
     });
     let outcomes = outcomes.collect();
     (Group { run: index.run, entries, moved: Vec::new(), has_users }, batches, outcomes)
 }
 
-/// The reply to an append whose name has a receipt. Only the same events are a repeat: whoever sent others, a reply with these
-/// offsets would say that they are stored. A receipt from before the upgrade `may_be_anothers`, since it names no user, and then
-/// their count is not enough.
-fn as_repeat(
-    append: &Append,
-    offsets: Offsets,
-    checksum: Option<u64>,
-    may_be_anothers: bool,
-) -> Result<Offsets, String> {
+/// What follows for an append from a receipt that names no user. The upgrade may have fallen between an append and its repeat,
+/// but the receipt may as well be another user's, if there are users. Then only the same events show that it is a repeat.
+fn seen_before_users(index: &Index, append: &Append, shared: Seen) -> Result<Seen, String> {
+    let offsets = match &shared {
+        Seen::At(offsets) if !append.is_anonymous => offsets,
+        _ => return Ok(shared),
+    };
     let has_same_count = offsets.end.0 - offsets.start.0 == u64::from(append.records);
-    let advice = match checksum {
-        _ if has_same_count && append.records == 0 => return Ok(offsets),
-        Some(checksum) if has_same_count && checksum == format::checksum(&append.batch) => return Ok(offsets),
-        None if has_same_count && !may_be_anothers => return Ok(offsets),
+    let advice = match index.receipts.checksum(append.partition, offsets.start) {
+        _ if has_same_count && append.records == 0 => return Ok(shared),
+        Some(checksum) if has_same_count && checksum == format::checksum(&append.batch) => {
+            return Ok(shared);
+        }
         None if has_same_count => {
             "Those events have left the log, so they cannot be compared. If you sent them, they count already, and must \
              not be sent again; otherwise send yours under another name"
         }
-        _ => {
-            "Those were other events, and a repeat must have the same bytes; if these are new, send them under another name"
-        }
+        _ => "Those were other events; if these are new, send them under another name",
     };
-    let whose = if may_be_anothers { " before the last upgrade, perhaps for another user" } else { "" };
     Err(format!(
-        "this producer and sequence, or this Idempotency-Key, appended offsets {} to {}{whose}. {advice}",
+        "this producer and sequence, or this Idempotency-Key, appended offsets {} to {} before the last upgrade, perhaps \
+         for another user. {advice}",
         offsets.start, offsets.end
     ))
 }

@@ -26,8 +26,7 @@ impl AppendId {
 #[derive(Debug, PartialEq)]
 pub enum Seen {
     Never,
-    /// With the checksum of its events, unless an earlier release has deleted those.
-    At(Offsets, Option<u64>),
+    At(Offsets),
     /// The append may have been made. Making it again could count its events twice.
     TooLongAgo,
 }
@@ -43,20 +42,20 @@ pub struct Receipts {
     pub checksums: Checksums,
 }
 
-/// The checksums of the appends that have receipts, by their first offsets. They tell a repeat from another append under the
-/// same name, also after the events have been released.
+/// The checksums of the appends whose receipts name no user, by their first offsets. They tell a repeat from another user's
+/// append, also after the events have been released.
 pub type Checksums = [BTreeMap<(TablePartition, Offset), u64>; 2];
 
 impl Receipts {
-    pub fn seen(&self, partition: TablePartition, once: AppendId) -> Seen {
+    pub fn seen(&self, once: AppendId) -> Seen {
         match self.offsets.iter().find_map(|offsets| offsets.get(&once)) {
-            Some(offsets) => Seen::At(offsets.clone(), self.checksum(partition, offsets.start)),
+            Some(offsets) => Seen::At(offsets.clone()),
             None if self.dropped.iter().any(|dropped| dropped.get(&once.0) >= Some(&once.1)) => Seen::TooLongAgo,
             None => Seen::Never,
         }
     }
 
-    fn checksum(&self, partition: TablePartition, first: Offset) -> Option<u64> {
+    pub fn checksum(&self, partition: TablePartition, first: Offset) -> Option<u64> {
         self.checksums.iter().find_map(|checksums| checksums.get(&(partition, first)).copied())
     }
 
@@ -96,8 +95,8 @@ mod tests {
         let (mut receipts, once) =
             (Receipts::default(), |sequence| AppendId::new(TablePartition::default(), None, "p", sequence));
         (0..100).for_each(|n| receipts.note(once(n), Offset(n)..Offset(n + 1)));
-        let seen = [0, 96, 100].map(|n| receipts.seen(TablePartition::default(), once(n)));
-        assert_eq!(seen, [Seen::TooLongAgo, Seen::At(Offset(96)..Offset(97), None), Seen::Never]);
+        let seen = [0, 96, 100].map(|n| receipts.seen(once(n)));
+        assert_eq!(seen, [Seen::TooLongAgo, Seen::At(Offset(96)..Offset(97)), Seen::Never]);
         assert!(receipts.offsets.iter().all(|generation| generation.len() <= RECEIPTS_PER_GENERATION));
     }
 }

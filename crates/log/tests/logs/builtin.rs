@@ -486,26 +486,6 @@ async fn each_user_has_its_own_producers_and_a_repeat_across_the_upgrade_counts_
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_the_same_events_are_a_repeat() {
-    for (format, user) in [(Format::NEWEST, Some("ann")), (Format::NEWEST, Some("")), (Format::V0_3, None)] {
-        let mut log = Builtin::start().await;
-        *log.format.lock() = format;
-        let append = async |log: &Builtin, numbers| log.append_with(once_as(user, "p", 0), events(numbers)).await;
-        let (first, in_same_group) = tokio::join!(append(&log, 0..3), append(&log, 3..6));
-        assert!(matches!(in_same_group, Err(LogError::Invalid(_))));
-        for _ in 0..2 {
-            for others in [0..0, 0..2, 0..4, 3..6] {
-                assert!(matches!(append(&log, others).await, Err(LogError::Invalid(_))));
-            }
-            assert_eq!(append(&log, 0..3).await, first);
-            log.drop_before(0, Offset(3)).await;
-            sleep(Duration::from_secs(60)).await;
-            log.crash_and_restart().await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_append_from_before_the_upgrade_that_its_repeat_has_overtaken_is_refused() {
     let mut log = Builtin::start().await;
     let is_refused = async |log: &Builtin| {
