@@ -49,17 +49,19 @@ fn exact_median_score(cluster: &Cluster, country: &Value) -> Value {
     json!(scores[(scores.len() - 1) / 2])
 }
 
-/// Once the upgrade `is_finished`, a median of raw rows is the exact one, which the release had rounded.
+/// Once the upgrade `is_finished`, a median of raw rows lies between the exact one and the release's, which was rounded.
 fn require_answers(cluster: &Cluster, release: &str, is_finished: bool) {
     let answers = fs::read_to_string(sample(release, "answers.jsonl")).unwrap();
     for mut answer in answers.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
         let is_median = answer["question"]["query"].as_str().unwrap().contains("APPROX_QUANTILE(score, 0.5) FROM bids");
+        let (_, reply) = cluster.post("/v1/sql", &answer["question"].to_string());
         if is_finished && is_median && answer["question"]["summaries"] == false {
-            for row in answer["rows"].as_array_mut().unwrap() {
-                row[5] = exact_median_score(cluster, &row[0]);
+            for (row, now) in answer["rows"].as_array_mut().unwrap().iter_mut().zip(reply["rows"].as_array().unwrap()) {
+                let medians = [&exact_median_score(cluster, &row[0]), &now[5], &row[5]].map(|it| it.as_f64().unwrap());
+                assert!(medians.is_sorted() || medians.iter().rev().is_sorted(), "{medians:?}");
+                row[5] = now[5].clone();
             }
         }
-        let (_, reply) = cluster.post("/v1/sql", &answer["question"].to_string());
         assert_eq!(reply["rows"], answer["rows"], "{}: {reply}", answer["question"]);
     }
 }

@@ -4,6 +4,8 @@
 //! So an answer is never further from the value at the exact rank than that number, which is within 0.8% of it. Each
 //! step only joins buckets, so the bits that are lost depend on the values alone, and not on their order.
 //!
+//! Values that are [widely spread](is_spread) lose all those bits at once, since 7 tell them apart well enough.
+//!
 //! A *coarse* sketch has lost all those bits, and does not know its least and greatest value. That is DDSketch with the
 //! double's own exponent for a logarithm. Releases before 0.3.1 know no other. Whatever is merged with it loses the bits too.
 
@@ -13,9 +15,13 @@ use crate::{
     vector::{to_double, to_word},
 };
 use baton_types::scan::Precision;
+use std::borrow::Cow;
 
 /// A sketch with more buckets drops another bit, unless it has dropped all that it may.
 const MAX_BUCKETS: usize = 2048;
+/// Values that round to more numbers of 7 significant bits than this keep no further bits. For a bell, that leaves an error of
+/// rank within 0.8%, and it keeps the sketches of most latencies and sizes at a tenth of the memory.
+const MAX_SPREAD: usize = 256;
 const MAX_DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 7;
 const INFINITE: u64 = f64::INFINITY.to_bits();
 /// The encoding of a coarse sketch counts its buckets from here.
@@ -197,7 +203,7 @@ impl Quantiles {
         let mut all = self.buckets();
         all.extend(added);
         all.sort_by_key(|it| it.0);
-        self.dropped_bits = dropped_bits;
+        self.dropped_bits = if is_spread(&all) { MAX_DROPPED_BITS } else { dropped_bits };
         loop {
             all.iter_mut().for_each(|it| it.0 = rounded(it.0, self.dropped_bits));
             all.dedup_by(|next, kept| {
@@ -217,6 +223,15 @@ impl Quantiles {
         self.listed = all;
     }
 
+    /// The sketch as its values alone determine it. It learns that they are widely spread only when it is rebuilt.
+    fn settled(&self) -> Cow<'_, Self> {
+        let mut settled = Cow::Borrowed(self);
+        if self.dropped_bits < MAX_DROPPED_BITS && self.len as usize > MAX_SPREAD && is_spread(&self.buckets()) {
+            settled.to_mut().rebuild(Vec::new(), MAX_DROPPED_BITS);
+        }
+        settled
+    }
+
     fn unsorted_buckets(&self) -> impl Iterator<Item = (i64, u64)> {
         self.listed.iter().copied().chain(self.window.iter().flat_map(|window| window.buckets()))
     }
@@ -231,7 +246,7 @@ impl Quantiles {
 
     /// The least value that at least `millionths` of all values do not exceed, as in SQL's `PERCENTILE_DISC`.
     pub fn estimate(&self, millionths: u32) -> Option<f64> {
-        let (buckets, [least, greatest]) = (self.buckets(), self.ends);
+        let (buckets, [least, greatest]) = (self.settled().buckets(), self.ends);
         let total: u128 = buckets.iter().map(|it| u128::from(it.1)).sum();
         let rank = (total * u128::from(millionths.min(1_000_000))).div_ceil(1_000_000);
         let mut seen = 0;
@@ -311,6 +326,11 @@ impl Quantiles {
     }
 }
 
+/// Whether these sorted buckets round to over [`MAX_SPREAD`] numbers. That does not depend on the bits that they have lost.
+fn is_spread(buckets: &[(i64, u64)]) -> bool {
+    buckets.chunk_by(|a, b| rounded(a.0, MAX_DROPPED_BITS) == rounded(b.0, MAX_DROPPED_BITS)).nth(MAX_SPREAD).is_some()
+}
+
 fn is_too_many(buckets: usize, dropped_bits: u32) -> bool {
     buckets > MAX_BUCKETS && dropped_bits < MAX_DROPPED_BITS
 }
@@ -383,9 +403,10 @@ impl Sketch for Quantiles {
 
     fn write(&self, to: &mut Writer) {
         let is_rounded = |&end: &i64| end == rounded(end, MAX_DROPPED_BITS);
-        match self.len == 0 || (self.dropped_bits == MAX_DROPPED_BITS && self.ends.iter().all(is_rounded)) {
-            true => Self::write_coarse(&self.buckets(), to),
-            false => self.write_fine(&self.buckets(), to),
+        let settled = self.settled();
+        match self.len == 0 || (settled.dropped_bits == MAX_DROPPED_BITS && self.ends.iter().all(is_rounded)) {
+            true => Self::write_coarse(&settled.buckets(), to),
+            false => settled.write_fine(&settled.buckets(), to),
         }
     }
 
@@ -416,7 +437,7 @@ mod tests {
     fn samples() -> Vec<Vec<f64>> {
         let random = &mut SmallRng::seed_from_u64(1);
         let mut samples = Vec::new();
-        for values in [1, 10, 100, 2_048, 2_049, 20_000] {
+        for values in [1, 10, 100, 256, 300, 2_048, 2_049, 20_000] {
             for powers_of_two in [1e-9, 0.2, 3.0, 30.0, 900.0f64] {
                 let odd = [-1.0, 0.0, -0.0, 1e100, f64::NAN, f64::MAX, f64::NEG_INFINITY, -5e-324];
                 for factors in [&[1.0][..], &[[1.0; 8], odd].concat()] {
@@ -484,15 +505,26 @@ mod tests {
             let mut mixed = sketch_of(later, Fine);
             mixed.merge(&sketch_of(earlier, Coarse));
             values.sort_by_key(|&value| key(value));
+            let is_exact = values.len() <= MAX_BUCKETS && coarse.len as usize <= MAX_SPREAD;
             for millionths in (0..=1_000_000).step_by(20_000) {
                 let exact = key(values[(values.len() * millionths as usize).div_ceil(1_000_000).max(1) - 1]);
                 let [fine, mixed, coarse] = [&fine, &mixed, &coarse].map(|it| key(it.estimate(millionths).unwrap()));
                 assert!((exact.min(coarse)..=exact.max(coarse)).contains(&fine));
                 assert!((exact.min(coarse)..=exact.max(coarse)).contains(&mixed));
                 assert!((key(values[0])..=key(values[values.len() - 1])).contains(&fine));
-                assert!(fine == exact || (values.len() > MAX_BUCKETS && millionths % 1_000_000 != 0));
+                assert!(fine == exact || (!is_exact && millionths % 1_000_000 != 0));
             }
         }
+    }
+
+    #[test]
+    fn widely_spread_values_take_hardly_more_than_in_earlier_releases() {
+        let random = &mut SmallRng::seed_from_u64(4);
+        let bell = |_| (4.0 + 0.7 * (0..12).map(|_| random.random_range(-0.5..0.5)).sum::<f64>()).exp();
+        let values: Vec<_> = (0..1_500).map(bell).collect();
+        let [fine, coarse] = [Fine, Coarse].map(|precision| sketch_of(&values, precision));
+        assert!(fine.heap_bytes() <= 2 * coarse.heap_bytes());
+        assert!(fine.encode().len() <= coarse.encode().len() + 32);
     }
 
     #[test]

@@ -156,7 +156,7 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
         Function::Max(_) => (values[count - 1].clone(), 0.0),
         Function::ApproxQuantile(_, millionths, precision) => {
             let at = number(&values[(count * *millionths as usize).div_ceil(1_000_000).max(1) - 1]);
-            let is_exact = *precision == Precision::Fine && (count <= 2_048 || millionths % 1_000_000 == 0);
+            let is_exact = *precision == Precision::Fine && (count <= 256 || millionths % 1_000_000 == 0);
             (double(at), if is_exact { 0.0 } else { at.abs() * 0.008 })
         }
     })
