@@ -39,3 +39,4 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **A node from a rehearsal under the original's very path stops the live cluster:** tried, and so it does, if the rehearsal left out the takeover that the guide asks for. It must. The node's folder and the deep storage are then just those of [a cluster that ran on a copy under its mount point](../testing/bugs/repro/durable_change_on_a_copy_is_forgotten.py), where going on would undo a confirmed deletion without a word. Only the operator knows which history counts. After `baton catalog take-over` the live cluster ran again with all its rows.
 - **A topic's bytes are in Base64 in a `string[]` column, and text in a `string` column:** true by reading, and not changed. Base64 loses nothing, and is what every release has stored. An array has no `format`, so reading text would reject the binary values of working topics. The guide now says so.
 - **A CSV load with `"from": "$"` leaves out a null field:** true by reading, and no bug. CSV does not tell a missing value from a null one, and a path to either is null.
+- **Epoch seconds after a file's first rows pass among more milliseconds from before 1978:** tried, and 3,000 after 5,000 were stored in January 1970. That is what table-file.md has said since 0.3.0 of a column without a `format`. Nothing tells them from dates of birth in that month, and the refusal of others is only a help.
