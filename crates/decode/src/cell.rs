@@ -116,12 +116,16 @@ impl Input {
 
     /// Writes an array, or a lone value as an array of one. A decimal is written as a string, so that it converts from
     /// its digits as it would alone, and not from a double. So are a file's bytes, which old writers use for text.
+    /// A date among longs is its count of days, as it would be alone.
     fn write_elements(&self, tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<u8>) -> Result<()> {
         let lone = (!matches!(tokens[0], Value::Array { .. })).then_some(tokens);
         to.push(b'[');
         for element in lone.into_iter().chain(children(tokens).filter(|_| lone.is_none())) {
             match element[0] {
                 Value::Decimal(digits) => write_json(&[Value::String(digits)], record, scratch, to),
+                Value::Date(days) if self.kind == ColumnType::LongArray => {
+                    write_json(&[Value::Long(days.into())], record, scratch, to);
+                }
                 Value::Bytes(bytes) if self.provenance == Provenance::Load => {
                     str::from_utf8(bytes.get(record, scratch))
                         .map_err(|_| Rejection::expected("UTF-8; a json column takes any bytes, in Base64"))?;

@@ -91,7 +91,7 @@ impl Walk<'_, '_> {
             }
             Type::Time(unit) => Value::Time(self.from.zigzag()?, *unit),
             Type::Bytes(size) => Value::Bytes(Text::in_record(self.bytes(*size)?)),
-            Type::Decimal { size, is_mended: true, .. } if self.to.selection.decoding < Decoding::V0_3_1 => {
+            Type::Decimal { size, earlier_scale: None, .. } if self.to.selection.decoding < Decoding::V0_3_1 => {
                 Value::Bytes(Text::in_record(self.bytes(*size)?))
             }
             Type::BigDecimal if !place.is_wanted() || self.to.selection.decoding < Decoding::V0_3_1 => {
@@ -102,8 +102,9 @@ impl Walk<'_, '_> {
                 Value::Decimal(self.to.copy(text.as_bytes())?)
             }
             Type::Decimal { size, .. } | Type::Uuid(size) if !place.is_wanted() => return self.bytes(*size).map(drop),
-            Type::Decimal { size, scale, .. } => {
-                let text = decimal(&self.to.record[self.bytes(*size)?], *scale)?;
+            Type::Decimal { size, scale, earlier_scale } => {
+                let scale = earlier_scale.filter(|_| self.to.selection.decoding < Decoding::V0_3_1).unwrap_or(*scale);
+                let text = decimal(&self.to.record[self.bytes(*size)?], scale)?;
                 Value::Decimal(self.to.copy(text.as_bytes())?)
             }
             Type::Uuid(size) => {

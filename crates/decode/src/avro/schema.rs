@@ -15,6 +15,8 @@ const MAX_COPIED_BYTES: usize = 128 << 20;
 const BYTES_PER_VALUE: usize = 160;
 /// The precision that we give a decimal which the parser would take for plain bytes. Reading needs only the scale.
 const MENDED_PRECISION: usize = i32::MAX as usize;
+/// The precision that we give a valid decimal whose scale only Kafka Connect's parameters have.
+const RESCALED_PRECISION: usize = MENDED_PRECISION - 1;
 /// The attribute in which we note a field's logical type and its scale: see [`note_misplaced_type`].
 const MISPLACED_TYPE: &str = "baton.logicalType";
 
@@ -43,8 +45,8 @@ pub enum Type {
     Decimal {
         size: Option<u64>,
         scale: usize,
-        /// Whether the schema's precision does not go with its scale. Releases before 0.3.1 read plain bytes then.
-        is_mended: bool,
+        /// The scale by which releases before 0.3.1 read it, or `None` if they read plain bytes.
+        earlier_scale: Option<usize>,
     },
     /// Each value has its own scale.
     BigDecimal,
@@ -73,7 +75,8 @@ impl AvroSchema {
         }
         let (root, imported) = Schema::parse_str_with_list(&main, imports).map_err(|error| error.to_string())?;
         let mut builder = Builder::default();
-        imported.iter().for_each(|schema| _ = builder.add(schema));
+        // Twice, since a field of one import may give a logical type to a type that a later one defines.
+        imported.iter().chain(&imported).for_each(|schema| _ = builder.add(schema));
         let root = builder.add(&root);
         let types = builder.types.into_iter().collect::<Option<Vec<_>>>().ok_or("it names a type that it lacks")?;
         Ok(Self { types, root })
@@ -120,39 +123,65 @@ fn mend_decimal(members: &mut Map<String, Value>) {
     }
 }
 
-/// Kafka Connect may name a decimal only in its own way.
+/// Kafka Connect may name a decimal, or give its scale, only in its own way.
 fn declare_connect_decimal(members: &mut Map<String, Value>) {
     let is_decimal = members.get("connect.name").is_some_and(|it| it == "org.apache.kafka.connect.data.Decimal");
+    let scale = connect_scale(members);
     if is_decimal && !members.contains_key("logicalType") {
-        let scale = members.get("connect.parameters").and_then(|it| it["scale"].as_str()?.parse::<u64>().ok());
+        let scale = scale.or_else(|| members.get("scale").cloned());
         // It gets no precision, and so is mended.
         members.remove("precision");
         members.extend([("logicalType".into(), "decimal".into()), ("scale".into(), json!(scale))]);
+    } else if let Some(scale) = scale
+        && members.get("logicalType").is_some_and(|it| it == "decimal")
+        && !members.contains_key("scale")
+    {
+        if members.get("precision").and_then(Value::as_u64).is_some_and(|precision| precision > 0) {
+            members.insert("precision".into(), RESCALED_PRECISION.into());
+            members.insert("scale".into(), bounded_scale(&scale).min(RESCALED_PRECISION).into());
+        } else {
+            members.insert("scale".into(), scale);
+        }
     }
 }
 
-/// Notes what the parser ignores: a `logicalType` or a `scale` beside a field's type or around its union, and Connect's dates.
+/// The scale among Kafka Connect's parameters, which are texts.
+fn connect_scale(members: &Map<String, Value>) -> Option<Value> {
+    let scale = members.get("connect.parameters")?.get("scale")?;
+    Some(scale.as_str().and_then(|it| it.parse::<u64>().ok()).map_or_else(|| scale.clone(), Value::from))
+}
+
+/// A scale that is no count of digits becomes one that rejects each value.
+fn bounded_scale(scale: &Value) -> usize {
+    scale.as_u64().map_or(MENDED_PRECISION, |scale| MENDED_PRECISION.min(scale as usize))
+}
+
+/// Notes what the parser ignores: a `logicalType` or a `scale` beside a field's type or around a union or a name, and Connect's dates.
 fn note_misplaced_type(field: &mut Map<String, Value>) {
     declare_connect_decimal(field);
-    let around_union = field.get_mut("type").and_then(Value::as_object_mut);
-    around_union.filter(|it| is_around_union(it)).into_iter().for_each(declare_connect_decimal);
+    let around = field.get_mut("type").and_then(Value::as_object_mut);
+    around.filter(|it| is_around_union_or_name(it)).into_iter().for_each(declare_connect_decimal);
     let mut within = Vec::new();
     field.get("type").into_iter().for_each(|it| unnamed_parts(it, &mut within));
-    let misplaced = || within.iter().copied().filter(|it| is_around_union(it)).chain([&*field]);
+    let misplaced = || within.iter().copied().filter(|it| is_around_union_or_name(it)).chain([&*field]);
     let all = || misplaced().chain(within.iter().copied());
     let is_date = all().any(|it| CONNECT_DATES.iter().any(|date| it.get("connect.name").is_some_and(|it| it == date)));
     let logical_type = misplaced().find_map(|it| it.get("logicalType").cloned()).or(is_date.then(|| "date".into()));
     // A scale within the type counts only for a logical type that is beside it.
     let scale = if logical_type.is_some() {
-        Some(all().find_map(|it| it.get("scale").cloned()).unwrap_or(0.into()))
+        all().find_map(|it| it.get("scale").cloned()).or_else(|| all().find_map(connect_scale))
     } else {
         misplaced().find_map(|it| it.get("scale").cloned())
     };
-    field.extend(scale.map(|scale| (MISPLACED_TYPE.into(), json!([logical_type, scale]))));
+    if logical_type.is_some() || scale.is_some() {
+        field.insert(MISPLACED_TYPE.into(), [json!(logical_type)].into_iter().chain(scale).collect());
+    }
 }
 
-fn is_around_union(declaration: &Map<String, Value>) -> bool {
-    declaration.get("type").is_some_and(Value::is_array)
+fn is_around_union_or_name(declaration: &Map<String, Value>) -> bool {
+    const OWN_TYPES: &str = "null boolean int long float double bytes string record enum array map fixed";
+    let is_name = |name| !OWN_TYPES.split(' ').any(|it| it == name);
+    declaration.get("type").is_some_and(|it| it.is_array() || it.as_str().is_some_and(is_name))
 }
 
 /// Collects the declarations that make up a field's type, from the outside in, without those of further fields.
@@ -189,6 +218,8 @@ struct Builder<'a> {
     /// A named type is `None` from when it is first referred to until it is defined.
     types: Vec<Option<Type>>,
     named: HashMap<&'a Name, TypeId>,
+    /// The scale that a `fixed` has without being a decimal. It counts for each field that makes it one.
+    scales: HashMap<TypeId, Value>,
 }
 
 impl<'a> Builder<'a> {
@@ -206,7 +237,7 @@ impl<'a> Builder<'a> {
 
     /// Adds the type as a field's `noted` logical type makes it. A named type stays as it is for other fields.
     fn with_logical_type(&mut self, id: TypeId, schema: &Schema, noted: &Value) -> TypeId {
-        let scale = noted[1].as_u64().map_or(MENDED_PRECISION, |scale| MENDED_PRECISION.min(scale as usize));
+        let scale = noted.get(1).or(self.scales.get(&id)).map_or(0, bounded_scale);
         let made = match (&self.types[id], schema, noted[0].as_str()) {
             (Some(Type::Union(variants)), Schema::Union(union), _) => {
                 let variants = variants.clone().into_iter().zip(union.variants());
@@ -214,9 +245,9 @@ impl<'a> Builder<'a> {
             }
             (&Some(Type::Array(id)), Schema::Array(it), _) => Type::Array(self.with_logical_type(id, &it.items, noted)),
             (&Some(Type::Map(id)), Schema::Map(it), _) => Type::Map(self.with_logical_type(id, &it.types, noted)),
-            (&Some(Type::Bytes(size)), _, Some("decimal")) => Type::Decimal { size, scale, is_mended: true },
-            (&Some(Type::Decimal { size, scale: 0, is_mended: true }), ..) if noted[1].is_u64() => {
-                Type::Decimal { size, scale, is_mended: true }
+            (&Some(Type::Bytes(size)), _, Some("decimal")) => Type::Decimal { size, scale, earlier_scale: None },
+            (&Some(Type::Decimal { size, scale: 0, earlier_scale: None }), ..) if noted[1].is_u64() => {
+                Type::Decimal { size, scale, earlier_scale: None }
             }
             (Some(Type::Bytes(None)), _, Some("big-decimal")) => Type::BigDecimal,
             // Avro defines a date only for an `int`. A `long` that is called one mostly has milliseconds.
@@ -239,7 +270,12 @@ impl<'a> Builder<'a> {
             Schema::String | Schema::Uuid(UuidSchema::String) => Type::String,
             Schema::Bytes => Type::Bytes(None),
             Schema::BigDecimal => Type::BigDecimal,
-            Schema::Fixed(fixed) | Schema::Duration(fixed) => Type::Bytes(Some(fixed.size as u64)),
+            Schema::Fixed(fixed) | Schema::Duration(fixed) => {
+                let attributes = Map::from_iter(fixed.attributes.clone());
+                let scale = attributes.get("scale").cloned().or_else(|| connect_scale(&attributes));
+                self.scales.extend(scale.map(|scale| (id, scale)));
+                Type::Bytes(Some(fixed.size as u64))
+            }
             Schema::Uuid(UuidSchema::Bytes) => Type::Uuid(None),
             Schema::Uuid(UuidSchema::Fixed(fixed)) => Type::Uuid(Some(fixed.size as u64)),
             Schema::Decimal(DecimalSchema { precision, scale, inner }) => {
@@ -247,7 +283,12 @@ impl<'a> Builder<'a> {
                     InnerDecimalSchema::Bytes => None,
                     InnerDecimalSchema::Fixed(fixed) => Some(fixed.size as u64),
                 };
-                Type::Decimal { size, scale: *scale, is_mended: precision.get() == MENDED_PRECISION }
+                let earlier_scale = match precision.get() {
+                    MENDED_PRECISION => None,
+                    RESCALED_PRECISION => Some(0),
+                    _ => Some(*scale),
+                };
+                Type::Decimal { size, scale: *scale, earlier_scale }
             }
             Schema::Date => Type::Date,
             Schema::TimestampMillis | Schema::LocalTimestampMillis => Type::Time(TimeUnit::Milli),

@@ -2,6 +2,7 @@
 
 use crate::*;
 use apache_avro::{Decimal, Schema, types::Value as Avro, writer::datum::GenericDatumWriter};
+use baton_types::shaping::Decoding;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const SCHEMA: &str = r#"{"type": "record", "name": "Event", "namespace": "shop", "fields": [
@@ -99,4 +100,57 @@ fn a_schema_may_be_large_or_deeply_nested_but_not_both() {
         baton_decode::Schemas::default().insert(1, baton_types::RecordFormat::Avro, &text).is_ok()
     };
     assert_eq!([compiles(30_000, 5), compiles(3_000, 39), compiles(30_000, 39)], [true, true, false]);
+}
+
+fn source_of_fields(fields: &Value) -> Value {
+    source(&json!({"type": "record", "name": "R", "fields": fields}).to_string())
+}
+
+#[test]
+fn an_array_of_longs_takes_dates_as_days() {
+    let debezium = json!({"type": "int", "connect.name": "io.debezium.time.Date"});
+    for days in [
+        json!({"name": "days", "type": {"type": "array", "items": debezium}}),
+        json!({"name": "days", "type": {"type": "array", "items": "int"}, "logicalType": "date"}),
+        json!({"name": "days", "type": {"type": "array", "items": {"type": "int", "logicalType": "date"}}}),
+    ] {
+        let source = source_of_fields(&json!([{"name": "t", "type": "long"}, days]));
+        let spec = table(&["days long[]", "first date from=days[0]"], source);
+        let (rows, outcomes) = shape(&TableSpec { decoding: Decoding::V0_3_1, ..spec }, &[[0, 2, 6, 0]]);
+        assert_eq!(rows, json!([[0, "[3]", 259_200_000]]), "{days}: {outcomes:?}");
+    }
+}
+
+#[test]
+fn a_decimal_has_its_scale_wherever_that_stands() {
+    let connect = "org.apache.kafka.connect.data.Decimal";
+    let parameters = json!({"scale": "2"});
+    let cases = json!([
+        {"type": "Scaled", "logicalType": "decimal"},
+        {"type": {"type": "Scaled", "logicalType": "decimal"}},
+        {"type": {"type": "Plain", "logicalType": "decimal", "precision": 5, "scale": 2}},
+        {"type": {"type": "bytes", "logicalType": "decimal", "connect.name": connect, "connect.parameters": parameters}},
+        {"type": {"type": "bytes", "logicalType": "decimal", "precision": 5, "connect.parameters": parameters}},
+        {"type": "bytes", "logicalType": "decimal", "connect.name": connect, "connect.parameters": parameters},
+        {"type": {"type": "bytes", "connect.parameters": parameters}, "logicalType": "decimal"},
+        {"type": {"type": "bytes", "connect.name": connect, "scale": 2}},
+        {"type": ["Scaled", "null"], "logicalType": "decimal"},
+    ]);
+    let read = |mut price: Value| {
+        let prefix: &[u8] = match &price["type"] {
+            Value::Array(_) => &[0],
+            declared if declared == "bytes" || declared["type"] == "bytes" => &[4],
+            _ => &[],
+        };
+        price["name"] = "price".into();
+        let fields = json!([
+            {"name": "a", "type": {"type": "fixed", "name": "Scaled", "size": 2, "precision": 5, "scale": 2}},
+            {"name": "b", "type": {"type": "fixed", "name": "Plain", "size": 2}},
+            price,
+        ]);
+        let record = [&[0; 4], prefix, &12594_u16.to_be_bytes()].concat();
+        as_json(&table(&[], source_of_fields(&fields)).source, &record).map(|it| it["price"].clone())
+    };
+    let prices = Vec::from_iter(cases.as_array().unwrap().iter().cloned().map(read));
+    assert_eq!(prices, vec![Ok(json!(125.94)); prices.len()]);
 }

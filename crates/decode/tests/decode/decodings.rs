@@ -86,3 +86,13 @@ fn a_decimal_may_be_declared_beside_its_type() {
         assert_eq!(by_each(&spec, &Schemas::default(), Record::of(record)), ["1.0", "0.49"]);
     }
 }
+
+#[test]
+fn only_the_newer_decoding_takes_a_scale_from_connects_parameters() {
+    let decimal =
+        json!({"type": "bytes", "logicalType": "decimal", "precision": 5, "connect.parameters": {"scale": "2"}});
+    let fields = json!([{"name": "t", "type": "long"}, {"name": "v", "type": decimal}]);
+    let schema = json!({"type": "record", "name": "R", "fields": fields}).to_string();
+    let spec = table(&["v string"], json!({"kafka": "k:1", "format": "avro", "schema": schema}));
+    assert_eq!(by_each(&spec, &Schemas::default(), Record::of(&[0, 2, 125])), ["125", "1.25"]);
+}
