@@ -154,10 +154,12 @@ impl Translation {
             values.retain(|(now, stored)| {
                 ambiguous_parts(|mut visit| now.walk(&mut visit))
                     == ambiguous_parts(|mut visit| stored.walk(&mut visit))
+                    && !Constants::of_value(now).respells(&Constants::of_value(stored))
             });
         }
         self.conditions.retain(|(now, stored)| {
             ambiguous_parts(|mut visit| now.walk(&mut visit)) == ambiguous_parts(|mut visit| stored.walk(&mut visit))
+                && !Constants::of_filter(now).respells(&Constants::of_filter(stored))
         });
         self
     }
@@ -168,8 +170,8 @@ impl Translation {
     fn for_query(self, earlier: &[TableScan]) -> Self {
         let none = || Self { table: self.table.clone(), ..Self::default() };
         let asked = Constants::of(|found| _ = earlier.iter().try_for_each(|it| found.in_scan(&it.scan)));
-        let of_values = self.values.iter().map(|it| Constants::of(|found| _ = found.in_value(&it.1)));
-        let of_conditions = self.conditions.iter().map(|it| Constants::of(|found| _ = found.in_filter(&it.1)));
+        let of_values = self.values.iter().map(|it| Constants::of_value(&it.1));
+        let of_conditions = self.conditions.iter().map(|it| Constants::of_filter(&it.1));
         if of_values.chain(of_conditions).any(|stored| asked.respells(&stored)) {
             return none();
         }
@@ -240,6 +242,14 @@ impl Constants {
         let found = Self::default();
         find(&found);
         found
+    }
+
+    fn of_value(value: &Expr) -> Self {
+        Self::of(|found| _ = found.in_value(value))
+    }
+
+    fn of_filter(filter: &Filter) -> Self {
+        Self::of(|found| _ = found.in_filter(filter))
     }
 
     fn add(&self, place: Place, constant: &Value) {

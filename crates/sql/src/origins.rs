@@ -115,14 +115,14 @@ impl Scope<'_> {
         self.origin(expr) == Origin::Json
     }
 
-    /// Whether any `JSON_VALUE` may have a part in `expr`. It follows no column, and so errs only towards yes.
+    /// Whether any `JSON_VALUE` or `JSON_QUERY` may have a part in `expr`. It follows no column, and so errs only towards yes.
     pub fn may_read_json(self, expr: &Expr) -> bool {
         let may_read = |term: &Expr| {
             Ok(match term {
                 Expr::Column(_) => self.inputs.iter().any(|input| computes_json_value(input)),
                 Expr::ScalarSubquery(it) => computes_json_value(&it.subquery),
                 Expr::OuterReferenceColumn(..) => true,
-                other => is_json_value(other),
+                other => follows_json_path(other),
             })
         };
         expr.exists(may_read).unwrap_or(true)
@@ -196,9 +196,13 @@ pub fn is_json_value(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
 }
 
-/// Whether `plan` has a `JSON_VALUE`, or a column from outside itself, other than to pick, pair or order its rows.
+fn follows_json_path(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if crate::nested::syntax::PATH_FUNCTIONS.contains(&call.name()))
+}
+
+/// Whether `plan` has a part of some JSON, or a column from outside itself, other than to pick, pair or order its rows.
 fn computes_json_value(plan: &LogicalPlan) -> bool {
-    let is_found = |term: &Expr| Ok(is_json_value(term) || matches!(term, Expr::OuterReferenceColumn(..)));
+    let is_found = |term: &Expr| Ok(follows_json_path(term) || matches!(term, Expr::OuterReferenceColumn(..)));
     let search = |node: &LogicalPlan| match node {
         LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Sort(_) => Ok(TreeNodeRecursion::Continue),
         _ => node.apply_expressions(|expr| {

@@ -1,0 +1,13 @@
+# A former summary by a cast to or of a date gives `rows_gone` (open)
+
+**How it showed.** A summary of 0.3.0 by `CAST(s AS DATE)` or by a date's text had left the table file. After the upgrade, its own text got `rows_gone`.
+
+**Found by** a tester of the fix for [sql_text_of_date_still_matches_no_day](sql_text_of_date_still_matches_no_day.md), which had caused it.
+
+**Cause.** `texts_of` in `crates/sql/src/earlier.rs` writes the stored expressions without the cast, so nothing pairs them with today's.
+
+**Why it stays.** No fix was tried, for lack of time. Casting through `::timestamp` reads such a summary.
+
+**Test.** `testing/bugs/repro/upgrade_former_summary_of_date_cast_unreadable.py`, which is expected to fail.
+
+**Cost.** None.
