@@ -227,6 +227,21 @@ and B5 of the brief are broken by `known_empty_folders_run_on_old_copy` and `kno
 `known_kafka_rewritten_between_landmarks`. A line whose missing part `promise_clauses.py` tries now counts as held, where the check at 8545908 counted
 it as held in part.
 
+## 0fd5e9a
+
+`scripts/check-promises 160000`, with the upgrade from 665e1bf, made 696 faults and judged 72,632 answers, of which none was wrong. The machine was
+too busy for timings. Each run was made once.
+
+| Run | Outcome |
+|---|---|
+| `audit-services` | **Failed** `own-storage` at its last step, as at ac7510a. The audit now puts back a file of rejected events that it has destroyed, which a second reading found as strict |
+| The other 20 runs | Passed |
+| 13 runs against three separate models, which are not kept | 339 faults and 60,363 answers. **One was wrong:** `life_replay_drops_events_above_fence`. Two runs failed since their model required events of a partition that had stopped and said so |
+| 15,000 seeds of the simulation, 3,000 each from 100,000, 1,000,000, 1,100,000, 2,100,000 and 3,100,000 | Passed |
+
+These models covered open replacements, replays beside updates, takeovers that are killed halfway, Kafka's transactions and restores under load.
+Reading beside the runs found six more bugs, which broke K6, C13, C14, T3, A2 and G6.
+
 ## Checks that changed with the system
 
 - `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be
