@@ -242,6 +242,10 @@ too busy for timings. Each run was made once.
 These models covered open replacements, replays beside updates, takeovers that are killed halfway, Kafka's transactions and restores under load.
 Reading beside the runs found six more bugs, which broke K6, C13, C14, T3, A2 and G6.
 
+After the fixes, at 88d3eaf, `audit-services` passed on the same seed, and so did a short upgrade from 0.2. `audit-edges` **failed by a mistake of its own:** it read a
+file whose reads it had just made fail. No earlier fault had done that, so its listing must have named the file twice, as that of a tmpfs was then seen to do beside
+renames. It now passes over such a file.
+
 ## Checks that changed with the system
 
 - `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be

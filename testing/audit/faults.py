@@ -176,6 +176,8 @@ def spoil_for_a_while(rng, files, how=None):
     """Spoils the files, and puts them back afterwards as if from a backup, because other faults may take the last good copy meanwhile."""
     backup = {}
     for file in files:
+        if file.is_symlink():  # Its reads fail already. A listing beside renames can name a file twice.
+            continue
         with contextlib.suppress(FileNotFoundError):
             backup[file] = file.read_bytes()
             spoil(rng, file, how)
