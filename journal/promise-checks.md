@@ -244,7 +244,7 @@ Reading beside the runs found six more bugs, which broke K6, C13, C14, T3, A2 an
 
 After the fixes, at 88d3eaf, `audit-services` passed on the same seed, and so did a short upgrade from 0.2. `audit-edges` **failed by a mistake of its own:** it read a
 file whose reads it had just made fail. No earlier fault had done that, so its listing must have named the file twice, as that of a tmpfs was then seen to do beside
-renames. It now passes over such a file.
+renames. Its listings now name each file once.
 
 ## Checks that changed with the system
 

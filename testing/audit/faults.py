@@ -155,7 +155,7 @@ def spoil(rng, file, how=None):
 
 def segments(directory):
     with contextlib.suppress(FileNotFoundError):
-        return sorted(directory.rglob("*.seg"))
+        return sorted(set(directory.rglob("*.seg")))  # A listing beside renames can name a file twice.
     return []
 
 
@@ -176,8 +176,6 @@ def spoil_for_a_while(rng, files, how=None):
     """Spoils the files, and puts them back afterwards as if from a backup, because other faults may take the last good copy meanwhile."""
     backup = {}
     for file in files:
-        if file.is_symlink():  # Its reads fail already. A listing beside renames can name a file twice.
-            continue
         with contextlib.suppress(FileNotFoundError):
             backup[file] = file.read_bytes()
             spoil(rng, file, how)
@@ -204,7 +202,7 @@ def damage_every_copy(cluster, rng, nodes):
 
 def recent_commits(cluster, rng):
     """One of the two copies of each."""
-    return [file.with_suffix(rng.choice([".claim", ".commit"])) for file in sorted(cluster.deep.glob("sequence/commits/*.commit"))[-20:]]
+    return [file.with_suffix(rng.choice([".claim", ".commit"])) for file in sorted(set(cluster.deep.glob("sequence/commits/*.commit")))[-20:]]
 
 
 def damage_catalog(cluster, rng, nodes):
