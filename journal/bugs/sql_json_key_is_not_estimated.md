@@ -1,4 +1,4 @@
-# A query that groups by a JSON value is no longer estimated (open)
+# A query that groups by a JSON value is no longer estimated
 
 **How it showed.** `broker_estimate_in_worker_loses_types` got `not_estimable`.
 
@@ -6,10 +6,9 @@
 
 **Cause.** Such a query now groups by an equality key and shows the `MIN` of the values, and no `MIN` is estimated.
 
-**Why it stays.** No fix was tried, for lack of time. That fix was kept, since it ended a wrong answer and this is a refusal. The script that showed it
-now groups by the value's text, and still requires the type `json`. On 0.3.0 it now fails at its control already. That change has not been checked
-independently, and should go with this bug.
+**Fix.** Any row of a group has a text for it. So each scan of an estimate computes that `MIN` from the rows that it reads, beside the keys.
+`broker_estimate_in_worker_loses_types` groups by the value itself again.
 
-**Test.** `testing/bugs/repro/sql_json_key_is_not_estimated.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_json_key_is_not_estimated.py`.
 
-**Cost.** None.
+**Cost.** An estimate can show `1.0` where the exact answer shows `1`, if the sample lacks the other spelling.

@@ -17,7 +17,7 @@ windows and searches in arrays use `json_equality_key`, which writes each whole 
 
 **Test.** The script, and `upgrade_json_equality_keeps_earlier_meaning`, which needs 0.3.0.
 
-**Cost.** Each distinct value is read once more, and a group carries its text beside its key. That was not measured. Such groups cannot be
-estimated, since the text is a `MIN`. `MV_FILTER_ONLY` and `MV_FILTER_NONE` of JSON give keys, so `2.0` shows as `2`. Until an upgrade is finished,
+**Cost.** Each distinct value is read once more, and a group carries its text beside its key. That was not measured. Such groups were at first
+[not estimated](sql_json_key_is_not_estimated.md). `MV_FILTER_ONLY` and `MV_FILTER_NONE` of JSON give keys, so `2.0` shows as `2`. Until an upgrade is finished,
 the broker computes the keys, so a rolled-up day's sketches cannot be grouped by JSON, and a deletion cannot compare two JSON values of a row. An
 earlier `APPROX_COUNT_DISTINCT(j)` that no table file declares is read as `APPROX_COUNT_DISTINCT(TO_JSON_STRING(j))`.

@@ -30,7 +30,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Result<Rows> {
     let query = &*reading.query;
     let finisher = Finisher { query, reading };
-    let found = join(results, query.keys.len())?;
+    let found = join(results, query.keys.len(), query.shared_columns())?;
     let (candidates, kept) = finisher.candidates(&found)?;
     let z = finisher.z_of_each(&candidates, kept.clone())?;
     let shown: Vec<_> = candidates.iter().map(|column| column.slice(kept.start, kept.len())).collect();
@@ -73,16 +73,17 @@ pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Re
     Ok(Rows { batches: vec![RecordBatch::try_new(schema.clone(), columns)?], schema, accuracy })
 }
 
-/// Computes the full outer join of the scans' results on their first `keys` columns. Returns the key columns, followed
-/// by each result's other columns, which are null for a group that this result lacks.
-fn join(results: &[RecordBatch], keys: usize) -> Result<Vec<ArrayRef>> {
+/// Computes the full outer join of the scans' results on their first `keys` columns. Returns the first `shared` columns, from
+/// the first result that has the group, followed by each result's other columns, which are null for a group that this result lacks.
+fn join(results: &[RecordBatch], keys: usize, shared: usize) -> Result<Vec<ArrayRef>> {
     if keys == 0 || results.len() == 1 {
         return Ok(results.iter().flat_map(RecordBatch::columns).cloned().collect());
     }
     let all_of = |key| concat(&results.iter().map(|rows| rows.column(key).as_ref()).collect::<Vec<_>>());
-    let all_keys = (0..keys).map(all_of).collect::<Result<Vec<_>, _>>()?;
+    let all_shared = (0..shared).map(all_of).collect::<Result<Vec<_>, _>>()?;
+    let all_keys = &all_shared[..keys];
     let converter = RowConverter::new(all_keys.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
-    let encoded = converter.convert_columns(&all_keys)?;
+    let encoded = converter.convert_columns(all_keys)?;
     let (mut places, mut first_rows) = (HashMap::new(), Vec::new());
     let place_of = |(row, key)| {
         *places.entry(key).or_insert_with(|| {
@@ -92,12 +93,12 @@ fn join(results: &[RecordBatch], keys: usize) -> Result<Vec<ArrayRef>> {
     };
     let mut places_in_order = encoded.iter().enumerate().map(place_of).collect::<Vec<_>>().into_iter();
     let groups = first_rows.len();
-    let mut columns = take_arrays(&all_keys, &UInt32Array::from(first_rows), None)?;
+    let mut columns = take_arrays(&all_shared, &UInt32Array::from(first_rows), None)?;
     for rows in results {
         let mut own_rows = vec![None; groups];
         (0..rows.num_rows() as u32).zip(&mut places_in_order).for_each(|(row, place)| own_rows[place] = Some(row));
         let own_rows = UInt32Array::from(own_rows);
-        for column in &rows.columns()[keys..] {
+        for column in &rows.columns()[shared..] {
             columns.push(take(column, &own_rows, None)?);
         }
     }

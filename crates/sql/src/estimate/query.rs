@@ -12,6 +12,7 @@ use super::{
 use crate::{
     cost::Cost,
     functions::canonical,
+    nested::equality::text_of_row,
     pushdown::{self, output, substitute},
 };
 use baton_types::{
@@ -77,6 +78,9 @@ pub struct Estimable {
     pub keys: Vec<scan::Expr>,
     /// Each with the kind of sample that estimates it, or the reason why it must be exact.
     pub aggregates: Vec<(Aggregate, Result<Need, Obstacle>)>,
+    /// The indexes of the aggregates that only give the text of a JSON key. Any row of a group has a text for it, so every scan
+    /// computes them, from whichever rows it reads.
+    pub key_texts: Vec<usize>,
     pub groups: SchemaRef,
     /// The calls of `ESTIMATE_LOW` and `ESTIMATE_HIGH`.
     pub ends: Vec<(Mark, Computed)>,
@@ -107,6 +111,7 @@ pub struct SortKey {
 struct Chain {
     keys: Vec<scan::Expr>,
     aggregates: Vec<Aggregate>,
+    key_texts: Vec<usize>,
     columns: Vec<Expr>,
     order: Vec<SortExpr>,
     skip: usize,
@@ -118,7 +123,9 @@ impl Chain {
         if let LogicalPlan::Aggregate(aggregate) = plan {
             let (keys, aggregates) = pushdown::grouping(aggregate).ok_or(Obstacle::Grouping)?;
             let columns = (0..keys.len() + aggregates.len()).map(output).collect();
-            return Ok(Self { keys, aggregates, columns, order: Vec::new(), skip: 0, limit: None });
+            let gives_text = |place: &usize| text_of_row(&aggregate.aggr_expr[*place]).is_some();
+            let key_texts = (0..aggregates.len()).filter(gives_text).collect();
+            return Ok(Self { keys, aggregates, key_texts, columns, order: Vec::new(), skip: 0, limit: None });
         }
         let [input] = plan.inputs()[..] else { return Err(Obstacle::Operator) };
         let mut chain = Self::of(input)?;
@@ -204,7 +211,7 @@ impl Estimable {
     pub fn of(plan: &LogicalPlan, allows_all: bool) -> Result<Self, Obstacle> {
         let chain = Chain::of(plan)?;
         let unmarked = if allows_all { BTreeSet::new() } else { chain.unmarked_columns()? };
-        let Chain { keys, aggregates, columns, order, skip, limit } = chain;
+        let Chain { keys, aggregates, key_texts, columns, order, skip, limit } = chain;
         let output = Output::Groups { keys: keys.clone(), aggregates: aggregates.clone() };
         let mut fields = Scan { filter: Filter::TRUE, output, top: None, sieve: None }.schema().fields().to_vec();
         let with_need = |(place, aggregate): (usize, Aggregate)| {
@@ -258,10 +265,16 @@ impl Estimable {
             outputs: columns.iter().map(computed).collect::<Result<_, _>>()?,
             keys,
             aggregates,
+            key_texts,
             groups,
             skip,
             limit,
         })
+    }
+
+    /// How many columns all scans have in common: the keys, and then their texts.
+    pub fn shared_columns(&self) -> usize {
+        self.keys.len() + self.key_texts.len()
     }
 
     /// The dividend and the divisor of each ratio of two aggregates.

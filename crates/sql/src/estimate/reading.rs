@@ -28,8 +28,8 @@ pub enum Decision {
 pub struct Reading {
     pub query: Arc<Estimable>,
     pub row_budget: u64,
-    /// The scans, each with its sample if it reads one. All have the same keys. Their results are joined on those keys,
-    /// with the aggregates in this order.
+    /// The scans, each with its sample if it reads one. All start with the same [`Estimable::shared_columns`]. Their
+    /// results are joined on the keys, with the other aggregates in this order.
     pub scans: Vec<(TableScan, Option<SampleRead>)>,
     pub estimators: Estimators,
     /// Whether every group is known, because one of the scans reads all rows.
@@ -39,8 +39,8 @@ pub struct Reading {
 impl Reading {
     /// The column that the first aggregate of a further scan would have in the joined results.
     fn next_column(&self) -> usize {
-        let keys = self.query.keys.len();
-        keys + self.scans.iter().map(|(scan, _)| scan.scan.kinds().len() - keys).sum::<usize>()
+        let shared = self.query.shared_columns();
+        shared + self.scans.iter().map(|(scan, _)| scan.scan.kinds().len() - shared).sum::<usize>()
     }
 }
 
@@ -107,7 +107,8 @@ impl<'a> AggregateSet<'a> {
     /// out.
     fn all_of(query: &'a Estimable) -> Vec<Self> {
         let mut sets = Vec::<Self>::new();
-        for (place, (aggregate, need)) in query.aggregates.iter().enumerate() {
+        let all = query.aggregates.iter().enumerate();
+        for (place, (aggregate, need)) in all.filter(|(place, _)| !query.key_texts.contains(place)) {
             let need = need.as_ref().map_err(|obstacle| *obstacle);
             match sets.iter_mut().find(|set| set.need.ok() == need.ok()) {
                 Some(set) => set.aggregates.push((place, aggregate)),
@@ -144,7 +145,8 @@ impl Chooser<'_> {
     fn scan(&self, aggregates: Vec<Aggregate>, sample: Option<&SampleRead>) -> TableScan {
         let kept = sample.map_or(Filter::TRUE, |sample| sample.sampling.filter());
         let filter = template::all([self.exact.scan.filter.clone(), kept]);
-        let output = Output::Groups { keys: self.query.keys.clone(), aggregates };
+        let texts = self.query.key_texts.iter().map(|place| self.query.aggregates[*place].0.clone());
+        let output = Output::Groups { keys: self.query.keys.clone(), aggregates: texts.chain(aggregates).collect() };
         TableScan {
             table: self.exact.table.clone(),
             intervals: sample.and_then(|it| it.intervals.as_ref()).unwrap_or(&self.exact.intervals).clone(),
@@ -162,6 +164,8 @@ impl Chooser<'_> {
     ) -> Result<Result<Reading, Obstacle>, QueryError> {
         let (query, row_budget, estimators) = (self.query.clone(), self.row_budget, Estimators::default());
         let mut reading = Reading { query, row_budget, scans: Vec::new(), estimators, sees_all_groups: false };
+        let texts = (self.query.keys.len()..).map(Estimator::Exact);
+        reading.estimators.each.extend(self.query.key_texts.iter().copied().zip(texts));
         for set in sets {
             let exact = self.scan(set.aggregates.iter().map(|(_, it)| Aggregate::clone(it)).collect(), None);
             let sampling = match sets {
