@@ -3,7 +3,7 @@
 
 use crate::{
     functions::{NAMED, conversion::*},
-    nested::calls::{MAKE_ARRAY, TO_ARRAY, UNNESTED},
+    nested::calls::{FLATTEN, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED},
 };
 use baton_types::json;
 use datafusion::{
@@ -17,6 +17,7 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
+use std::collections::BTreeSet;
 
 /// Where a value comes from. One that has several origins has the last of them in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +57,28 @@ pub fn is_marked(expr: &Expr) -> bool {
 
 const CHOOSING: [&str; 5] = ["coalesce", "greatest", "least", "nullif", MAKE_ARRAY];
 
+/// The functions that make one array of the elements of their arguments.
+pub const JOINING: [&str; 6] =
+    ["array_append", "array_concat", "array_prepend", "mv_append", "mv_concat", "mv_prepend"];
+
+/// The functions that give all or some of the elements of their first argument.
+const PASSING_ELEMENTS: [&str; 14] = [
+    "array_agg",
+    "array_offset",
+    "array_ordinal",
+    "array_slice",
+    "mv_filter_none",
+    "mv_filter_only",
+    "mv_offset",
+    "mv_ordinal",
+    "mv_slice",
+    FLATTEN,
+    OF_LIST,
+    SORTED_SET,
+    TO_ARRAY,
+    UNNESTED,
+];
+
 /// What is known of the columns that an expression reads.
 #[derive(Clone, Copy)]
 pub struct Scope<'a> {
@@ -69,25 +92,31 @@ pub struct Scope<'a> {
 /// The columns of a known origin that a correlated or `LATERAL` subquery of `plan` reads from outside itself.
 pub fn outer_columns(plan: &LogicalPlan) -> Result<Vec<(Column, Origin)>> {
     let mut found = Vec::new();
-    let mut search = |subquery: &LogicalPlan, inputs: &[&LogicalPlan]| {
-        let mut note = |term: &Expr| {
-            if let Expr::OuterReferenceColumn(_, column) = term
-                && let origin = of_column(column, inputs, &found)
-                && origin != Origin::Other
-            {
-                found.push((column.clone(), origin));
-            }
-            Ok(TreeNodeRecursion::Continue)
-        };
-        subquery.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)))
-    };
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::Join(join) = node {
-            search(&join.right, &[&join.left])?;
+            note_outer_columns(&join.right, &[&join.left], &mut found)?;
         }
-        node.apply_subqueries(|subquery| search(subquery, &node.inputs()))
+        node.apply_subqueries(|subquery| note_outer_columns(subquery, &node.inputs(), &mut found))
     })?;
     Ok(found)
+}
+
+/// Adds the columns of a known origin that `subquery` reads from `inputs` to `found`.
+pub fn note_outer_columns(
+    subquery: &LogicalPlan,
+    inputs: &[&LogicalPlan],
+    found: &mut Vec<(Column, Origin)>,
+) -> Result<TreeNodeRecursion> {
+    let mut note = |term: &Expr| {
+        if let Expr::OuterReferenceColumn(_, column) = term
+            && let origin = of_column(column, inputs, found)
+            && origin != Origin::Other
+        {
+            found.push((column.clone(), origin));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    subquery.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)))
 }
 
 /// The values among which `expr` chooses, and which so must have one type.
@@ -115,23 +144,26 @@ impl Scope<'_> {
         self.origin(expr) == Origin::Json
     }
 
-    /// Whether any `JSON_VALUE` or `JSON_QUERY` may have a part in `expr`. It follows no column, and so errs only towards yes.
+    /// Whether any `JSON_VALUE` or `JSON_QUERY` may have a part in `expr`. It errs only towards yes.
     pub fn may_read_json(self, expr: &Expr) -> bool {
-        let may_read = |term: &Expr| {
-            Ok(match term {
-                Expr::Column(_) => self.inputs.iter().any(|input| computes_json_value(input)),
-                Expr::ScalarSubquery(it) => computes_json_value(&it.subquery),
-                Expr::OuterReferenceColumn(..) => true,
-                other => follows_json_path(other),
-            })
-        };
-        expr.exists(may_read).unwrap_or(true)
+        may_read_json(self.inputs, vec![Source::Value(expr)])
     }
 
     pub fn origin(self, expr: &Expr) -> Origin {
         let of = |expr| self.origin(expr);
         let chosen = || choices(expr).into_iter().map(of).max().unwrap_or(Origin::Other);
+        // An array has the origin of its elements. No array is checked as a total is.
+        let of_elements = |name: &str, origin: Origin| match origin {
+            _ if origin.is_read_double() => Origin::ReadDouble,
+            _ if origin.is_quoted_number() && [MAKE_ARRAY, TO_ARRAY, UNNESTED].contains(&name) => origin,
+            _ => Origin::Other,
+        };
         let picked = |name: &str, arguments: &[Expr]| match (name, arguments) {
+            (MAKE_ARRAY, _) => of_elements(name, chosen()),
+            (_, [first, ..]) if PASSING_ELEMENTS.contains(&name) => of_elements(name, self.origin(first)),
+            _ if JOINING.contains(&name) && arguments.iter().any(|it| self.origin(it).is_read_double()) => {
+                Origin::ReadDouble
+            }
             // A cast that the query writes names a type.
             (NAMED, [cast @ Expr::Cast(_), ..]) => self.origin(cast).max(Origin::Fallback),
             (
@@ -169,11 +201,6 @@ impl Scope<'_> {
                 json::VALUE_FUNCTION => Origin::Json,
                 EXACT_DIGITS => of(&call.args[0]),
                 EXACT_SUM | EXACT_DIFFERENCE | EXACT_PRODUCT | EXACT_TOTAL => Origin::ReadDouble,
-                // An array has the origin of its elements.
-                MAKE_ARRAY => Some(chosen()).filter(|it| it.is_quoted_number()).unwrap_or(Origin::Other),
-                TO_ARRAY | UNNESTED => {
-                    call.args.first().map(of).filter(|it| it.is_quoted_number()).unwrap_or(Origin::Other)
-                }
                 "coalesce" => return chosen(),
                 // This is how `CAST(NULL AS DATE)` is rewritten.
                 "date_trunc" if call.args.get(1).is_some_and(|it| of(it) == Origin::Null) => Origin::Null,
@@ -200,16 +227,32 @@ fn follows_json_path(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if crate::nested::syntax::PATH_FUNCTIONS.contains(&call.name()))
 }
 
-/// Whether `plan` has a part of some JSON, or a column from outside itself, other than to pick, pair or order its rows.
-fn computes_json_value(plan: &LogicalPlan) -> bool {
-    let is_found = |term: &Expr| Ok(follows_json_path(term) || matches!(term, Expr::OuterReferenceColumn(..)));
-    let search = |node: &LogicalPlan| match node {
-        LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Sort(_) => Ok(TreeNodeRecursion::Continue),
-        _ => node.apply_expressions(|expr| {
-            Ok(if expr.exists(is_found)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        }),
+/// Follows all the columns that `sources` read at once, since the paths to one column can be very many.
+fn may_read_json(inputs: &[&LogicalPlan], mut sources: Vec<Source>) -> bool {
+    let may_give_json = |plan: &LogicalPlan, places: BTreeSet<usize>| {
+        let sources: Vec<_> = places.into_iter().flat_map(|place| sources_of(plan, place)).collect();
+        !sources.is_empty() && may_read_json(&plan.inputs(), sources)
     };
-    !matches!(plan.apply_with_subqueries(search), Ok(TreeNodeRecursion::Continue))
+    let may_read = |term: &Expr| {
+        Ok(match term {
+            Expr::ScalarSubquery(it) => may_give_json(&it.subquery, [0].into()),
+            Expr::OuterReferenceColumn(..) => true,
+            other => follows_json_path(other),
+        })
+    };
+    let mut read = vec![BTreeSet::new(); inputs.len()];
+    while let Some(source) = sources.pop() {
+        match source {
+            Source::Value(value) if value.exists(may_read).unwrap_or(true) => return true,
+            Source::Value(value) => sources.extend(value.column_refs().into_iter().cloned().map(Source::Column)),
+            Source::Column(column) => {
+                let found = inputs.iter().map(|input| input.schema().maybe_index_of_column(&column));
+                read.iter_mut().zip(found).for_each(|(places, place)| places.extend(place));
+            }
+            Source::Place(place) => read.iter_mut().for_each(|places| _ = places.insert(place)),
+        }
+    }
+    inputs.iter().zip(read).any(|(input, places)| may_give_json(input, places))
 }
 
 fn of_column(column: &Column, inputs: &[&LogicalPlan], outer: &[(Column, Origin)]) -> Origin {
@@ -219,8 +262,26 @@ fn of_column(column: &Column, inputs: &[&LogicalPlan], outer: &[(Column, Origin)
 
 pub fn of_place(plan: &LogicalPlan, place: usize, outer: &[(Column, Origin)]) -> Origin {
     let inputs = plan.inputs();
-    let origin = |expr: &Expr| Scope { schema: &merge_schema(&inputs), inputs: &inputs, outer }.origin(expr);
-    let of = |expr: Option<&Expr>| expr.map_or(Origin::Other, origin);
+    let origin = |source| match source {
+        Source::Value(value) => Some(Scope { schema: &merge_schema(&inputs), inputs: &inputs, outer }.origin(value)),
+        Source::Column(column) => Some(of_column(&column, &inputs, outer)),
+        Source::Place(place) => inputs.iter().map(|input| of_place(input, place, outer)).max(),
+    };
+    sources_of(plan, place).into_iter().filter_map(origin).max().unwrap_or(Origin::Other)
+}
+
+/// What gives a column of a plan its values.
+enum Source<'a> {
+    /// An expression over the plan's inputs.
+    Value(&'a Expr),
+    /// The inputs' column of this name.
+    Column(Column),
+    /// The column at this place of each input.
+    Place(usize),
+}
+
+fn sources_of<'a>(plan: &'a LogicalPlan, place: usize) -> Vec<Source<'a>> {
+    let of = |expr: Option<&'a Expr>| Vec::from_iter(expr.map(Source::Value));
     match plan {
         LogicalPlan::Projection(it) => of(it.expr.get(place)),
         // Grouping sets have one more column between the keys and the aggregates, which says what is grouped.
@@ -228,17 +289,15 @@ pub fn of_place(plan: &LogicalPlan, place: usize, outer: &[(Column, Origin)]) ->
             Some(call) => of(it.aggr_expr.get(call)),
             None => of(grouping_set_to_exprlist(&it.group_expr).unwrap_or_default().get(place).copied()),
         },
-        LogicalPlan::Values(it) => it.values.iter().map(|row| of(row.get(place))).max().unwrap_or(Origin::Other),
+        LogicalPlan::Values(it) => it.values.iter().flat_map(|row| of(row.get(place))).collect(),
         LogicalPlan::Window(it) if let Some(own) = place.checked_sub(it.input.schema().fields().len()) => {
             of(it.window_expr.get(own))
         }
-        LogicalPlan::Unnest(it) => {
-            it.dependency_indices.get(place).map_or(Origin::Other, |place| of_place(&it.input, *place, outer))
-        }
-        LogicalPlan::Subquery(it) => of_place(&it.subquery, place, outer),
-        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::Distinct(Distinct::All(_)) => {
-            inputs.iter().map(|input| of_place(input, place, outer)).max().unwrap_or(Origin::Other)
-        }
-        _ => of_column(&Column::from(plan.schema().qualified_field(place)), &inputs, outer),
+        LogicalPlan::Unnest(it) => Vec::from_iter(it.dependency_indices.get(place).copied().map(Source::Place)),
+        LogicalPlan::Subquery(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Union(_)
+        | LogicalPlan::Distinct(Distinct::All(_)) => vec![Source::Place(place)],
+        _ => vec![Source::Column(plan.schema().qualified_field(place).into())],
     }
 }

@@ -8,18 +8,19 @@
 use crate::{
     Dialect,
     functions::{self, NAMED, conversion::*, kernel},
+    nested::{calls::TypedFunction, element_of},
     origins::{self, Origin, READ_DOUBLE, Scope},
 };
 use baton_types::{ColumnType, Value, json, scan};
 use datafusion::{
     arrow::datatypes::DataType,
     common::{
-        DFSchema,
+        Column, DFSchema,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, expr_rewriter::NamePreserver, lit,
+        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, expr_rewriter::NamePreserver, lit,
         utils::merge_schema,
     },
 };
@@ -38,28 +39,46 @@ pub fn guard(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
     if !reads_text {
         return Ok(plan);
     }
-    let outer = origins::outer_columns(&plan)?;
-    let guard_node = |mut node: LogicalPlan| {
-        if let LogicalPlan::Union(_) = node {
-            guard_union(&mut node);
-            return Ok(Transformed::yes(node));
+    guard_plan(plan, &mut Vec::new(), dialect).data()
+}
+
+/// Guards a plan from its leaves up. Only rows that are guarded show which of their columns are such doubles, so the subqueries
+/// that read those rows come after them. `outer` collects what they read.
+fn guard_plan(
+    node: LogicalPlan,
+    outer: &mut Vec<(Column, Origin)>,
+    dialect: Dialect,
+) -> Result<Transformed<LogicalPlan>> {
+    let (is_join, mut inputs) = (matches!(node, LogicalPlan::Join(_)), Vec::new());
+    let node = node.map_children(|input| {
+        if is_join && let [left] = &inputs[..] {
+            origins::note_outer_columns(&input, &[left], outer)?;
         }
-        let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
-        let inputs: Vec<_> = inputs.iter().collect();
-        let scope = Scope { schema: &merge_schema(&inputs), inputs: &inputs, outer: &outer };
-        let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !dialect.is_summary;
-        let names = NamePreserver::new(&node);
-        let rewrite = |expr: Expr| {
-            let name = names.save(&expr);
-            let guarded = expr.transform_up(|term| Ok(Transformed::yes(guard_term(term, scope, shows_totals))))?;
-            Ok(guarded.update_data(|expr| name.restore(expr)))
-        };
-        node.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(rewrite),
-            _ => rewrite(expr),
-        })
+        guard_plan(input, outer, dialect).inspect(|guarded| inputs.push(guarded.data.clone()))
+    })?;
+    let inputs: Vec<_> = inputs.iter().collect();
+    let node = node.data.map_subqueries(|subquery| {
+        origins::note_outer_columns(&subquery, &inputs, outer)?;
+        guard_plan(subquery, outer, dialect)
+    })?;
+    let mut node = node.data;
+    if let LogicalPlan::Union(_) = node {
+        guard_union(&mut node, outer);
+        return Ok(Transformed::yes(node));
+    }
+    let scope = Scope { schema: &merge_schema(&inputs), inputs: &inputs, outer };
+    let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !dialect.is_summary;
+    let names = NamePreserver::new(&node);
+    let rewrite = |expr: Expr| {
+        let name = names.save(&expr);
+        let guarded = expr.transform_up(|term| Ok(Transformed::yes(guard_term(term, scope, shows_totals))))?;
+        Ok(guarded.update_data(|expr| name.restore(expr)))
     };
-    plan.transform_up_with_subqueries(guard_node).data()
+    let guarded = node.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(rewrite),
+        _ => rewrite(expr),
+    });
+    Ok(Transformed::yes(guarded?.data))
 }
 
 fn wrap(expr: &mut Expr, function: &str) {
@@ -100,12 +119,26 @@ fn is_widened(expr: &Expr, schema: &DFSchema) -> bool {
         && it.expr.get_type(schema).is_ok_and(|kind| kind.is_integer()))
 }
 
+/// Whether `expr` is a call that gives an array of doubles.
+fn has_doubles(expr: &Expr, schema: &DFSchema) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if TypedFunction::of(call).is_some())
+        && expr.get_type(schema).is_ok_and(|kind| element_of(&kind).is_some_and(DataType::is_floating))
+}
+
 fn guard_long(expr: &mut Expr, schema: &DFSchema) {
     match expr {
         Expr::Alias(alias) => guard_long(&mut alias.expr, schema),
         _ if is_widened(expr, schema) => wrap(expr, EXACT_DOUBLE),
         _ => {}
     }
+}
+
+/// Guards a long that is only made a double later, as an element of an array or the default of `LAG` is.
+fn guard_uncast_long(expr: &mut Expr, schema: &DFSchema) {
+    if expr.get_type(schema).is_ok_and(|kind| kind.is_integer()) {
+        *expr = cast(mem::take(expr), DataType::Float64);
+    }
+    guard_long(expr, schema);
 }
 
 fn guard_text(expr: &mut Expr, schema: &DFSchema) -> bool {
@@ -117,13 +150,22 @@ fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
     let schema = scope.schema;
     if !origins::choices(&term).is_empty() {
         if origins::choices(&term).into_iter().any(|it| scope.origin(it).is_read_double()) {
-            origins::choices_mut(&mut term).into_iter().for_each(|it| guard_long(it, schema));
+            // An array of strings or of JSON keeps all digits.
+            let guard = if has_doubles(&term, schema) { guard_uncast_long } else { guard_long };
+            origins::choices_mut(&mut term).into_iter().for_each(|it| guard(it, schema));
         }
         return term;
     }
     if shows_totals && matches!(term, Expr::Column(_)) && scope.origin(&term) == Origin::ReadTotal {
         wrap(&mut term, EXACT_TOTAL);
         return term;
+    }
+    if matches!(&term, Expr::ScalarFunction(call) if origins::JOINING.contains(&call.name()))
+        && has_doubles(&term, schema)
+        && scope.origin(&term).is_read_double()
+        && let Expr::ScalarFunction(call) = &mut term
+    {
+        call.args.iter_mut().for_each(|it| guard_uncast_long(it, schema));
     }
     let is_read = |it: &mut Expr| text_of(it, schema).is_some() || scope.origin(it).is_read_double();
     match &mut term {
@@ -151,6 +193,14 @@ fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
             };
             return functions::call(function, None, vec![mem::take(left), mem::take(right)]);
         }
+        Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
+            if let [value, _, default] = &mut call.params.args[..]
+                && scope.origin(value).is_read_double()
+                && value.get_type(schema).is_ok_and(|kind| kind.is_floating())
+            {
+                guard_uncast_long(default, schema);
+            }
+        }
         Expr::Negative(value) => _ = guard_text(value, schema),
         Expr::ScalarFunction(call) if KEEP_WHOLE.contains(&call.name()) => {
             guard_text(&mut call.args[0], schema);
@@ -164,9 +214,9 @@ fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
 }
 
 /// Guards the longs that a `UNION` joins to such doubles. Their casts are in the projections of its branches.
-fn guard_union(node: &mut LogicalPlan) {
+fn guard_union(node: &mut LogicalPlan, outer: &[(Column, Origin)]) {
     let places = 0..node.schema().fields().len();
-    let places: Vec<_> = places.filter(|place| origins::of_place(node, *place, &[]).is_read_double()).collect();
+    let places: Vec<_> = places.filter(|place| origins::of_place(node, *place, outer).is_read_double()).collect();
     let LogicalPlan::Union(union) = node else { return };
     for branch in &mut union.inputs {
         if let LogicalPlan::Projection(top) = Arc::make_mut(branch) {

@@ -14,6 +14,13 @@ CASES = [
     (f"SELECT LEAD(product, 1, {ID}) OVER (ORDER BY id) FROM {ROWS}", ID),
     (f"SELECT (SELECT MAX(u.id) + o.product FROM t u WHERE u.id = o.id) FROM {ROWS}", ID + 6),
     (f"SELECT COUNT(*) FROM {ROWS} WHERE EXISTS (SELECT 1 FROM t u WHERE u.id = o.id AND (u.id + o.product) % 2 = 1)", 1),
+    (f"SELECT x FROM {ROWS}, LATERAL (SELECT COALESCE(u.id, o.product) AS x FROM t u WHERE u.id = o.id) l", ID),
+    (f"SELECT x + id FROM {ROWS}, LATERAL (SELECT o.product AS x FROM t u WHERE u.id = o.id) l", ID + 6),
+    (f"SELECT ARRAY[product][1] + id FROM {ROWS}", ID + 6),
+    (f"SELECT ARRAY[product, id][2] FROM {ROWS}", ID),
+    (f"SELECT ARRAY_APPEND(ARRAY[product], id)[2] FROM {ROWS}", ID),
+    (f"SELECT ARRAY_AGG(product)[1] + MAX(id) FROM {ROWS}", ID + 6),
+    (f"SELECT x + id FROM {ROWS}, UNNEST(ARRAY[product]) u(x)", ID + 6),
 ]
 
 
@@ -24,6 +31,9 @@ def main():
         for query, number in CASES:
             control(c, query.format(" RETURNING BIGINT"), [[number]])
             right_or_refused(c, query.format(""), [[number]])
+            # Smaller longs pass.
+            small = query.format("").replace(str(ID), "5").replace("SELECT id,", "SELECT n AS id,").replace("u.id", "u.n")
+            promised(c.sql(small)[0] == 200, f"{small} got {c.sql(small)}")
 
 
 run(main)

@@ -28,7 +28,7 @@ fn list_of(element: DataType) -> DataType {
     DataType::new_list(element, true)
 }
 
-fn element_of(list: &DataType) -> Option<&DataType> {
+pub fn element_of(list: &DataType) -> Option<&DataType> {
     if let DataType::List(element) = list { Some(element.data_type()) } else { None }
 }
 
