@@ -12,7 +12,7 @@ levels above it, and it could then not become a join.
 **Fix.** A query with a correlated subquery that fails as invalid gets a third plan. `sql/src/optimizer/per_row.rs` numbers the outer rows, joins
 them with their partners, and groups by the number. So any guard may tie the two. A guard with a subquery first becomes a column of the outer row.
 Filtering the subquery by a second reading of the outer rows was turned down: it can give other rows, and then a wrong total.
-[Some forms still fail](sql_guarded_cast_fails_below_a_correlated_window.md).
+[Further forms came later](sql_guarded_cast_fails_below_a_correlated_window.md).
 
 **Test.** The script. A build that gave every query the third plan had no wrong answer in 3,000 queries of `scripts/check-queries`.
 

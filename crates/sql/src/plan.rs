@@ -57,7 +57,7 @@ pub enum Attempt {
     /// It may add up the aggregates of finer groups, of which one can overflow, compute an expression before its [`guards`],
     /// or have a scan read a string with the functions of an earlier release.
     Shortcuts,
-    /// It does none of that, but still computes a correlated subquery's aggregates for rows that no outer row asks for.
+    /// It does none of that, but still computes a correlated subquery's aggregates and windows for rows that no outer row asks for.
     Guarded,
     /// It computes those for each outer row, from that row's partners alone.
     PerOuterRow,

@@ -7,7 +7,7 @@
 use super::{
     columns,
     detach::{Context, Detached, Need, is_correlated, is_lateral},
-    per_row,
+    per_row::{self, PerRow},
 };
 use crate::{
     error::unsupported,
@@ -262,7 +262,7 @@ impl Outer<'_> {
 
     fn scalar(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
         let subquery = self.detach(subquery, Need::All)?;
-        if subquery.total.is_none() && !is_unique_by(&subquery.rows, &subquery.keys()) {
+        if !(subquery.has_one_row() || subquery.total.is_none() && is_unique_by(&subquery.rows, &subquery.keys())) {
             return Err(unsupported(
                 "a correlated subquery that is a value must have one row; select an aggregate, such as ANY_VALUE",
             ));
@@ -275,12 +275,12 @@ impl Outer<'_> {
             self.join(subquery, JoinType::LeftMark)?;
             return Ok(self.last_column());
         }
-        let (width, has_groups) = (self.rows.schema().fields().len(), subquery.per_row.iter().any(|it| !it.is_empty()));
+        let (width, has_one_row) = (self.rows.schema().fields().len(), subquery.has_one_row());
         let having = self.join(subquery, JoinType::Left)?.total.and_then(conjunction).map_or(lit(true), Expr::is_true);
-        if !has_groups {
+        if has_one_row {
             return Ok(having);
         }
-        // Each outer row has become a row for each of its groups, with its number after its own columns.
+        // Each outer row has become a row for each of its results, with its number after its own columns.
         let (number, mut has_any) = (columns(&self.rows).swap_remove(width), count(lit(1_i64)).gt(lit(0_i64)));
         self.rows = per_row::grouped(self.rows.clone(), vec![number], &having, [&mut has_any], self.context.names)?;
         Ok(has_any)
@@ -307,7 +307,12 @@ impl Outer<'_> {
 
     /// Joins the subquery, and returns its columns, which are null for an outer row for which it has no row.
     fn columns_or_nulls(&mut self, subquery: Detached) -> Result<Vec<Expr>> {
+        let (width, has_several) = (self.rows.schema().fields().len(), !subquery.has_one_row());
         let Detached { rows, columns, total, .. } = self.join(subquery, JoinType::Left)?;
+        if has_several && let Some(condition) = total.clone().and_then(conjunction) {
+            let number = super::columns(&self.rows).swap_remove(width);
+            self.rows = per_row::meeting_or_one(self.rows.clone(), number, condition, self.context.names)?;
+        }
         // The join has made these null already.
         let is_null =
             |column: &Expr| total.is_none() && column.try_as_col().is_some_and(|it| rows.schema().has_column(it));
@@ -337,13 +342,15 @@ impl Outer<'_> {
             }
             other => Ok(Transformed::no(other)),
         };
-        let optional = subquery.total.iter_mut().chain(&mut subquery.per_row).flatten();
+        let keys = if let Some(PerRow::Groups(keys)) = &mut subquery.per_row { Some(keys) } else { None };
+        let optional = subquery.total.iter_mut().chain(keys).flatten();
         for expr in subquery.ties.iter_mut().chain(&mut subquery.columns).chain(optional) {
             *expr = mem::take(expr).transform_up(bind).data()?;
         }
-        if let Some(keys) = &mut subquery.per_row {
+        let mut per_row = None;
+        if let Some(computed) = subquery.per_row.take() {
             self.rows = per_row::numbered(self.rows.clone(), self.context.names)?;
-            keys.push(self.last_column());
+            per_row = Some((computed, self.last_column()));
         }
         let mut on = Vec::new();
         for (value, column) in compared.into_iter().zip(&subquery.columns) {
@@ -359,10 +366,19 @@ impl Outer<'_> {
         let (constraint, nulls) = (JoinConstraint::On, NullEquality::NullEqualsNothing);
         let join = Join::try_new(self.rows.clone(), right, on, filter, join_type, constraint, nulls, values > 0)?;
         self.rows = Arc::new(LogicalPlan::Join(join.with_null_aware_value_keys(values)));
-        if let Some(keys) = subquery.per_row.take() {
-            let is_partner = self.last_column().is_not_null();
-            let values = subquery.columns.iter_mut().chain(subquery.total.iter_mut().flatten());
-            self.rows = per_row::grouped(self.rows.clone(), keys, &is_partner, values, self.context.names)?;
+        if let Some((computed, number)) = per_row {
+            let (rows, is_partner, names) = (self.rows.clone(), self.last_column().is_not_null(), self.context.names);
+            let conditions = subquery.total.get_or_insert_default();
+            self.rows = match computed {
+                PerRow::Groups(mut keys) => {
+                    keys.push(number);
+                    per_row::grouped(rows, keys, &is_partner, subquery.columns.iter_mut().chain(conditions), names)?
+                }
+                PerRow::Windows => {
+                    conditions.insert(0, is_partner);
+                    per_row::windowed(rows, &number, subquery.columns.iter_mut().chain(conditions), names)?
+                }
+            };
         }
         Ok(subquery)
     }

@@ -1,7 +1,7 @@
 //! Separates a correlated subquery into rows that are the same for every outer row, and the conditions that tie those
 //! to one outer row. A form for which that is not known to be right is refused.
 
-use super::columns;
+use super::{columns, per_row::PerRow};
 use crate::{
     error::unsupported,
     functions::APPROX_DISTINCT,
@@ -47,16 +47,16 @@ pub struct Detached {
     /// Set for a grand total, with the conditions of its `HAVING`. An outer row then has at most one partner. If it has
     /// none, these conditions and the columns are computed from a row of nulls, which stands for the total of nothing.
     pub total: Option<Vec<Expr>>,
-    /// Set if the aggregates are [computed for each outer row](super::per_row), with the keys of their `GROUP BY`. They then
-    /// still stand in `columns` and `total`, and `rows` are their input. Only without keys is there just one result.
-    pub per_row: Option<Vec<Expr>>,
+    /// Set if the aggregates or windows are [computed for each outer row](super::per_row). They then still stand in `columns`
+    /// and `total`, and `rows` are their input. There can then be [several results](Self::has_one_row) for an outer row.
+    pub per_row: Option<PerRow>,
 }
 
 /// How subqueries are detached.
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
     pub names: &'a AliasGenerator,
-    /// Whether to compute aggregates for each outer row where that is possible.
+    /// Whether to compute aggregates and windows for each outer row where that is possible.
     pub per_outer_row: bool,
 }
 
@@ -111,8 +111,7 @@ impl Detached {
             }
             LogicalPlan::Limit(it) => {
                 let input = of(&it.input, need)?;
-                let has_one_row = input.total.is_some() && input.per_row.as_ref().is_none_or(Vec::is_empty);
-                let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || has_one_row);
+                let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || input.has_one_row());
                 if has_no_effect { Ok(input) } else { Err(refusal("LIMIT or OFFSET")) }
             }
             // Grouping without aggregates only removes duplicates.
@@ -125,12 +124,11 @@ impl Detached {
                     (of(&it.input, need)?, Vec::from_iter(it.group_expr.iter().chain(texts).cloned()));
                 Ok(Self { columns: input.inline_all(&values, it.input.schema())?, ..input })
             }
-            LogicalPlan::Aggregate(it)
-                if context.per_outer_row && (it.group_expr.is_empty() || need < Need::All && has_plain_keys(it)) =>
-            {
+            LogicalPlan::Aggregate(it) if context.per_outer_row && (it.group_expr.is_empty() || has_plain_keys(it)) => {
                 whole(&it.input)?.aggregate_per_row(it)
             }
             LogicalPlan::Aggregate(it) => whole(&it.input)?.aggregate(it, names),
+            LogicalPlan::Window(it) if context.per_outer_row => whole(&it.input)?.window_per_row(it),
             LogicalPlan::Window(it) => whole(&it.input)?.window(it, names),
             LogicalPlan::Join(it) => Self::join(it, Context { per_outer_row: false, ..context }),
             _ => Err(refusal("a set operation, VALUES or UNNEST that depends on the outer row")),
@@ -164,8 +162,24 @@ impl Detached {
             let rename = |expr| substitute(expr, |column| Ok(new[schema.index_of_column(column)?].clone()));
             list.into_iter().map(rename).collect::<Result<Vec<_>>>()
         };
-        let (total, per_row) = (self.total.map(rename).transpose()?, self.per_row.map(rename).transpose()?);
+        let total = self.total.map(rename).transpose()?;
+        let per_row = match self.per_row {
+            Some(PerRow::Groups(keys)) => Some(PerRow::Groups(rename(keys)?)),
+            other => other,
+        };
         Ok(Self { rows, ties: rename(self.ties)?, columns: rename(self.columns)?, total, per_row })
+    }
+
+    /// Whether it is a total, or has at most one group for an outer row because the ties fix its keys.
+    pub fn has_one_row(&self) -> bool {
+        match &self.per_row {
+            None => self.total.is_some(),
+            Some(PerRow::Groups(keys)) => {
+                let fixed = self.keys();
+                keys.iter().all(|key| fixed.contains(key) || !key.any_column_refs() && !key.is_volatile())
+            }
+            Some(PerRow::Windows) => false,
+        }
     }
 
     /// The values of `rows` that are the same in all partners of one outer row.
@@ -267,7 +281,17 @@ impl Detached {
         let (keys, calls) = (inline(&aggregate.group_expr)?, inline(&aggregate.aggr_expr)?);
         // An outer row without partners has a total, but no group.
         let having = Vec::from_iter((!keys.is_empty()).then(|| count(lit(1_i64)).gt(lit(0_i64))));
-        Ok(Self { columns: [keys.clone(), calls].concat(), total: Some(having), per_row: Some(keys), ..self })
+        Ok(Self {
+            columns: [keys.clone(), calls].concat(),
+            total: Some(having),
+            per_row: Some(PerRow::Groups(keys)),
+            ..self
+        })
+    }
+
+    fn window_per_row(mut self, window: &Window) -> Result<Self> {
+        self.columns.extend(self.inline_all(&window.window_expr, window.input.schema())?);
+        Ok(Self { total: Some(Vec::new()), per_row: Some(PerRow::Windows), ..self })
     }
 
     /// Partitions by the keys of the ties as well.

@@ -73,9 +73,17 @@ pub fn copy_into_operands(plan: LogicalPlan, per_outer_row: bool) -> Result<Logi
 /// `per_row` is set in a plan per outer row, and names the guards that become columns.
 fn copy_in(plan: LogicalPlan, is_grouped: bool, per_row: Option<&AliasGenerator>) -> Result<Transformed<LogicalPlan>> {
     let plan = if per_row.is_some() { with_subqueries_in_filter(plan)? } else { plan };
+    // Only the uppermost aggregate or window is computed for each outer row.
+    let is_window = |node: &LogicalPlan| matches!(node, LogicalPlan::Window(_));
     let is_input_grouped = match &plan {
         LogicalPlan::Aggregate(it) if it.group_expr.is_empty() && per_row.is_none() => true,
-        LogicalPlan::Window(_) => true,
+        LogicalPlan::Aggregate(it) if per_row.is_some() && it.input.exists(|node| Ok(is_window(node)))? => true,
+        LogicalPlan::Window(_) if per_row.is_none() => true,
+        LogicalPlan::Window(it)
+            if it.input.exists(|node| Ok(is_window(node) || matches!(node, LogicalPlan::Aggregate(_))))? =>
+        {
+            true
+        }
         LogicalPlan::Subquery(_) => false,
         _ => is_grouped,
     };

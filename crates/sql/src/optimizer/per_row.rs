@@ -1,5 +1,5 @@
-//! Computes a correlated subquery's aggregates for each outer row: the rows are numbered, joined with their partners, and
-//! grouped by their numbers. That is slow, but computes nothing from a row that is nobody's partner.
+//! Computes a correlated subquery's aggregates or windows for each outer row: the rows are numbered, joined with their partners,
+//! and grouped by their numbers. That is slow, but computes nothing from a row that is nobody's partner.
 //!
 //! Filtering the subquery by a second reading of the outer rows would be faster. But that reading could give other rows, as
 //! under a `LIMIT` or while events arrive, and an outer row would then silently lack its partners.
@@ -15,9 +15,19 @@ use datafusion::{
     error::Result,
     functions_aggregate::first_last::first_value_udaf,
     functions_window::expr_fn::row_number,
-    logical_expr::{Aggregate, Expr, LogicalPlan, Projection, Window, utils::conjunction},
+    logical_expr::{
+        Aggregate, Expr, ExprFunctionExt, Filter, LogicalPlan, Projection, Window, lit, utils::conjunction,
+    },
 };
 use std::{mem, sync::Arc};
+
+/// What is computed from an outer row's partners.
+#[derive(Clone)]
+pub enum PerRow {
+    /// Aggregates, with the keys of their `GROUP BY`.
+    Groups(Vec<Expr>),
+    Windows,
+}
 
 /// Adds a last column that tells the rows apart.
 pub fn numbered(rows: Arc<LogicalPlan>, names: &AliasGenerator) -> Result<Arc<LogicalPlan>> {
@@ -56,4 +66,40 @@ pub fn grouped<'a>(
     let calls = calls.into_iter().enumerate().map(|(place, it)| it.alias(name(place))).collect();
     let groups = Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(rows, keys, calls)?));
     Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(shown, groups)?)))
+}
+
+/// Computes each window function in `values` from the rows with one `number`, and replaces it by a further column.
+pub fn windowed<'a>(
+    rows: Arc<LogicalPlan>,
+    number: &Expr,
+    values: impl IntoIterator<Item = &'a mut Expr>,
+    names: &AliasGenerator,
+) -> Result<Arc<LogicalPlan>> {
+    let (prefix, mut calls) = (names.next("__per_row"), Vec::new());
+    let name = |place: usize| format!("{prefix}_{place}");
+    for value in values {
+        let replace = |term: Expr| {
+            let Expr::WindowFunction(mut call) = term else { return Ok(Transformed::no(term)) };
+            call.params.partition_by.push(number.clone());
+            let column = Column::from_name(name(place_in(&mut calls, Expr::WindowFunction(call))));
+            Ok(Transformed::new(Expr::Column(column), true, TreeNodeRecursion::Jump))
+        };
+        *value = mem::take(value).transform_down(replace).data()?;
+    }
+    let calls: Vec<_> = calls.into_iter().enumerate().map(|(place, it)| it.alias(name(place))).collect();
+    Ok(if calls.is_empty() { rows } else { Arc::new(LogicalPlan::Window(Window::try_new(calls, rows)?)) })
+}
+
+/// Keeps the rows that meet `condition`, and one row of each `number` that has no such row, as a left join needs.
+pub fn meeting_or_one(
+    rows: Arc<LogicalPlan>,
+    number: Expr,
+    condition: Expr,
+    names: &AliasGenerator,
+) -> Result<Arc<LogicalPlan>> {
+    let (name, is_met) = (names.next("__rank"), condition.is_true());
+    let rank = row_number().partition_by(vec![number]).order_by(vec![is_met.clone().sort(false, false)]).build()?;
+    let ranked = Arc::new(LogicalPlan::Window(Window::try_new(vec![rank.alias(&name)], rows)?));
+    let is_kept = is_met.or(Expr::Column(Column::from_name(name)).eq(lit(1_u64)));
+    Ok(Arc::new(LogicalPlan::Filter(Filter::try_new(is_kept, ranked)?)))
 }
