@@ -2,13 +2,16 @@
 //! of day, and read `'2024-02-29 +00'` as an instant, which in New York is on the day before.
 
 use crate::{
-    Dialect, bounds, exact,
+    Dialect, bounds,
+    day_counts::DayCounter,
+    exact,
     functions::{
         self,
         time::{WRITTEN_DAY, WRITTEN_MIDNIGHT},
     },
     inference,
     nested::dates::{self, Dates},
+    origins::{self, Origin},
 };
 use baton_pg_catalog::Type;
 use baton_types::{
@@ -24,14 +27,14 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Cast, Expr, ExprSchemable, LogicalPlan, TryCast, cast,
+        Cast, Expr, ExprSchemable, Join, LogicalPlan, TryCast, cast,
         expr::{InSubquery, Placeholder, SetComparison},
         expr_rewriter::NamePreserver,
         lit,
         utils::merge_schema,
     },
 };
-use std::{mem, sync::Arc};
+use std::{mem, slice, sync::Arc};
 
 /// How the ids of the placeholders start that stand for a day with an offset.
 const OFFSET_DAY: &str = "day ";
@@ -126,16 +129,20 @@ pub fn convert(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<
 
 /// `outer` has the rows around a subquery.
 fn convert_node(
-    node: LogicalPlan,
+    mut node: LogicalPlan,
     outer: &[&LogicalPlan],
     zone: Option<Tz>,
     dialect: Dialect,
 ) -> Result<Transformed<LogicalPlan>> {
     let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
     let (schema, rows) = (merge_schema(&node.inputs()), Vec::from_iter(outer.iter().copied().chain(&inputs)));
-    let converter = Converter { dates: Dates { with_casts: true, rows: &rows }, schema: &schema, zone, dialect };
+    let converter =
+        Converter { dates: Dates { with_casts: true, with_moved: false, rows: &rows }, schema: &schema, zone, dialect };
     // The right side of a `LATERAL` join reads the row of the left.
     let below = if matches!(node, LogicalPlan::Join(_)) { &rows[..=outer.len()] } else { outer };
+    if reads_written_days(dialect) {
+        converter.read_across_inputs(&mut node, outer);
+    }
     node.map_subqueries(|subquery| convert_node(subquery, &rows, zone, dialect))?
         .transform_data(|node| map_keeping_names(node, |expr| expr.transform_down(|term| converter.term(term))))?
         .transform_data(|node| node.map_children(|input| convert_node(input, below, zone, dialect)))
@@ -151,6 +158,12 @@ struct Converter<'a> {
 
 impl Converter<'_> {
     fn term(&self, mut term: Expr) -> Result<Transformed<Expr>> {
+        if let Some(zone) = self.zone.filter(|_| reads_written_days(self.dialect)) {
+            let counter = DayCounter { dates: Dates { with_moved: true, ..self.dates }, schema: self.schema, zone };
+            if counter.rewrite(&mut term)? {
+                return Ok(Transformed::yes(term));
+            }
+        }
         let (is_cast_to_date, is_among_dates) = (dates::cast_to_date(&term).is_some(), self.is_among_dates(&term)?);
         match &mut term {
             Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
@@ -168,12 +181,16 @@ impl Converter<'_> {
             }
             Expr::InSubquery(InSubquery { expr, subquery, .. })
             | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-                if self.dates.are_in(&subquery.subquery, 0) {
-                    self.read_beside_date(expr);
-                } else if self.dates.include(expr)
-                    && let LogicalPlan::Projection(top) = Arc::make_mut(&mut subquery.subquery)
-                {
-                    self.read_with(WRITTEN_MIDNIGHT, &mut top.expr[0], top.input.schema());
+                let values = match &mut **expr {
+                    Expr::ScalarFunction(tuple) if tuple.name() == "struct" => &mut tuple.args[..],
+                    value => slice::from_mut(value),
+                };
+                for (place, value) in values.iter_mut().enumerate().take(subquery.subquery.schema().fields().len()) {
+                    if self.dates.are_in(&subquery.subquery, place) {
+                        self.read_beside_date(value);
+                    } else if self.dates.include(value) {
+                        self.read_column(&mut subquery.subquery, place);
+                    }
                 }
             }
             _ if is_among_dates => {
@@ -185,6 +202,46 @@ impl Converter<'_> {
             _ => return Ok(Transformed::no(term)),
         }
         Ok(Transformed::yes(term))
+    }
+
+    /// Reads the strings that meet dates in no expression: in the keys of `USING`, `NATURAL`, `INTERSECT` and `EXCEPT`, and in
+    /// the columns of a `UNION`.
+    fn read_across_inputs(&self, node: &mut LogicalPlan, outer: &[&LogicalPlan]) {
+        match node {
+            // The two sides may have columns of the same name.
+            LogicalPlan::Join(Join { left, right, on, .. }) => {
+                let rows = [outer, &[&**left, &**right]].concat();
+                for (left_key, right_key) in on {
+                    if (Dates { rows: &rows[..=outer.len()], ..self.dates }).include(left_key) {
+                        self.read_with(WRITTEN_MIDNIGHT, right_key, right.schema());
+                    } else if (Dates { rows: &rows, ..self.dates }).include(right_key) {
+                        self.read_with(WRITTEN_MIDNIGHT, left_key, left.schema());
+                    }
+                }
+            }
+            LogicalPlan::Union(union) => {
+                let dates = Dates { rows: outer, ..self.dates };
+                let schema = union.schema.clone();
+                for place in (0..schema.fields().len()).filter(|it| schema.field(*it).data_type().is_temporal()) {
+                    let mut others: Vec<_> = union.inputs.iter().flat_map(|it| branches(it)).collect();
+                    others.retain(|it| {
+                        !matches!(it, LogicalPlan::Projection(top) if reads_time(&top.expr[place], top.input.schema()))
+                            && origins::of_place(it, place, &[]) != Origin::Null
+                    });
+                    if !others.is_empty() && others.into_iter().all(|it| dates.are_in(it, place)) {
+                        union.inputs.iter_mut().for_each(|branch| self.read_column(branch, place));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Reads a column of strings that stands beside dates. Its cast is in the plan's projection.
+    fn read_column(&self, plan: &mut Arc<LogicalPlan>, place: usize) {
+        if let LogicalPlan::Projection(top) = Arc::make_mut(plan) {
+            self.read_with(WRITTEN_MIDNIGHT, &mut top.expr[place], top.input.schema());
+        }
     }
 
     /// Whether `term` compares or picks values, some of which are strings that are read as times, and the others dates.
@@ -226,8 +283,17 @@ impl Converter<'_> {
     }
 }
 
+/// The plans whose rows a chain of `UNION`s joins.
+fn branches(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
+    match plan {
+        LogicalPlan::Union(_) | LogicalPlan::Distinct(_) => plan.inputs().into_iter().flat_map(branches).collect(),
+        _ => vec![plan],
+    }
+}
+
 /// Whether `value` is a cast of a string to a time.
 fn reads_time(value: &Expr, schema: &DFSchema) -> bool {
+    let value = if let Expr::Alias(it) = value { &it.expr } else { value };
     dates::uncast(value).is_some_and(|text| {
         value.get_type(schema).is_ok_and(|it| it.is_temporal()) && text.get_type(schema).is_ok_and(|it| it.is_string())
     })

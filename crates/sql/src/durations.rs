@@ -6,7 +6,7 @@
 
 use crate::{
     error::unsupported,
-    functions::{self, CHECKED, NAMED, time::CALENDAR_DAY},
+    functions::{self, CHECKED, NAMED, calendar::Length, time::CALENDAR_DAY},
 };
 use baton_types::{ColumnType, time::DAY};
 use chrono_tz::Tz;
@@ -18,7 +18,7 @@ use datafusion::{
     common::{DFSchema, ScalarValue},
     error::{DataFusionError, Result},
     logical_expr::{
-        BinaryExpr, Case, Cast, Expr, ExprSchemable, Operator,
+        BinaryExpr, Case, Cast, Expr, ExprSchemable, Operator, WindowFrame,
         WindowFrameBound::{self, Following, Preceding},
         binary_expr, cast,
         expr::WindowFunctionParams,
@@ -55,6 +55,18 @@ pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
 /// As in PostgreSQL, a decimal fraction of a unit is rounded to microseconds, so that 0.333333333333 days are 8 hours.
 pub fn round_to_micros(nanos: i64) -> i64 {
     nanos.saturating_add(nanos.signum() * NANOS_PER_MICRO / 2) / NANOS_PER_MICRO * NANOS_PER_MICRO
+}
+
+/// Writes a length as an ISO 8601 period. The period has no days, because an interval's days last 24 hours in any zone.
+pub fn period(Length { months, millis, .. }: Length, sign: i64) -> String {
+    format!("P{}MT{}S", sign * months, (sign * millis) as f64 / 1e3)
+}
+
+/// Reads a period. One that [`period`] wrote gets its days back.
+pub fn of_period(text: &str) -> Option<Length> {
+    let length = Length::parse(text).ok()?;
+    let is_interval = period(length, 1) == text;
+    Some(if is_interval { Length { days: length.millis / DAY, millis: length.millis % DAY, ..length } } else { length })
 }
 
 /// Whether adding the interval can make a time earlier.
@@ -143,7 +155,7 @@ fn shift(time: &Expr, sign: i64, interval: &Expr, zone: Option<Tz>) -> Result<Ex
 }
 
 /// The months and the milliseconds of `sign` times an interval, as longs.
-fn parts(interval: &Expr, sign: i64) -> Result<(Expr, Expr)> {
+pub fn parts(interval: &Expr, sign: i64) -> Result<(Expr, Expr)> {
     if let Some((months, millis)) = constant(interval, sign)? {
         return Ok((lit(months), lit(millis)));
     }
@@ -219,18 +231,29 @@ pub fn binary(left: &Expr, op: Operator, right: &Expr, schema: &DFSchema) -> Res
     }))
 }
 
-/// Makes a `RANGE` of months follow the calendar of `zone`, by ordering the rows by their dates. DataFusion counts
-/// months in UTC, where midnight on 1 March in Tokyo is still February. Returns whether it changed anything.
-pub fn count_months_in(zone: Option<Tz>, window: &mut WindowFunctionParams) -> Result<bool> {
-    let offset = |bound: &WindowFrameBound| match bound {
+fn offsets(frame: &WindowFrame) -> [Option<IntervalMonthDayNano>; 2] {
+    [&frame.start_bound, &frame.end_bound].map(|bound: &WindowFrameBound| match bound {
         Preceding(ScalarValue::IntervalMonthDayNano(offset)) | Following(ScalarValue::IntervalMonthDayNano(offset)) => {
             *offset
         }
         _ => None,
-    };
-    let offsets = [offset(&window.window_frame.start_bound), offset(&window.window_frame.end_bound)];
+    })
+}
+
+/// Whether the frame is a `RANGE` of intervals without months.
+pub fn has_fixed_range(frame: &WindowFrame) -> bool {
+    let offsets = offsets(frame);
+    offsets.iter().any(Option::is_some) && offsets.iter().flatten().all(|it| it.months == 0)
+}
+
+/// Makes a `RANGE` of months follow the calendar of `zone`, by ordering the rows by their dates. DataFusion counts
+/// months in UTC, where midnight on 1 March in Tokyo is still February. Returns whether the rows are then ordered by
+/// their dates, as [`crate::day_counts`] may have done already.
+pub fn count_months_in(zone: Option<Tz>, window: &mut WindowFunctionParams) -> Result<bool> {
+    let offsets = offsets(&window.window_frame);
     if zone.is_none() || offsets.iter().flatten().all(|it| it.months == 0) {
-        return Ok(false);
+        let is_date = |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.name() == CALENDAR_DAY);
+        return Ok(window.order_by.iter().any(|it| is_date(&it.expr)));
     }
     match &mut window.order_by[..] {
         [order] if offsets.iter().flatten().all(|it| it.days == 0 && it.nanoseconds == 0) => {

@@ -18,6 +18,7 @@ mod catalog;
 mod comparisons;
 mod conversions;
 mod cost;
+mod day_counts;
 mod days;
 mod decimals;
 mod durations;

@@ -3,14 +3,19 @@
 
 use crate::{
     catalog::{PlanSource, SourceKind},
+    day_counts,
     functions::{self, NAMED},
     origins::{self, Origin, Scope},
 };
 use baton_types::ColumnType;
+use chrono::NaiveDate;
 use chrono_tz::Tz;
 use datafusion::{
     common::{Column, DFSchema},
-    logical_expr::{Case, Cast, Expr, ExprSchemable, LogicalPlan, TryCast, cast, lit, utils::grouping_set_to_exprlist},
+    logical_expr::{
+        Case, Cast, Expr, ExprSchemable, LogicalPlan, TryCast, cast, lit,
+        utils::{grouping_set_to_exprlist, merge_schema},
+    },
 };
 
 /// The aggregates and window functions that return one of the values of their first argument, and so a date for a date.
@@ -54,10 +59,20 @@ pub fn uncast(expr: &Expr) -> Option<&Expr> {
     }
 }
 
+fn bare(value: &Expr) -> &Expr {
+    uncast(value).map_or(value, bare)
+}
+
+/// Whether `value` is a string that is spelled out, whatever it has been cast to.
+pub fn is_spelled(value: &Expr) -> bool {
+    matches!(bare(value), Expr::Literal(..) | Expr::Placeholder(_))
+        && bare(value).get_type(&DFSchema::empty()).is_ok_and(|kind| kind.is_string())
+}
+
 /// Whether a column of the plan only passes on the values of a table's column of dates. It is then shown as a date, and
 /// whatever is computed from a date is shown as a time.
 pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
-    Dates { with_casts: false, rows: &[] }.are_in(plan, place)
+    Dates { with_casts: false, with_moved: false, rows: &[] }.are_in(plan, place)
 }
 
 /// Finds the values that are dates.
@@ -65,6 +80,8 @@ pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
 pub struct Dates<'a> {
     /// Whether a cast to a date gives one, as does a string that is spelled out among dates. A result shows those as times.
     pub with_casts: bool,
+    /// Whether a date that is rounded, or moved by whole days, is one too. It then counts only what is certainly a whole day.
+    pub with_moved: bool,
     /// The plans whose columns are in scope. Those around a subquery come first.
     pub rows: &'a [&'a LogicalPlan],
 }
@@ -78,6 +95,8 @@ impl Dates<'_> {
         };
         match expr {
             _ if cast_to_date(expr).is_some() => self.with_casts,
+            _ if self.with_moved && day_counts::is_moved(expr) => true,
+            _ if let Some(days) = self.moved_days(expr) => picks_all(days.iter().collect()),
             Expr::Alias(it) => self.include(&it.expr),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
                 let mut rows = self.rows.iter().enumerate().rev();
@@ -106,18 +125,18 @@ impl Dates<'_> {
         }
     }
 
+    fn moved_days(self, expr: &Expr) -> Option<&[Expr]> {
+        let may_move = self.with_moved && matches!(expr, Expr::BinaryExpr(_) | Expr::ScalarFunction(_));
+        may_move.then(|| day_counts::moved_days(expr, &merge_schema(self.rows)))?
+    }
+
     /// Whether `value` takes the type of the values beside it.
     fn is_untyped(self, value: &Expr) -> bool {
         let is_null = |input: &&LogicalPlan| {
             Scope { schema: input.schema(), inputs: &[input], outer: &[] }.origin(value) == Origin::Null
         };
-        let mut bare = value;
-        while let Some(inner) = uncast(bare) {
-            bare = inner;
-        }
-        let is_spelled = matches!(bare, Expr::Literal(..) | Expr::Placeholder(_))
-            && bare.get_type(&DFSchema::empty()).is_ok_and(|kind| kind.is_string());
-        self.with_casts && is_spelled || self.rows.last().is_some_and(is_null)
+        let is_day = || bare(value).as_literal().and_then(|it| it.try_as_str()??.parse::<NaiveDate>().ok()).is_some();
+        self.with_casts && is_spelled(value) && (!self.with_moved || is_day()) || self.rows.last().is_some_and(is_null)
     }
 
     /// Whether a column of the plan holds dates.

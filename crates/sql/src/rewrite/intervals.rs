@@ -2,7 +2,7 @@
 
 use super::{Rewriter, string, take};
 use crate::{
-    durations::{self, NANOS_PER_MILLI},
+    durations::{self, NANOS_PER_MILLI, period},
     error::{invalid, unsupported},
     functions::calendar::Length,
 };
@@ -121,11 +121,6 @@ fn trailing_interval(mut expr: &mut Expr) -> Option<&mut Interval> {
             _ => return None,
         }
     }
-}
-
-/// Writes a length as an ISO 8601 period. The period has no days, because an interval's days last 24 hours in any zone.
-fn period(Length { months, millis, .. }: Length, sign: i64) -> String {
-    format!("P{}MT{}S", sign * months, (sign * millis) as f64 / 1e3)
 }
 
 /// Takes `n * INTERVAL '1' DAY` or `INTERVAL n DAY` apart, into the count and what is counted. Leaves anything else as it is.
