@@ -13,6 +13,9 @@ same answers, until the permission comes. So no rule that goes by those can keep
 the near ones was [input_stray_record_stalls_behind_forbidden_id](input_stray_record_stalls_behind_forbidden_id.md). A fix needs the operator's word, such as
 a skip of one record of a partition that has not stopped, or a replay that starts by itself. Neither exists.
 
+Two more ideas were thought through and not built. Waiting only while no record follows would pass the script, but the next record of any producer
+would bring the rejection back. A wait between the script's 20 s and the control's 60 s would pass both, and only move the limit.
+
 **Test.** The script, which is expected to fail.
 
 **Cost.** Nothing is lost. The records are counted as rejected and kept, and a replay stores them once the credentials cover their schema.

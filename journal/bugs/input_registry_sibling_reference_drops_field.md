@@ -13,4 +13,4 @@ Reading each file only by the versions that it names would not do: a producer ha
 **Test.** The script, with eleven pairs of versions, and the three earlier scripts of references.
 
 **Cost.** A compilation for each further version, a merge for each checkpoint, and that rejection. A number that was given to another field of the same type
-cannot be told from a rename. A field whose type became another message is read by the newer one. Earlier releases' checkpoints keep their choice.
+cannot be told from a rename. Earlier releases' checkpoints keep their choice.

@@ -46,19 +46,22 @@ impl References {
     }
 
     /// The versions that are not among the `chosen`, newest first, each with the imports that it names itself. Beside
-    /// each is whether the schema itself names a newer one.
+    /// each is whether the schema itself names a newer one, and those come last.
     pub fn other_versions<'a>(
         &'a self,
         chosen: &'a BTreeMap<String, String>,
     ) -> impl Iterator<Item = (SchemaText, bool)> + Send + 'a {
         let mut others: Vec<_> = self.fetched.iter().rev().collect();
         others.retain(|(it, (text, _))| chosen.get(&it.name) != Some(text));
+        let is_outdated =
+            |it: &Reference| self.own.iter().any(|own| own.subject == it.subject && own.version > it.version);
+        // What an outdated version brings must not be compared with a version that counts.
+        others.sort_by_key(|(it, _)| is_outdated(it));
         let mut others = others.into_iter();
         std::iter::from_fn(move || {
             others.find_map(|(it, (text, references))| {
-                let is_newer = |own: &Reference| own.subject == it.subject && own.version > it.version;
                 let text = SchemaText { main: text.clone(), imports: self.nearest_imports(references).ok()? };
-                Some((text, self.own.iter().any(is_newer)))
+                Some((text, is_outdated(it)))
             })
         })
     }

@@ -20,6 +20,20 @@ CASES = [
     (money("Tax tax = 2;", "enum Tax { NONE = 0; HIGH = 1; LOW = 2; }"), money("Tax tax = 2;", "enum Tax { NONE = 0; LOW = 1; HIGH = 2; }"), bytes([16, 1]), ["HIGH", None]),
     (money("A more = 2;", "message A { int64 a = 1; }"), money("B more = 2;", "message B { int64 b = 1; }"), PAIR, [None, 7]),
     (money("A more = 2;", "message A { int64 a = 1; }"), money("B more = 2;", "message B { int64 b = 1; int64 a = 2; }"), PAIR, [None, 7]),
+    (money("A more = 2;", "message A { int64 a = 1; }"), money("repeated A more = 2;", "message A { int64 a = 1; }"), PAIR, [None, 7]),
+    (money("A more = 2;", "message A { int64 a = 1; }"), money("map<int64, int64> more = 2;"), PAIR, [None, 7]),
+    (money("Old tax = 2;", "enum Old { NONE = 0; HIGH = 1; }"), money("New tax = 2;", "enum New { NONE = 0; LOW = 1; }"), bytes([16, 1]), ["HIGH", None]),
+    (money("bool tax = 2;"), money("Tax tax = 2;", "enum Tax { NONE = 0; LOW = 1; }"), bytes([16, 1]), ["true", None]),
+    (money("repeated int64 tax = 2;"), money("string tax = 2;"), bytes([18, 1, 65]), ["[65]", None]),
+]
+# What does not depend on the version must still be stored.
+SOUND = [
+    (money("A more = 2;", "message A { int64 a = 1; A next = 2; }"), money("B more = 2;", "message B { int64 a = 1; B next = 2; }"), PAIR, [None, 7]),
+    (money("map<string, int32> more = 2;"), money("map<string, int64> less = 2;"), MAP, [None, 7]),
+    (money("Old tax = 2;", "enum Old { NONE = 0; HIGH = 1; }"), money("New tax = 2;", "enum New { NONE = 0; HIGH = 1; }"), bytes([16, 1]), ["HIGH", None]),
+    (money("Tax tax = 2;", "enum Tax { NONE = 0; HIGH = 1; LOW = 2; }"), money("Tax tax = 2;", "enum Tax { NONE = 0; HIGH = 1; LESS = 2; }"), bytes([16, 1]), ["HIGH", None]),
+    (money("map<string, E> more = 2;", "enum E { NONE = 0; OLD = 7; }"), money("map<string, E> more = 2;", "enum E { NONE = 0; NEW = 7; }"), MAP, [None, 7]),
+    (money("map<string, int32> more = 2;"), money("map<string, E> more = 2;", "enum E { NONE = 0; NEW = 7; }"), MAP, [None, 7]),
 ]
 SELLER = proto('import "money.proto"; message Seller {}')
 ITEM = proto('import "money.proto"; message Item { Money price = 1; }')
@@ -27,7 +41,7 @@ ORDER = proto('import "seller.proto"; import "item.proto"; message Order { int64
 
 
 def main():
-    registry, cases = Registry(), dict(enumerate(CASES, 1))
+    registry, cases = Registry(), dict(enumerate(CASES + SOUND, 1))
     for id, (older, newer, *_) in cases.items():
 
         def register(name, version, text, *references):
@@ -44,7 +58,7 @@ def main():
         need(until(lambda: count(cluster, "t") + status_of(cluster, "t")["rejected"] == len(cases), 60), "the records were not read")
         for id, (older, newer, _, wanted) in cases.items():
             rows = cluster.rows(f"SELECT tax, a FROM t WHERE id = {id}")
-            (promised if id > 1 else need)(rows == [wanted] or id > 1 and not rows, f"written by {older} beside {newer}, {wanted} was stored as {rows}")
+            (promised if id > 1 else need)(rows == [wanted] or 1 < id <= len(CASES) and not rows, f"written by {older} beside {newer}, {wanted} was stored as {rows}")
 
 
 run(main)

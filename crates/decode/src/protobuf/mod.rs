@@ -16,8 +16,8 @@ use crate::{
     value::{Text, Value},
     writer::{Writer, deeper},
 };
-use baton_types::{convert::TimeUnit, shaping::Decoding};
-use schema::{Field, Label, Meaning, Message, Type};
+use baton_types::{ColumnType, convert::TimeUnit, shaping::Decoding};
+use schema::{Doubts, Field, Label, Meaning, Message, Type};
 use std::{ops::Range, sync::Arc};
 
 /// How a value is delimited. The numbers are those in a field's tag.
@@ -161,6 +161,28 @@ fn malformed(at: usize) -> Rejection {
     Rejection::new(format_args!("malformed Protobuf at byte {at}"))
 }
 
+#[cold]
+fn disputed() -> Rejection {
+    Rejection::new("the schema refers to two versions of a file, which disagree on this field")
+}
+
+/// Whether all that is wanted of an enum's value at `place` is its number.
+fn takes_only_number(place: Place) -> bool {
+    !place.keeps_all && matches!(place.only_input, Some((_, ColumnType::Long)))
+}
+
+impl Doubts {
+    /// Rejects the record if what `place` gets of the field depends on the version that wrote it.
+    #[inline(always)]
+    fn check(self, place: Place, is_absent: bool) -> Result<()> {
+        let takes_list = || place.only_input.is_some_and(|(_, kind)| kind.element().is_some());
+        if self.absence && is_absent || self.names && !takes_only_number(place) || self.repetition && !takes_list() {
+            return Err(disputed());
+        }
+        Ok(())
+    }
+}
+
 impl Type {
     #[inline(always)]
     fn wire(self) -> u8 {
@@ -275,21 +297,18 @@ impl Walk<'_, '_> {
         }
         for (at, (name, meaning)) in (first + fields.len()..).zip(other_names) {
             let by_path = self.places.get(at);
-            let disputed = || {
-                Rejection::new("the schema refers to two versions of a file, which disagree on this field").within(name)
-            };
             match *meaning {
                 OtherName::Alias(number) if by_path.is_wanted() => {
                     let position = message.position(number).expect("an alias is of a field");
                     // If the table reads both names, nothing says under which the value was written.
                     if self.places.get(first + position).is_wanted() {
-                        return Err(disputed());
+                        return Err(disputed().within(name));
                     }
                     let before = self.entries[start..].iter().take_while(|it| (it.field as usize) < position).count();
                     let entries = self.entries_of(position, start + before);
                     self.member(name, &fields[position], entries, [place, by_path.under(place)], depth)?;
                 }
-                OtherName::Disputed if by_path.under(place).is_wanted() => return Err(disputed()),
+                OtherName::Disputed if by_path.under(place).is_wanted() => return Err(disputed().within(name)),
                 _ => {}
             }
         }
@@ -309,7 +328,7 @@ impl Walk<'_, '_> {
     ) -> Result<()> {
         let is_absent =
             || field.label == Label::Optional || field.is_removed || field.is_extension && self.skips_extensions();
-        if member.is_wanted() && !(entries.is_empty() && is_absent()) {
+        if member.is_wanted() && (field.doubts.absence || !(entries.is_empty() && is_absent())) {
             self.to.name(place, name)?;
             self.field(field, entries, member, depth).map_err(|rejection| rejection.within(name))?;
         }
@@ -318,12 +337,14 @@ impl Walk<'_, '_> {
 
     #[inline(always)]
     fn field(&mut self, field: &Field, entries: Range<usize>, place: Place, depth: usize) -> Result<()> {
+        field.doubts.check(place, entries.is_empty())?;
         match (field.label, field.kind) {
             (Label::Repeated, kind) => self.list(kind, entries, place, deeper(depth)?),
             (Label::Map, Type::Message(entry)) => self.map(entry, entries, place, deeper(depth)?),
             (_, Type::Message(id) | Type::Group(id)) => self.message(id, entries, place, depth),
             (_, kind) => {
-                let value = self.scalar(kind, self.entries[entries].last().copied().unwrap_or(Entry::DEFAULT))?;
+                let value =
+                    self.scalar(kind, self.entries[entries].last().copied().unwrap_or(Entry::DEFAULT), place)?;
                 self.to.scalar(place, value);
                 Ok(())
             }
@@ -338,7 +359,7 @@ impl Walk<'_, '_> {
             match kind {
                 _ if !element.is_wanted() => Ok(()),
                 Type::Message(id) | Type::Group(id) => walk.message(id, at..at + 1, element, depth),
-                _ => walk.scalar(kind, entry).map(|value| walk.to.scalar(element, value)),
+                _ => walk.scalar(kind, entry, element).map(|value| walk.to.scalar(element, value)),
             }
         };
         for at in entries {
@@ -362,9 +383,15 @@ impl Walk<'_, '_> {
         for at in entries {
             let first = self.split(message, at..at + 1, depth)?;
             let keys = self.entries_of(0, first);
-            let key = match self
-                .scalar(key_field.kind, self.entries[keys.clone()].last().copied().unwrap_or(Entry::DEFAULT))?
-            {
+            if !message.other_names.is_empty() {
+                return Err(disputed());
+            }
+            key_field.doubts.check(Place::ALL, keys.is_empty())?;
+            let key = match self.scalar(
+                key_field.kind,
+                self.entries[keys.clone()].last().copied().unwrap_or(Entry::DEFAULT),
+                Place::ALL,
+            )? {
                 Value::String(key) | Value::Decimal(key) => key,
                 Value::Long(key) => Text::displayed(key, &mut self.to.stage.scratch),
                 other => Text::displayed(matches!(other, Value::Boolean(true)), &mut self.to.stage.scratch),
@@ -381,7 +408,7 @@ impl Walk<'_, '_> {
     }
 
     #[inline(always)]
-    fn scalar(&mut self, kind: Type, entry: Entry) -> Result<Value> {
+    fn scalar(&mut self, kind: Type, entry: Entry, place: Place) -> Result<Value> {
         let bits = entry.bits;
         Ok(match kind {
             Type::String => Value::String(utf8(self.to.record, entry.range())?),
@@ -400,10 +427,11 @@ impl Walk<'_, '_> {
             Type::Double => Value::Double(f64::from_bits(bits)),
             Type::Enum(id) => {
                 let (symbols, number) = (&self.schema.enums[id], bits as i32);
-                match symbols.binary_search_by_key(&number, |(number, _)| *number) {
-                    Ok(found) => Value::Symbol(self.to.copy(symbols[found].1.as_bytes())?, number),
+                match symbols.binary_search_by_key(&number, |(number, _)| *number).map(|found| &symbols[found].1) {
+                    Ok(Some(name)) => Value::Symbol(self.to.copy(name.as_bytes())?, number),
+                    Ok(None) if !takes_only_number(place) => return Err(disputed()),
                     // A producer's newer schema may have more values.
-                    Err(_) => Value::Long(number.into()),
+                    _ => Value::Long(number.into()),
                 }
             }
             Type::Null | Type::Message(_) | Type::Group(_) => Value::Null,

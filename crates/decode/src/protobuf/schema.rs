@@ -26,8 +26,9 @@ pub type MessageId = usize;
 #[derive(Clone)]
 pub struct ProtobufSchema {
     pub messages: Vec<Message>,
-    /// By an enum's id: its values' numbers and names, in the order of the numbers.
-    pub enums: Vec<Vec<(i32, String)>>,
+    /// By an enum's id: its values' numbers and names, in the order of the numbers. A number has no name if the versions of
+    /// its file disagree on it.
+    pub enums: Vec<Vec<(i32, Option<String>)>>,
     /// Whether it imports a [`common_type`] that did not come with it.
     pub lacks_common_types: bool,
     file: FileDescriptor,
@@ -81,6 +82,18 @@ pub struct Field {
     pub is_extension: bool,
     /// Whether the schema itself names a version of its file that no longer has it. It has no default then.
     pub is_removed: bool,
+    pub doubts: Doubts,
+}
+
+/// What the versions of a field's file disagree on, although its values can be read.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Doubts {
+    /// What it stands for if it is absent.
+    pub absence: bool,
+    /// What its numbers stand for, such as `true` or an enum's names.
+    pub names: bool,
+    /// Whether it is a list or one value.
+    pub repetition: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -316,10 +329,10 @@ impl ProtobufSchema {
     }
 }
 
-fn symbols(descriptor: &EnumDescriptor) -> Vec<(i32, String)> {
+fn symbols(descriptor: &EnumDescriptor) -> Vec<(i32, Option<String>)> {
     // Of several names for one number, the first that is declared counts.
     let declared = descriptor.enum_descriptor_proto().value.iter();
-    let mut symbols: Vec<_> = declared.map(|value| (value.number(), value.name().to_owned())).collect();
+    let mut symbols: Vec<_> = declared.map(|value| (value.number(), Some(value.name().to_owned()))).collect();
     symbols.sort_by_key(|(number, _)| *number);
     symbols.dedup_by_key(|(number, _)| *number);
     symbols
@@ -355,6 +368,7 @@ fn extension(descriptor: &ExtensionDescriptor, is_name_taken: bool, ids: &Ids, e
         oneof: None,
         is_extension: true,
         is_removed: false,
+        doubts: Doubts::default(),
     }
 }
 
@@ -405,5 +419,6 @@ fn field(descriptor: &FieldDescriptor, ids: &Ids, enum_ids: &Ids) -> Field {
         oneof,
         is_extension: false,
         is_removed: false,
+        doubts: Doubts::default(),
     }
 }
