@@ -1,4 +1,4 @@
-# A Debezium date beyond the calendar is stored as milliseconds (open)
+# A Debezium date beyond the calendar is stored as milliseconds
 
 **How it showed.** The date 2147483647 was stored as 185542587100800000 in `string`, `double` and `double[]` columns. Earlier releases stored the days.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `lacks_true_text` in `crates/decode/src/value.rs` leaves out dates, and `time_text` falls back to the count of milliseconds.
 
-**Why it stays.** No fix was tried, for lack of time.
+**Fix.** A date that has no text rejects its record, as a timestamp does. That holds for Avro's own dates and Parquet's too. A `long` or `long[]` column keeps the days.
 
-**Test.** `testing/bugs/repro/input_avro_far_connect_date_becomes_millis.py`, which is expected to fail.
+**Test.** The script, and `a_date_beyond_the_calendar_is_stored_only_as_its_days`.
 
-**Cost.** None.
+**Cost.** That rejection, for dates over 262,000 years away.

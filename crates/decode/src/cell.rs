@@ -84,7 +84,7 @@ impl Input {
                     return Err(Rejection::expected("a time from 1678 to 2261, whose nanoseconds fit a long"));
                 }
                 ColumnType::Long | ColumnType::Timestamp | ColumnType::Date => {}
-                _ if tokens.iter().any(|token| token.lacks_true_text()) => {
+                _ if tokens.iter().any(|token| token.lacks_true_text() && !self.takes_days(*token)) => {
                     return Err(Rejection::expected("a time in the years 1 to 9999"));
                 }
                 _ => {}
@@ -114,16 +114,20 @@ impl Input {
         cell.map_err(Rejection::expected)
     }
 
+    /// A date among longs is its count of days, as it would be alone.
+    fn takes_days(&self, element: Value) -> bool {
+        self.kind == ColumnType::LongArray && matches!(element, Value::Date(_))
+    }
+
     /// Writes an array, or a lone value as an array of one. A decimal is written as a string, so that it converts from
     /// its digits as it would alone, and not from a double. So are a file's bytes, which old writers use for text.
-    /// A date among longs is its count of days, as it would be alone.
     fn write_elements(&self, tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<u8>) -> Result<()> {
         let lone = (!matches!(tokens[0], Value::Array { .. })).then_some(tokens);
         to.push(b'[');
         for element in lone.into_iter().chain(children(tokens).filter(|_| lone.is_none())) {
             match element[0] {
                 Value::Decimal(digits) => write_json(&[Value::String(digits)], record, scratch, to),
-                Value::Date(days) if self.kind == ColumnType::LongArray => {
+                Value::Date(days) if self.takes_days(element[0]) => {
                     write_json(&[Value::Long(days.into())], record, scratch, to);
                 }
                 Value::Bytes(bytes) if self.provenance == Provenance::Load => {

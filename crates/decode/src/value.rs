@@ -151,8 +151,11 @@ impl Value {
 
     /// Whether it is a time beyond the calendar, whose text is a count of milliseconds, and was declared in another unit.
     pub fn lacks_true_text(self) -> bool {
-        let has_other_unit = matches!(self, Self::FarTime(_) | Self::Time(_, TimeUnit::Second | TimeUnit::Micro));
-        has_other_unit && self.time().is_some_and(|time| !Interval::ALL.contains(time))
+        self.time().filter(|time| !Interval::ALL.contains(*time)).is_some_and(|time| match self {
+            // A date has its text up to the year 262,142.
+            Self::Date(_) => !time::format(time).ends_with('Z'),
+            _ => matches!(self, Self::FarTime(_) | Self::Time(_, TimeUnit::Second | TimeUnit::Micro)),
+        })
     }
 
     /// How many tokens it takes, with all that is in it.

@@ -122,6 +122,20 @@ fn an_array_of_longs_takes_dates_as_days() {
 }
 
 #[test]
+fn a_date_beyond_the_calendar_is_stored_only_as_its_days() {
+    let fields = json!([{"name": "t", "type": "long"}, {"name": "v", "type": {"type": "int", "logicalType": "date"}}]);
+    let (never, year_10000) = (&b"\0\xfe\xff\xff\xff\x0f"[..], &b"\0\xc2\x82\xe6\x02"[..]);
+    let spec = |column| TableSpec { decoding: Decoding::V0_3_1, ..table(&[column], source_of_fields(&fields)) };
+    let read = |column, record| shape(&spec(column), &[record]);
+    for column in ["v string", "v double", "v json", "v string[]", "v double[]"] {
+        assert!(read(column, never).1[0].contains("a time in the years 1 to 9999"), "{column}");
+    }
+    assert_eq!(read("v long", never).0, json!([[0, i32::MAX]]));
+    assert_eq!(read("v long[]", never).0, json!([[0, "[2147483647]"]]));
+    assert_eq!(read("v string", year_10000).0, json!([[0, "+10000-01-01"]]));
+}
+
+#[test]
 fn a_decimal_has_its_scale_wherever_that_stands() {
     let connect = "org.apache.kafka.connect.data.Decimal";
     let parameters = json!({"scale": "2"});
