@@ -1,4 +1,4 @@
-# An Avro decimal is still misread in two misplaced declarations (open)
+# An Avro decimal is still misread in two misplaced declarations
 
 **How it showed.** 125.94 was stored as 12594 if the scale stood beside a valid inner decimal, and as 12 if Connect's name wrapped a named type in a union.
 
@@ -6,8 +6,9 @@
 
 **Cause.** In `crates/decode/src/avro/schema.rs`, a valid decimal takes no scale from beside it, and Connect's name is looked for in no variant of a union.
 
-**Why it stays.** No fix was tried, for lack of time.
+**Fix.** Each type within a field takes its logical type and scale from all the declarations around it, in Avro's way or in Connect's. A valid decimal
+takes such a scale if it has none of its own. Earlier releases' checkpoints keep their reading.
 
-**Test.** `testing/bugs/repro/input_avro_scale_beside_decimal_is_ignored.py`, which is expected to fail.
+**Test.** The script, with nine declarations, and `only_the_newer_decoding_takes_a_scale_from_beside_a_valid_decimal`.
 
 **Cost.** None.

@@ -25,6 +25,11 @@ def main():
         ([{"name": "price", "type": decimal, **connect}], b"\4" + price),
         ([{"name": "price", **decimal, "type": decimal, "scale": 2}], b"\4" + price),
         ([net, {"name": "price", "type": ["null", {"type": "P", **connect}]}], price + b"\2" + price),
+        ([net, {"name": "price", "type": ["null", {"type": "P", "logicalType": "decimal", "scale": 2}]}], price + b"\2" + price),
+        ([{"name": "price", "type": ["null", decimal], "scale": 2}], b"\2\4" + price),
+        ([{"name": "price", "type": {"type": decimal, "scale": 2}}], b"\4" + price),
+        ([{"name": "price", "type": {"type": "bytes", "logicalType": "decimal"}, "connect.parameters": {"scale": "2"}}], b"\4" + price),
+        ([{"name": "net", "type": {**net["type"], "logicalType": "decimal", "precision": 4}}, {"name": "price", "type": "P", "scale": 2}], price * 2),
     ]
     with Cluster("--servers", "1", "--ingesters", "1", *SMALL) as c, Kafka(c, "t") as kafka:
         registry = Registry()

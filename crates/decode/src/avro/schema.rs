@@ -7,7 +7,7 @@ use apache_avro::{
 };
 use baton_types::convert::TimeUnit;
 use serde_json::{Map, Value, json};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// The parser keeps a copy of each record with all that is declared in it. This is the most that those copies may take.
 const MAX_COPIED_BYTES: usize = 128 << 20;
@@ -15,9 +15,9 @@ const MAX_COPIED_BYTES: usize = 128 << 20;
 const BYTES_PER_VALUE: usize = 160;
 /// The precision that we give a decimal which the parser would take for plain bytes. Reading needs only the scale.
 const MENDED_PRECISION: usize = i32::MAX as usize;
-/// The precision that we give a valid decimal whose scale only Kafka Connect's parameters have.
+/// The precision that we give a valid decimal that has no `scale` of its own, since it may get one from elsewhere.
 const RESCALED_PRECISION: usize = MENDED_PRECISION - 1;
-/// The attribute in which we note a field's logical type and its scale: see [`note_misplaced_type`].
+/// The attribute in which we note a field's logical types and their scales: see [`misplaced_types`].
 const MISPLACED_TYPE: &str = "baton.logicalType";
 
 /// The values of `connect.name` by which Kafka Connect and Debezium declare a count of days.
@@ -125,17 +125,14 @@ fn mend_decimal(members: &mut Map<String, Value>) {
 
 /// Kafka Connect may name a decimal, or give its scale, only in its own way.
 fn declare_connect_decimal(members: &mut Map<String, Value>) {
-    let is_decimal = members.get("connect.name").is_some_and(|it| it == "org.apache.kafka.connect.data.Decimal");
     let scale = connect_scale(members);
-    if is_decimal && !members.contains_key("logicalType") {
+    if is_only_connects_decimal(members) {
         let scale = scale.or_else(|| members.get("scale").cloned());
         // It gets no precision, and so is mended.
         members.remove("precision");
         members.extend([("logicalType".into(), "decimal".into()), ("scale".into(), json!(scale))]);
-    } else if let Some(scale) = scale
-        && members.get("logicalType").is_some_and(|it| it == "decimal")
-        && !members.contains_key("scale")
-    {
+    } else if members.get("logicalType").is_some_and(|it| it == "decimal") && !members.contains_key("scale") {
+        let scale = scale.unwrap_or(0.into());
         if members.get("precision").and_then(Value::as_u64).is_some_and(|precision| precision > 0) {
             members.insert("precision".into(), RESCALED_PRECISION.into());
             members.insert("scale".into(), bounded_scale(&scale).min(RESCALED_PRECISION).into());
@@ -143,6 +140,11 @@ fn declare_connect_decimal(members: &mut Map<String, Value>) {
             members.insert("scale".into(), scale);
         }
     }
+}
+
+fn is_only_connects_decimal(members: &Map<String, Value>) -> bool {
+    members.get("connect.name").is_some_and(|it| it == "org.apache.kafka.connect.data.Decimal")
+        && !members.contains_key("logicalType")
 }
 
 /// The scale among Kafka Connect's parameters, which are texts.
@@ -156,47 +158,53 @@ fn bounded_scale(scale: &Value) -> usize {
     scale.as_u64().map_or(MENDED_PRECISION, |scale| MENDED_PRECISION.min(scale as usize))
 }
 
-/// Notes what the parser ignores: a `logicalType` or a `scale` beside a field's type or around a union or a name, and Connect's dates.
 fn note_misplaced_type(field: &mut Map<String, Value>) {
-    declare_connect_decimal(field);
-    let around = field.get_mut("type").and_then(Value::as_object_mut);
-    around.filter(|it| is_around_union_or_name(it)).into_iter().for_each(declare_connect_decimal);
-    let mut within = Vec::new();
-    field.get("type").into_iter().for_each(|it| unnamed_parts(it, &mut within));
-    let misplaced = || within.iter().copied().filter(|it| is_around_union_or_name(it)).chain([&*field]);
-    let all = || misplaced().chain(within.iter().copied());
-    let is_date = all().any(|it| CONNECT_DATES.iter().any(|date| it.get("connect.name").is_some_and(|it| it == date)));
-    let logical_type = misplaced().find_map(|it| it.get("logicalType").cloned()).or(is_date.then(|| "date".into()));
-    // A scale within the type counts only for a logical type that is beside it.
-    let scale = if logical_type.is_some() {
-        all().find_map(|it| it.get("scale").cloned()).or_else(|| all().find_map(connect_scale))
-    } else {
-        misplaced().find_map(|it| it.get("scale").cloned())
-    };
-    if logical_type.is_some() || scale.is_some() {
-        field.insert(MISPLACED_TYPE.into(), [json!(logical_type)].into_iter().chain(scale).collect());
-    }
+    let noted = field.get("type").map(|declared| misplaced_types(declared, &mut vec![field]));
+    field.extend(noted.filter(|it| !it.is_null()).map(|it| (MISPLACED_TYPE.into(), it)));
 }
 
-fn is_around_union_or_name(declaration: &Map<String, Value>) -> bool {
-    const OWN_TYPES: &str = "null boolean int long float double bytes string record enum array map fixed";
-    let is_name = |name| !OWN_TYPES.split(' ').any(|it| it == name);
-    declaration.get("type").is_some_and(|it| it.is_array() || it.as_str().is_some_and(is_name))
-}
-
-/// Collects the declarations that make up a field's type, from the outside in, without those of further fields.
-fn unnamed_parts<'a>(declared: &'a Value, parts: &mut Vec<&'a Map<String, Value>>) {
+/// What the parser ignores of a type that is within the declarations `around`, or null if there is nothing. A union gives a
+/// list, since each variant has its own logical type and scale. An array or a map gives what its items do.
+fn misplaced_types<'a>(declared: &'a Value, around: &mut Vec<&'a Map<String, Value>>) -> Value {
     match declared {
-        Value::Array(variants) => variants.iter().for_each(|it| unnamed_parts(it, parts)),
-        Value::Object(members) => {
-            parts.push(members);
-            ["type", "items", "values"]
-                .iter()
-                .filter_map(|key| members.get(*key))
-                .for_each(|it| unnamed_parts(it, parts));
+        Value::Array(variants) => {
+            let each: Vec<_> = variants.iter().map(|it| misplaced_types(it, around)).collect();
+            if each.iter().all(Value::is_null) { Value::Null } else { each.into() }
         }
-        _ => {}
+        Value::Object(members) => {
+            let key = match members.get("type").and_then(Value::as_str) {
+                Some("array") => "items",
+                Some("map") => "values",
+                _ => "type",
+            };
+            around.push(members);
+            let noted = members.get(key).map_or(Value::Null, |it| misplaced_types(it, around));
+            around.pop();
+            noted
+        }
+        _ => misplaced_type(around),
     }
+}
+
+/// The logical type and the scale that the declarations around one type give it. Scales that differ reject each value.
+fn misplaced_type(around: &[&Map<String, Value>]) -> Value {
+    let logical_type = around.iter().rev().find_map(|it| {
+        let is_date = CONNECT_DATES.iter().any(|date| it.get("connect.name").is_some_and(|it| it == date));
+        let declared = ["decimal", "big-decimal", "date"]
+            .into_iter()
+            .find(|name| it.get("logicalType").is_some_and(|it| it == name));
+        declared.or(is_date.then_some("date")).or(is_only_connects_decimal(it).then_some("decimal"))
+    });
+    let scales = around.iter().flat_map(|it| it.get("scale").cloned().into_iter().chain(connect_scale(it)));
+    let scale =
+        scales.map(|it| bounded_scale(&it)).reduce(|one, other| if one == other { one } else { MENDED_PRECISION });
+    if logical_type.is_none() && scale.is_none() {
+        return Value::Null;
+    }
+    // Connect's decimals have no default.
+    let scale = scale.or(around.iter().any(|it| is_only_connects_decimal(it)).then_some(MENDED_PRECISION));
+    // With the key `logicalType`, the note would be mended like a declaration.
+    json!({"kind": logical_type, "scale": scale})
 }
 
 /// What the parser's copies of `value` take, if it is inside types of which it makes so many `copies`.
@@ -220,6 +228,8 @@ struct Builder<'a> {
     named: HashMap<&'a Name, TypeId>,
     /// The scale that a `fixed` has without being a decimal. It counts for each field that makes it one.
     scales: HashMap<TypeId, Value>,
+    /// The decimals that may have been declared without a scale, and so take one that stands beside them.
+    unscaled: HashSet<TypeId>,
 }
 
 impl<'a> Builder<'a> {
@@ -237,17 +247,18 @@ impl<'a> Builder<'a> {
 
     /// Adds the type as a field's `noted` logical type makes it. A named type stays as it is for other fields.
     fn with_logical_type(&mut self, id: TypeId, schema: &Schema, noted: &Value) -> TypeId {
-        let scale = noted.get(1).or(self.scales.get(&id)).map_or(0, bounded_scale);
-        let made = match (&self.types[id], schema, noted[0].as_str()) {
+        let declared_scale = Some(&noted["scale"]).filter(|it| !it.is_null());
+        let scale = declared_scale.or(self.scales.get(&id)).map_or(0, bounded_scale);
+        let made = match (&self.types[id], schema, noted["kind"].as_str()) {
             (Some(Type::Union(variants)), Schema::Union(union), _) => {
-                let variants = variants.clone().into_iter().zip(union.variants());
-                Type::Union(variants.map(|(id, schema)| self.with_logical_type(id, schema, noted)).collect())
+                let variants = variants.clone().into_iter().zip(union.variants()).enumerate();
+                Type::Union(variants.map(|(at, (id, schema))| self.with_logical_type(id, schema, &noted[at])).collect())
             }
             (&Some(Type::Array(id)), Schema::Array(it), _) => Type::Array(self.with_logical_type(id, &it.items, noted)),
             (&Some(Type::Map(id)), Schema::Map(it), _) => Type::Map(self.with_logical_type(id, &it.types, noted)),
             (&Some(Type::Bytes(size)), _, Some("decimal")) => Type::Decimal { size, scale, earlier_scale: None },
-            (&Some(Type::Decimal { size, scale: 0, earlier_scale: None }), ..) if noted[1].is_u64() => {
-                Type::Decimal { size, scale, earlier_scale: None }
+            (&Some(Type::Decimal { size, earlier_scale, .. }), ..) if self.unscaled.contains(&id) => {
+                Type::Decimal { size, scale, earlier_scale }
             }
             (Some(Type::Bytes(None)), _, Some("big-decimal")) => Type::BigDecimal,
             // Avro defines a date only for an `int`. A `long` that is called one mostly has milliseconds.
@@ -288,6 +299,9 @@ impl<'a> Builder<'a> {
                     RESCALED_PRECISION => Some(0),
                     _ => Some(*scale),
                 };
+                if *scale == 0 && matches!(precision.get(), MENDED_PRECISION | RESCALED_PRECISION) {
+                    self.unscaled.insert(id);
+                }
                 Type::Decimal { size, scale: *scale, earlier_scale }
             }
             Schema::Date => Type::Date,

@@ -88,6 +88,15 @@ fn a_decimal_may_be_declared_beside_its_type() {
 }
 
 #[test]
+fn only_the_newer_decoding_takes_a_scale_from_beside_a_valid_decimal() {
+    let decimal = json!({"type": "bytes", "logicalType": "decimal", "precision": 5});
+    let fields = json!([{"name": "t", "type": "long"}, {"name": "v", "type": decimal, "scale": 2}]);
+    let schema = json!({"type": "record", "name": "R", "fields": fields}).to_string();
+    let spec = table(&["v double"], json!({"kafka": "k:1", "format": "avro", "schema": schema}));
+    assert_eq!(by_each(&spec, &Schemas::default(), Record::of(b"\0\x021")), ["49.0", "0.49"]);
+}
+
+#[test]
 fn only_the_newer_decoding_takes_a_scale_from_connects_parameters() {
     let decimal =
         json!({"type": "bytes", "logicalType": "decimal", "precision": 5, "connect.parameters": {"scale": "2"}});
