@@ -24,6 +24,7 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **Losses that Kafka hides before a read** (K29): no fix can exist. A log that lost or compacted records before any reader came is, byte for byte, one that never had them.
 - **A skip after an unclean election counts some events twice** (K30): by design. The same bytes can be a record that was read or a new one in a reused epoch, so the status gives the offsets in doubt, and the operator chooses.
 - **Protobuf's message indexes and map entries** (K43): Confluent's Python serialiser counts map entries among the nested types, and registers a schema that declares them. Baton counts them just when the registered text declares them. No real registry was run.
+- **A Protobuf field number that is used again with the same type looks like a rename:** true, and no fix can exist. `tax = 2` beside `vat = 2` gives the same two files and the same bytes either way, and Protobuf defines it as a rename. It takes imports that lead to both versions. If the old name lives on under another number, or the table reads both names, the record is rejected.
 - **Each busy Kafka partition has four threads** (K48): true, and documented. Only a partition of over 300 KB a second keeps such a client, so an ingester's throughput bounds their number. Not measured beyond the 1,200 quiet partitions.
 - **A server deletes the last good copy if the original is damaged just after its look** (K26): no fix can exist. A look and a deletion are on two machines, so any delay only moves the window, and the loss takes the original and every other copy at once.
 - **Two kinds of deletion by a former owner reach a restored cluster's files** (K31): not shown, and not changed. No store makes a deletion depend on another file, so only a written announcement can fence one. A full store takes none, and a request that is carried out after its repeat was answered has no known end. Restoring into another place, as the guide does, is safe from both.
