@@ -1,4 +1,4 @@
-# Epoch seconds that only go into a formula are taken for 1970 (open)
+# Epoch seconds that only go into a formula are taken for 1970
 
 **How it showed.** A load stored the year 1970, and 1972 for a time plus 730 days.
 
@@ -6,8 +6,9 @@
 
 **Cause.** `crates/decode/src/shaper.rs` doubts a number only if its row stores a time within a year of it, so that an `as` may convert seconds.
 
-**Why it stays.** No fix was tried, for lack of time. It could doubt every number, but for one whose row stores a time near a thousand times as much.
+**Fix.** A number also counts if a stored column's value, or the `where` that kept its row, follows from it as a time. `crates/decode/src/time_uses.rs`
+tells that from the formulas. One that multiplies its count by 1,000, or makes a time of it in another way, converts it.
 
-**Test.** `testing/bugs/repro/input_seconds_in_a_formula_are_misread.py`, which is expected to fail.
+**Test.** The script.
 
-**Cost.** None.
+**Cost.** More refusals, which a `format` settles. A formula that converts seconds in a way that is not recognised needs `epoch_ms`.

@@ -25,6 +25,7 @@ mod schema;
 mod selection;
 mod shaper;
 mod stage;
+mod time_uses;
 mod value;
 mod writer;
 

@@ -102,6 +102,8 @@ struct Table {
     is_numbered: bool,
     /// By input.
     taken_for_millis: BTreeMap<usize, TimeNumbers>,
+    /// By input: see [`Formulas::relying_on`]. It is empty unless the input's numbers are noted.
+    relying_on: Vec<Vec<usize>>,
 }
 
 impl Shaper {
@@ -243,7 +245,11 @@ impl Table {
         let fields = columns.iter().map(field_as_read).collect();
         let time = columns.iter().position(|it| it.name == TIME).ok_or(SpecError(format!("there is no {TIME}")))?;
         let (time, time_label) = (formulas.locate(time), inputs[time].label.clone());
+        let relying_on = |(position, input): (usize, &Input)| {
+            if input.notes_numbers() { formulas.relying_on(position) } else { Vec::new() }
+        };
         Ok(Self {
+            relying_on: inputs.iter().enumerate().map(relying_on).collect(),
             inputs,
             decoding,
             fields,
@@ -380,6 +386,7 @@ impl Table {
                     if let Cell::Long(number) = cell
                         && stage.plain_numbers.contains(&(input, number))
                         && (self.fields[input].is_some()
+                            || self.relying_on[input].iter().any(|it| self.formulas.has_result(*it, row))
                             || self.formulas.stored_times(row).any(|it| it.abs_diff(number) <= SAME_TIME_MILLIS))
                     {
                         self.taken_for_millis.entry(input).or_default().add(number);
