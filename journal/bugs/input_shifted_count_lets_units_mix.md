@@ -1,4 +1,4 @@
-# A time less a small correction can get two units (open)
+# A time less a small correction can get two units
 
 **How it showed.** Two loads of Parquet stored milliseconds and microseconds in a `long` column of `sent - skew`.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `makes_a_duration` in `crates/import/src/doubts.rs` takes every such subtraction for a duration, whose unit is not compared.
 
-**Why it stays.** No fix was tried, for lack of time. It belongs with [input_durations_get_two_units](input_durations_get_two_units.md).
+**Fix.** That of [input_durations_get_two_units](input_durations_get_two_units.md).
 
-**Test.** `testing/bugs/repro/input_shifted_count_lets_units_mix.py`, which is expected to fail.
+**Test.** The script.
 
-**Cost.** None.
+**Cost.** See there.

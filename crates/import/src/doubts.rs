@@ -35,7 +35,7 @@ const IDEMPOTENT: [&str; 11] =
     ["abs", "ceil", "coalesce", "floor", "greatest", "least", "left", "nullif", "right", "round", "time_floor"];
 
 /// What `spec` would store of the file's first records. `None` if it cannot read one of them.
-fn first_rows(input: &Input, spec: &TableSpec, nulls: &NullMarkers) -> Option<RecordBatch> {
+pub(crate) fn first_rows(input: &Input, spec: &TableSpec, nulls: &NullMarkers) -> Option<RecordBatch> {
     let sample = Sample::File { input: input.clone(), is_whole: true, nulls: nulls.clone() };
     sample.stored_rows(spec, None).ok().filter(|it| it.tally.rejections.is_empty()).map(|it| it.rows)
 }
@@ -246,6 +246,21 @@ impl Told {
 }
 
 impl Unit {
+    pub(crate) const ALL: [Self; 5] = [
+        Self::Days,
+        Self::Time(TimeUnit::Second),
+        Self::Time(TimeUnit::Milli),
+        Self::Time(TimeUnit::Micro),
+        Self::Time(TimeUnit::Nano),
+    ];
+
+    pub(crate) fn nanos(self) -> i64 {
+        match self {
+            Self::Days => DAY * 1_000_000,
+            Self::Time(unit) => unit.millis(1_000_000),
+        }
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Days => "days",
@@ -279,14 +294,13 @@ impl Counts {
     }
 }
 
-/// The long columns that get the times of Parquet files as counts, or are computed from one such count. It fails if the
-/// files differ in a unit.
+/// The long columns that get the times of Parquet files as counts, or are computed from one such count.
 pub fn counts_of_long_columns(
     inputs: &[Input],
     spec: &TableSpec,
     nulls: &NullMarkers,
-) -> anyhow::Result<BTreeMap<String, Counts>> {
-    let units = units_of_long_columns(inputs, spec)?;
+    units: &BTreeMap<String, Unit>,
+) -> BTreeMap<String, Counts> {
     let (mut timed, mut counts) = (BTreeSet::from_iter(units.keys()), BTreeMap::new());
     for formula in &spec.formulas {
         let mut read = BTreeSet::new();
@@ -314,7 +328,7 @@ pub fn counts_of_long_columns(
             }
         }
     }
-    Ok(counts)
+    counts
 }
 
 /// Whether it may take another time from the one that it reads, or keep only a remainder.
@@ -361,7 +375,7 @@ fn unit_at(kind: &DataType, path: &[PathStep]) -> Option<Unit> {
 
 /// A long column takes a time of Parquet as a count in its file's unit. This gives the unit of each such column,
 /// and fails if the files differ in it.
-fn units_of_long_columns(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<BTreeMap<String, Unit>> {
+pub fn units_of_long_columns(inputs: &[Input], spec: &TableSpec) -> anyhow::Result<BTreeMap<String, Unit>> {
     let longs = spec.columns.declared().iter().filter(|column| column.kind == ColumnType::Long);
     let mut first_seen = BTreeMap::new();
     for input in inputs.iter().filter(|input| input.format() == Format::Parquet) {

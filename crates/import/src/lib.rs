@@ -6,6 +6,7 @@
 //! ```
 
 pub mod doubts;
+pub mod durations;
 pub mod infer;
 pub mod input;
 pub mod sample;
