@@ -1,4 +1,4 @@
-# An inner pair that is an array is lost from an inferred list (open)
+# An inner pair that is an array is lost from an inferred list
 
 **How it showed.** `{"kvlistValue": {"values": [["b", 77]]}}` was stored as `{}`.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `PairValue::of` in `crates/import/src/infer/profile.rs` takes an array for a pair, and the decoder leaves out a pair that is no object.
 
-**Why it stays.** No fix was tried, for lack of time.
+**Fix.** Inference takes only an object for a pair, at any depth. A list with any other stays an array.
 
-**Test.** `testing/bugs/repro/input_inferred_nested_pair_as_array_is_lost.py`, which is expected to fail.
+**Test.** The script.
 
 **Cost.** None.

@@ -113,7 +113,7 @@ impl PairValue {
             _ => return Some(Self::Plain),
         };
         let values = || {
-            let List { values } = serde_json::from_str(inner).ok().filter(|_| inner.starts_with('{'))?;
+            let List { values } = object(inner)?;
             (depth < MOST_WRAPPERS).then_some(values)
         };
         let (is_whole, mut keys) = (|it| Self::of(it, depth + 1).is_some(), BTreeSet::new());
@@ -121,12 +121,16 @@ impl PairValue {
             Wrapper::Scalar => true,
             Wrapper::Array => values()?.into_iter().all(is_whole),
             Wrapper::Pairs => values()?.into_iter().all(|it| {
-                serde_json::from_str(it.get())
-                    .is_ok_and(|Pair { key, value }| keys.insert(key) && value.is_none_or(is_whole))
+                object(it.get()).is_some_and(|Pair { key, value }| keys.insert(key) && value.is_none_or(is_whole))
             }),
         };
         fits.then_some(Self::Wrapped)
     }
+}
+
+/// Reads a struct from an object only. Serde would also fill it from an array, which the decoder does not.
+fn object<'a, T: serde::Deserialize<'a>>(json: &'a str) -> Option<T> {
+    serde_json::from_str(json).ok().filter(|_| json.starts_with('{'))
 }
 
 #[derive(Clone, Default)]
@@ -242,7 +246,7 @@ impl Field {
         }
         let mut keys = BTreeSet::new();
         elements.iter().all(|it| {
-            let Ok(Pair { key, value }) = serde_json::from_str(it.get()) else { return false };
+            let Some(Pair { key, value }) = object(it.get()) else { return false };
             let written = value.map(|it| PairValue::of(it, 0));
             self.pair_values.extend(written.flatten());
             keys.insert(key) && written != Some(None)
