@@ -1,4 +1,4 @@
-# A new JSON path of `__time` does not wait for unread events (open)
+# A new JSON path of `__time` does not wait for unread events
 
 **How it showed.** With a lagging ingester, an update changed the path in the `as` of `__time`, and all 100 acknowledged events were rejected.
 
@@ -6,8 +6,9 @@
 
 **Cause.** `update` in `crates/api/src/http/tables.rs` compares the fields that the `as` reads, and the path within one is not among them.
 
-**Why it stays.** No fix was tried, for lack of time. It could wait whenever a formula that `__time` needs differs, but such an update often corrects those very events.
+**Fix.** It also compares the JSON paths, the positions in arrays and those of `SPLIT_PART` in the formulas that `__time` needs. Any other new `as` still does
+not wait, since it mostly corrects how those very events are read.
 
-**Test.** `testing/bugs/repro/input_new_json_path_of_time_skips_wait.py`, which is expected to fail.
+**Test.** The script.
 
-**Cost.** None.
+**Cost.** Such an update gets a 409 while the table lags by over 15 s.

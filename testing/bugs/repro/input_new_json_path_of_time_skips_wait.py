@@ -3,7 +3,7 @@
 
 Promise: C14; api.md: an update of "the fields that `__time` is read or computed from first waits until all the events that are in the log at that
 moment have been saved".
-Cause: `update` in api/src/http/tables.rs compares the origins of the columns that the `as` reads. The path within such a column is not among them.
+Cause: `update` in api/src/http/tables.rs compared the origins of the columns that the `as` reads. The path within such a column was not among them.
 Right: the update waits or gets 409, as it does in the control, which changes the `from` of `__time`.
 """
 import threading

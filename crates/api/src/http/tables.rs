@@ -132,8 +132,7 @@ pub async fn update(
              summaries of them; add ?dry_run=true to count them, or ?confirm=true to go ahead"
         )));
     }
-    let [new, old] = [&spec, &*access.table.spec].map(|it| it.origins_of(TIME));
-    if new.iter().chain(&old).any(|origin| new.contains(origin) != old.contains(origin)) {
+    if spec.reads_elsewhere(TIME, &access.table.spec) {
         let consequence =
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
         wait_until_saved(&access.service, &access.table, |_| true, consequence).await?;

@@ -77,6 +77,18 @@ impl Formula {
         self.value.for_each_input(&mut |it| names.push(it.as_column().map_or(TIME, |it| &it.name)));
         names
     }
+
+    /// The paths and positions at which it looks into JSON, an array or a text of several parts.
+    fn places(&self) -> Vec<&Expr> {
+        const LOOKUPS: [&str; 5] =
+            [crate::json::VALUE_FUNCTION, "json_query", "json_query_array", "array_element", "split_part"];
+        let mut places = Vec::new();
+        self.value.walk(&mut |part| match part {
+            Expr::Call(call) if LOOKUPS.contains(&&*call.name) => places.extend(call.arguments.last()),
+            _ => {}
+        });
+        places
+    }
 }
 
 /// One of the values of a declared column. They differ only if it has an `as`.
@@ -185,16 +197,26 @@ impl TableSpec {
         column.from.as_deref().map_or_else(own_field, Origin::parse)
     }
 
-    /// All that a column's value is read or computed from.
-    pub fn origins_of(&self, column: &str) -> Vec<Origin> {
-        let mut read = vec![column];
+    /// Whether a column's value is read or computed from other fields than in `other`, or from other places within them.
+    pub fn reads_elsewhere(&self, column: &str, other: &Self) -> bool {
+        fn differ<T: PartialEq>(a: &[T], b: &[T]) -> bool {
+            a.iter().chain(b).any(|it| a.contains(it) != b.contains(it))
+        }
+        let ((fields, places), (other_fields, other_places)) = (self.origins_of(column), other.origins_of(column));
+        differ(&fields, &other_fields) || differ(&places, &other_places)
+    }
+
+    /// The fields that a column's value is read or computed from, and the paths and positions that are looked up in them.
+    fn origins_of(&self, column: &str) -> (Vec<Origin>, Vec<&Expr>) {
+        let (mut read, mut places) = (vec![column], Vec::new());
         for formula in self.formulas.iter().rev() {
             if let Some(computed) = formula.column.as_deref().filter(|it| read.contains(it)) {
                 read.retain(|it| *it != computed);
                 read.extend(formula.operands());
+                places.extend(formula.places());
             }
         }
-        read.into_iter().filter_map(|name| self.origin_of(self.columns.find(name)?).ok()).collect()
+        (read.into_iter().filter_map(|name| self.origin_of(self.columns.find(name)?).ok()).collect(), places)
     }
 
     /// The members that lead to the elements which become rows. Each array on the way is exploded.
