@@ -75,6 +75,12 @@ pub struct Field {
     /// Some of its arrays would lose an element as an object, since not each has a string of its own as its `key`.
     has_unfit_keys: bool,
     pair_values: BTreeSet<PairValue>,
+    /// How many of its scalars are cells of CSV.
+    pub cells: u64,
+    /// How many of its first cells are numbers if the point separates thousands, as in `1.299,00`.
+    comma_numbers: u64,
+    /// Some of those has a comma that cannot separate thousands.
+    has_decimal_comma: bool,
 }
 
 /// How deep wrappers are followed. A list with deeper ones stays an array.
@@ -145,6 +151,11 @@ impl Profile {
         self.root.objects
     }
 
+    /// Whether some column of CSV has numbers with a decimal comma.
+    pub(super) fn has_decimal_commas(&self) -> bool {
+        self.root.members.values().any(|it| it.has_decimal_comma && it.may_group_by_points())
+    }
+
     /// Fails, and adds nothing, unless the record is a JSON object.
     pub fn add_json(&mut self, record: &[u8]) -> Result<(), serde_json::Error> {
         let members = serde_json::from_slice(record)?;
@@ -157,7 +168,7 @@ impl Profile {
         self.root.objects += 1;
         for (position, (name, text)) in cells.enumerate() {
             if let (Some(field), Some(text)) = (self.root.member(name, position, 0, &mut self.fields), text) {
-                field.add_scalar(text.trim(), true);
+                field.add_cell(text.trim());
             }
         }
     }
@@ -207,6 +218,32 @@ impl Field {
             self.kinds.insert(Scalar::of(text));
         }
         self.times.add(text);
+    }
+
+    fn add_cell(&mut self, text: &str) {
+        if self.comma_numbers == self.cells
+            && let Some(has_decimal_comma) = as_comma_number(text)
+        {
+            self.comma_numbers += 1;
+            self.has_decimal_comma |= has_decimal_comma;
+        }
+        self.cells += 1;
+        self.add_scalar(text, true);
+    }
+
+    /// Whether each point in it could separate thousands.
+    pub fn may_group_by_points(&self) -> bool {
+        self.comma_numbers == self.scalars
+    }
+
+    /// An object or a scalar in the place of an array is exploded like an array of one.
+    pub fn count_lone_values_as_elements(&mut self) {
+        if self.objects + self.scalars > 0
+            && let Some(mut elements) = self.elements.take()
+        {
+            elements.merge(&Self { arrays: 0, ..self.clone() }, 0, &mut 0);
+            self.elements = Some(elements);
+        }
     }
 
     fn add_object(&mut self, Members(members): Members, depth: usize, fields: &mut usize) {
@@ -306,6 +343,9 @@ impl Field {
         self.scalars += later.scalars;
         self.objects += later.objects;
         self.arrays += later.arrays;
+        self.cells += later.cells;
+        self.comma_numbers += later.comma_numbers;
+        self.has_decimal_comma |= later.has_decimal_comma;
         self.kinds.extend(&later.kinds);
         self.is_unquoted |= later.is_unquoted;
         self.is_quoted |= later.is_quoted;
@@ -337,6 +377,20 @@ impl Field {
         });
         seen.chain(self.declared.iter().map(declared_type)).reduce(wider).unwrap_or(ColumnType::String)
     }
+}
+
+/// `None` unless it is a number like `-1.299,00 €` or `980`. Otherwise, whether it has a comma that must be the decimal sign.
+fn as_comma_number(text: &str) -> Option<bool> {
+    let number = text.trim_matches(|it: char| it.is_whitespace() || matches!(it, '-' | '€' | '%'));
+    let (whole, fraction) = number.split_once(',').map_or((number, None), |(whole, it)| (whole, Some(it)));
+    let are_digits = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit());
+    let can_start_groups = |it: &str| are_digits(it) && it.len() <= 3 && !it.starts_with('0');
+    let is_whole = match whole.split_once('.') {
+        Some((first, rest)) => can_start_groups(first) && rest.split('.').all(|it| it.len() == 3 && are_digits(it)),
+        None => are_digits(whole),
+    };
+    (is_whole && fraction.is_none_or(are_digits))
+        .then(|| fraction.is_some_and(|it| it.len() != 3 || !can_start_groups(whole)))
 }
 
 fn declared_type(kind: &DataType) -> ColumnType {

@@ -64,6 +64,10 @@ pub enum InferError {
     BadFixedTime,
     #[error("{0} is not an array in these records, so it cannot be exploded")]
     NoSuchArray(String),
+    #[error(
+        "line 1 has the time {0:?} in the place of a name; CSV needs a header, so add a line with the columns' names"
+    )]
+    NoHeader(String),
 }
 
 impl InferError {
@@ -139,6 +143,11 @@ impl Leaf<'_> {
         if is_known || path == TIME { Ok(guesses[safe]) } else { Err(InferError::UnknownFormat(path)) }
     }
 
+    /// Whether it is a column of CSV that holds times, and has one of them for its name.
+    fn is_named_by_a_record(&self) -> bool {
+        self.field.cells > 0 && self.time_rank().is_some() && self.field.times.would_fit(self.names[0].trim())
+    }
+
     /// How well it would do as the event time, the lowest best. `None` if it does not hold times.
     fn time_rank(&self) -> Option<(bool, bool, bool)> {
         if let Some(kind) = self.declared_time() {
@@ -165,6 +174,26 @@ fn path(names: &[&str]) -> String {
     names.iter().enumerate().map(step).collect()
 }
 
+/// `None` unless these names lead to the array that is to be exploded.
+fn rest_of_exploded_path<'a>(names: &[&str], hints: &'a Hints) -> Option<&'a str> {
+    let rest = hints.explode.as_ref()?.strip_prefix(&path(names))?;
+    (rest.is_empty() || rest.starts_with(['.', '['])).then_some(rest)
+}
+
+/// Adds to the elements of each array on the exploded path the values that stood in its place.
+fn explode_lone_values(names: &[&str], object: &mut Field, hints: &Hints) {
+    for (name, field) in &mut object.members {
+        let names = [names, &[name.as_str()]].concat();
+        if rest_of_exploded_path(&names, hints).is_some() {
+            field.count_lone_values_as_elements();
+            match field.elements.as_deref_mut() {
+                Some(elements) => explode_lone_values(&names, elements, hints),
+                None => explode_lone_values(&names, field, hints),
+            }
+        }
+    }
+}
+
 /// Whether an object has a settled set of names, which can each be a column.
 fn is_record_like(field: &Field) -> bool {
     let is_struct = field.declared.iter().any(|it| matches!(it, DataType::Struct(_)));
@@ -181,6 +210,7 @@ struct Proposer<'a> {
     /// The arrays of keys and values, as OpenTelemetry has them, which are stored as objects.
     key_value_lists: Vec<String>,
     lacks_times: bool,
+    has_decimal_commas: bool,
     notes: Vec<String>,
 }
 
@@ -193,15 +223,21 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
     if profile.root.is_open_ended {
         return Err(InferError::TooManyFields);
     }
+    let mut root = profile.root.clone();
+    explode_lone_values(&[], &mut root, hints);
     let mut proposer = Proposer {
         hints,
         leaves: Vec::new(),
         is_exploded: false,
         key_value_lists: Vec::new(),
         lacks_times: false,
+        has_decimal_commas: profile.has_decimal_commas(),
         notes: Vec::new(),
     };
-    proposer.flatten(&[], &profile.root, true, 0);
+    proposer.flatten(&[], &root, true, 0);
+    if let Some(leaf) = proposer.leaves.iter().find(|leaf| leaf.is_named_by_a_record()) {
+        return Err(InferError::NoHeader(leaf.names[0].to_owned()));
+    }
     if let Some(explode) = hints.explode.as_ref().filter(|_| !proposer.is_exploded) {
         return Err(InferError::NoSuchArray(explode.clone()));
     }
@@ -271,8 +307,8 @@ impl<'a> Proposer<'a> {
         for (name, field) in &object.members {
             let names = [names, &[name.as_str()]].concat();
             let is_always_there = is_always_there && field.values() >= object.objects;
-            let beyond = self.hints.explode.as_ref().and_then(|explode| explode.strip_prefix(&path(&names)));
-            let leads_to_rows = beyond.is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', '[']));
+            let beyond = rest_of_exploded_path(&names, self.hints);
+            let leads_to_rows = beyond.is_some();
             match field.elements.as_deref().filter(|_| leads_to_rows) {
                 Some(elements) => {
                     self.is_exploded |= beyond == Some("");
@@ -346,6 +382,11 @@ impl<'a> Proposer<'a> {
         }
         if field.scalars == 0 && field.declared.is_empty() {
             self.notes.push(format!("{path} is always null, so its type is a guess."));
+        }
+        if kind == ColumnType::Double && self.has_decimal_commas && field.may_group_by_points() {
+            self.notes
+                .push(format!("{path} stays text, since beside decimal commas its points may separate thousands."));
+            return (ColumnType::String, None);
         }
         let is_long_decimal = |kind: &DataType| match kind {
             DataType::Decimal64(digits, _) | DataType::Decimal128(digits, _) | DataType::Decimal256(digits, _) => {

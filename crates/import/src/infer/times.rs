@@ -116,6 +116,11 @@ impl TimeFits {
         self.numbers.merge(&other.numbers);
     }
 
+    /// Whether a best format would read this text too.
+    pub fn would_fit(&self, text: &str) -> bool {
+        self.best().iter().any(|format| format.read(text).is_some())
+    }
+
     /// How many values the best format fits.
     pub fn best_fits(&self) -> u64 {
         self.best_fits
