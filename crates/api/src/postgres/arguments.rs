@@ -303,13 +303,13 @@ impl Expander<'_> {
     /// Consumes a parameter, `'{a,b}'` or `ARRAY[a, b]`, and returns its elements separated by commas.
     fn list(&mut self, tokens: &mut Tokens) -> Option<String> {
         if tokens.eat("array [") {
-            let start = tokens.offset();
-            let end = tokens.find(|it| it.is("[") || it.is("]")).filter(|it| it.is("]"))?;
-            return Some(self.sql[start..end.start].into());
+            return self.items(tokens);
         }
         let (token, cast) = (tokens.next()?, cast(self.sql, ": :", tokens));
         tokens.peek().filter(|next| next.is(")"))?;
         let (elements, kind) = match token.parameter() {
+            // The engine reads a string that is cast to an array.
+            Some(place) if cast.is_some_and(Type::is_array) && !self.is_list(place) => return None,
             Some(place) => {
                 self.expanded.arrays.insert(place);
                 self.elements(place)
@@ -320,8 +320,63 @@ impl Expander<'_> {
                 (arrays::parse(&token.string()?, MAX_PARAMETERS)?.into_iter().map(literal).collect(), None)
             }
         };
-        let cast = cast.filter(|_| kind != cast).map(|it| format!("::{}", it.element())).unwrap_or_default();
-        Some(elements.into_iter().map(|it| it + &cast).collect::<Vec<_>>().join(", "))
+        Some(with_cast(elements, kind, cast))
+    }
+
+    /// Consumes the items after `ARRAY[` and its closing bracket, and returns them separated by commas. As in PostgreSQL, an
+    /// item that is a list stands for all its elements.
+    fn items(&mut self, tokens: &mut Tokens) -> Option<String> {
+        let (mut items, mut bytes) = (Vec::new(), 0);
+        loop {
+            let item = self.listed_item(tokens).or_else(|| self.item(tokens))?;
+            bytes += item.len();
+            items.extend(Some(item).filter(|it| !it.trim().is_empty()));
+            // Written out in the usual way, the query is refused for its length.
+            if bytes > MAX_EXPANDED_BYTES {
+                return None;
+            }
+            if tokens.next()?.is("]") {
+                return Some(items.join(","));
+            }
+        }
+    }
+
+    /// Consumes an item that is a list, and returns its elements. A null list has none.
+    fn listed_item(&mut self, tokens: &mut Tokens) -> Option<String> {
+        let mut ahead = tokens.clone();
+        let place = ahead.next()?.parameter().filter(|place| self.is_list(*place))?;
+        let cast = cast(self.sql, ": :", &mut ahead);
+        ahead.peek().filter(|next| next.is(",") || next.is("]"))?;
+        *tokens = ahead;
+        let (elements, kind) = self.elements(place);
+        Some(if kind.is_some() { with_cast(elements, kind, cast) } else { String::new() })
+    }
+
+    /// Consumes any other item, unless it has an array inside. Its intervals are written out.
+    fn item(&mut self, tokens: &mut Tokens) -> Option<String> {
+        let (mut item, mut copied, mut depth) = (String::new(), tokens.offset(), 0);
+        loop {
+            let token = tokens.peek()?;
+            if token.is("[") || token.parameter().is_some_and(|place| self.is_list(place)) {
+                return None;
+            }
+            if token.is("]") || depth == 0 && token.is(",") {
+                return Some(item + &self.sql[copied..token.start]);
+            }
+            tokens.next();
+            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+            if let Some(written) = self.parameter(token, tokens) {
+                item.extend([&self.sql[copied..token.start], " ", &written]);
+                copied = tokens.offset();
+            }
+            if item.len() > MAX_EXPANDED_BYTES {
+                return None;
+            }
+        }
+    }
+
+    fn is_list(&self, place: usize) -> bool {
+        matches!(self.arguments.get(place), Some(Argument::Array(..) | Argument::NullArray(_)))
     }
 
     /// The text that replaces the parameter `token` outside `ANY` and `ALL`, or `None` if it stays as it is.
@@ -353,6 +408,12 @@ impl Expander<'_> {
         });
         (numbers.iter().map(|number| format!("${number}")).collect(), Some(*kind))
     }
+}
+
+/// Separates the elements of an array of the type `kind` by commas, each with the array's `cast` if that changes its type.
+fn with_cast(elements: Vec<String>, kind: Option<Type>, cast: Option<Type>) -> String {
+    let cast = cast.filter(|_| kind != cast).map(|it| format!("::{}", it.element())).unwrap_or_default();
+    elements.into_iter().map(|it| it + &cast).collect::<Vec<_>>().join(", ")
 }
 
 /// The first cast of a parameter.
