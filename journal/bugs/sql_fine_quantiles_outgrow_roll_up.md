@@ -6,9 +6,10 @@
 
 **Cause.** Each cell kept up to 2,048 distinct doubles, also where 7 significant bits told them apart well enough.
 
-**Fix.** Values that round to over 256 numbers of 7 bits keep no more bits. That count only grows with the values, so the order of merges still does not show.
+**Fix.** Values that round to over 256 numbers of 7 bits keep no more bits, which have [since become 10](sql_quantile_of_a_bell_is_far_from_its_rank.md). That count only grows with the values, so the order of merges still does not show.
 Values that lie closer together [still take the room](sql_narrow_quantiles_outgrow_roll_up.md).
 
-**Test.** The script, and `widely_spread_values_take_hardly_more_than_in_earlier_releases`.
+**Test.** The script, and `widely_spread_values_take_a_fraction_of_what_exact_ones_would`.
 
-**Cost.** A quantile is sure to be exact only up to 256 distinct values, where it was up to 2,048. The tests of that first fix now demand this.
+**Cost.** A quantile is sure to be exact only up to 256 distinct values, where it was up to 2,048. The tests still demand 2,048 of values that are not
+widely spread. For the others, exact doubles would take the very room that this bug was about.

@@ -15,7 +15,8 @@ sketch depends on the values alone, and not on the order of merges.
 Earlier nodes cannot read it. So a scan and a job name a `Precision`, which is `Fine` from format 8 on. A `Coarse` sketch has the bytes of 0.2 and 0.3.0.
 Summaries keep their ids, and each stored sketch says which kind it is.
 
-Widely spread values [keep only the 7 bits](sql_fine_quantiles_outgrow_roll_up.md). The figures below are from before that change.
+Widely spread values [keep few bits](sql_fine_quantiles_outgrow_roll_up.md), but [at least 10](sql_quantile_of_a_bell_is_far_from_its_rank.md). The figures below are from
+before those changes.
 
 **What does not hold.**
 
@@ -26,7 +27,7 @@ Widely spread values [keep only the 7 bits](sql_fine_quantiles_outgrow_roll_up.m
 - The bounds of an estimate are still widened by 0.8% of the value. They hold, but are wide for values that lie close together.
 
 **Test.** The script, `upgrade_quantiles_merge_with_earlier_sketches`, the tests beside the sketch, and
-`quantiles_keep_more_than_7_bits_only_once_the_upgrade_is_finished`. The generated scans now demand exact quantiles of up to 256 values.
+`quantiles_keep_more_than_7_bits_only_once_the_upgrade_is_finished`. The generated scans now demand exact quantiles of up to 2,048 values that are not widely spread.
 
 **Cost.** A new encoding, and a field in scans and jobs. One sketch, before and after, measured alone on a busy machine:
 

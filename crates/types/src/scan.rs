@@ -576,6 +576,12 @@ impl Output {
     }
 }
 
+impl Aggregate {
+    pub fn is_quantile(&self) -> bool {
+        matches!(self.function, Function::ApproxQuantile(..))
+    }
+}
+
 impl Scan {
     /// The same scan with this precision for all its quantiles.
     #[must_use]

@@ -4,9 +4,9 @@
 //! So an answer is never further from the value at the exact rank than that number, which is within 0.8% of it. Each
 //! step only joins buckets, so the bits that are lost depend on the values alone, and not on their order.
 //!
-//! Values that are [widely spread](is_spread) lose all those bits at once, since 7 tell them apart well enough.
+//! A *fine* sketch keeps at least 10 significant bits. Values that are [widely spread](is_spread) lose all others at once.
 //!
-//! A *coarse* sketch has lost all those bits, and does not know its least and greatest value. That is DDSketch with the
+//! A *coarse* sketch has only the 7 bits, and does not know its least and greatest value. That is DDSketch with the
 //! double's own exponent for a logarithm. Releases before 0.3.1 know no other. Whatever is merged with it loses the bits too.
 
 use super::Sketch;
@@ -19,9 +19,12 @@ use std::borrow::Cow;
 
 /// A sketch with more buckets drops another bit, unless it has dropped all that it may.
 const MAX_BUCKETS: usize = 2048;
-/// Values that round to more numbers of 7 significant bits than this keep no further bits. For a bell, that leaves an error of
-/// rank within 0.8%, and it keeps the sketches of most latencies and sizes at a tenth of the memory.
+/// Values that round to more numbers of 7 significant bits than this keep as few bits as they may. That keeps the sketches of
+/// most latencies and sizes at a fraction of the memory.
 const MAX_SPREAD: usize = 256;
+/// A bell can be widely spread by its tail towards 0 if its deviation is a sixth of its mean. A bucket in its middle then has
+/// up to 0.5% of the values. With one bit less, it would have 1%.
+const MAX_DROPPED_FINE_BITS: u32 = f64::MANTISSA_DIGITS - 10;
 const MAX_DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 7;
 const INFINITE: u64 = f64::INFINITY.to_bits();
 /// The encoding of a coarse sketch counts its buckets from here.
@@ -33,7 +36,9 @@ const MIN_NEW_BUCKETS: usize = 16;
 /// With more new buckets, one pass over all is quicker than inserting each into the list.
 const MAX_INSERTIONS: usize = 64;
 /// A window has at most this many counters for each bucket in it, which bounds the memory that it wastes.
-const COUNTERS_PER_BUCKET: usize = 6;
+const COUNTERS_PER_BUCKET: usize = 8;
+/// And it has at most this many more counters than the sketch has buckets.
+const MAX_SPARE_COUNTERS: usize = 8192;
 
 /// A count for each *bucket*: the [`key`] of a value that has been [`rounded`].
 ///
@@ -41,7 +46,8 @@ const COUNTERS_PER_BUCKET: usize = 6;
 /// are looked up in a list. Where the window lies shows in neither the bytes nor the estimates.
 #[derive(Clone, Debug)]
 pub struct Quantiles {
-    /// Sorted. Invariant: no count is 0, and no bucket has a counter in the window.
+    /// Sorted. Invariant: no count is 0. A bucket with a counter in the window is listed only with what that counter could not
+    /// hold, and the counter is then not 0.
     listed: Vec<(i64, u64)>,
     window: Option<Box<Window>>,
     /// The keys of the least and the greatest value. Invariant: they round to the first and the last bucket.
@@ -56,7 +62,7 @@ struct Window {
     first: i64,
     /// The counters are for buckets that lie `1 << step_bits` apart.
     step_bits: u32,
-    counts: Box<[u64]>,
+    counts: Box<[u16]>,
     /// The window is placed anew when the list has grown to this length.
     max_listed: usize,
 }
@@ -98,14 +104,21 @@ fn read_signed(from: &mut Reader) -> Result<i64, Malformed> {
 
 impl Window {
     #[inline(always)]
-    fn counter(&mut self, bucket: i64) -> Option<&mut u64> {
+    fn counter(&mut self, bucket: i64) -> Option<&mut u16> {
         // The bits of a bucket between two steps come out at the top, far beyond the last counter.
         self.counts.get_mut((bucket.wrapping_sub(self.first) as u64).rotate_right(self.step_bits) as usize)
     }
 
+    /// Adds to a counter, unless it is 0 or would overflow. Returns whether it did.
+    #[inline(always)]
+    fn count_again(&mut self, bucket: i64, times: u64) -> bool {
+        let Some(count @ 1..) = self.counter(bucket) else { return false };
+        u16::try_from(times.saturating_add((*count).into())).map(|sum| *count = sum).is_ok()
+    }
+
     fn buckets(&self) -> impl Iterator<Item = (i64, u64)> {
         let counted = (0..).zip(&self.counts).filter(|it| *it.1 > 0);
-        counted.map(|(place, &times): (i64, _)| (self.first.wrapping_add(place << self.step_bits), times))
+        counted.map(|(place, &times): (i64, _)| (self.first.wrapping_add(place << self.step_bits), times.into()))
     }
 }
 
@@ -135,12 +148,13 @@ impl Quantiles {
         Self::read(&mut Reader(bytes)).map(|other| self.merge(&other))
     }
 
-    /// Counts a key if the window has a count of its bucket already, which allocates nothing. Returns whether it had.
+    /// Counts a key if the window has a count of its bucket that can take it, which allocates nothing. Returns whether it had.
     #[inline(always)]
     pub(crate) fn count_in_window(&mut self, key: i64, times: u64, precision: Precision) -> bool {
         let Some(window) = &mut self.window else { return false };
-        let Some(count @ 1..) = window.counter(rounded(key, self.dropped_bits)) else { return false };
-        *count = count.saturating_add(times);
+        if !window.count_again(rounded(key, self.dropped_bits), times) {
+            return false;
+        }
         if precision == Precision::Fine && times > 0 {
             self.reach([key; 2]);
         }
@@ -170,26 +184,27 @@ impl Quantiles {
         self.ends = [self.ends[0].min(least), self.ends[1].max(greatest)];
     }
 
-    /// The bucket's counter, or else where the list would have it.
+    /// Adds to the count of a listed bucket. The error is where the list would have it.
     #[inline(always)]
-    fn counter(&mut self, bucket: i64) -> Result<&mut u64, usize> {
-        match self.window.as_mut().and_then(|window| window.counter(bucket)) {
-            Some(count) => Ok(count),
-            None => self.listed.binary_search_by_key(&bucket, |it| it.0).map(|place| &mut self.listed[place].1),
-        }
+    fn count_in_list(&mut self, bucket: i64, times: u64) -> Result<(), usize> {
+        let place = self.listed.binary_search_by_key(&bucket, |it| it.0)?;
+        self.listed[place].1 = self.listed[place].1.saturating_add(times);
+        Ok(())
     }
 
     fn count_in_bucket(&mut self, key: i64, times: u64) {
         let bucket = rounded(key, self.dropped_bits);
-        let count = match self.counter(bucket) {
-            Ok(count) => count,
-            Err(place) => {
-                self.listed.insert(place, (bucket, 0));
-                &mut self.listed[place].1
+        let (mut is_new, mut rest) = (true, times);
+        if let Some(count) = self.window.as_mut().and_then(|window| window.counter(bucket)) {
+            is_new = *count == 0;
+            (*count, rest) = split_count(times.saturating_add((*count).into()));
+        }
+        if rest > 0 {
+            match self.count_in_list(bucket, rest) {
+                Ok(()) => is_new = false,
+                Err(place) => self.listed.insert(place, (bucket, rest)),
             }
-        };
-        let is_new = *count == 0;
-        *count = count.saturating_add(times);
+        }
         self.len += u32::from(is_new);
         let max_listed = self.window.as_ref().map_or(MIN_NEW_BUCKETS, |window| window.max_listed);
         if is_new && (self.listed.len() >= max_listed || is_too_many(self.len as usize, self.dropped_bits)) {
@@ -203,15 +218,10 @@ impl Quantiles {
         let mut all = self.buckets();
         all.extend(added);
         all.sort_by_key(|it| it.0);
-        self.dropped_bits = if is_spread(&all) { MAX_DROPPED_BITS } else { dropped_bits };
+        self.dropped_bits = if is_spread(&all) { dropped_bits.max(MAX_DROPPED_FINE_BITS) } else { dropped_bits };
         loop {
             all.iter_mut().for_each(|it| it.0 = rounded(it.0, self.dropped_bits));
-            all.dedup_by(|next, kept| {
-                if next.0 == kept.0 {
-                    kept.1 = kept.1.saturating_add(next.1);
-                }
-                next.0 == kept.0
-            });
+            join_equal(&mut all);
             if !is_too_many(all.len(), self.dropped_bits) {
                 break;
             }
@@ -226,12 +236,13 @@ impl Quantiles {
     /// The sketch as its values alone determine it. It learns that they are widely spread only when it is rebuilt.
     fn settled(&self) -> Cow<'_, Self> {
         let mut settled = Cow::Borrowed(self);
-        if self.dropped_bits < MAX_DROPPED_BITS && self.len as usize > MAX_SPREAD && is_spread(&self.buckets()) {
-            settled.to_mut().rebuild(Vec::new(), MAX_DROPPED_BITS);
+        if self.dropped_bits < MAX_DROPPED_FINE_BITS && self.len as usize > MAX_SPREAD && is_spread(&self.buckets()) {
+            settled.to_mut().rebuild(Vec::new(), MAX_DROPPED_FINE_BITS);
         }
         settled
     }
 
+    /// A bucket can come twice, each time with a part of its count.
     fn unsorted_buckets(&self) -> impl Iterator<Item = (i64, u64)> {
         self.listed.iter().copied().chain(self.window.iter().flat_map(|window| window.buckets()))
     }
@@ -241,6 +252,7 @@ impl Quantiles {
         let mut all = Vec::with_capacity(self.len as usize);
         self.unsorted_buckets().for_each(|bucket| all.push(bucket));
         all.sort_by_key(|it| it.0);
+        join_equal(&mut all);
         all
     }
 
@@ -332,14 +344,28 @@ fn is_spread(buckets: &[(i64, u64)]) -> bool {
 }
 
 fn is_too_many(buckets: usize, dropped_bits: u32) -> bool {
-    buckets > MAX_BUCKETS && dropped_bits < MAX_DROPPED_BITS
+    buckets > MAX_BUCKETS && dropped_bits < MAX_DROPPED_FINE_BITS
+}
+
+fn join_equal(sorted: &mut Vec<(i64, u64)>) {
+    sorted.dedup_by(|next, kept| {
+        if next.0 == kept.0 {
+            kept.1 = kept.1.saturating_add(next.1);
+        }
+        next.0 == kept.0
+    });
+}
+
+/// The parts of a count for the window and for the list. One that does not fit leaves its counter room for more.
+fn split_count(count: u64) -> (u16, u64) {
+    u16::try_from(count).map_or_else(|_| (1, count - 1), |count| (count, 0))
 }
 
 /// Moves the most buckets that a window can hold out of `all`, which is sorted and not empty.
 fn take_window(all: &mut Vec<(i64, u64)>) -> Window {
     let step_bits = step_bits(all);
     let steps = |from: usize, to: usize| (all[to].0.abs_diff(all[from].0) >> step_bits) as usize;
-    let width = (all.len() * COUNTERS_PER_BUCKET).min(all.len() + MAX_BUCKETS);
+    let width = (all.len() * COUNTERS_PER_BUCKET).min(all.len() + MAX_SPARE_COUNTERS);
     let (mut fullest, mut start) = (0..0, 0);
     for last in 0..all.len() {
         while steps(start, last) >= width {
@@ -351,10 +377,13 @@ fn take_window(all: &mut Vec<(i64, u64)>) -> Window {
         }
     }
     // Moving takes time for every bucket, so a large sketch waits for more new ones.
-    let max_listed = all.len() - fullest.len() + MIN_NEW_BUCKETS.max(all.len() / 8);
+    let new_buckets = MIN_NEW_BUCKETS.max(all.len() / 8);
     let (first, mut counts) = (all[fullest.start].0, vec![0; steps(fullest.start, fullest.end - 1) + 1]);
-    all.drain(fullest).for_each(|(bucket, times)| counts[(bucket.abs_diff(first) >> step_bits) as usize] = times);
-    Window { first, step_bits, counts: counts.into(), max_listed }
+    for (bucket, times) in &mut all[fullest] {
+        (counts[(bucket.abs_diff(first) >> step_bits) as usize], *times) = split_count(*times);
+    }
+    all.retain(|it| it.1 > 0);
+    Window { first, step_bits, counts: counts.into(), max_listed: all.len() + new_buckets }
 }
 
 /// Reads a number of buckets, and then each with its count. `read_bucket` is given the one before.
@@ -377,7 +406,12 @@ fn read_buckets(
 impl Sketch for Quantiles {
     fn merge(&mut self, other: &Self) {
         if self.len == 0 {
-            return self.clone_from(other);
+            self.clone_from(other);
+            // A sketch that was read lists all its buckets, in several times the memory of a window.
+            if self.window.is_none() && self.dropped_bits > 0 && self.len as usize > MAX_SPREAD {
+                self.rebuild(Vec::new(), self.dropped_bits);
+            }
+            return;
         }
         self.reach(other.ends);
         if other.dropped_bits > self.dropped_bits {
@@ -385,9 +419,10 @@ impl Sketch for Quantiles {
         }
         let mut new = Vec::new();
         for (key, times) in other.unsorted_buckets() {
-            match self.counter(rounded(key, self.dropped_bits)) {
-                Ok(count @ 1..) => *count = count.saturating_add(times),
-                _ => new.push((key, times)),
+            let bucket = rounded(key, self.dropped_bits);
+            let is_counted = self.window.as_mut().is_some_and(|window| window.count_again(bucket, times));
+            if !is_counted && self.count_in_list(bucket, times).is_err() {
+                new.push((key, times));
             }
         }
         if new.len() > MAX_INSERTIONS {
@@ -526,6 +561,72 @@ mod tests {
         let [fine, coarse] = [Fine, Coarse].map(|precision| sketch_of(&values, precision));
         assert!(fine.heap_bytes() <= 2 * 3_200);
         assert!(2 * fine.encode().len() <= 7 * coarse.encode().len());
+    }
+
+    /// Each value is counted as often as its density says, which gives the thin tails of very many rows.
+    #[test]
+    fn a_quantile_of_any_bell_is_near_its_rank() {
+        let shapes: [fn(f64, f64) -> f64; 2] = [|z, width| 1.0 + z * width, |z, width| (z * width).exp()];
+        for (shape, middle) in shapes.into_iter().flat_map(|it| [-1.0, 100.0, 130.0, 150.0].map(|middle| (it, middle)))
+        {
+            for width in [0.01, 0.1, 0.15, 0.17, 0.2, 0.25, 0.3, 0.5, 1.0, 3.0] {
+                let counted = |z: f64| (middle * shape(z, width), (1e6 * (-z * z / 2.0).exp()).ceil() as u64);
+                let mut values: Vec<_> = (-60_000..60_000).map(|it| counted(f64::from(it) / 1e4)).collect();
+                let mut sketch = Quantiles::default();
+                values.iter().for_each(|&(value, times)| sketch.count(key(value), times, Fine));
+                values.sort_by_key(|it| key(it.0));
+                let mut total = 0;
+                values.iter_mut().for_each(|it| (it.1, total) = (total, total + it.1));
+                for millionths in (5_000..1_000_000).step_by(5_000) {
+                    let answer = sketch.estimate(millionths).unwrap();
+                    let rank = values[values.partition_point(|it| it.0 < answer)].1 as f64 / total as f64;
+                    let error = (rank - f64::from(millionths) / 1e6).abs();
+                    assert!(error < 0.006, "{error} at {millionths} for {middle} and {width}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn counts_beyond_a_counter_of_the_window_are_kept() {
+        let random = &mut SmallRng::seed_from_u64(5);
+        for most in [3, 40_000, 70_000, 1 << 40, u64::MAX] {
+            let (mut merged, mut counts) = (Quantiles::default(), BTreeMap::<_, u64>::new());
+            for _ in 0..20 {
+                let mut part = Quantiles::default();
+                for _ in 0..random.random_range(0..1_000) {
+                    let (key, times) = (key(random.random_range(256..500).into()), random.random_range(1..=most));
+                    if !part.count_in_window(key, times, Fine) {
+                        part.count(key, times, Fine);
+                    }
+                    counts.entry(key).and_modify(|it| *it = it.saturating_add(times)).or_insert(times);
+                }
+                if random.random() {
+                    merged.merge(&part)
+                } else {
+                    merged.merge_encoded(&part.encode()).unwrap()
+                }
+                assert_eq!(merged.buckets(), Vec::from_iter(counts.clone()));
+                assert_eq!(merged.len as usize, counts.len());
+            }
+        }
+    }
+
+    /// Rolled-up days keep these bytes for good.
+    #[test]
+    fn the_bytes_of_a_fine_sketch_never_change() {
+        let few = sketch_of(&[2018.0, 2020.0, 2020.0, 2023.0], Fine).encode();
+        assert_eq!(few, [1, 0, 0, 42, 3, 196, 159, 129, 1, 2, 2, 4, 3, 2]);
+        let steps = |count: u32, first: f64, step: f64| (0..count).map(move |it| first + f64::from(it) * step);
+        let odd = vec![f64::NEG_INFINITY, -1.5, -0.0, 0.0, 5e-324, f64::MAX, f64::NAN];
+        let samples = [odd, steps(5_000, 48.8, 1e-5).collect(), steps(5_000, -70.1, 0.037).collect()];
+        let written = samples.map(|values| sketch_of(&values, Fine).encode());
+        for bytes in written.iter().chain([&few]) {
+            assert_eq!(Quantiles::read(&mut Reader(bytes)).unwrap().encode(), *bytes);
+        }
+        // The dropped bits, the length and a hash of each.
+        let expected = [(0, 57, 787179937712808087), (32, 3298, 9139127966605188974), (43, 5917, 18100319044362722072)];
+        assert_eq!(written.map(|it| (it[2], it.len(), xxhash_rust::xxh3::xxh3_64(&it))), expected);
     }
 
     #[test]
