@@ -200,9 +200,13 @@ fn buckets_agree_with_the_reference_around_changes_of_the_clocks() {
     }
 }
 
-/// The input itself if its sums do not fit, or if an expression fails on one of its rows.
 fn summarise(definition: &Summary, level: Level, input: Input) -> Input {
-    let scan = summary::scan(definition, level).with_precision(Precision::Fine);
+    summarise_with(definition, level, Precision::Fine, input)
+}
+
+/// The input itself if its sums do not fit, or if an expression fails on one of its rows.
+fn summarise_with(definition: &Summary, level: Level, precision: Precision, input: Input) -> Input {
+    let scan = summary::scan(definition, level).with_precision(precision);
     assert!(summary::answers(definition, &scan));
     let partial = match run_here(&scan, std::slice::from_ref(&input), Limits::default()) {
         Err(ScanError::Invalid(_)) => return input,
@@ -213,6 +217,35 @@ fn summarise(definition: &Summary, level: Level, input: Input) -> Input {
         true => Input::whole(file.finish(&Intervals::all()).unwrap(), 0),
         false => input,
     }
+}
+
+/// Each file stays raw, or is summarised directly, or by way of the finest level. First with fine sketches of quantiles, and
+/// then with the coarse ones that earlier releases stored, unless the summary has none.
+fn stored_forms(
+    draw: &mut Draw,
+    definition: &Summary,
+    level: Level,
+    raw: &[Input],
+) -> (Vec<Input>, Option<Vec<Input>>) {
+    let skipped: Vec<_> = raw.iter().map(|_| draw.pick(&[0, 0, 1, 1, 2])).collect();
+    let build = |precision| {
+        let build_one = |(input, &skipped): (&Input, &usize)| {
+            let levels = &[Level::Minute, level][skipped..];
+            levels.iter().fold(input.clone(), |input, &level| summarise_with(definition, level, precision, input))
+        };
+        raw.iter().zip(&skipped).map(build_one).collect()
+    };
+    let has_quantiles = definition.aggregates().iter().any(Aggregate::is_quantile);
+    (build(Precision::Fine), has_quantiles.then(|| build(Precision::Coarse)))
+}
+
+/// The scan for each of the [`stored_forms`]. Coarse sketches must give what raw rows give to a coarse scan.
+fn with_stored_forms<'a>(
+    scan: &Scan,
+    (fine, coarse): &'a (Vec<Input>, Option<Vec<Input>>),
+) -> Vec<(Scan, &'a Vec<Input>)> {
+    let coarse = coarse.iter().map(|inputs| (scan.clone().with_precision(Precision::Coarse), inputs));
+    [(scan.clone(), fine)].into_iter().chain(coarse).collect()
 }
 
 fn suits(scan: &Scan, level: Level, window: Interval) -> bool {
@@ -231,20 +264,18 @@ fn summaries_agree_with_their_rows() {
         let times = || rows.iter().map(|row| long(row, TIME));
         let window = Intervals::from(Interval::new(times().min().unwrap(), times().max().unwrap() + 1));
         let raw: Vec<_> = files.iter().map(|file| file.0.clone()).collect();
-        // Each file stays raw, or is summarised directly, or by way of the finest level.
-        let mut build = |input: &Input| {
-            let levels = &[Level::Minute, level][draw.pick(&[0, 0, 1, 1, 2])..];
-            levels.iter().fold(input.clone(), |input, &level| summarise(&definition, level, input))
-        };
-        let mixed: Vec<_> = raw.iter().map(&mut build).collect();
+        let stored = stored_forms(&mut draw, &definition, level, &raw);
         let measured = definition.aggregates().iter().filter_map(|it| it.function.argument()?.as_column().cloned());
         let measured: Vec<_> = measured.collect();
         draw.columns.retain(|column| definition.keys().contains(&Expr::Column(column.clone())));
         let window = window.widen(&level.grain()).hull();
         let scans: Vec<_> = (0..200).map(|_| draw.scan(&measured)).collect();
         for scan in scans.iter().filter(|it| summary::answers(&definition, it) && suits(it, level, window)).take(50) {
-            let results = [&raw, &mixed].map(|inputs| check(seed, scan, &rows, run_apart(&mut draw, scan, inputs)));
-            assert_same_estimates(scan, results);
+            for (scan, mixed) in with_stored_forms(scan, &stored) {
+                let results =
+                    [&raw, mixed].map(|inputs| check(seed, &scan, &rows, run_apart(&mut draw, &scan, inputs)));
+                assert_same_estimates(&scan, results);
+            }
         }
     });
 }
@@ -265,16 +296,12 @@ fn computed_and_filtered_summaries_agree_with_their_rows() {
             let Some(definition) = draw.summary_for(&scan).filter(|it| it.validate(&spec).is_ok()) else { continue };
             assert!(summary::answers(&definition, &scan), "seed {seed}: {definition:?} does not answer {scan:?}");
             let level = draw.pick(&Level::FINE_TO_COARSE);
-            let mut build = |input: &Input| {
-                let levels = &[Level::Minute, level][draw.pick(&[0, 0, 1, 1, 2])..];
-                levels.iter().fold(input.clone(), |input, &level| summarise(&definition, level, input))
-            };
-            let mixed: Vec<_> = raw.iter().map(&mut build).collect();
+            let stored = stored_forms(&mut draw, &definition, level, &raw);
             let mut scans: Vec<_> = (0..10).map(|_| draw.variation_of(&scan, &definition)).collect();
             scans.retain(|it| summary::answers(&definition, it) && suits(it, level, Interval::ALL));
-            for scan in [scan].into_iter().chain(scans) {
+            for (scan, mixed) in [&scan].into_iter().chain(&scans).flat_map(|it| with_stored_forms(it, &stored)) {
                 let results =
-                    [&raw, &mixed].map(|inputs| check(seed, &scan, &rows, run_apart(&mut draw, &scan, inputs)));
+                    [&raw, mixed].map(|inputs| check(seed, &scan, &rows, run_apart(&mut draw, &scan, inputs)));
                 assert_same_estimates(&scan, results);
                 let pooled = runtime.block_on(pool.run(scan.clone().into(), mixed.clone(), Limits::default()));
                 check(seed, &scan, &rows, pooled.map(|it| it.0).map_err(Into::into));

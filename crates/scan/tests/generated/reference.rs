@@ -156,8 +156,15 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
         Function::Max(_) => (values[count - 1].clone(), 0.0),
         Function::ApproxQuantile(_, millionths, precision) => {
             let at = number(&values[(count * *millionths as usize).div_ceil(1_000_000).max(1) - 1]);
-            let is_exact = *precision == Precision::Fine && (count <= 256 || millionths % 1_000_000 == 0);
-            (double(at), if is_exact { 0.0 } else { at.abs() * 0.008 })
+            let nearest_of_7_bits = |value: &Value| (number(value).to_bits() + (1 << 45)) >> 46;
+            let spread = values.chunk_by(|a, b| nearest_of_7_bits(a) == nearest_of_7_bits(b)).count();
+            let are_few = values.chunk_by(|a, b| a == b).count() <= 2_048 && spread <= 256;
+            let error = match precision {
+                Precision::Fine if are_few || millionths % 1_000_000 == 0 => 0.0,
+                Precision::Fine => 0.002,
+                Precision::Coarse => 0.008,
+            };
+            (double(at), if error == 0.0 { 0.0 } else { at.abs() * error })
         }
     })
 }
