@@ -7,7 +7,7 @@ use crate::{Cause, PlannedSegment, SegmentEntry, SegmentPiece, Table, Tombstone}
 use baton_types::{
     Content, Interval, Intervals, Level, Summary, SummaryId, SummarySection,
     sample::Sampling,
-    scan::{Expr, Scan},
+    scan::{Aggregate, Expr, Output, Scan},
 };
 use std::{cell::OnceCell, sync::Arc};
 
@@ -33,6 +33,8 @@ pub(crate) struct Chooser<'a, 's, F> {
     answers: F,
     /// The scan's filter keeps to a sample, so stored samples may answer it.
     is_sampled: bool,
+    /// The scan has a quantile, to which coarse sketches would give another answer than the rows below them.
+    has_quantiles: bool,
     /// Whether the reader subtracts the erased rows that tombstones know a summary to count.
     can_subtract: bool,
     usable: OnceCell<Usable>,
@@ -71,7 +73,9 @@ struct LocalPlan<'a> {
 impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
     pub fn new(table: &'a Table, scan: &'s Scan, window: Interval, answers: F) -> Self {
         let is_sampled = Sampling::restricts(&scan.filter);
-        Self { table, scan, window, answers, is_sampled, can_subtract: false, usable: OnceCell::new() }
+        let has_quantiles =
+            matches!(&scan.output, Output::Groups { aggregates, .. } if aggregates.iter().any(Aggregate::is_quantile));
+        Self { table, scan, window, answers, is_sampled, has_quantiles, can_subtract: false, usable: OnceCell::new() }
     }
 
     pub fn with_subtraction(self, can_subtract: bool) -> Self {
@@ -152,6 +156,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         for file in table.timeline.with_attachments(segment).take_while(|_| !usable.summaries.is_empty()) {
             for (position, section) in (0..).zip(file.sections()) {
                 let candidate = usable.summaries.iter().find(|it| it.id == section.summary);
+                let candidate = candidate.filter(|_| !(self.has_quantiles && table.is_coarse(file, section)));
                 sections.extend(candidate.map(|candidate| (file, position, section, candidate)));
             }
         }

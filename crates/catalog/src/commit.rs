@@ -460,6 +460,12 @@ impl Catalog {
             Op::Query(id, op) => self.change_long_query(id, op)?,
             Op::ColdScrubbed(table, segment) => self.cold_scrubbed = (table, segment),
             Op::FinishUpgrade(format) => {
+                if self.format < Format::V0_3_1 && format >= Format::V0_3_1 {
+                    for (id, mut table) in self.tables.clone() {
+                        Arc::make_mut(&mut table).fine_quantiles_from = self.version;
+                        self.tables.insert(id, table);
+                    }
+                }
                 self.format = self.format.max(format);
                 let mut step =
                     Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };

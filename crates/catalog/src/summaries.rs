@@ -1,11 +1,12 @@
 //! Changes to the segments that are derived from raw rows: summaries above them, and attachments beside either.
 
 use crate::{
-    Origin, Refusal, SegmentEntry, Table,
+    KeptSummary, Origin, Refusal, SegmentEntry, Table,
     commit::{Step, require},
 };
 use baton_types::{
     Content, FileId, Format, Interval, Intervals, Millis, SegmentMeta, SummaryId, SummarySection, Version,
+    scan::Aggregate,
 };
 use std::sync::Arc;
 
@@ -20,6 +21,20 @@ impl Table {
     /// Whether a job has built the summary for this segment, or has found that it is not worthwhile there.
     pub fn has_tried(&self, segment: &SegmentEntry, summary: SummaryId) -> bool {
         segment.unprofitable.contains(&summary) || self.timeline.has_section(segment, summary)
+    }
+
+    /// Whether a section of this file has sketches of quantiles that are coarser than its raw rows would now give.
+    pub(crate) fn is_coarse(&self, file: &SegmentEntry, section: &SummarySection) -> bool {
+        let has_quantiles = |kept: &KeptSummary| kept.definition.aggregates().iter().any(Aggregate::is_quantile);
+        file.as_of < self.fine_quantiles_from && self.physical.summary(section.summary).is_some_and(has_quantiles)
+    }
+
+    /// Whether the segment is a summary that has such a section, in its own file or in an attachment.
+    pub fn has_coarse_quantiles(&self, segment: &SegmentEntry) -> bool {
+        let is_coarse = |file: &SegmentEntry| file.sections().iter().any(|section| self.is_coarse(file, section));
+        segment.is_derived()
+            && segment.as_of < self.fine_quantiles_from
+            && self.timeline.with_attachments(segment).any(is_coarse)
     }
 
     /// The summaries in `tried` that have no section in `built`, leaving out those that the table has dropped.

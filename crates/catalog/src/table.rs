@@ -66,6 +66,9 @@ pub struct Table {
     /// The definitions that have been replaced since the oldest of those records was rejected, oldest first.
     #[serde(with = "Since0_3_1")]
     pub former_readings: Vec<FormerReading>,
+    /// The version that finished the table's upgrade to format 8, or else 0. Jobs before it rounded the sketches of quantiles.
+    #[serde(with = "Since0_3_1")]
+    pub(crate) fine_quantiles_from: Version,
     /// The cold segments that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
@@ -139,6 +142,7 @@ impl Table {
             rejected_until: 0,
             removals: Vector::new(),
             former_readings: Vec::new(),
+            fine_quantiles_from: Version::default(),
             unreadable: Arc::default(),
             rolled_back_at: Version::default(),
             changes: Changes::default(),

@@ -5,11 +5,12 @@ use baton_catalog::{
 };
 use baton_coordinator::upkeep::{self, UpkeepPolicy, UpkeepTask};
 use baton_types::{
-    Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Format, Interval, Intervals, Keep, Layout,
-    Level, LoadId, Millis, Offset, Partition, SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value,
+    Choices, Column, ColumnType, Content, DeclaredSummary, FileId, FileLayout, FileRef, Format, Interval, Intervals,
+    Keep, Layout, Level, LoadId, Millis, Offset, Partition, SegmentMeta, Span, Summary, SummarySection, TableId,
+    TableSpec, Value,
     sample::{Ladder, Method, Need, Sampling, WeightedColumn},
     scan::Expr,
-    scan::{Filter, Output, Scan},
+    scan::{Aggregate, Filter, Function, Output, Precision, Scan},
     time::{DAY, HOUR, MINUTE},
 };
 use baton_wire::{Cut, Job, LeafSource, RunJob, SectionSource};
@@ -710,4 +711,50 @@ fn a_seal_under_a_replacement_from_before_the_upgrade_is_purged_once_that_is_fin
     assert_eq!(purges(&world), 0);
     world.commit([Op::FinishUpgrade(Format::V0_3_1)]);
     assert_eq!(purges(&world), 1);
+}
+
+#[test]
+fn sketches_of_quantiles_from_before_the_upgrade_are_passed_over_and_renewed() {
+    for is_attached in [false, true] {
+        let mut world = World::new();
+        (world.catalog.format, world.policy.format) = (Format::V0_3, Format::V0_3);
+        let mut spec = TableSpec { decoding: Default::default(), ..TableSpec::clone(&world.table().spec) };
+        let value = Expr::Column(spec.columns[1].clone());
+        spec.summaries.push(DeclaredSummary { aggregates: vec!["APPROX_QUANTILE(n)".into()], ..Default::default() });
+        let declare = |world: &mut World| world.commit([Op::Table(TABLE, TableOp::Update(spec.clone().into()))]);
+        if !is_attached {
+            declare(&mut world);
+        }
+        for day in 0..3 {
+            world.hand_off(Partition(0), Interval::new(START + day * DAY, START + (day + 1) * DAY), 5_000_000);
+            world.settle(START + (day + 1) * DAY + HOUR);
+        }
+        if is_attached {
+            declare(&mut world);
+        }
+        world.settle(LATER);
+        let reads_raw_rows = |world: &World, function| {
+            let aggregates = vec![Aggregate { function, filter: Filter::TRUE }];
+            let scan = Scan { output: Output::Groups { keys: Vec::new(), aggregates }, ..Scan::count(Filter::TRUE) };
+            let (table, answers) = (world.table(), |it: &Summary| it.aggregates().iter().any(Aggregate::is_quantile));
+            table.plan(&scan, &Intervals::all(), answers).segments.iter().any(|it| it.summary().is_none())
+        };
+        let median = |precision| Function::ApproxQuantile(value.clone(), 500_000, precision);
+        assert!(!reads_raw_rows(&world, median(Precision::Coarse)));
+
+        world.commit([Op::FinishUpgrade(Format::V0_3_1)]);
+        world.policy.format = Format::V0_3_1;
+        assert!(reads_raw_rows(&world, median(Precision::Fine)) && !reads_raw_rows(&world, Function::Rows));
+        let (table, finished) = (world.table(), world.catalog.version);
+        let renewals = upkeep::due(&table, finished, LATER, Interval::ALL, &BTreeSet::new(), &world.policy);
+        assert!(!renewals.is_empty() && renewals.iter().all(|task| task.is_paced));
+        for task in renewals {
+            let Job::Summarise { sections, .. } = task.job(&table).unwrap().job else { panic!("{task:?}") };
+            let of_quantiles = sections.iter().filter(|it| it.summary.aggregates().iter().any(Aggregate::is_quantile));
+            let mut inputs = of_quantiles.flat_map(|it| &it.inputs);
+            assert!(inputs.all(|piece| !table.timeline.get(piece.file.id).unwrap().is_summary()));
+        }
+        world.settle(LATER);
+        assert!(!reads_raw_rows(&world, median(Precision::Fine)));
+    }
 }

@@ -3,22 +3,39 @@
 
 Promise: A8 and Q8 of PROMISES.md.
 Cause: its sketches have 7 significant bits of each value (crates/scan/src/sketch/quantiles.rs), and nothing builds it again.
-Right: where the raw rows are still there, the answer that they give. Needs $OLD_BATON.
+Right: where the raw rows are still there, the answer that they give, from the finish on. Soon it comes from summaries again. That also holds
+for a summary that was declared after the rows came, or that the new release built before the finish. Needs $OLD_BATON.
 """
 from _upgrade import *
 
-QUERY = "SELECT APPROX_QUANTILE(year, 0.5) FROM t"
+MEDIAN, ROWS = {"by": [], "aggregates": ["APPROX_QUANTILE(year)"]}, 6000
 
 
 def main():
     with OldCluster(*QUICK, "--summary-rows", "1") as c:
-        c.create("t", {"year": "long"}, chunk="1d", tuning="off", summaries=[{"by": [], "aggregates": ["APPROX_QUANTILE(year)"]}])
-        c.cli("load", "t", c.file("t.csv", "__time,year\n" + "".join(f"{TODAY - 3 * DAY + n},{2018 + n % 6}\n" for n in range(6000))))
-        need(settled(c), "the summary was not built")
-        c.upgrade()
-        need(settled(c), "the table did not settle")
-        summarised, raw = c.rows(QUERY), c.rows(QUERY, summaries=False)
-        promised(summarised == raw == [[2020]], f"the median is {summarised} with summaries, and {raw} without")
+        def fill(name, summaries):
+            table = c.create(name, {"year": "long"}, chunk="1d", tuning="off", summaries=summaries)
+            c.cli("load", name, c.file("t.csv", "__time,year\n" + "".join(f"{TODAY - 3 * DAY + n},{2018 + n % 6}\n" for n in range(ROWS))))
+            need(until(lambda: "summary" in origins(c, name)) and settled(c, name), "the summary was not built")
+            return table
+
+        def expect(when):
+            for query in queries:
+                summarised, raw = c.rows(query), c.rows(query, summaries=False)
+                promised(summarised == raw == [[2020]], f"{when}, {query} is {summarised} with summaries, and {raw} without")
+
+        fill("t", [MEDIAN])
+        update(c, fill("attached", [{"aggregates": ["SUM(year)"]}]), summaries=[{"aggregates": ["SUM(year)"]}, MEDIAN])
+        need(until(lambda: "attachment" in origins(c, "attached")), "the summary was not attached")
+        c.upgrade(finish=False)
+        fill("meanwhile", [MEDIAN])
+        c.finish()
+        queries = [f"SELECT APPROX_QUANTILE(year, 0.5) FROM {table}" for table in ("t", "attached", "meanwhile")]
+        until(lambda: c.rows(queries[0], summaries=False) == [[2020]], 5)
+        expect("after the finish")
+        reads_summaries = lambda query: c.sql(query, cache=False)[1]["stats"]["rows_read"] < ROWS
+        promised(until(lambda: all(map(reads_summaries, queries)), 60), "the summaries were not built again")
+        expect("in the end")
 
 
 run(main)

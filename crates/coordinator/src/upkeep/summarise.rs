@@ -51,17 +51,20 @@ pub(super) fn due(
     // Before format 8 a renewed summary keeps its spans, and so would be renewed for ever.
     let has_outlived_rows =
         |segment: &SegmentEntry| policy.format >= Format::V0_3_1 && context.has_outlived_rows(segment);
+    let is_outdated = |segment: &SegmentEntry| has_outlived_rows(segment) || table.has_coarse_quantiles(segment);
     let (stale, fresh): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
-        summaries.iter().partition(|segment| is_stale(table, segment) || has_outlived_rows(segment));
+        summaries.iter().partition(|segment| is_stale(table, segment) || is_outdated(segment));
 
     // Children go first, since a parent's summary is cheap to build from theirs.
     let children = |segment: &SegmentEntry| table.timeline.children(Some(segment.id()), Interval::ALL);
     let ready = stale.into_iter().filter(|segment| {
         !children(segment).any(|child| is_stale(table, child))
-            && (is_stale(table, segment) || !children(segment).any(|child| has_outlived_rows(child)))
+            && (is_stale(table, segment) || !children(segment).any(|child| is_outdated(child)))
     });
     let renew = |segment| UpkeepTask {
         is_deferred: erase::may_wait(context, segment),
+        // Coarse sketches can be in all of history.
+        is_paced: !is_stale(table, segment) && !has_outlived_rows(segment),
         ..task("renew summary", &[segment], true)
     };
     let mut tasks: Vec<_> = ready.map(renew).collect();
@@ -183,8 +186,9 @@ pub(super) fn sources(
             if is_known_not_worthwhile(table, covers, *id, level) {
                 continue;
             }
-            // The planner looks only at the time buckets of a scan, and asks which summaries will do.
-            let output = Output::Groups { keys: vec![Expr::TimeFloor(level.grain())], aggregates: Vec::new() };
+            // The planner looks only at the time buckets and the quantiles of a scan, and asks which summaries will do.
+            let aggregates = definition.aggregates().iter().filter(|it| it.is_quantile()).cloned().collect();
+            let output = Output::Groups { keys: vec![Expr::TimeFloor(level.grain())], aggregates };
             let scan = Scan { filter: Filter::TRUE, output, top: None, sieve: None };
             let plan = |tops: &[&'_ Arc<SegmentEntry>]| {
                 let planned =
