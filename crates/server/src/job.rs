@@ -79,6 +79,25 @@ pub struct JobContext {
     cpu: Mutex<Duration>,
 }
 
+/// Why summaries were not built.
+pub(crate) enum BuildError {
+    /// They need more memory than the job has. Those of fewer rows may fit.
+    TooLarge(CallError),
+    Other(CallError),
+}
+
+impl From<CallError> for BuildError {
+    fn from(error: CallError) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl From<BuildError> for CallError {
+    fn from((BuildError::TooLarge(error) | BuildError::Other(error)): BuildError) -> Self {
+        error
+    }
+}
+
 impl Server {
     /// Runs one job. It reports its files only if none of its inputs changed meanwhile.
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
@@ -256,7 +275,7 @@ impl Server {
         run: &JobContext,
         sources: &[LeafSource],
         spans: &Intervals,
-    ) -> Result<Option<Segment>, CallError> {
+    ) -> Result<Option<Segment>, BuildError> {
         let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
             let (largest_input, cpu, precision) = (largest_bytes(&inputs), cpu_allowance(&inputs), run.precision);
@@ -275,14 +294,15 @@ impl Server {
                 built.insert(nth, sections);
             }
             if 2 * bytes > run.memory {
-                return Err(failed("the summaries that these rows must keep do not fit a job's memory"));
+                let error = failed("the summaries that these rows must keep do not fit a job's memory");
+                return Err(BuildError::TooLarge(error));
             }
         }
         drop(steps);
         if built.is_empty() {
             return Ok(None);
         }
-        self.join_summaries(run, built.into_values().collect(), spans.clone()).await.map(Some)
+        Ok(Some(self.join_summaries(run, built.into_values().collect(), spans.clone()).await?))
     }
 
     async fn join_summaries(
@@ -310,7 +330,7 @@ impl Server {
         largest_input_bytes: u64,
         cpu: Duration,
         build: impl FnOnce(MemoryGrant) -> Result<T, Failure> + Clone + Send + 'static,
-    ) -> Result<Option<T>, CallError> {
+    ) -> Result<Option<T>, BuildError> {
         loop {
             let (allowance, build) = (Allowance { memory: grant.memory(largest_input_bytes), cpu }, build.clone());
             let build = move || build(grant);
@@ -325,9 +345,10 @@ impl Server {
                 Err(Failure::NeedsMore(more)) => grant = more,
                 // The rows are at fault, and the error may quote one.
                 Err(Failure::CannotKeep(why) | Failure::Scan(ScanError::Invalid(why))) => {
-                    return Err(QueryError::Invalid(why).into());
+                    return Err(BuildError::Other(QueryError::Invalid(why).into()));
                 }
-                Err(Failure::Scan(error)) => return Err(failed(error)),
+                Err(Failure::Outgrows(why)) => return Err(BuildError::TooLarge(QueryError::Invalid(why).into())),
+                Err(Failure::Scan(error)) => return Err(BuildError::Other(failed(error))),
             }
         }
     }

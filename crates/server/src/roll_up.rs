@@ -7,19 +7,23 @@
 
 use crate::{
     Server,
-    job::{JobContext, failed, largest_bytes},
+    job::{BuildError, JobContext, failed, largest_bytes},
     source::with_private_copy,
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::Segment;
-use baton_types::{Interval, Intervals, Level, QueryError, SegmentMeta, time::DAY};
+use baton_types::{
+    Interval, Intervals, Level, Millis, QueryError, SegmentMeta,
+    scan::{Aggregate, Precision},
+    time::{DAY, HOUR, MINUTE},
+};
 use baton_wire::{CallError, Cut, LeafSource, SampleSource};
 use std::collections::BTreeSet;
 
 impl Server {
     /// Stores a leaf, and raw files with the rows that are not in it. Of raw rows, the leaf takes the first consecutive
-    /// days that it can be built for, and `samples` are narrowed to those. The other rows stay raw, for the next job.
+    /// days that it can be built for, or a part of one, and `samples` are narrowed to those. The other rows stay raw, for the next job.
     pub(crate) async fn roll_up(
         &self,
         run: &JobContext,
@@ -33,7 +37,10 @@ impl Server {
         let inputs = run.opened.inputs(pieces);
         let is_raw = |input: &Input| input.segment.sections()[input.section].summary().is_none();
         let are_raw = !inputs.is_empty() && inputs.iter().all(is_raw);
-        let days = if are_raw { self.filled_days(run, &inputs, spans).await? } else { Intervals::default() };
+        let mut days = if are_raw { self.filled_days(run, &inputs, spans).await? } else { Intervals::default() };
+        if are_raw && days.is_empty() && may_divide_days(run, summaries) {
+            days = spans.widen(&Level::Day.grain());
+        }
         let mut stay_raw = stay_raw.to_vec();
         let leaf = if days.is_empty() {
             match self.build_leaf(run, summaries, spans).await? {
@@ -103,22 +110,67 @@ impl Server {
         let mut untried: Vec<_> = days.as_slice().iter().rev().copied().collect();
         loop {
             let next = untried.pop().expect("the last failure returns");
-            let taken = Intervals::from(next);
-            let narrowed =
-                |it: &LeafSource| LeafSource { summary: it.summary.clone(), inputs: within(&it.inputs, &taken) };
-            let sources: Vec<_> = summaries.iter().map(narrowed).collect();
-            match self.build_leaf(run, &sources, &spans.intersect(&taken)).await {
-                Ok(leaf) => return Ok((taken, leaf)),
-                Err(busy @ CallError::Query(QueryError::Overloaded(_))) => return Err(busy),
-                Err(_) if next.length() > DAY => {
-                    let middle = next.from + next.length() / DAY / 2 * DAY;
-                    untried.extend([Interval::new(middle, next.to), Interval::new(next.from, middle)]);
+            let built = match self.leaf_within(run, next, summaries, spans).await {
+                Err(BuildError::TooLarge(error)) if next.length() <= DAY && may_divide_days(run, summaries) => {
+                    self.first_leaf_of_day(run, next, summaries, spans).await.and_then(|found| found.ok_or(error))
                 }
+                built => built.map(|leaf| (next, leaf)).map_err(CallError::from),
+            };
+            match built {
+                Ok((taken, leaf)) => return Ok((taken.into(), leaf)),
+                Err(busy @ CallError::Query(QueryError::Overloaded(_))) => return Err(busy),
+                Err(_) if next.length() > DAY => untried.extend(halves(next, DAY).into_iter().rev()),
                 Err(error) if untried.is_empty() => return Err(error),
                 Err(_) => {}
             }
         }
     }
+
+    /// The first part of a day that has rows and whose leaf fits the job's memory, as that of the whole day does not. `None`
+    /// if the first minute with rows is too much.
+    async fn first_leaf_of_day(
+        &self,
+        run: &JobContext,
+        mut too_large: Interval,
+        summaries: &[LeafSource],
+        spans: &Intervals,
+    ) -> Result<Option<(Interval, Option<Segment>)>, CallError> {
+        while let Some(unit) = [HOUR, MINUTE].into_iter().find(|unit| too_large.length() > *unit) {
+            let [first, second] = halves(too_large, unit);
+            too_large = match self.leaf_within(run, first, summaries, spans).await {
+                Ok(None) => second,
+                Ok(leaf) => return Ok(Some((first, leaf))),
+                Err(BuildError::TooLarge(_)) => first,
+                Err(BuildError::Other(error)) => return Err(error),
+            };
+        }
+        Ok(None)
+    }
+
+    async fn leaf_within(
+        &self,
+        run: &JobContext,
+        time: Interval,
+        summaries: &[LeafSource],
+        spans: &Intervals,
+    ) -> Result<Option<Segment>, BuildError> {
+        let time = Intervals::from(time);
+        let narrowed = |it: &LeafSource| LeafSource { summary: it.summary.clone(), inputs: within(&it.inputs, &time) };
+        let sources: Vec<_> = summaries.iter().map(narrowed).collect();
+        self.build_leaf(run, &sources, &spans.intersect(&time)).await
+    }
+}
+
+/// Whether a day may be rolled up in parts. A fine sketch of quantiles can take more memory than the values that it counts.
+fn may_divide_days(run: &JobContext, summaries: &[LeafSource]) -> bool {
+    run.precision == Precision::Fine
+        && summaries.iter().flat_map(|it| it.summary.aggregates()).any(Aggregate::is_quantile)
+}
+
+/// Cuts an interval of two or more whole `unit`s between two of them.
+fn halves(time: Interval, unit: Millis) -> [Interval; 2] {
+    let middle = time.from + time.length() / unit / 2 * unit;
+    [Interval::new(time.from, middle), Interval::new(middle, time.to)]
 }
 
 fn within(pieces: &[SegmentPiece], time: &Intervals) -> Vec<SegmentPiece> {

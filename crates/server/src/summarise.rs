@@ -90,6 +90,8 @@ pub(crate) enum Failure {
     Scan(ScanError),
     /// A summary that a leaf must have cannot be built, so the rows stay as they are.
     CannotKeep(String),
+    /// So it is for lack of memory, which fewer rows may not need.
+    Outgrows(String),
 }
 
 impl<E: Into<ScanError>> From<E> for Failure {
@@ -161,9 +163,10 @@ pub(crate) fn leaf_sections(
     spans: &Intervals,
     grant: MemoryGrant,
 ) -> Result<Option<SummaryWriter>, Failure> {
-    let cannot_keep = |why: &dyn std::fmt::Display| {
-        Failure::CannotKeep(format!("the rows of {} stay as they are, since the {definition} {why}", spans.hull()))
+    let problem = |why: &dyn std::fmt::Display| {
+        format!("the rows of {} stay as they are, since the {definition} {why}", spans.hull())
     };
+    let cannot_keep = |why: &dyn std::fmt::Display| Failure::CannotKeep(problem(why));
     // Raw rows can stay as they are, but a leaf must be rewritten even if the cells that a deletion merges overflow.
     let is_of_leaves = inputs.iter().any(|input| input.segment.sections()[input.section].summary().is_some());
     let write_section = if is_of_leaves { summary::section_of_any_sums } else { summary::section };
@@ -174,7 +177,8 @@ pub(crate) fn leaf_sections(
         {
             Ok(partial) => partial,
             Err(ScanError::TooLarge(_)) => {
-                return Err(grant.raised().map_or_else(|| cannot_keep(&"outgrows a job's memory"), Failure::NeedsMore));
+                let outgrows = || Failure::Outgrows(problem(&"outgrows a job's memory"));
+                return Err(grant.raised().map_or_else(outgrows, Failure::NeedsMore));
             }
             Err(error) => return Err(cannot_keep(&format_args!("fails on them: {error}"))),
         };

@@ -6,7 +6,7 @@ ROWS, HOSTS, START = 4_800_000, 120, TODAY - 20 * DAY
 
 
 def roll_up_latencies(spread):
-    """`spread` is the standard deviation of their logarithms. The control has whole milliseconds."""
+    """`spread` is the standard deviation of their logarithms. The control has whole milliseconds. No row may be lost or counted twice."""
     draw = random.Random(1)
     latencies = [draw.lognormvariate(4, spread) for _ in range(200_003)]
     with Cluster("--servers", "1", "--ingesters", "1", "--seal-lag", "1s", "--expiry-undo", "2s", "--threads", "2", "--memory", "1GiB") as c:
@@ -19,3 +19,7 @@ def roll_up_latencies(spread):
             outgrown = lambda: "outgrows" in str(status(c, table)["problem"])
             need(until(lambda: origins(c, table) == {"rollup"} or outgrown(), 180, 0.5), f"{table} was neither rolled up nor given up")
             judge(not outgrown(), f"{table} was not rolled up: {status(c, table)['problem']}")
+            hours = c.rows(f"SELECT COUNT(*), APPROX_QUANTILE(latency, 1) FROM {table} GROUP BY FLOOR(__time TO HOUR) ORDER BY FLOOR(__time TO HOUR)")
+            values = [float(it) for it in texts] * 2
+            expected = [[HOUR // 18, max(values[n % len(texts):][:HOUR // 18])] for n in range(0, ROWS, HOUR // 18)]
+            promised(hours == expected, f"the hours of {table} are {hours}, and not {expected}")
