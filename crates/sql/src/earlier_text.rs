@@ -78,6 +78,16 @@ impl EarlierSummary {
                 meanings.push(earlier);
             }
         }
+        // A histogram can be refused for its split points. The marker of its value keeps it to the rows of the table.
+        for call in calls(summary, table, self.release)? {
+            let mut marked = call.clone();
+            let Some(value) = rewrite::as_earlier_histogram(&mut marked) else { continue };
+            let Ok(earlier) = compile(value.clone(), table, dialect) else { continue };
+            *value = marker(value, earlier.kind, meanings.len())?;
+            markers.parts.push((call, marked));
+            meanings.push(earlier);
+            is_needed = true;
+        }
         if !is_needed {
             return Err(invalid("a translation serves this summary"));
         }
@@ -93,18 +103,13 @@ fn parts(summary: &DeclaredSummary, table: &TableSpec, release: Format) -> Resul
     let keys = summary.by.iter().filter(|it| !matches!(DeclaredSummary::plain_key(it, table), Ok(Some(_))));
     let mut parts = keys.map(|it| parse(it)).collect::<Result<Vec<_>>>()?;
     let mut conditions = Vec::from_iter(summary.condition.as_deref().map(parse).transpose()?);
-    for text in
-        summary.aggregates.iter().filter(|it| !matches!(DeclaredSummary::plain_aggregate(it, table), Ok(Some(_))))
-    {
-        let _ = visit_expressions(&parse(text)?, |term| {
-            if let ast::Expr::Function(call) = term
-                && functions::is_aggregate(rewrite::function_behind(&call.name.to_string().to_ascii_lowercase()))
-            {
-                parts.extend(rewrite::arguments(&mut call.clone()).into_iter().map(|it| it.clone()));
-                conditions.extend(call.filter.as_deref().cloned());
-            }
-            ControlFlow::<()>::Continue(())
-        });
+    for term in calls(summary, table, release)? {
+        if let ast::Expr::Function(mut call) = term
+            && functions::is_aggregate(rewrite::function_behind(&call.name.to_string().to_ascii_lowercase()))
+        {
+            parts.extend(rewrite::arguments(&mut call).into_iter().map(|it| it.clone()));
+            conditions.extend(call.filter.map(|it| *it));
+        }
     }
     while let Some(condition) = conditions.pop() {
         match condition {
@@ -121,6 +126,23 @@ fn parts(summary: &DeclaredSummary, table: &TableSpec, release: Format) -> Resul
         spell_alike(part);
     }
     Ok(parts)
+}
+
+/// The calls of functions in a summary's aggregates, unless those are plain.
+fn calls(summary: &DeclaredSummary, table: &TableSpec, release: Format) -> Result<Vec<ast::Expr>> {
+    let mut calls = Vec::new();
+    for text in
+        summary.aggregates.iter().filter(|it| !matches!(DeclaredSummary::plain_aggregate(it, table), Ok(Some(_))))
+    {
+        let mut aggregate = parse::expression_of_release(text, release)?;
+        unqualify(&mut aggregate, &table.name);
+        spell_alike(&mut aggregate);
+        let _ = visit_expressions(&aggregate, |term| {
+            calls.extend(matches!(term, ast::Expr::Function(_)).then(|| term.clone()));
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    Ok(calls)
 }
 
 /// Takes away the differences of spelling that change no meaning: the case of a function's name, and a column's quotes.

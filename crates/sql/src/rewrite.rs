@@ -6,6 +6,8 @@ mod sketches;
 mod templates;
 mod tuples;
 
+pub use sketches::as_earlier_histogram;
+
 use crate::{
     Dialect, Parameter, bounds,
     decimals::{self, Neighbours},

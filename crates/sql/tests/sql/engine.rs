@@ -340,6 +340,31 @@ async fn an_earlier_text_keeps_its_meaning_only_where_its_summary_answers() {
 }
 
 #[tokio::test]
+async fn an_earlier_summary_of_a_descending_histogram_answers_only_its_own_text() {
+    for splits in ["8, 5", "4 + 4, 5"] {
+        let total = format!("DS_HISTOGRAM(DS_QUANTILES_SKETCH(cost), {splits})");
+        let bins =
+            ["cost <= 8", "cost > 8 AND cost <= 5", "cost > 5"].map(|it| format!("COUNT(CASE WHEN {it} THEN 1 END)"));
+        let spec = table_with_earlier([summary_of(&total), serde_json::json!({"aggregates": bins})]).await;
+        let [old, recent] = ["<", ">="].map(|op| format!("events WHERE __time {op} TIMESTAMP '2026-06-01'"));
+        let cases = [
+            (format!("SELECT {total} FROM events"), true),
+            (format!("SELECT {} FROM {old}", total.to_lowercase()), true),
+            (format!("SELECT {total} FROM {recent}"), false),
+            (format!("SELECT {total}, DS_HISTOGRAM(DS_QUANTILES_SKETCH(1), 8, 5) FROM {old}"), false),
+            (format!("SELECT (SELECT {total} FROM {old}), (SELECT {total} FROM (VALUES (6), (7)) t(cost))"), false),
+        ];
+        for (sql, is_answered) in cases {
+            let fixture = Fixture::sample();
+            *fixture.spec.lock() = spec.clone().into();
+            *fixture.rolled_up.lock() = Interval::new(0, time::parse("2026-06-01").unwrap()).into();
+            let answer = fixture.run(&sql, &[], Options::default()).await.map(|rows| lines(&rows));
+            assert_eq!(answer.is_ok(), is_answered, "{sql}: {answer:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_earlier_summary_with_a_number_in_quotes_is_read() {
     let choice = ["'0'", "'0'::varchar"].map(|it| summary_by(&format!("CASE WHEN cost > 5 THEN cost ELSE {it} END")));
     let cases = [
