@@ -1,11 +1,28 @@
 # Quantiles of a narrow peak among spread values are far from their ranks (open)
 
 **How it showed.** With 5% of the latitudes widely spread, the p25 and the median were one number, at the rank 0.78. Promise Q8 allows 0.8%.
+The answer is within 0.2% of the exact value.
 
 **Found by** a tester of the fix for [sql_quantile_lies_outside_the_values](sql_quantile_lies_outside_the_values.md).
 
 **Cause.** `scan/src/sketch/quantiles.rs` drops the same bits from all values, so the sparse ones use up the buckets.
 
-**Fix.** None was tried, for lack of time. The bug is open.
+**What was tried.** Two other rules for dropping bits, in a model outside Baton, on the script's data. The table has the share of the values in the fullest
+bucket. Both rules would pass the script, and both fail with ten times its rows. So neither was built.
+
+| Rule | 100,000 latitudes, times | 1,000,000 latitudes, times | Most buckets |
+|---|---|---|---|
+| 16,384 buckets in all | 0.05%, 0.03% | 27%, 95% | 16,384 |
+| 2,048 buckets for each number of 7 bits | 0.3%, 0.1% | 0.2%, 62% | 51,259 |
+
+**Why no rule for dropping bits can do it.** Summaries and caches never change an answer, so a sketch must depend on its values alone. Take some
+values beside which `x` and `y` give the same sketch. Merging the same rest into both keeps them equal. So beside those values, any number of `x` can
+be changed to `y` without a trace. Once spread values have made a bucket, no peak that comes into it later can be resolved.
+
+That leaves three ways, and each breaks something else:
+
+- A sketch that splits its buckets by their counts, as Druid's does, bounds the rank. Its answer depends on the order of merges, which breaks promise A8.
+- Hashed counters for every fourth bit never forget a value. By a rough count they take 100 KB for each cell, and a dozen updates for each row.
+- A second pass over the raw rows of the one bucket cannot serve rolled-up days, which would then give another answer.
 
 **Test.** `testing/bugs/repro/sql_quantile_of_a_peak_is_far_from_its_rank.py`, which is expected to fail.
