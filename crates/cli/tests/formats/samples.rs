@@ -41,9 +41,24 @@ fn resume(release: &str) -> Cluster {
     cluster
 }
 
-fn require_answers(cluster: &Cluster, release: &str) {
+fn exact_median_score(cluster: &Cluster, country: &Value) -> Value {
+    let (_, reply) = cluster.post("/v1/sql", r#"{"query": "SELECT country, score FROM bids"}"#);
+    let rows = reply["rows"].as_array().unwrap().iter().filter(|row| row[0] == *country);
+    let mut scores: Vec<_> = rows.filter_map(|row| row[1].as_f64()).collect();
+    scores.sort_by(f64::total_cmp);
+    json!(scores[(scores.len() - 1) / 2])
+}
+
+/// Once the upgrade `is_finished`, a median is the exact one where raw rows remain, which the release had rounded.
+fn require_answers(cluster: &Cluster, release: &str, is_finished: bool) {
     let answers = fs::read_to_string(sample(release, "answers.jsonl")).unwrap();
-    for answer in answers.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+    for mut answer in answers.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+        let is_median = answer["question"]["query"].as_str().unwrap().contains("APPROX_QUANTILE(score, 0.5) FROM bids");
+        if is_finished && is_median {
+            for row in answer["rows"].as_array_mut().unwrap() {
+                row[5] = exact_median_score(cluster, &row[0]);
+            }
+        }
         let (_, reply) = cluster.post("/v1/sql", &answer["question"].to_string());
         assert_eq!(reply["rows"], answer["rows"], "{}: {reply}", answer["question"]);
     }
@@ -60,11 +75,11 @@ fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_fin
             wait_for("the log to be read", || Some(status(&cluster)).filter(has_read_log))["format"],
             json!(format)
         );
-        require_answers(&cluster, release);
+        require_answers(&cluster, release, false);
 
         assert_eq!(cluster.post("/v1/upgrade/finish", "").0, 200);
         cluster.restart();
-        require_answers(&cluster, release);
+        require_answers(&cluster, release, true);
         assert_eq!(status(&cluster)["format"], json!(Format::NEWEST));
     }
 }
