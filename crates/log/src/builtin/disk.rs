@@ -177,8 +177,12 @@ impl Disk {
         batches: &[Bytes],
     ) -> Result<(), StoreError> {
         let _writing = self.writing.lock().await;
-        let run = self.index.lock().run;
-        self.write(Group { run, entries: Vec::new(), moved, has_users: false }, batches).await
+        let group = {
+            let index = self.index.lock();
+            let moved = moved.into_iter().map(|(id, batch)| (id, batch, index.writer_of(id, batch.first))).collect();
+            Group { run: index.run, entries: Vec::new(), moved, has_users: false }
+        };
+        self.write(group, batches).await
     }
 
     /// Reads one batch, even if compaction has moved it since. Returns `None` if it is damaged or its file is gone.

@@ -30,9 +30,10 @@ pub type TablePartition = (TableId, Partition);
 pub struct Group {
     pub run: LogIdentity,
     pub entries: Vec<GroupEntry>,
-    /// The batches that compaction has copied here from earlier files. Their bytes follow those of the `entries`.
+    /// The batches that compaction has copied here from earlier files, each with the run that appended it. Their bytes follow
+    /// those of the `entries`.
     #[serde(with = "Since0_3_1")]
-    pub moved: Vec<(TablePartition, BatchMeta)>,
+    pub moved: Vec<(TablePartition, BatchMeta, LogIdentity)>,
     /// Whether one of the `entries` has a receipt that names its user.
     #[serde(with = "Since0_3_1")]
     pub has_users: bool,
@@ -139,6 +140,16 @@ impl PartitionIndex {
         self.runs.iter().rfind(|(_, began)| *began <= offset).map_or(LogIdentity::default(), |(run, _)| *run)
     }
 
+    /// Learns who appended a batch whose own file is gone. Without that, a reader could not tell that it has read the batch.
+    fn recover_writer(&mut self, writer: LogIdentity, batch: BatchMeta) {
+        let position = self.runs.partition_point(|(run, _)| run.0 < writer.0);
+        match self.runs.get_mut(position) {
+            Some((run, began)) if *run == writer => *began = batch.first.min(*began),
+            _ => self.runs.insert(position, (writer, batch.first)),
+        }
+        self.runs.range_mut(position + 1..).for_each(|(_, began)| *began = batch.end().max(*began));
+    }
+
     /// The position of the batch that starts at `first`, or where it would be.
     fn position(&self, first: Offset) -> Result<usize, usize> {
         self.batches.binary_search_by_key(&first, |stored| stored.batch.first)
@@ -187,7 +198,7 @@ impl Index {
                 }
             }
         }
-        for (partition, batch) in group.moved {
+        for (partition, batch, writer) in group.moved {
             let stored = StoredBatch { batch, file: self.next_file, at };
             at += batch.bytes as usize;
             let partition = self.partitions.entry(partition).or_default();
@@ -197,6 +208,7 @@ impl Index {
                 Err(position) if self.runs.is_empty() => {
                     partition.batches.insert(position, stored);
                     partition.end = partition.end.max(batch.end());
+                    partition.recover_writer(writer, batch);
                 }
                 // It was released while it was being copied.
                 Err(_) => drop(self.released_from.insert(stored.file)),
@@ -224,6 +236,11 @@ impl Index {
 
     pub fn end(&self, partition: TablePartition) -> Offset {
         self.partitions.get(&partition).map_or(Offset(0), |partition| partition.end)
+    }
+
+    /// The run that appended the record at `offset`.
+    pub fn writer_of(&self, partition: TablePartition, offset: Offset) -> LogIdentity {
+        self.partitions.get(&partition).map_or(LogIdentity::default(), |partition| partition.writer_of(offset))
     }
 
     /// Where the batch that starts at `first` is now, unless it has been released.
@@ -348,6 +365,18 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn moved_batches_have_their_writers_after_the_snapshot_is_lost() {
+        let (mut index, id) = (Index::default(), TablePartition::default());
+        let batch = |first| BatchMeta { first: Offset(first), records: 10, bytes: 1, checksum: 0 };
+        let group = |entries, moved| Group { run: LogIdentity(3), entries, moved, has_users: false };
+        index.add_file(group(vec![GroupEntry { partition: id, once: None, batch: batch(40) }], Vec::new()), 0);
+        for (first, writer) in [(20, 2), (0, 1), (30, 3), (10, 2)] {
+            index.add_file(group(Vec::new(), vec![(id, batch(first), LogIdentity(writer))]), 0);
+        }
+        assert_eq!([0, 10, 20, 30, 40].map(|it| index.writer_of(id, Offset(it)).0), [1, 2, 2, 3, 3]);
+    }
 
     #[test]
     fn two_starts_from_one_disk_differ() {
