@@ -10,12 +10,13 @@ use baton_holder::DeepStore;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    EnvExt, Format, HiddenRows, LoadId, Millis, OFFSET, Offset, Reservation, SpecError, TableSpec, Version,
+    EnvExt, Format, HiddenRows, Interval, LoadId, Millis, OFFSET, Offset, Reservation, SpecError, TIME, TableSpec,
+    Version,
 };
 use baton_wire::CallError;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     error::Error,
     sync::Arc,
 };
@@ -57,7 +58,11 @@ impl Broker {
         let Some(newest) = head.tables.get(&table.id).filter(is_unchanged) else { return false };
         let hide = |(interval, filter)| HiddenRows { interval, below: None, filter, blank: Vec::new() };
         let hidden: Vec<_> = newest.overtaking(&staged.replay).into_iter().map(hide).collect();
-        if hidden.is_empty() {
+        let mut tested = BTreeSet::from_iter(hidden.iter().any(|it| it.interval != Interval::ALL).then(|| TIME.into()));
+        for HiddenRows { filter, .. } in &hidden {
+            filter.for_each_input(&mut |input| _ = tested.insert(input.as_column().map_or(TIME, |it| &it.name).into()));
+        }
+        if hidden.is_empty() || newest.has_read_otherwise(&tested) {
             return false;
         }
         let is_untouched = move |file: Segment| {

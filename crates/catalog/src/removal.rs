@@ -8,9 +8,9 @@ use crate::{
     commit::{Step, require},
     encode,
 };
-use baton_types::{Format, Interval, TableSpec, Version, scan::Filter, time};
+use baton_types::{ColumnType, Format, Interval, TIME, TableSpec, Version, scan::Filter, time};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A table has at most this many removals, whose conditions have at most this many bytes, since they are in every
 /// snapshot. Beyond that, the oldest are merged.
@@ -155,12 +155,32 @@ impl Table {
         }
         // A file's spans can cover time without rows, so a replacement that the replay has seen is no obstacle. Before
         // format 8 no load says when it began, and all are.
+        let is_time_in_doubt = !load.files.is_empty() && self.has_read_otherwise(&[TIME.into()].into());
         require!(
-            !self.overtaking(replay).into_iter().any(|(interval, _)| has_rows_in(interval)),
+            !self.overtaking(replay).into_iter().any(|(interval, _)| is_time_in_doubt || has_rows_in(interval)),
             Stale,
             "a deletion or a replacement came in between; run it again"
         );
         Ok(())
+    }
+
+    /// Whether a kept record may have had other values in these stored columns by a former definition. Its present rows then
+    /// do not tell whether a deletion covers it.
+    pub fn has_read_otherwise(&self, columns: &BTreeSet<String>) -> bool {
+        let present = self.spec.reading_only(columns);
+        // A long that is widened to a double keeps its value. If it is an operand, the formulas differ.
+        let inputs = |spec: &TableSpec| -> Vec<_> {
+            let kind = |kind| if kind == ColumnType::Long { ColumnType::Double } else { kind };
+            let declared = spec.columns.declared().iter();
+            declared.map(|it| (it.name.clone(), kind(it.kind), it.from.clone(), it.format.clone())).collect()
+        };
+        let is_alike = |former: TableSpec| {
+            inputs(&former) == inputs(&present)
+                && former.formulas == present.formulas
+                && former.columns.dropped() == present.columns.dropped()
+                && !TableSpec { columns: present.columns.clone(), ..former }.is_reshaped_by(&present)
+        };
+        !self.former_readings.iter().all(|it| it.spec.as_ref().is_some_and(|it| is_alike(it.reading_only(columns))))
     }
 
     /// The time and the condition of each deletion or replacement that the replay has not held against its rows.
