@@ -9,6 +9,7 @@
 //!
 //! A definition may be unable to read what a part of the rule tests, which may be why it rejected the record. A later one then
 //! stands in for it, but only one that changes none of the values that could be read, whether they are tested or go into an `as`.
+//! Nor may it replace an `as` with an operand that could not be read, since nothing would tell what that `as` makes of the operand.
 //! Without such a definition the part may have had either answer.
 //!
 //! Definitions that explode the same array are compared element by element. Otherwise a row may stand for any former row of
@@ -47,7 +48,6 @@ pub(crate) struct FormerRows<'a> {
 /// The rows that one definition makes of the records, with only some columns.
 struct Reading {
     spec: TableSpec,
-    numbering: Numbering,
     files: Vec<Segment>,
     has_present_elements: bool,
     keys: BTreeSet<RowId>,
@@ -257,16 +257,10 @@ impl<'a> FormerRows<'a> {
             let mut unread = std::mem::take(&mut asked_of[definition]);
             if !unread.is_empty() {
                 let (has_columns, spec) = (!spec.needed_for(columns).is_empty(), spec.reading_only(columns));
-                let reading = self.read(spec.clone(), Numbering::ReadableElements)?;
+                let reading = self.read(spec)?;
                 let read = unread.iter().filter(|(row, _)| reading.has(self.rows[**row]));
                 evidence.add(reading.clone(), read.map(|(row, is_first)| (*row, *is_first)).collect());
                 unread.retain(|row, _| !(has_columns && reading.has_all_of(self.rows[*row])));
-                // The `as` that stands in may mean something else. What this one makes of its other operands can only add doubt.
-                if has_columns && !unread.is_empty() {
-                    let guess = self.read(spec, Numbering::GuessedElements)?;
-                    let guessed = unread.keys().filter(|row| guess.has(self.rows[**row])).map(|row| (*row, false));
-                    evidence.add(guess.clone(), guessed.collect());
-                }
             }
             for (later, asked) in asked_of.iter_mut().enumerate().skip(definition + 1) {
                 let spec = self.definitions[later].1;
@@ -275,7 +269,7 @@ impl<'a> FormerRows<'a> {
                 }
                 let rows: Vec<_> = unread.keys().map(|it| self.rows[*it]).collect();
                 let changed = self.changed_rows(definition, later, columns, &rows)?;
-                let reading = self.read(spec.reading_only(columns), Numbering::ReadableElements)?;
+                let reading = self.read(spec.reading_only(columns))?;
                 let is_unchanged = |row: usize| !changed.contains(&self.rows[row]);
                 ask(
                     asked,
@@ -288,7 +282,8 @@ impl<'a> FormerRows<'a> {
         Ok(evidence)
     }
 
-    /// The rows in which the `later` definition changes a value that the columns depend on, and that could be read before.
+    /// The rows in which the `later` definition changes a value that the columns depend on, and that could be read before,
+    /// or replaces an `as` that had no value for lack of an operand.
     fn changed_rows(
         &self,
         definition: usize,
@@ -301,6 +296,14 @@ impl<'a> FormerRows<'a> {
         let inputs = spec.columns.declared().iter().filter(|it| needed.contains(&*it.name) && spec.reads_input_of(it));
         let has_one_input = inputs.count() == 1;
         let mut changed = BTreeSet::new();
+        for (column, operands) in replaced_formulas(spec, later_spec).filter(|(it, _)| needed.contains(&*it.name)) {
+            let result = self.read(spec.reading_value(&column.name, ValueOf::Column))?;
+            for operand in operands {
+                let value = if operand == column.name { ValueOf::Input } else { ValueOf::Column };
+                let reading = self.read(spec.reading_value(operand, value))?;
+                changed.extend(rows.iter().filter(|row| !reading.has_all_of(**row) && !result.has_all_of(**row)));
+            }
+        }
         // A tested column that has been added since was null. That matters if it is tested together with earlier ones.
         let is_added =
             |it: &&DeclaredColumn| it.stored_columns().iter().all(|it| spec.columns.owner_of(&it.name).is_none());
@@ -351,14 +354,13 @@ impl<'a> FormerRows<'a> {
         rows: &[RowId],
     ) -> Result<Vec<Texts>, BatchError> {
         let Some(column) = column else { return Ok(vec![Texts::new(); rows.len()]) };
-        self.read(spec.reading_value(&column.name, value), Numbering::ReadableElements)?.texts(&column.name, rows)
+        self.read(spec.reading_value(&column.name, value))?.texts(&column.name, rows)
     }
 
     /// Definitions that read these columns alike share one reading.
-    fn read(&self, spec: TableSpec, numbering: Numbering) -> Result<Rc<Reading>, BatchError> {
+    fn read(&self, spec: TableSpec) -> Result<Rc<Reading>, BatchError> {
         let is_same = |it: &&Rc<Reading>| {
-            (it.numbering, &it.spec.columns, &it.spec.formulas) == (numbering, &spec.columns, &spec.formulas)
-                && !it.spec.is_reshaped_by(&spec)
+            (&it.spec.columns, &it.spec.formulas) == (&spec.columns, &spec.formulas) && !it.spec.is_reshaped_by(&spec)
         };
         if let Some(known) = self.readings.borrow().iter().find(is_same) {
             return Ok(known.clone());
@@ -366,20 +368,35 @@ impl<'a> FormerRows<'a> {
         // A registry's ids mean the same under each definition. A table file's own schema is compiled anew.
         let schemas = if spec.source.registry.is_some() { self.schemas } else { &Schemas::default() };
         let mut rows = Rows::with_offsets(&spec);
-        let mut shape = shaping(&spec, &rows, schemas, Millis::MIN, numbering)?;
+        let mut shape = shaping(&spec, &rows, schemas, Millis::MIN, Numbering::ReadableElements)?;
         let mut records: BTreeSet<_> = self.rows.iter().map(|it| it.record).collect();
         records.retain(|&it| matches!(shape(&mut rows, it, self.records[it]), Outcome::Kept { .. }));
         let has_present_elements = spec.exploded_path()? == self.present().exploded_path()?
             && spec.source.key_value_lists == self.present().source.key_value_lists;
         let files = if rows.is_empty() { Vec::new() } else { rows.write(&Split::default())? };
-        let mut reading =
-            Reading { spec, numbering, files, has_present_elements, keys: BTreeSet::new(), read_whole: records };
+        let mut reading = Reading { spec, files, has_present_elements, keys: BTreeSet::new(), read_whole: records };
         let all = reading.files.iter().map(RowId::all_in).collect::<Result<Vec<_>, _>>()?;
         reading.keys = all.into_iter().flatten().map(|it| reading.key_of(it)).collect();
         let reading = Rc::new(reading);
         self.readings.borrow_mut().push(reading.clone());
         Ok(reading)
     }
+}
+
+/// The computed columns whose `as` the `later` definition does not keep, each with the names of its operands.
+fn replaced_formulas<'a>(
+    spec: &'a TableSpec,
+    later: &'a TableSpec,
+) -> impl Iterator<Item = (&'a DeclaredColumn, Vec<&'a str>)> {
+    let declared = |name: &str| spec.columns.declared().iter().find(|it| it.name == name);
+    spec.formulas.iter().filter_map(move |formula| {
+        let (column, operands) = (declared(formula.column.as_deref()?)?, formula.operands());
+        let successor = |name| later.columns.successor_of(declared(name)?);
+        // The texts are compared, since a widened operand changes the expression that is made of one.
+        let is_kept = successor(&column.name).is_some_and(|it| it.sql == column.sql)
+            && operands.iter().all(|name| successor(name).is_some_and(|it| it.name == *name));
+        (!is_kept).then_some((column, operands))
+    })
 }
 
 /// Joins the verdicts of a further part of a condition to those of the others.

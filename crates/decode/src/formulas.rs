@@ -18,7 +18,7 @@ use arrow_array::{
 use baton_scan::EvaluationLimits;
 use baton_types::{
     ColumnType, Grain, SpecError, TIME, convert, functions,
-    scan::{Expr, Filter, Scan},
+    scan::{Call, Expr, Filter, Scan},
     shaping::{DeclaredColumn, Formula},
 };
 use std::sync::Arc;
@@ -170,11 +170,15 @@ impl Formulas {
             };
             let operands: Vec<_> = formula.operands.iter().map(cells_of).collect();
             let mut results = vec![Cell::Null; stage.rows.len()];
-            for (row, cell) in operands.iter().flat_map(|cells| cells.iter().enumerate()) {
-                match cell {
-                    Cell::Fault(_) if stage.guesses => results[row] = *cell,
-                    Cell::Fault(fault) if stage.is_alive(row) => stage.reject(row, stage.faults[*fault].clone()),
-                    _ => {}
+            for (number, (operand, cells)) in formula.operands.iter().zip(&operands).enumerate() {
+                let may_be_unused = stage.is_lazy
+                    && is_null_if_it_uses(&formula.value, &Expr::Column(Scan::result_column(number, operand.kind)));
+                for (row, cell) in cells.iter().enumerate() {
+                    match cell {
+                        Cell::Fault(_) if may_be_unused => results[row] = *cell,
+                        Cell::Fault(fault) if stage.is_alive(row) => stage.reject(row, stage.faults[*fault].clone()),
+                        _ => {}
+                    }
                 }
             }
             let rows: Vec<_> = (0..stage.rows.len()).filter(|row| stage.is_alive(*row)).collect();
@@ -184,6 +188,33 @@ impl Formulas {
             self.results[position] = results;
         }
     }
+}
+
+/// Whether `value` is sure to be null wherever it uses an `operand` that is null. Any other result is then the same for every
+/// value of that operand.
+fn is_null_if_it_uses(value: &Expr, operand: &Expr) -> bool {
+    let holds_for = |part: &Expr| is_null_if_it_uses(part, operand);
+    let mut is_used = false;
+    let mut note = |input: &Expr| is_used |= input == operand;
+    let mut passes_null_on = true;
+    match value {
+        Expr::Column(_) => {}
+        Expr::ToDouble(inner) => passes_null_on = holds_for(inner),
+        Expr::Arithmetic(left, _, right) => passes_null_on = holds_for(left) && holds_for(right),
+        Expr::Case(branches, otherwise) => {
+            branches.iter().for_each(|(condition, _)| condition.for_each_input(&mut note));
+            passes_null_on = branches.iter().all(|(_, then)| holds_for(then)) && holds_for(otherwise);
+        }
+        Expr::Call(call)
+            if matches!(&*call.name, "coalesce" | Call::CAST | Call::TRY_CAST)
+                && let Some((last, others)) = call.arguments.split_last() =>
+        {
+            others.iter().for_each(|it| it.for_each_input(&mut note));
+            passes_null_on = holds_for(last);
+        }
+        _ => value.for_each_input(&mut note),
+    }
+    passes_null_on && !is_used
 }
 
 /// Replaces the columns in an expression by operands.
@@ -263,7 +294,7 @@ impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
 
     fn fail(&mut self, row: usize, rejection: Rejection) {
         let rejection = rejection.within(&self.formula.label);
-        if self.stage.guesses {
+        if self.stage.is_lazy {
             self.results[row] = Cell::Fault(self.stage.faults.len());
             self.stage.faults.push(rejection);
         } else {

@@ -73,9 +73,8 @@ pub enum Numbering {
     /// A row's offset is its record's plus the position of its element.
     Elements,
     /// So it is, and the rows that can be read are added even if another has their record rejected.
+    /// An `as` also has a value in spite of an operand that cannot be read, if that is sure to make no difference.
     ReadableElements,
-    /// Beyond that, an `as` takes an operand that cannot be read for null. Its value counts unless it is null too.
-    GuessedElements,
 }
 
 /// Turns one table's records into rows. Building one resolves paths and formulas, so reuse it for many records.
@@ -129,8 +128,8 @@ impl Shaper {
     /// Gives each row of a record an offset of its own.
     pub fn numbered(mut self, numbering: Numbering) -> Self {
         self.table.is_numbered = true;
-        self.table.stage.spares_other_rows = numbering != Numbering::Elements;
-        self.table.stage.guesses = numbering == Numbering::GuessedElements;
+        self.table.stage.spares_other_rows = numbering == Numbering::ReadableElements;
+        self.table.stage.is_lazy = numbering == Numbering::ReadableElements;
         self
     }
 
@@ -347,7 +346,7 @@ impl Table {
             _ => Err(Rejection::new("missing").within(&self.time_label)),
         };
         let check = |row| {
-            let read = stage.cells_of(row).iter().filter(|(input, _)| !stage.guesses || self.fields[*input].is_some());
+            let read = stage.cells_of(row).iter().filter(|(input, _)| !stage.is_lazy || self.fields[*input].is_some());
             let mut cells = read.copied().chain(self.formulas.stored_cells(row));
             match cells.find(|it| matches!(it.1, Cell::Fault(_))) {
                 Some((_, Cell::Fault(fault))) => Err(stage.faults[fault].clone()),

@@ -15,8 +15,8 @@ const HASHED_BYTES_PER_BYTE: usize = 8;
 pub struct Stage {
     /// Whether a row that is rejected leaves its record's other rows alive.
     pub spares_other_rows: bool,
-    /// Whether a formula takes a faulty operand for null. Where it then gives null, or fails, its own cell is a fault.
-    pub guesses: bool,
+    /// Whether a formula does without a faulty operand that it does not use. Where it gives no value, its own cell is a fault.
+    pub is_lazy: bool,
     pub records: Vec<StagedRecord>,
     pub rows: Vec<StagedRow>,
     /// The rows' cells, each with the position of its input. An input that a row lacks is null. If a row has an input

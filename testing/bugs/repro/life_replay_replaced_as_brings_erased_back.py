@@ -30,6 +30,9 @@ def main():
         "is_null": (f"id + {score}", {}, "person IS NULL", f"COALESCE(id, 0) + {score}"),
         "in_range": (f"id * 1000 + {score}", {"id": 7}, "person BETWEEN 7000 AND 7999", f"id * 100000 + {score}"),
         "equal": ("CASE WHEN score > 0 THEN id ELSE 0 END", {"id": 7}, "person = 7", "CASE WHEN score > 0 THEN id + 1000 ELSE 0 END"),
+        "coalesce": (f"COALESCE({score}, id)", {"id": 7}, "person = 2", f"COALESCE({score}, id) + 1000"),
+        "greatest": (f"GREATEST({score}, id)", {"id": 1}, "person = 2", "id"),
+        "unused": (f"COALESCE(id, {score}) * 2", {"id": 7}, "person = 14", f"COALESCE(id, {score}) * 3"),
     }
     with Cluster(*QUICK, "--servers", "1", "--ingesters", "1") as c:
         for name, (person, event, condition, later) in cases.items():

@@ -72,7 +72,8 @@ pub struct Formula {
 
 impl Formula {
     /// The declared columns that it reads.
-    fn operands(&self) -> Vec<&str> {
+    /// The names of the declared columns that it reads.
+    pub fn operands(&self) -> Vec<&str> {
         let mut names = Vec::new();
         self.value.for_each_input(&mut |it| names.push(it.as_column().map_or(TIME, |it| &it.name)));
         names
