@@ -183,35 +183,19 @@ fn check(events: &[Event], history: &[Definition], deleted_under: usize, conditi
         let covers = |definition: usize| condition.covers(event, &history[definition..]);
         let (is_stored, is_kept) = (stored.contains(&position), kept.contains(&position));
 
-        let is_formula_lasting = history.iter().all(|it| it.p == present.p);
         if is_stored {
             for definition in (0..=deleted_under).chain([history.len() - 1]) {
-                let [a, b] = history[definition].fields.map(|it| event[it]);
-                // Of an `as` that has been replaced, all that is known is what it makes of the operands that could be read.
-                let null_if_fault = |it| if it == Read::Fault { Read::Null } else { it };
-                let readable = [a, a, b, b].map(null_if_fault);
-                let is_guess = condition.reads_p() && !is_formula_lasting && readable != [a, a, b, b];
-                let verdict = match is_guess {
-                    // That says nothing of whether its result would have been null.
-                    true if matches!(condition, Condition::PNull) && history[definition].p.is_some() => None,
-                    true => condition.covers(readable, &history[definition..=definition]),
-                    false => covers(definition),
-                };
+                let verdict = covers(definition);
                 assert_ne!(verdict, Some(true), "it was covered by number {definition}, and is stored: {}", case());
             }
         } else if !is_kept {
             assert_eq!(covers(history.len() - 1), Some(true), "it is not covered now, and is gone: {}", case());
-            let was_spared =
-                covers(0) == Some(false) && (is_formula_lasting || history[0].p.is_none() || !condition.reads_p());
-            assert!(!was_spared, "it was not covered, and is gone: {}", case());
+            assert_ne!(covers(0), Some(false), "it was not covered, and is gone: {}", case());
         }
         // An update that only mends what could not be read is the ordinary one, and holds nothing back.
+        let is_formula_lasting = history.iter().all(|it| it.p == present.p);
         let only_mends = |it: &Definition| (0..2).all(|i| [[a, b][i], Read::Fault].contains(&event[it.fields[i]]));
-        let reads_all = |it: &Definition| it.fields.iter().all(|field| event[*field] != Read::Fault);
-        let has_no_guess = !condition.reads_p() || a != Read::Null || history.iter().all(reads_all);
-        // A null in place of an operand that could not be read may make `p` null.
-        let has_no_guess = has_no_guess && (!matches!(condition, Condition::PNull) || history.iter().all(reads_all));
-        if history.iter().all(only_mends) && (is_formula_lasting || !condition.reads_p()) && has_no_guess {
+        if history.iter().all(only_mends) && (is_formula_lasting || !condition.reads_p()) {
             assert!(!is_kept, "it is held back for nothing: {}", case());
         }
     }
