@@ -129,6 +129,11 @@ impl Caller {
         }
     }
 
+    /// See [`User::mark`].
+    pub fn mark_in_log(&self) -> u32 {
+        self.name.as_ref().and_then(|name| self.catalog.users.get(&**name)).map_or(0, |user| user.mark())
+    }
+
     /// The owners whose queries this caller may see and cancel.
     pub fn oversees(&self) -> Owners {
         self.user.as_ref().map_or(Owners::All, |(_, user)| Owners::Token(user.token_hash))

@@ -130,7 +130,7 @@ impl Table {
     }
 
     /// How many partitions it has in the built-in log. They are its first.
-    pub(crate) fn builtin_partitions(&self) -> Option<u32> {
+    pub fn builtin_partitions(&self) -> Option<u32> {
         let former = self.tails.iter().take_while(|tail| tail.source == Some(LogPartition::Builtin)).count() as u32;
         self.spec.source.builtin_partitions().or(Some(former).filter(|count| *count > 0))
     }

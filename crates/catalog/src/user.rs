@@ -23,6 +23,9 @@ pub struct User {
     /// after a restore, whatever happens to other users.
     #[serde(with = "Since0_3_1")]
     pub generation: u64,
+    /// Its [`Self::mark`], once its token has been replaced.
+    #[serde(with = "Since0_3_1")]
+    pub kept_mark: Option<u32>,
 }
 
 /// What a user may take of the whole cluster. `None` is no limit.
@@ -67,6 +70,12 @@ pub enum UserOp {
 }
 
 impl User {
+    /// Tells this user from one of the same name and generation that a restore has forgotten. It comes of the first token.
+    pub fn mark(&self) -> u32 {
+        let [a, b, c, d, ..] = self.token_hash;
+        self.kept_mark.unwrap_or(u32::from_le_bytes([a, b, c, d]))
+    }
+
     pub fn grant(&self, table: &str) -> Option<&Grant> {
         self.tables.get(table).or(self.wildcard.as_ref())
     }
@@ -118,7 +127,11 @@ impl Catalog {
         let unknown = || Refusal::NotFound(format!("there is no user {name:?}; see `baton user list`"));
         let user = Arc::make_mut(self.users.get_mut(&name).ok_or_else(unknown)?);
         match op {
-            UserOp::Create(hash) | UserOp::NewToken(hash) => user.token_hash = hash,
+            UserOp::Create(hash) => user.token_hash = hash,
+            UserOp::NewToken(hash) => {
+                user.kept_mark = (self.format >= Format::V0_3_1).then(|| user.mark());
+                user.token_hash = hash;
+            }
             UserOp::Grant(table, grant) => {
                 let Some(id) = table else {
                     user.wildcard = grant;
@@ -146,6 +159,15 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_users_mark_outlasts_its_tokens() {
+        let mut catalog = Catalog { format: Format::NEWEST, ..Catalog::default() };
+        for op in [UserOp::Create([1; 32]), UserOp::NewToken([2; 32]), UserOp::NewToken([3; 32])] {
+            catalog.change_user("loader".into(), op).unwrap();
+            assert_eq!(catalog.users["loader"].mark(), 0x0101_0101);
+        }
+    }
 
     #[test]
     fn a_users_generation_counts_only_the_dropped_users_of_its_name() {

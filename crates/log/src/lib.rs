@@ -100,6 +100,8 @@ pub struct AppendOptions {
     pub once: Option<(String, u64)>,
     /// See [`baton_wire::AppendLog::user`].
     pub user: Option<String>,
+    /// See [`baton_wire::AppendLog::user_mark`].
+    pub user_mark: u32,
     /// See [`baton_wire::AppendLog::own_producer`].
     pub own_producer: Option<String>,
     /// Whether the catalog's format is from before producers belonged to users. The `user` is then named only to a log that
@@ -107,6 +109,8 @@ pub struct AppendOptions {
     pub is_before_upgrade: bool,
     /// See [`baton_wire::AppendLog::saved`].
     pub saved: Option<(LogIdentity, Offset)>,
+    /// See [`baton_wire::AppendLog::refusal`].
+    pub refusal: Option<String>,
 }
 
 /// Why a call to the log failed.

@@ -41,7 +41,9 @@ async fn keep_calling(transport: Arc<dyn Transport>, address: String, reply_byte
         let records = Bytes::from_static(&FILLER[..REQUEST_BYTES]);
         let request = Request::from(AppendLog {
             user: None,
+            user_mark: 0,
             own_producer: None,
+            refusal: None,
             saved: None,
             table: TableId(reply_bytes.into()),
             partition: Partition(0),

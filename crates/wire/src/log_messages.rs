@@ -18,12 +18,18 @@ pub struct AppendLog {
     /// without users. A log that has known format 8 answers `once` without a user with [`crate::CallError::Refused`].
     #[serde(with = "Since0_3_1")]
     pub user: Option<String>,
+    /// Tells `user` from another of that name, whom a restore has forgotten, or who is the same client from before it.
+    #[serde(with = "Since0_3_1")]
+    pub user_mark: u32,
     /// The producer's name among those of `user`, if that is not the one in `once`, which all users shared.
     #[serde(with = "Since0_3_1")]
     pub own_producer: Option<String>,
     /// How far the partition has been saved, and in which log. A log that does not go on from there refuses the append.
     #[serde(with = "Since0_3_1")]
     pub saved: Option<(LogIdentity, Offset)>,
+    /// Why the partition takes no more events. The log then gives this answer to all but a repeat.
+    #[serde(with = "Since0_3_1")]
+    pub refusal: Option<String>,
 }
 
 /// Reads records from `from` on. The reply comes when there are any, or in about 100 ms.

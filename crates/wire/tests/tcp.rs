@@ -100,7 +100,9 @@ async fn every_caller_gets_its_own_reply_while_others_leave() {
             once: None,
             records: filler(size),
             user: None,
+            user_mark: 0,
             own_producer: None,
+            refusal: None,
             saved: None,
         };
         match tokio::join!(

@@ -41,9 +41,21 @@ pub async fn append(
     body: Body,
 ) -> Reply {
     let (name, refuse) = (&table.spec.name, |why: String| Err(Code::BadRequest.because(why)));
-    let Some(count) = table.spec.source.builtin_partitions() else {
-        return refuse(format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
-    };
+    let is_before_upgrade = by.caller.catalog.format < Format::V0_3_1;
+    let refusal = (table.spec.source.kafka.is_some())
+        .then(|| format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
+    let count = table.builtin_partitions().unwrap_or(0);
+    if let Some(why) = refusal.clone() {
+        // An append may have been made before the table moved to Kafka. Only the log can tell.
+        let is_named = target.producer.is_some() || bare_key(&headers)?.is_some();
+        if !is_named || target.partition.is_none_or(|partition| partition >= count) {
+            return refuse(why);
+        } else if is_before_upgrade {
+            return refuse(format!(
+                "{why}, unless this repeats an append from before its move, which may count already"
+            ));
+        }
+    }
     let producer_of = |key: RequestKey| format!("key-{:032x}", u128::from_le_bytes(key.0));
     let own_producer = if target.producer.is_none() { bare_key(&headers)?.map(producer_of) } else { None };
     let once = match (target.producer, target.sequence, target.partition) {
@@ -71,11 +83,10 @@ pub async fn append(
     if events.len() > MAX_EVENTS {
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
     }
-    let user = Some(by.caller.name_in_log());
-    let is_before_upgrade = by.caller.catalog.format < Format::V0_3_1;
-    let mut options = AppendOptions { once, user, own_producer, is_before_upgrade, saved: None };
+    let (user, user_mark) = (Some(by.caller.name_in_log()), by.caller.mark_in_log());
+    let mut options = AppendOptions { once, user, user_mark, own_producer, is_before_upgrade, saved: None, refusal };
     if !is_before_upgrade {
-        let is_unidentified = table.tails[partition as usize].is_unidentified();
+        let is_unidentified = options.refusal.is_none() && table.tails[partition as usize].is_unidentified();
         let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };
         let tail = &identified.tails[partition as usize];
         options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));

@@ -42,18 +42,20 @@ impl Client {
         &self,
         table: TableId,
         partition: Partition,
-        AppendOptions { once, user, own_producer, is_before_upgrade, saved }: AppendOptions,
+        AppendOptions { once, user, user_mark, own_producer, is_before_upgrade, saved, refusal }: AppendOptions,
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         let records = format::pack(records);
         if records.len() > MAX_APPEND_BYTES {
             return Err(LogError::Invalid(format!("send at most {} MiB of events at once", MAX_APPEND_BYTES >> 20)));
         }
-        let (address, append) =
-            (self.address()?, AppendLog { table, partition, once, records, user, own_producer, saved });
+        let (address, append) = (
+            self.address()?,
+            AppendLog { table, partition, once, records, user, user_mark, own_producer, saved, refusal },
+        );
         let send = |append| self.transport.call(address, append, APPEND_TIMEOUT);
         let reply = if is_before_upgrade {
-            match send(AppendLog { user: None, own_producer: None, ..append.clone() }).await {
+            match send(AppendLog { user: None, user_mark: 0, own_producer: None, ..append.clone() }).await {
                 Err(CallError::Refused(_)) => send(append).await,
                 reply => reply,
             }

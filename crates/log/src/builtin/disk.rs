@@ -158,7 +158,7 @@ impl Disk {
                 // The head is written twice, before and after the batches.
                 let heads = bytes.len() - batches.iter().map(Bytes::len).sum::<usize>();
                 // An entry's checksum takes less room in a snapshot than the entry does here.
-                self.snapshot_bytes.fetch_add(if group.has_users { heads } else { 2 * heads }, Ordering::Relaxed);
+                self.snapshot_bytes.fetch_add(2 * heads, Ordering::Relaxed);
                 if has_appends {
                     self.cache.lock().keep(file, bytes);
                 }

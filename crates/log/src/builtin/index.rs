@@ -193,9 +193,7 @@ impl Index {
             at += batch.bytes as usize;
             if let Some(once) = once {
                 self.receipts.note(once, batch.first..batch.end());
-                if !group.has_users {
-                    self.receipts.note_checksum(id, batch);
-                }
+                self.receipts.note_checksum(id, batch);
             }
         }
         for (partition, batch, writer) in group.moved {

@@ -88,6 +88,8 @@ struct Append {
     is_anonymous: bool,
     records: u32,
     batch: Bytes,
+    /// The answer, unless it is a repeat.
+    refusal: Option<String>,
 }
 
 impl LogNode {
@@ -136,7 +138,7 @@ impl LogNode {
 
     async fn append(
         &self,
-        AppendLog { table, partition, once, records: batch, user, own_producer, saved }: AppendLog,
+        AppendLog { table, partition, once, records: batch, user, user_mark, own_producer, saved, refusal }: AppendLog,
     ) -> AppendOutcome {
         let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= MAX_APPEND_BYTES) else {
             return Ok(Err("the batch of events is malformed or too large".into()));
@@ -159,8 +161,10 @@ impl LogNode {
         };
         // Without users everybody is the admin, so a repeat is still known once the brokers ask for the admin's token.
         let owner = user.as_deref().map(|user| if user.is_empty() { ADMIN } else { user });
-        let (once, shared_id) = (id(owner, own_producer.as_ref()), user.as_ref().and_then(|_| id(None, None)));
-        let append = Append { partition, once, shared_id, is_anonymous: user.as_deref() == Some(""), records, batch };
+        let once = id(owner, own_producer.as_ref()).map(|id| if owner.is_some() { id.marked(user_mark) } else { id });
+        let shared_id = user.as_ref().and_then(|_| id(None, None));
+        let append =
+            Append { partition, once, shared_id, is_anonymous: user.as_deref() == Some(""), records, batch, refusal };
         _ = self.queue.send(Queued { append, reply, _room });
         replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
     }
@@ -312,12 +316,13 @@ fn plan<'a>(
         }
         let seen = |once| planned.get(&once).cloned().map_or_else(|| index.receipts.seen(once), Seen::At);
         let seen = match once.map_or(Seen::Never, seen) {
-            Seen::Never => seen_before_users(index, append, append.shared_id.map_or(Seen::Never, seen)),
+            Seen::Never => seen_for_others(index, append, append.shared_id.map_or(Seen::Never, seen)),
             seen => Ok(seen),
         };
         Ok(seen.and_then(|seen| match seen {
             Seen::At(offsets) => Ok(offsets),
             Seen::TooLongAgo => Err("this producer's sequence is too old to tell whether it was appended".into()),
+            Seen::Never if let Some(why) = &append.refusal => Err(why.clone()),
             Seen::Never => {
                 let end = ends.entry(partition).or_insert_with(|| index.end(partition));
                 let batch =
@@ -337,18 +342,25 @@ fn plan<'a>(
     (Group { run: index.run, entries, moved: Vec::new(), has_users }, batches, outcomes)
 }
 
-/// What follows for an append from a receipt that names no user. The upgrade may have fallen between an append and its repeat,
-/// but the receipt may as well be another user's, if there are users. Then only the same events show that it is a repeat.
-fn seen_before_users(index: &Index, append: &Append, shared: Seen) -> Result<Seen, String> {
-    let offsets = match &shared {
-        Seen::At(offsets) if !append.is_anonymous => offsets,
-        _ => return Ok(shared),
-    };
+/// What follows for an append from the receipts that may be its user's or another's. One is `shared`, from before the upgrade, and
+/// names no user. Others are those of namesakes that a restore has forgotten. Only the same events show that it is a repeat.
+fn seen_for_others(index: &Index, append: &Append, shared: Seen) -> Result<Seen, String> {
+    let of_user = append.once.filter(|_| append.shared_id.is_some());
+    match of_user.map_or(Seen::Never, |once| index.receipts.seen_with_any_mark(once)) {
+        Seen::Never if append.is_anonymous => Ok(shared),
+        Seen::Never => if_same_events(index, append, shared, "the last upgrade"),
+        namesakes => if_same_events(index, append, namesakes, "a restore"),
+    }
+}
+
+/// Refuses the append if what was `seen` before some `occasion` has other events, or may have.
+fn if_same_events(index: &Index, append: &Append, seen: Seen, occasion: &str) -> Result<Seen, String> {
+    let Seen::At(offsets) = &seen else { return Ok(seen) };
     let has_same_count = offsets.end.0 - offsets.start.0 == u64::from(append.records);
     let advice = match index.receipts.checksum(append.partition, offsets.start) {
-        _ if has_same_count && append.records == 0 => return Ok(shared),
+        _ if has_same_count && append.records == 0 => return Ok(seen),
         Some(checksum) if has_same_count && checksum == format::checksum(&append.batch) => {
-            return Ok(shared);
+            return Ok(seen);
         }
         None if has_same_count => {
             "Those events have left the log, so they cannot be compared. If you sent them, they count already, and must \
@@ -357,7 +369,7 @@ fn seen_before_users(index: &Index, append: &Append, shared: Seen) -> Result<See
         _ => "Those were other events; if these are new, send them under another name",
     };
     Err(format!(
-        "this producer and sequence, or this Idempotency-Key, appended offsets {} to {} before the last upgrade, perhaps \
+        "this producer and sequence, or this Idempotency-Key, appended offsets {} to {} before {occasion}, perhaps \
          for another user. {advice}",
         offsets.start, offsets.end
     ))

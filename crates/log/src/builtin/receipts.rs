@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_128;
 /// At least this many of the newest appends are remembered, and at most twice as many.
 const RECEIPTS_PER_GENERATION: usize = if cfg!(test) { 4 } else { 1 << 17 };
 
+/// The bits of an [`AppendId`]'s hash that give way to its user's mark.
+const MARK_BITS: u128 = u32::MAX as u128;
+
 /// Identifies one append: a hash of its partition, user and producer, and its sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AppendId(u128, u64);
@@ -19,6 +22,11 @@ impl AppendId {
         // No choice of a producer's name gives another user's text, or one without a user.
         let user = user.map_or_else(String::new, |user| format!("user/{}/{user}/", user.len()));
         Self(xxh3_128(format!("{user}{table}/{partition}/{producer}").as_bytes()), sequence)
+    }
+
+    /// With its user's mark. The ids of users with one name then differ, but are next to each other.
+    pub fn marked(self, mark: u32) -> Self {
+        Self(self.0 & !MARK_BITS | u128::from(mark), self.1)
     }
 }
 
@@ -42,8 +50,8 @@ pub struct Receipts {
     pub checksums: Checksums,
 }
 
-/// The checksums of the appends whose receipts name no user, by their first offsets. They tell a repeat from another user's
-/// append, also after the events have been released.
+/// The checksums of the appends that have receipts, by their first offsets. Where a receipt may be another user's, they tell a
+/// repeat from a new append, also after the events have been released.
 pub type Checksums = [BTreeMap<(TablePartition, Offset), u64>; 2];
 
 impl Receipts {
@@ -53,6 +61,18 @@ impl Receipts {
             None if self.dropped.iter().any(|dropped| dropped.get(&once.0) >= Some(&once.1)) => Seen::TooLongAgo,
             None => Seen::Never,
         }
+    }
+
+    /// As [`Self::seen`], for any user who has the name of this one.
+    pub fn seen_with_any_mark(&self, once: AppendId) -> Seen {
+        let (first, last) = (once.marked(0).0, once.marked(u32::MAX).0);
+        let next_from = |from: u128| {
+            let kept = self.offsets.iter().filter_map(|it| Some(it.range(AppendId(from, 0)..).next()?.0.0));
+            let dropped = self.dropped.iter().filter_map(|it| Some(*it.range(from..).next()?.0));
+            kept.chain(dropped).min().filter(|producer| *producer <= last)
+        };
+        let producers = std::iter::successors(next_from(first), |it| next_from(it.checked_add(1)?));
+        producers.map(|it| self.seen(AppendId(it, once.1))).find(|it| *it != Seen::Never).unwrap_or(Seen::Never)
     }
 
     pub fn checksum(&self, partition: TablePartition, first: Offset) -> Option<u64> {

@@ -486,6 +486,31 @@ async fn each_user_has_its_own_producers_and_a_repeat_across_the_upgrade_counts_
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_same_events_repeat_the_append_of_a_namesake_that_a_restore_has_forgotten() {
+    let mut log = Builtin::start().await;
+    *log.format.lock() = Format::NEWEST;
+    let ann = |user_mark, sequence| AppendOptions { user_mark, ..once_as(Some("ann"), "p", sequence) };
+    log.append_with(ann(1, 0), events(0..1)).await.unwrap();
+    let first = log.append_with(ann(u32::MAX, 1), events(1..4)).await.unwrap();
+    log.drop_before(0, first.end).await;
+    sleep(Duration::from_secs(60)).await;
+    log.crash_and_restart().await;
+    assert_eq!(log.append_with(ann(u32::MAX, 1), events(4..6)).await, Ok(first.clone()), "its own are not compared");
+    assert_eq!(log.append_with(ann(7, 1), events(1..4)).await, Ok(first));
+    assert!(matches!(log.append_with(ann(7, 1), events(4..7)).await, Err(LogError::Invalid(_))));
+    assert_eq!(log.append_with(ann(7, 2), events(4..7)).await, Ok(Offset(4)..Offset(7)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_takes_no_more_events_still_answers_a_repeat() {
+    let log = Builtin::start().await;
+    let first = log.append_with(once_as(Some(""), "p", 0), events(0..3)).await.unwrap();
+    let late = |sequence| AppendOptions { refusal: Some("moved".into()), ..once_as(Some(""), "p", sequence) };
+    assert_eq!(log.append_with(late(0), events(0..3)).await, Ok(first));
+    assert_eq!(log.append_with(late(1), events(3..6)).await, Err(LogError::Invalid("moved".into())));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_append_from_before_the_upgrade_that_its_repeat_has_overtaken_is_refused() {
     let mut log = Builtin::start().await;
     let is_refused = async |log: &Builtin| {
