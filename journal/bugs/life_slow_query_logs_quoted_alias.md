@@ -1,4 +1,4 @@
-# A slow query's line in the log keeps its quoted aliases (open)
+# A slow query's line in the log keeps its quoted aliases
 
 **How it showed.** A slow query had `AS "ann@example.com"`. After her erasure, the broker's log still had her address.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The logged text has `?` for strings and numbers, but keeps all names.
 
-**Fix.** None was tried, for lack of time. The bug is open.
+**Fix.** It keeps only keywords, functions, and the names of the query's tables and their columns. Every other name is `?`, with or without quotes.
 
-**Test.** `testing/bugs/repro/life_slow_query_logs_quoted_alias.py`, which is expected to fail.
+**Test.** The script, and `a_logged_text_has_no_values`.
+
+**Cost.** The line no longer shows aliases, or the names of system tables. An alias that is a keyword or a column's name, or that has a list of columns
+and no quotes, still shows.

@@ -4,12 +4,13 @@
 use crate::{
     ApiError, Authenticator, Caller, Code, Credential,
     http::UploadShares,
-    postgres::tokens::without_values,
+    postgres::tokens::{Tokens, without_values},
     running::{QueryRecord, Registry},
     view::RestrictedSnapshot,
 };
 use arrow_array::RecordBatch;
 use baton_broker::{Answer, Broker, Lease, QueryOptions};
+use baton_catalog::Catalog;
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
 use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use chrono_tz::Tz;
 use futures::future::{Abortable, Either};
 use std::{
+    collections::BTreeSet,
     num::NonZeroU64,
     sync::{
         Arc,
@@ -249,7 +251,8 @@ impl Service {
         match &answer {
             Err(error) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
             _ if took >= SLOW_QUERY_THRESHOLD => {
-                tracing::info!(query, ms, rows_read, text = without_values(&text), "a slow query")
+                let text = without_values(&text, &declared_names(&self.broker.newest(), &text));
+                tracing::info!(query, ms, rows_read, text, "a slow query")
             }
             _ => tracing::debug!(query, ms, rows_read, text = &*text, "a query"),
         }
@@ -281,4 +284,13 @@ impl Handler for Service {
             other => self.broker.handle(other).await,
         }
     }
+}
+
+/// The names of the tables that a query's text mentions, and of their columns, in lower case.
+fn declared_names(catalog: &Catalog, text: &str) -> BTreeSet<String> {
+    let mentioned: BTreeSet<_> = Tokens::new(text).map(|token| token.name().to_lowercase()).collect();
+    let tables =
+        catalog.tables.values().map(|table| &table.spec).filter(|it| mentioned.contains(&it.name.to_lowercase()));
+    let names = tables.flat_map(|table| table.columns.declared().iter().map(|it| &it.name).chain([&table.name]));
+    names.map(|name| name.to_lowercase()).collect()
 }

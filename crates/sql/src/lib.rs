@@ -254,3 +254,8 @@ pub struct Description {
     /// The places of the parameters that were inferred to be longs, but where a fraction makes sense too, as in `n * $1`.
     pub long_quantities: std::collections::BTreeSet<usize>,
 }
+
+/// Whether SQL's parser has a meaning for this word.
+pub fn is_keyword(word: &str) -> bool {
+    datafusion::sql::sqlparser::keywords::ALL_KEYWORDS.binary_search(&&*word.to_ascii_uppercase()).is_ok()
+}

@@ -1,7 +1,9 @@
 //! Just enough of SQL's lexical structure to find statements, keywords and parameters. It takes linear time and
 //! allocates nothing, so it is safe on a broker's own threads, where a parser is not.
 
+use baton_sql::is_keyword;
 use baton_types::comments::Comments;
+use std::collections::BTreeSet;
 
 /// A word, a number, a parameter, a quoted text with its quotes, or one other character.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -162,19 +164,25 @@ pub fn statements(text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// A query's text with `?` for each string and number, and without comments, for logs that no erasure reaches. A native
-/// query is all strings, so nothing of it is left.
-pub fn without_values(text: &str) -> String {
+/// query is all strings, so nothing of it is left. An alias may be a value too, so the only names that stay are those of
+/// functions, and the `known` ones, which are in lower case.
+pub fn without_values(text: &str, known: &BTreeSet<String>) -> String {
     if text.trim_start().starts_with('{') {
         return "{?}".into();
     }
     let (mut masked, mut end) = (String::new(), 0);
-    for token in Tokens::new(text) {
+    let mut tokens = Tokens::new(text);
+    while let Some(token) = tokens.next() {
         if token.start > end {
             masked.push(' ');
         }
         let is_string = token.text.contains('\'') || dollar_quote(token.text).is_some();
         let is_value = is_string || token.text.starts_with(|it: char| it.is_ascii_digit());
-        masked.push_str(if is_value { "?" } else { token.text });
+        let is_word = is_word(token.text.as_bytes()[0]) && token.parameter().is_none();
+        let is_syntax = is_word && (is_keyword(token.text) || tokens.peek().is_some_and(|next| next.is("(")));
+        let is_name = token.text.starts_with('"') || is_word && !is_syntax;
+        let is_alias = is_name && !known.contains(&token.name().to_lowercase());
+        masked.push_str(if is_value || is_alias { "?" } else { token.text });
         end = token.end();
     }
     masked
@@ -204,7 +212,13 @@ mod tests {
     fn a_logged_text_has_no_values() {
         let text =
             "SELECT \"a b\", $1 FROM t2 -- ann\nWHERE e IN ('ann', E'a\\'nn', $$ann$$) AND id=7.25 OR n LIKE 'an";
+        let known = ["a b", "t2", "e", "id", "n"].map(String::from).into();
+        let without_values = |text| without_values(text, &known);
         assert_eq!(without_values(text), r#"SELECT "a b", $1 FROM t2 WHERE e IN (?, ?, ?) AND id=?.? OR n LIKE ?"#);
         assert_eq!(without_values(r#" {"value": "ann"}"#), "{?}");
+        assert_eq!(
+            without_values(r#"SELECT arg_max(N, id) AS "ann@example.com", 1 ann, 2 `a@nn` FROM t2 "ann" ORDER BY ann"#),
+            "SELECT arg_max(N, id) AS ?, ? ?, ? `?@?` FROM t2 ? ORDER BY ?"
+        );
     }
 }
