@@ -1,4 +1,4 @@
-# Until an upgrade is finished, a drop with `If-Match` ignores an update under way (open)
+# Until an upgrade is finished, a drop with `If-Match` ignores an update under way
 
 **How it showed.** Before `baton upgrade finish`, an update and then a drop, both with one revision, both got 200.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only format 8 has `Op::DropTableIfUnchanged`. Until then the broker alone compares the revision.
 
-**Fix.** None was tried, for lack of time. The bug is open.
+**Fix.** The broker sends that operation before the finish too. The leader checks the revision in its draft, and commits a plain drop, which every release
+can apply. A leader of an earlier release cannot read the request, and then gets a plain drop.
 
-**Test.** `testing/bugs/repro/upgrade_unfinished_drop_ignores_update.py`, which is expected to fail.
+**Test.** The script, and `a_drop_checks_its_revision_before_the_upgrade_is_finished_too`.
+
+**Cost.** None. While the broker or the leader still runs an earlier release, the drop is as it was in that release.

@@ -472,10 +472,19 @@ impl Broker {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
         let head = self.head().await?;
         // A leader of an earlier release does not know what is new, so it cannot be the one to refuse it.
-        if !matches!(op, Op::FinishUpgrade(_)) {
+        if !matches!(op, Op::FinishUpgrade(_) | Op::DropTableIfUnchanged { .. }) {
             head.format.check(&op).map_err(|error| baton_catalog::Refusal::Invalid(error.to_string()))?;
         }
         let request = Propose { stamp: head.version, id, op, receipt, clock: self.env.now() };
+        if let Op::DropTableIfUnchanged { table, .. } = request.op {
+            return match self.leader.call(request.clone(), ADMIN_TIMEOUT).await {
+                // A leader of an earlier release can only drop without a condition.
+                Err(error) if error.is_unreadable_request() => {
+                    self.leader.call(Propose { op: Op::DropTable(table), ..request }, ADMIN_TIMEOUT).await
+                }
+                outcome => outcome,
+            };
+        }
         self.leader.call(request, if loads { LOAD_TIMEOUT } else { ADMIN_TIMEOUT }).await
     }
 

@@ -510,8 +510,15 @@ impl Draft {
     pub fn add(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<(), Refusal> {
         let mut next = self.next.clone();
         let mut retired = Vec::new();
-        let ops: Vec<_> = ops.into_iter().collect();
-        for op in &ops {
+        let mut ops: Vec<_> = ops.into_iter().collect();
+        for op in &mut ops {
+            // Nodes of an earlier release must be able to apply the commit, so only its writer checks the condition.
+            if let Op::DropTableIfUnchanged { table, declared_at } = *op
+                && next.format < Format::V0_3_1
+            {
+                next.tables.get(&table).map_or(Ok(()), |it| it.require_declared_at(declared_at))?;
+                *op = Op::DropTable(table);
+            }
             crate::rules::check(&next, op)?;
             next.perform(op.clone(), self.commit.nonce, &mut retired)?;
             crate::size::check(&self.next, &next, op)?;

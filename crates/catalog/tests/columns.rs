@@ -133,6 +133,18 @@ fn a_table_gets_the_new_decoding_when_the_upgrade_is_finished_and_its_tail_keeps
     assert!(tails[0].epoch > epoch, "a checkpoint that was made by the old decoding must not be committed");
 }
 
+#[test]
+fn a_drop_checks_its_revision_before_the_upgrade_is_finished_too() {
+    let mut rig = Rig::new(json!({}));
+    rig.0.format = Format::V0_3;
+    let drop = |rig: &Rig| Op::DropTableIfUnchanged { table: rig.table().id, declared_at: rig.table().declared_at };
+    let stale = drop(&rig);
+    rig.update(json!([{"name": "cost", "type": "long"}]), json!({})).unwrap();
+    assert!(matches!(rig.commit(stale), Err(Refusal::Stale(_))));
+    rig.commit(drop(&rig)).unwrap();
+    assert!(rig.0.tables.is_empty());
+}
+
 /// A table of this format whose `cost` has been a long, a double and a string, and which has a summary by it.
 fn widened_twice(format: Format) -> Rig {
     let mut rig = Rig::new(json!({}));

@@ -13,6 +13,11 @@ from _durable import SMALL
 def main():
     with OldCluster(*SMALL, "--commit-interval", "3s") as c:
         table, replies = c.create("t", {"n": "long"}), {}
+        c.create("other", {"n": "long"})
+        c.switch(BINARY, c.role("broker"))
+        current = {"If-Match": urllib.request.urlopen(f"{c.url}/v1/tables/other").headers["ETag"]}
+        dropped = c.call("/v1/tables/other", headers=current, method="DELETE")
+        promised(dropped[0] == 200, f"under a leader of the earlier release, a drop got {dropped}")
         c.upgrade(finish=False)
         revision = {"If-Match": urllib.request.urlopen(f"{c.url}/v1/tables/t").headers["ETag"]}
         send = lambda method, body: replies.update({method: c.call("/v1/tables/t", body, headers=revision, method=method)[0]})

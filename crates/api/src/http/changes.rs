@@ -95,8 +95,7 @@ pub async fn drop(access: TableAdmin, revision: IfMatch, Options(mode): Options<
         // includes hidden rows.
         return Ok(json!({"rows": access.table.stored_rows()}).into());
     }
-    // Until an upgrade is finished, only the check above is made.
-    let op = match revision.0.filter(|_| access.caller.catalog.format >= Format::V0_3_1) {
+    let op = match revision.0 {
         Some(declared_at) => Op::DropTableIfUnchanged { table: access.table.id, declared_at },
         None => Op::DropTable(access.table.id),
     };
