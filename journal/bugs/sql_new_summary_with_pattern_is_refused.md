@@ -1,11 +1,15 @@
-# A new summary with `~` in its condition is refused (open)
+# A new summary with `~` in its condition was refused
 
-**How it showed.** A table file whose summary has `path ~ '^/api'` as its `where` creates its table in 0.3.0, and is now refused.
+**How it showed.** A table file whose summary has `path ~ '^/api'` as its `where` created its table in 0.3.0, and was now refused. So were
+deletions and row filters with that condition.
 
 **Found by** the author of the fix for [upgrade_summary_with_pattern_blocks_updates](upgrade_summary_with_pattern_blocks_updates.md).
 
-**Cause.** `~` compiles to a call that counts as able to fail, even with a constant pattern. A summary's condition may have none.
+**Cause.** `~` had become a call of `regexp_like`, which can fail on a long string. Stored conditions may not fail. In 0.3.0, DataFusion had made `LIKE`
+of simple patterns.
 
-**Fix.** None was tried, for lack of time. The bug is open.
+**Fix.** `crates/sql/src/rewrite/patterns.rs` does so for a literal pattern that has only characters, choices and anchors. Those include all that 0.3.0 took.
 
-**Test.** `testing/bugs/repro/sql_new_summary_with_pattern_is_refused.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_new_summary_with_pattern_is_refused.py`.
+
+**Cost.** None.

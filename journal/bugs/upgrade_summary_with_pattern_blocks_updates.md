@@ -11,4 +11,4 @@ did not compile at all.
 
 **Test.** `testing/bugs/repro/upgrade_summary_with_pattern_blocks_updates.py` and `crates/sql/tests/sql/engine.rs`.
 
-**Cost.** None. A new summary with `~` in its `where` is still refused.
+**Cost.** None.

@@ -7,7 +7,7 @@
 use crate::{
     Dialect, Engine, Options, Statement,
     functions::{EMPTY_TO_NULL, conversion::TEXT_TO_EQUAL_DOUBLE, kernel},
-    rewrite::has_wildcard,
+    rewrite::patterns::has_wildcard,
     summary, template, whole_numbers,
 };
 use async_trait::async_trait;

@@ -140,6 +140,14 @@ impl Engine {
         let (sql, parameters, options) = (&*statement.sql, &*statement.parameters, statement.options);
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
         let Err(QueryError::RowsGone(missing)) = &result else { return result };
+        // A summary is compiled with its literals known, by which the planner may simplify what a cached plan leaves as it is.
+        if options.plan_cache {
+            let uncached = Options { plan_cache: false, ..options };
+            match Box::pin(self.run_once(sql, parameters, uncached, snapshot.clone())).await {
+                Err(QueryError::RowsGone(_) | QueryError::Unsupported(_)) => {}
+                found => return found,
+            }
+        }
         let mut formats = vec![snapshot.format(), Format::NEWEST];
         formats.dedup();
         for format in formats {

@@ -2,6 +2,7 @@
 
 mod clauses;
 mod intervals;
+pub mod patterns;
 mod sketches;
 mod templates;
 mod tuples;
@@ -276,12 +277,9 @@ impl Rewriter<'_> {
             Expr::BinaryOp { op: BinaryOperator::StringConcat | BinaryOperator::Custom(_), .. } => Ok(expr),
             Expr::BinaryOp { left, op, right }
                 if self.dialect.release >= Format::V0_3_1
-                    && let Some((not, flags)) = regexp_operator(&op) =>
+                    && let Some(operator) = patterns::Operator::of(&op) =>
             {
-                // A dot also matches a line break. Without a dot, that flag would only hide a summary with the same pattern.
-                let flags = format!("{flags}{}", if text(&right).is_none_or(has_wildcard) { "s" } else { "" });
-                let pattern = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
-                self.expand(&format!("{not}regexp_like($1, {pattern})"), [*left, *right])
+                self.search(*left, operator, *right)
             }
             Expr::BinaryOp { ref left, ref op, ref right }
                 if self.dialect.release >= Format::V0_3
@@ -641,7 +639,7 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
 
 /// The operands of any condition that tests values.
 fn tested(expr: &mut Expr) -> Vec<&mut Expr> {
-    let is_match = matches!(expr, Expr::BinaryOp { op, .. } if regexp_operator(op).is_some());
+    let is_match = matches!(expr, Expr::BinaryOp { op, .. } if patterns::Operator::of(op).is_some());
     match (expr, is_match) {
         (Expr::BinaryOp { left, right, .. }, true) => vec![left, right],
         (Expr::Like { expr, pattern, .. } | Expr::ILike { expr, pattern, .. }, _) => vec![expr, pattern],
@@ -694,22 +692,6 @@ fn is_string(expr: &Expr) -> bool {
 /// Whether a replacement has two digits after a `$`.
 fn names_late_group(replacement: &str) -> bool {
     replacement.as_bytes().windows(3).any(|it| it[0] == b'$' && it[1..].iter().all(u8::is_ascii_digit))
-}
-
-/// For one of PostgreSQL's operators of regular expressions, what goes before `regexp_like`, and the pattern's flags.
-fn regexp_operator(operator: &BinaryOperator) -> Option<(&'static str, &'static str)> {
-    Some(match operator {
-        BinaryOperator::PGRegexMatch => ("", ""),
-        BinaryOperator::PGRegexNotMatch => ("NOT ", ""),
-        BinaryOperator::PGRegexIMatch => ("", "i"),
-        BinaryOperator::PGRegexNotIMatch => ("NOT ", "i"),
-        _ => return None,
-    })
-}
-
-/// Whether a pattern has a dot that is not escaped.
-pub fn has_wildcard(pattern: &str) -> bool {
-    pattern.replace(r"\\", "").replace(r"\.", "").contains('.')
 }
 
 fn is_operation(expr: &Expr) -> bool {

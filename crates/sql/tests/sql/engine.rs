@@ -395,7 +395,7 @@ async fn an_earlier_summary_with_a_comment_that_is_now_refused_allows_a_new_colu
 #[tokio::test]
 async fn an_earlier_summary_whose_condition_could_now_fail_allows_an_update() {
     let summary = |condition| serde_json::json!({"aggregates": ["SUM(cost)"], "where": condition});
-    let current = table_with_earlier(["domain ~ '^a'", "domain LIKE 'a%'"].map(summary)).await;
+    let current = table_with_earlier(["domain ~ '^a+'", "domain LIKE 'a%'"].map(summary)).await;
     let mut next = current.clone();
     next.summaries[0].compiled = None;
     ENGINE.keep_refused_summaries(&mut next, &current).await.unwrap();

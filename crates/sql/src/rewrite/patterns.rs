@@ -1,0 +1,99 @@
+//! PostgreSQL's operators of regular expressions: `~`, `~*`, `!~` and `!~*`.
+
+use super::{Rewriter, string, text};
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{BinaryOperator, Expr},
+};
+use regex_syntax::ast::{AssertionKind, Ast, parse::Parser};
+
+/// A longer pattern, or one that spells out more texts, stays a regular expression.
+const MAX_PLAIN_BYTES: usize = 1 << 10;
+const MAX_TEXTS: usize = 32;
+
+#[derive(Clone, Copy)]
+pub struct Operator {
+    is_negated: bool,
+    ignores_case: bool,
+}
+
+impl Operator {
+    pub fn of(operator: &BinaryOperator) -> Option<Self> {
+        let (is_negated, ignores_case) = match operator {
+            BinaryOperator::PGRegexMatch => (false, false),
+            BinaryOperator::PGRegexNotMatch => (true, false),
+            BinaryOperator::PGRegexIMatch => (false, true),
+            BinaryOperator::PGRegexNotIMatch => (true, true),
+            _ => return None,
+        };
+        Some(Self { is_negated, ignores_case })
+    }
+}
+
+impl Rewriter<'_> {
+    /// A search can fail on a long string, and so cannot be the condition of a summary, a deletion or a row filter. `LIKE`
+    /// cannot fail, and takes its place where the pattern only spells out texts.
+    pub(super) fn search(&mut self, value: Expr, operator: Operator, pattern: Expr) -> Result<Expr> {
+        let not = if operator.is_negated { "NOT " } else { "" };
+        // A scan's `ILIKE` takes only ASCII.
+        if let Some(likes) = text(&pattern).filter(|it| !operator.ignores_case || it.is_ascii()).and_then(as_likes) {
+            let like = if operator.ignores_case { "ILIKE" } else { "LIKE" };
+            let tests: Vec<_> = (2..likes.len() + 2).map(|place| format!("$1 {like} ${place}")).collect();
+            let arguments = [value].into_iter().chain(likes.into_iter().map(string));
+            return self.expand(&format!("{not}({})", tests.join(" OR ")), arguments);
+        }
+        // A dot also matches a line break. Without a dot, that flag would only hide a summary with the same pattern.
+        let case = if operator.ignores_case { "i" } else { "" };
+        let flags = format!("{case}{}", if text(&pattern).is_none_or(has_wildcard) { "s" } else { "" });
+        let flagged = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
+        self.expand(&format!("{not}regexp_like($1, {flagged})"), [value, pattern])
+    }
+}
+
+/// Whether a pattern has a dot that is not escaped.
+pub fn has_wildcard(pattern: &str) -> bool {
+    pattern.replace(r"\\", "").replace(r"\.", "").contains('.')
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    Start,
+    Character(char),
+    End,
+}
+
+/// The patterns of `LIKE` that together match just what the regular expression does.
+fn as_likes(pattern: &str) -> Option<Vec<String>> {
+    let parsed = (pattern.len() <= MAX_PLAIN_BYTES).then(|| Parser::new().parse(pattern).ok())??;
+    let like = |parts: &Vec<Part>| {
+        let (before, parts) = parts.strip_prefix(&[Part::Start]).map_or(("%", &parts[..]), |rest| ("", rest));
+        let (after, parts) = parts.strip_suffix(&[Part::End]).map_or(("%", parts), |rest| ("", rest));
+        let escaped = parts.iter().map(|part| match part {
+            Part::Character(it @ ('%' | '_' | '\\')) => Some(format!("\\{it}")),
+            Part::Character(it) => Some(it.to_string()),
+            Part::Start | Part::End => None,
+        });
+        Some(format!("{before}{}{after}", escaped.collect::<Option<String>>()?))
+    };
+    spelled_out(&parsed)?.iter().map(like).collect()
+}
+
+/// Each way to take one of every choice, if the pattern has nothing but choices, characters and anchors.
+fn spelled_out(pattern: &Ast) -> Option<Vec<Vec<Part>>> {
+    let bounded = |ways: Vec<Vec<Part>>| (ways.len() <= MAX_TEXTS).then_some(ways);
+    match pattern {
+        Ast::Empty(_) => Some(vec![Vec::new()]),
+        Ast::Literal(it) => Some(vec![vec![Part::Character(it.c)]]),
+        Ast::Assertion(it) if it.kind == AssertionKind::StartLine => Some(vec![vec![Part::Start]]),
+        Ast::Assertion(it) if it.kind == AssertionKind::EndLine => Some(vec![vec![Part::End]]),
+        Ast::Group(it) if it.flags().is_none_or(|flags| flags.items.is_empty()) => spelled_out(&it.ast),
+        Ast::Alternation(it) => {
+            it.asts.iter().try_fold(Vec::new(), |ways, choice| bounded([ways, spelled_out(choice)?].concat()))
+        }
+        Ast::Concat(it) => it.asts.iter().try_fold(vec![Vec::new()], |starts, next| {
+            let ends = spelled_out(next)?;
+            bounded(starts.iter().flat_map(|start| ends.iter().map(|end| [&start[..], end].concat())).collect())
+        }),
+        _ => None,
+    }
+}
