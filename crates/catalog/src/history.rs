@@ -8,7 +8,7 @@ use crate::{
     tombstone::fence_of,
 };
 use baton_types::{Content, FileId, Format, Interval, Intervals, LoadId, Offset, SegmentMeta, Version, scan::Filter};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 
 impl Table {
     /// Each partition's `saved` offset. A tombstone or a replacement with this fence spares all events that are saved
@@ -287,19 +287,18 @@ impl Table {
         Ok(())
     }
 
+    /// The tombstones that have no condition, and cannot be undone.
+    fn total_tombstones(&self) -> impl Iterator<Item = &Arc<Tombstone>> {
+        self.tombstones.iter().filter(|tombstone| !tombstone.is_restorable() && tombstone.filter.is_true())
+    }
+
     /// The segments with no row that any later version can see.
     fn dead_segments(&self) -> BTreeSet<FileId> {
         let expired = Interval::new(Interval::ALL.from, self.expiry.kept_from);
-        let total: Vec<_> = self
-            .tombstones
-            .iter()
-            .filter(|tombstone| !tombstone.is_restorable() && tombstone.filter.is_true())
-            .collect();
+        let total: Vec<_> = self.total_tombstones().collect();
         let is_dead = |segment: &SegmentEntry| {
             // A hidden summary lives on until its children have gone.
-            let tombstones =
-                total.iter().filter(|_| !segment.is_derived()).filter_map(|tombstone| tombstone.over(segment));
-            let hidden = tombstones.filter(|hidden| hidden.below.is_none()).map(|hidden| hidden.interval);
+            let hidden = total.iter().filter(|_| !segment.is_derived()).filter_map(|it| it.whole_time_in(segment));
             let childless = segment.is_derived()
                 && !segment.is_attachment()
                 && self.timeline.children(Some(segment.id()), Interval::ALL).next().is_none();
@@ -328,15 +327,21 @@ impl Table {
 
     /// Whether a job that read the table at `read_at` must not merge this raw segment or leaf with others, because a
     /// replacement or a tombstone still needs to tell its rows apart.
-    pub fn is_frozen(&self, segment: &SegmentEntry, read_at: Version) -> bool {
-        self.is_frozen_by_tombstone(segment, read_at) || self.replacements_that_spare(segment).next().is_some()
+    pub fn is_frozen(&self, segment: &SegmentEntry, read_at: Version, format: Format) -> bool {
+        self.is_frozen_by_tombstone(segment, read_at, format) || self.replacements_that_spare(segment).next().is_some()
     }
 
-    fn is_frozen_by_tombstone(&self, segment: &SegmentEntry, read_at: Version) -> bool {
+    fn is_frozen_by_tombstone(&self, segment: &SegmentEntry, read_at: Version, format: Format) -> bool {
+        // No rollback needs rows that are gone for good. Otherwise a day that keeps being replaced would freeze its neighbours.
+        let restorable_times = LazyCell::new(|| {
+            let applied = self.total_tombstones().filter(|it| it.version <= read_at && format >= Format::V0_3_1);
+            segment.file.spans.subtract(&applied.filter_map(|it| it.whole_time_in(segment)).collect())
+        });
         self.tombstones.iter().any(|tombstone| match &tombstone.cause {
             _ if tombstone.version > read_at => is_above_fence(segment, tombstone.interval, &tombstone.fence),
             Cause::Restorable { added } => {
-                tombstone.over(segment).is_some() || added.binary_search(&segment.id()).is_ok()
+                tombstone.over(segment).is_some() && restorable_times.overlaps(tombstone.interval)
+                    || added.binary_search(&segment.id()).is_ok()
             }
             Cause::Replaced | Cause::Deleted | Cause::Expired => false,
         })
@@ -348,8 +353,8 @@ impl Table {
     }
 
     /// Whether only open replacements freeze the segment, so that [`crate::TableOp::PurgeSeal`] can rewrite it.
-    pub fn is_purged_as_seal(&self, segment: &SegmentEntry, read_at: Version) -> bool {
-        self.replacements_that_spare(segment).next().is_some() && !self.is_frozen_by_tombstone(segment, read_at)
+    pub fn is_purged_as_seal(&self, segment: &SegmentEntry, read_at: Version, format: Format) -> bool {
+        self.replacements_that_spare(segment).next().is_some() && !self.is_frozen_by_tombstone(segment, read_at, format)
     }
 
     /// The segments that a job read, if they are distinct, current, and were in the table as the job saw it.
@@ -382,7 +387,11 @@ impl Table {
     ) -> Result<(), Refusal> {
         let inputs = self.job_inputs(read_at, inputs, step)?;
         step.admit(&outputs)?;
-        require!(inputs.iter().all(|segment| !self.is_frozen(segment, read_at)), Stale, "a replacement is in the way");
+        require!(
+            inputs.iter().all(|segment| !self.is_frozen(segment, read_at, step.format)),
+            Stale,
+            "a replacement is in the way"
+        );
         let rewrites = inputs.iter().map(|segment| segment.rewrites()).max().unwrap_or(0).saturating_add(1);
         self.swap_rows(read_at, &inputs, outputs, Origin::Compacted { rewrites, shard }, step)
     }
@@ -399,7 +408,7 @@ impl Table {
         step.admit(&outputs)?;
         let origin = inputs[0].origin.clone();
         require!(matches!(origin, Origin::Stream { .. }), Invalid, "{input} is not a seal");
-        require!(!self.is_frozen_by_tombstone(&inputs[0], read_at), Stale, "a replacement is in the way");
+        require!(!self.is_frozen_by_tombstone(&inputs[0], read_at, step.format), Stale, "a replacement is in the way");
         let ids: Vec<_> = outputs.iter().map(|file| file.file.id).collect();
         self.swap_rows(read_at, &inputs, outputs, origin, step)?;
         // A tombstone goes by a seal's offsets and not by its age, so it must be told that the job has applied it.

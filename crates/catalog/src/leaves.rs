@@ -192,7 +192,11 @@ impl Table {
         let inputs = self.job_inputs(read_at, inputs, step)?;
         step.admit(&outputs)?;
         require!(inputs.iter().all(|segment| !segment.is_derived()), Invalid, "only originals are rolled up");
-        require!(inputs.iter().all(|segment| !self.is_frozen(segment, read_at)), Stale, "a replacement is in the way");
+        require!(
+            inputs.iter().all(|segment| !self.is_frozen(segment, read_at, step.format)),
+            Stale,
+            "a replacement is in the way"
+        );
         require!(self.closing.reopened_at <= read_at, Stale, "closed days have been reopened meanwhile");
         if inputs.iter().any(|segment| segment.rolled_up_sample().is_some()) {
             self.merge_sample_leaves(read_at, &inputs, outputs, step)?;

@@ -69,6 +69,11 @@ impl Tombstone {
         self.over_during(segment, &segment.file.spans)
     }
 
+    /// Its interval, if it reaches the segment and its fence spares none of that segment's rows.
+    pub(crate) fn whole_time_in(&self, segment: &SegmentEntry) -> Option<Interval> {
+        self.over(segment).filter(|hidden| hidden.below.is_none()).map(|hidden| hidden.interval)
+    }
+
     /// As [`Self::over`], for a reader that wants only the segment's rows in `wanted`.
     pub(crate) fn over_during(&self, segment: &SegmentEntry, wanted: &Intervals) -> Option<HiddenRows> {
         let Self { reach, fence, .. } = self;

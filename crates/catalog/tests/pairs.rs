@@ -241,8 +241,11 @@ impl World {
     /// Does what a job does with the raw files that it may take.
     fn roll_up(&mut self) -> Finish {
         let (table, read_at) = (self.table(), self.catalog.version);
-        let raw: Vec<_> =
-            table.timeline.iter().filter(|it| !it.is_rolled_up() && !table.is_frozen(it, read_at)).collect();
+        let raw: Vec<_> = table
+            .timeline
+            .iter()
+            .filter(|it| !it.is_rolled_up() && !table.is_frozen(it, read_at, self.catalog.format))
+            .collect();
         let rows = raw.iter().flat_map(|segment| self.rows_of(segment, table.kept())).collect();
         let inputs: Vec<_> = raw.iter().map(|segment| segment.id()).collect();
         let (_, list) = table.closing.closed_days_at(THE_DAY.from).unwrap();

@@ -213,7 +213,8 @@ impl World {
     /// Rewrites a seal that an open replacement has frozen, if there is one. Returns whether there was.
     fn start_seal_purge(&mut self) -> bool {
         let (table, read_at) = (self.table(), self.catalog.version);
-        let seals: Vec<_> = table.timeline.iter().filter(|it| table.is_purged_as_seal(it, read_at)).collect();
+        let seals: Vec<_> =
+            table.timeline.iter().filter(|it| table.is_purged_as_seal(it, read_at, Format::NEWEST)).collect();
         let Some(seal) = seals.choose(&mut self.random) else { return false };
         let rows = table.rows_of(seal, &table.kept().into()).map_or_else(Vec::new, |piece| self.read(&piece, None));
         let outputs = rows.chunks(3).map(|rows| self.write(rows.to_vec(), None)).collect();

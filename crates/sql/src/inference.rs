@@ -3,7 +3,10 @@
 //! A driver converts its value to the type that it is told, without a word. To DataFusion a date is an instant, so a
 //! driver would send the midnight of its own zone. A sum of longs is a long, so a driver would cut 0.5 to 0.
 
-use crate::nested::dates;
+use crate::{
+    nested::dates::{self, Dates},
+    origins::{self, Origin},
+};
 use baton_pg_catalog::Type;
 use datafusion::{
     arrow::datatypes::DataType,
@@ -68,8 +71,12 @@ impl<'a> Walk<'a> {
         })?;
         let column = |(place, column): (usize, Column)| match plan {
             LogicalPlan::TableScan(_) => dates::is_date(plan, place).then_some(Type::DATE),
-            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
-                agreed(self.scopes[outer..].iter().map(|(_, types)| types[place]))
+            LogicalPlan::Values(_) => Dates { with_casts: true, rows: &[] }.are_in(plan, place).then_some(Type::DATE),
+            LogicalPlan::SubqueryAlias(_) => self.scopes[outer].1[place],
+            LogicalPlan::Union(_) => {
+                let typed =
+                    self.scopes[outer..].iter().filter(|(it, _)| origins::of_place(it, place, &[]) != Origin::Null);
+                agreed(typed.map(|(_, types)| types[place]))
             }
             _ => match computed.get(&(column.relation.clone(), column.name.clone())) {
                 Some(kind) => *kind,

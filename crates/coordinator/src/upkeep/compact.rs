@@ -17,7 +17,12 @@ const MAX_SHARDS: u64 = 16;
 /// The merges, shardings, purges, sorts and splits that are due among the `siblings` of one scope.
 pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&SegmentEntry]) -> Vec<UpkeepTask> {
     let UpkeepContext { table, version, now, policy } = *context;
-    let raw = || siblings.iter().copied().filter(|segment| !segment.is_summary() && !table.is_frozen(segment, version));
+    let raw = || {
+        siblings
+            .iter()
+            .copied()
+            .filter(|segment| !segment.is_summary() && !table.is_frozen(segment, version, policy.format))
+    };
     // Sizes are in rows, of which long ones count for several.
     let size = |segment: &SegmentEntry| policy.fill(segment);
     let full = policy.file.rows / 2;
@@ -75,8 +80,9 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
 
     let purge = |segment: &SegmentEntry, task| UpkeepTask { is_deferred: erase::may_wait(context, segment), ..task };
     let can_purge_seals = policy.format >= Format::V0_3_1;
-    for &seal in
-        siblings.iter().filter(|it| can_purge_seals && table.is_purged_as_seal(it, version) && context.needs_purge(it))
+    for &seal in siblings
+        .iter()
+        .filter(|it| can_purge_seals && table.is_purged_as_seal(it, version, policy.format) && context.needs_purge(it))
     {
         tasks.push(purge(seal, cutting("purge", &[seal], Cut::Seal)));
     }

@@ -29,7 +29,8 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
     let awaited = if policy.format >= Format::V0_3_1 { awaited_days(table, &left_raw) } else { Intervals::default() };
     let mut tasks = Vec::new();
     for &segment in segments.iter().filter(|segment| !segment.is_derived()) {
-        let Some((start, days)) = first_days(table, segment, &left_raw).filter(|_| !table.is_frozen(segment, version))
+        let Some((start, days)) =
+            first_days(table, segment, &left_raw).filter(|_| !table.is_frozen(segment, version, policy.format))
         else {
             continue;
         };

@@ -63,7 +63,8 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
     let partly_expired = cluster.ledger.partly_expired_days(&table);
     let due = Intervals::from(Interval::new(table.kept().from, table.closing.due_before)).subtract(&partly_expired);
     let is_overdue = |segment: &&Arc<SegmentEntry>| {
-        !segment.is_summary() && !table.is_frozen(segment, cluster.ledger.catalog().version)
+        let catalog = cluster.ledger.catalog();
+        !segment.is_summary() && !table.is_frozen(segment, catalog.version, catalog.format)
     };
     let overdue = due.iter().flat_map(|days| table.timeline.descendants(None, days)).find(is_overdue);
     ensure!(overdue.is_none(), SETTLES, "{overdue:?} has not been rolled up");
