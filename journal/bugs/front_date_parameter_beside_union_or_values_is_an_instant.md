@@ -4,9 +4,9 @@
 
 **Found by** a test of the clients. It is a gap in the fix for [front_date_parameter_is_an_instant](front_date_parameter_is_an_instant.md).
 
-**Cause.** `Walk::columns` in `crates/sql/src/inference.rs` took a union's null for an instant, and knew no types for `VALUES`.
+**Cause.** `Walk::columns` in `crates/sql/src/inference.rs` took a union's null for an instant, as it did a string in `COALESCE`, and knew no types for `VALUES`.
 
-**Fix.** A null takes the type of the other inputs, and `VALUES` of dates are dates, as everywhere else.
+**Fix.** A null or a string takes the type of the values beside it, and `VALUES` of dates are dates, as everywhere else.
 
 **Test.** `testing/bugs/repro/front_date_parameter_beside_union_or_values_is_an_instant.py`.
 

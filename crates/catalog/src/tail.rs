@@ -308,6 +308,11 @@ impl Tail {
         self.log.is_none() && self.stop.is_none()
     }
 
+    /// Whether it has stopped for another history of its log, rather than for a gap in the same one.
+    pub fn has_stopped_for_divergence(&self) -> bool {
+        self.stop.as_ref().is_some_and(|stop| Some(stop.log) != self.log && stop.resume <= self.log_offset(self.saved))
+    }
+
     fn record(&mut self, skip: Skip) {
         self.skips.push(skip);
         self.skips.drain(..self.skips.len().saturating_sub(SKIPS_KEPT));

@@ -215,10 +215,11 @@ impl Stopper<'_> {
             let (next, start) = (former.end(), former.start);
             let place = Place { next, start, log: former.log, bookmarks: former.bookmarks.clone() };
             match self.look(tail, place).await {
-                Some(Found::Loss(found) | Found::GoesOn(found, _)) => {
+                // A log that has restarted between two looks has another identity. The next review looks at that one.
+                Some(Found::Loss(found) | Found::GoesOn(found, _)) if found.log == loss.log => {
                     loss = further(tail, former, &cause, &loss, found).unwrap_or(loss);
                 }
-                None => is_unknown = true,
+                _ => is_unknown = true,
             }
         }
         if is_unknown {
@@ -270,7 +271,7 @@ fn further(tail: &Tail, former: &FormerLog, cause: &str, loss: &Stop, mut found:
         found.resume = loss.resume;
     }
     let (resume, latest) = (found.resume, found.resume_at_most_once());
-    if found.log != loss.log || resume < loss.resume || latest <= loss.resume_at_most_once() {
+    if resume < loss.resume || latest <= loss.resume_at_most_once() {
         return None;
     }
     found.reason = format!(

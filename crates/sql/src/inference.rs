@@ -195,7 +195,11 @@ impl<'a> Walk<'a> {
 
     /// Gives the placeholders among values of one type the finer type of the others, and returns that.
     fn unify(&mut self, values: &[(&Expr, Option<Type>)]) -> Option<Type> {
-        let is_typed = |value: &Expr| !matches!(value, Expr::Placeholder(_) | Expr::Literal(..));
+        let is_typed = |value: &Expr| match value {
+            // `COALESCE` and its like have cast their strings already. The query's own casts are inside a call.
+            Expr::Cast(it) => !(it.field.data_type().is_temporal() && matches!(*it.expr, Expr::Literal(..))),
+            other => !matches!(other, Expr::Placeholder(_) | Expr::Literal(..)),
+        };
         let types: Vec<_> = values.iter().filter(|(value, _)| is_typed(value)).map(|(_, kind)| *kind).collect();
         let kind = agreed(types.iter().copied());
         for (value, _) in values {

@@ -89,6 +89,12 @@ pub async fn append(
         let is_unidentified = options.refusal.is_none() && table.tails[partition as usize].is_unidentified();
         let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };
         let tail = &identified.tails[partition as usize];
+        // The log's own check goes by the last checkpoint, and the partition's reader may have seen a later run of it.
+        if tail.has_stopped_for_divergence() {
+            return Err(Code::Unavailable.because(format!(
+                "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
+            )));
+        }
         options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
     }
     let offsets = by.service.log.append(table.id, Partition(partition), options, events).await?;

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{Code, access};
 use baton_catalog::{Grant, Op, Right, UserLimits, UserOp, check_stored_filter};
+use baton_types::scan::{Filter, Sql};
 use baton_wire::CallError;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -52,18 +53,33 @@ pub struct NewLimits {
 }
 
 pub async fn list(Admin(by): Admin) -> Reply {
-    let catalog = &by.caller.catalog;
-    let users = catalog.users.iter().map(|(name, user)| {
+    let mut users = Vec::new();
+    for (name, user) in &by.caller.catalog.users {
+        let mut grants = Vec::new();
         let wildcard = user.wildcard.iter().map(|grant| (ALL_TABLES, grant));
-        let grants = wildcard.chain(user.tables.iter().map(|(table, grant)| (table.as_str(), grant)));
-        let grants = grants.map(|(table, Grant { rights, rows })| {
-            json!({"table": table, "rights": rights, "where": rows.as_ref().map(|(text, _)| text)})
-        });
+        let named = user.tables.iter().map(|(table, grant)| (table.as_str(), grant));
+        for (table, Grant { rights, rows }) in Vec::from_iter(wildcard.chain(named)) {
+            let condition = match rows {
+                Some((written, filter)) => Some(present_text(&by, table, written, filter).await),
+                None => None,
+            };
+            grants.push(json!({"table": table, "rights": rights, "where": condition}));
+        }
         let cores = user.limits.millicores.map(|millicores| f64::from(millicores.get()) / 1e3);
         let limits = json!({"queries": user.limits.queries, "cores": cores});
-        json!({"name": name, "grants": grants.collect::<Value>(), "limits": limits})
-    });
-    Ok(users.collect::<Value>().into())
+        users.push(json!({"name": name, "grants": grants, "limits": limits}));
+    }
+    Ok(Value::from(users).into())
+}
+
+/// A row filter as it was `written`, unless its names mean other columns by now.
+async fn present_text(by: &Known, table: &str, written: &str, filter: &Filter) -> String {
+    let Some(table) = by.caller.catalog.table(table) else { return written.into() };
+    let now = by.service.engine.untrusted_filter(written, &table.spec).await;
+    match table.spec.columns.declared_filter(filter) {
+        Some(declared) if !now.is_ok_and(|now| now.columns() == filter.columns()) => Sql(&declared).to_string(),
+        _ => written.into(),
+    }
 }
 
 pub async fn create(Admin(by): Admin, Json(NewUser { name }): Json<NewUser>) -> Reply {

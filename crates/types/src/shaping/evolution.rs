@@ -356,7 +356,8 @@ impl Columns {
         }
     }
 
-    fn declared_filter(&self, filter: &Filter) -> Option<Filter> {
+    /// The filter in terms of the columns' present names. `None` if one of them has been dropped.
+    pub fn declared_filter(&self, filter: &Filter) -> Option<Filter> {
         filter.map_children(&mut |it| self.declared_value(it), &mut |it| self.declared_filter(it))
     }
 
