@@ -71,7 +71,9 @@ impl<'a> Walk<'a> {
         })?;
         let column = |(place, column): (usize, Column)| match plan {
             LogicalPlan::TableScan(_) => dates::is_date(plan, place).then_some(Type::DATE),
-            LogicalPlan::Values(_) => Dates { with_casts: true, rows: &[] }.are_in(plan, place).then_some(Type::DATE),
+            LogicalPlan::Values(_) => {
+                Dates { with_casts: true, with_moved: false, rows: &[] }.are_in(plan, place).then_some(Type::DATE)
+            }
             LogicalPlan::SubqueryAlias(_) => self.scopes[outer].1[place],
             LogicalPlan::Union(_) => {
                 let typed =
