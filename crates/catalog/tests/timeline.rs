@@ -4,7 +4,7 @@ use baton_catalog::{
     Catalog, Checkpoint, Draft, LogIdentity, Op, SegmentPiece, Table, TableOp, TailPiece, decode, encode,
 };
 use baton_types::{
-    Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, Offset, Partition, SegmentMeta, Span,
+    Content, FileId, FileRef, Format, Interval, Intervals, Level, LoadId, Millis, Offset, Partition, SegmentMeta, Span,
     SummarySection, TableId, TableSpec, Version,
     scan::{Filter, Output, Scan},
     time::{DAY, HOUR},
