@@ -105,6 +105,24 @@ pub fn moved_days<'a>(term: &'a Expr, schema: &DFSchema) -> Option<&'a [Expr]> {
     }
 }
 
+/// The time that `term` puts in a bucket, if it is a call of one of [`BUCKETS`].
+pub fn bucketed(term: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = term else { return None };
+    call.args.get(1).filter(|_| BUCKETS.contains(&call.name()))
+}
+
+/// Makes the bucket of a date one that the buckets of times can equal. Those start at midnight in UTC, or else whole strides after
+/// the instant of their origin.
+pub fn bucket_as_time(term: &mut Expr, zone: Tz) {
+    if let Expr::ScalarFunction(call) = term {
+        let time = as_time(&call.args[1]);
+        call.args[1] = match call.args.len() {
+            2 => functions::call(CALENDAR_DAY, Some(zone), vec![time]),
+            _ => functions::library_call(NAMED, vec![time, lit("TIMESTAMP")]),
+        };
+    }
+}
+
 /// Rewrites the terms of one node.
 pub struct DayCounter<'a> {
     /// It must find [moved dates](Dates::with_moved) too.

@@ -3,7 +3,7 @@
 
 use crate::{
     Dialect, bounds,
-    day_counts::DayCounter,
+    day_counts::{self, DayCounter},
     exact,
     functions::{
         self,
@@ -121,10 +121,57 @@ pub fn convert(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<
         Ok(TreeNodeRecursion::Continue)
     })?;
     if has_dates && dialect.release >= Format::V0_3_1 {
+        let plan = match zone.filter(|_| reads_written_days(dialect)) {
+            Some(zone) => with_one_kind_of_bucket(plan, zone)?,
+            None => plan,
+        };
         convert_node(plan, &[], zone, dialect).data()
     } else {
         Ok(plan)
     }
+}
+
+/// A query that puts times in buckets may compare those with the buckets of dates, which must then start at the same instants.
+fn with_one_kind_of_bucket(plan: LogicalPlan, zone: Tz) -> Result<LogicalPlan> {
+    let (mut around, mut has_times) = (Vec::new(), false);
+    plan.apply_with_subqueries(|node| {
+        // The rows that a subquery can read are met before it.
+        if let LogicalPlan::Join(join) = node {
+            around.push(LogicalPlan::clone(&join.left));
+        }
+        node.apply_subqueries(|_| {
+            around.extend(node.inputs().into_iter().cloned());
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let is_of_time = |term: &Expr| Ok(buckets_date(term, &around, &node.inputs()) == Some(false));
+        node.apply_expressions(|expr| {
+            has_times |= expr.exists(is_of_time)?;
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    if !has_times {
+        return Ok(plan);
+    }
+    let rewrite = |node: LogicalPlan| {
+        let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
+        let inputs = Vec::from_iter(&inputs);
+        let term = |mut term: Expr| {
+            let is_of_date = buckets_date(&term, &around, &inputs) == Some(true);
+            if is_of_date {
+                day_counts::bucket_as_time(&mut term, zone);
+            }
+            Ok(Transformed::new_transformed(term, is_of_date))
+        };
+        map_keeping_names(node, |expr| expr.transform_up(term))
+    };
+    plan.transform_up_with_subqueries(rewrite).data()
+}
+
+/// Whether `term` puts a date in a bucket, or else a time. `None` if it does neither.
+fn buckets_date(term: &Expr, around: &[LogicalPlan], inputs: &[&LogicalPlan]) -> Option<bool> {
+    let value = day_counts::bucketed(term)?;
+    let rows = Vec::from_iter(around.iter().chain(inputs.iter().copied()));
+    Some(Dates { with_casts: true, with_moved: true, rows: &rows }.include(value))
 }
 
 /// `outer` has the rows around a subquery.
