@@ -70,6 +70,20 @@ pub struct Link {
     arriving: Option<[baton_types::Reservation; 2]>,
     /// When we last checked whether the client had disconnected.
     probed: Instant,
+    /// The text of the last message was not UTF-8, so pgwire has replaced some of its bytes.
+    is_garbled: bool,
+}
+
+/// Whether `input` starts with a whole message whose query, or whose name of a statement or a portal, is not UTF-8.
+fn starts_with_garbled_text(input: &[u8]) -> bool {
+    let [kind, a, b, c, d, ..] = *input else { return false };
+    let strings = match kind {
+        b'Q' => 1,
+        b'P' | b'B' => 2,
+        _ => 0,
+    };
+    let body = input[1..].get(4..u32::from_be_bytes([a, b, c, d]) as usize).unwrap_or_default();
+    body.split(|byte| *byte == 0).take(strings).any(|text| str::from_utf8(text).is_err())
 }
 
 impl Link {
@@ -85,6 +99,7 @@ impl Link {
             share: None,
             arriving: None,
             probed: Instant::now(),
+            is_garbled: false,
         }
     }
 
@@ -149,6 +164,7 @@ impl Link {
         }
         let mut started = Instant::now();
         loop {
+            self.is_garbled = starts_with_garbled_text(&self.input);
             if let Some(message) = Front::decode(&mut self.input, &self.context).map_err(io::Error::other)? {
                 self.arriving = None;
                 return Ok(message);
@@ -171,6 +187,12 @@ impl Link {
                 Err(_) => return self.hang_up(&Code::BadRequest.because("the message came too slowly")).await,
             }
         }
+    }
+
+    /// Refuses the message that was last received if it does not say what the client wrote.
+    pub fn require_utf8(&self) -> Result<(), ApiError> {
+        let why = "the statement is not UTF-8, which is the only encoding here; convert it, or set the client to UTF-8";
+        if self.is_garbled { Err(Code::InvalidQuery.because(why)) } else { Ok(()) }
     }
 
     /// Runs `work` while watching the connection. If the client disconnects first, `work` is dropped, which cancels its

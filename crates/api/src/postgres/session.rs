@@ -188,6 +188,7 @@ impl Session {
     }
 
     async fn handle(&mut self, message: Front, link: &mut Link) -> Result<(), Failure> {
+        link.require_utf8()?;
         match message {
             Front::Query(query) => self.simple(&query.query, link).await?,
             Front::Parse(parse) => self.parse(parse).map(|()| link.send(ParseComplete::new()))??,
