@@ -11,7 +11,7 @@ pub use propose::{Hints, InferError, Proposal, propose};
 use crate::input::{Input, Layout, NullMarkers};
 use anyhow::Context;
 use arrow_array::RecordBatch;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::{arrow::arrow_reader::ParquetRecordBatchReaderBuilder, file::statistics::Statistics};
 use std::ops::{ControlFlow, Range};
 
 /// Parquet declares its types. So many of a file's first rows are read, to see which strings and numbers are times.
@@ -21,7 +21,17 @@ impl Input {
     /// Adds the records of one of its [ranges](Self::ranges). After an error, the profile has those before the bad one.
     pub fn add_to(&self, profile: &mut Profile, range: Range<u64>, nulls: &NullMarkers) -> anyhow::Result<()> {
         match &self.layout {
-            Layout::Parquet => Ok(profile.add_batch(&self.first_rows(PARQUET_ROWS)?)?),
+            Layout::Parquet => {
+                profile.add_batch(&self.first_rows(PARQUET_ROWS)?)?;
+                for column in self.parquet_footer()?.metadata().row_groups().iter().flat_map(|it| it.columns()) {
+                    if let Some(Statistics::Int64(statistics)) = column.statistics() {
+                        for bound in [statistics.min_opt(), statistics.max_opt()].into_iter().flatten() {
+                            profile.add_bound(column.column_path().parts(), *bound);
+                        }
+                    }
+                }
+                Ok(())
+            }
             Layout::JsonLines | Layout::JsonObjects => self.read_json(range, &mut |record| {
                 profile.add_json(record)?;
                 Ok(ControlFlow::Continue(()))

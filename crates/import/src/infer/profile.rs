@@ -68,6 +68,10 @@ pub struct Field {
     pub times: TimeFits,
     /// The types that Parquet files give it.
     pub declared: Vec<DataType>,
+    /// Some of Parquet's integers is one that a double would round.
+    has_large_integers: bool,
+    /// Some of Parquet's numbers is not whole.
+    has_fractions: bool,
     pub members: IndexMap<String, Field>,
     /// It had members or elements that are not kept track of.
     pub is_open_ended: bool,
@@ -175,6 +179,13 @@ impl Profile {
 
     pub fn add_batch(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
         self.root.add_array(&(Arc::new(StructArray::from(batch.clone())) as ArrayRef), 0, &mut self.fields)
+    }
+
+    /// Adds a number that Parquet's statistics give as the least or the greatest of the column at `path`.
+    pub(super) fn add_bound(&mut self, path: &[String], bound: i64) {
+        if bound.unsigned_abs() > LARGEST_EXACT_DOUBLE {
+            self.root.note_large_integers(path);
+        }
     }
 
     /// Fields keep the order in which they were first seen, so `later` is to be of later records.
@@ -297,6 +308,16 @@ impl Field {
         !self.has_unfit_keys && !has(if has(PairValue::Wrapped) { PairValue::Plain } else { PairValue::Empty })
     }
 
+    /// `path` is Parquet's, which also has names for the levels of a list.
+    fn note_large_integers(&mut self, path: &[String]) {
+        self.has_large_integers |= self.declared.iter().any(|it| declared_type(it) == ColumnType::Long);
+        if let Some(elements) = &mut self.elements {
+            elements.note_large_integers(path);
+        } else if let Some(at) = path.iter().position(|name| self.members.contains_key(name)) {
+            self.members[&path[at]].note_large_integers(&path[at + 1..]);
+        }
+    }
+
     fn declare(&mut self, kind: &DataType) {
         if !self.declared.contains(kind) {
             self.declared.push(kind.clone());
@@ -331,7 +352,16 @@ impl Field {
                 self.is_binary |= matches!(kind, DataType::FixedSizeBinary(_)) || kind.is_binary() && !is_utf8();
                 if kind.is_string() || kind.is_numeric() {
                     let texts = cast(array, &DataType::Utf8View)?;
-                    texts.as_string_view().iter().flatten().for_each(|text| self.times.add(text));
+                    for text in texts.as_string_view().iter().flatten() {
+                        self.times.add(text);
+                        match declared_type(kind) {
+                            ColumnType::Long => self.has_large_integers |= Scalar::of(text) != Scalar::Integer,
+                            ColumnType::Double => {
+                                self.has_fractions |= !text.parse().is_ok_and(|it: f64| it.fract() == 0.0)
+                            }
+                            _ => {}
+                        }
+                    }
                 }
             }
         }
@@ -350,6 +380,8 @@ impl Field {
         self.is_unquoted |= later.is_unquoted;
         self.is_quoted |= later.is_quoted;
         self.is_binary |= later.is_binary;
+        self.has_large_integers |= later.has_large_integers;
+        self.has_fractions |= later.has_fractions;
         self.is_open_ended |= later.is_open_ended;
         self.has_unfit_keys |= later.has_unfit_keys;
         self.pair_values.extend(&later.pair_values);
@@ -370,12 +402,18 @@ impl Field {
         let seen = self.kinds.iter().map(|kind| match kind {
             _ if !self.is_unquoted => ColumnType::String,
             Scalar::Boolean => ColumnType::Boolean,
-            Scalar::LargeInteger if self.kinds.contains(&Scalar::Fraction) => ColumnType::String,
             Scalar::Integer | Scalar::LargeInteger => ColumnType::Long,
             Scalar::Fraction => ColumnType::Double,
             Scalar::Text => ColumnType::String,
         });
-        seen.chain(self.declared.iter().map(declared_type)).reduce(wider).unwrap_or(ColumnType::String)
+        match seen.chain(self.declared.iter().map(declared_type)).reduce(wider).unwrap_or(ColumnType::String) {
+            // Writers make doubles of a column of integers that has nulls. A fraction further down fails the load.
+            ColumnType::Double if self.has_large_integers || self.kinds.contains(&Scalar::LargeInteger) => {
+                let has_fractions = self.has_fractions || self.kinds.contains(&Scalar::Fraction);
+                if has_fractions { ColumnType::String } else { ColumnType::Long }
+            }
+            kind => kind,
+        }
     }
 }
 
