@@ -15,7 +15,7 @@ use baton_types::{
 use serde_json::value::RawValue;
 use std::{collections::BTreeSet, io::BufRead, ops::ControlFlow};
 
-/// The delimiters that are detected. The earlier one wins a tie.
+/// The delimiters that are detected. The earlier one wins a tie, but see [`delimiter`].
 const DELIMITERS: [u8; 4] = *b",\t;|";
 /// How R, spreadsheets, databases and Python write a missing value.
 pub(super) const USUAL_MARKERS: [&str; 10] = ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "NaN", "nan", "None"];
@@ -36,11 +36,20 @@ pub struct Csv {
     quotes_all_text: bool,
 }
 
-/// Returns the delimiter that splits the header into the most cells, or `None` if no delimiter splits it.
-pub fn delimiter(start: &[u8]) -> Option<u8> {
-    let cells =
-        |delimiter: &u8| Splitter::new(&mut &*start, *delimiter, Some(Quoting::On)).header().map_or(0, |it| it.len());
-    DELIMITERS.into_iter().rev().max_by_key(cells).filter(|delimiter| cells(delimiter) > 1)
+/// Returns the delimiter that splits the header into the most cells, or `None` if no delimiter splits it. Names have
+/// commas far more often than tabs, so tabs win a tie, and win in any case if the file `is_named_tsv`.
+pub fn delimiter(start: &[u8], is_named_tsv: bool) -> Option<u8> {
+    let header = |delimiter| Splitter::new(&mut &*start, delimiter, Some(Quoting::On)).header().unwrap_or_default();
+    let cells = |delimiter: &u8| header(*delimiter).len();
+    let best = DELIMITERS.into_iter().rev().max_by_key(cells).filter(|delimiter| cells(delimiter) > 1)?;
+    let names = header(best);
+    let mut unquoted = names.iter().filter(|name| !name.is_quoted).map(|name| name.text);
+    let tabs_win = match is_named_tsv {
+        true => unquoted.any(|name| name.contains('\t')),
+        // Tabs around a name only align it.
+        false => cells(&b'\t') == names.len() && unquoted.any(|name| name.trim().contains('\t')),
+    };
+    Some(if tabs_win { b'\t' } else { best })
 }
 
 /// What a table does with one of a file's columns. Of several uses, the last in this list counts.
@@ -71,8 +80,8 @@ impl Use {
 }
 
 impl Csv {
-    pub fn of(start: &[u8], text: &mut dyn BufRead) -> anyhow::Result<Self> {
-        let delimiter = delimiter(start).unwrap_or(DELIMITERS[0]);
+    pub fn of(start: &[u8], is_named_tsv: bool, text: &mut dyn BufRead) -> anyhow::Result<Self> {
+        let delimiter = delimiter(start, is_named_tsv).unwrap_or(DELIMITERS[0]);
         let mut splitter = Splitter::new(text, delimiter, Some(Quoting::On));
         let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
         let header = splitter.header()?;

@@ -75,9 +75,14 @@ pub async fn find(place: &Path) -> anyhow::Result<Vec<(String, Source)>> {
     Ok(vec![(name, Source::file(place.into(), &about))])
 }
 
+/// The last ending of a file's name that is not that of a compression, in lower case.
+fn ending(name: &str) -> String {
+    name.to_lowercase().rsplit('.').find(|ending| !compression::EXTENSIONS.contains(ending)).unwrap_or_default().into()
+}
+
 impl Format {
     fn of_name(name: &str) -> Option<Self> {
-        match name.to_lowercase().rsplit('.').find(|ending| !compression::EXTENSIONS.contains(ending))? {
+        match ending(name).as_str() {
             "parquet" | "pq" => Some(Self::Parquet),
             "ndjson" | "jsonl" | "json" => Some(Self::Ndjson),
             "csv" | "tsv" => Some(Self::Csv),
@@ -89,7 +94,7 @@ impl Format {
         match start.trim_ascii_start() {
             [b'P', b'A', b'R', b'1', ..] => Some(Self::Parquet),
             [b'{' | b'[', ..] => Some(Self::Ndjson),
-            _ => csv::delimiter(start).map(|_| Self::Csv),
+            _ => csv::delimiter(start, false).map(|_| Self::Csv),
         }
     }
 }
@@ -112,7 +117,9 @@ impl Input {
             Some(Format::Parquet) => Layout::Parquet,
             Some(Format::Ndjson) if json::has_a_record_a_line(start) => Layout::JsonLines,
             Some(Format::Ndjson) => Layout::JsonObjects,
-            Some(Format::Csv) => Layout::Csv(compression.with_text(&source, 0, |text| Csv::of(start, text))?),
+            Some(Format::Csv) => {
+                Layout::Csv(compression.with_text(&source, 0, |text| Csv::of(start, ending(&name) == "tsv", text))?)
+            }
         };
         Ok(Self { name, source, compression, layout })
     }
