@@ -123,7 +123,8 @@ pub fn of_computed_columns(
             break;
         }
         let Some(own) = first_rows(input, spec, nulls) else { continue };
-        let in_unit = |unit| Some((unit, first_rows(input, &as_if_in(spec, units, unit), nulls)?));
+        let in_ticks = |nanos| first_rows(input, &as_if_in(spec, units, nanos), nulls);
+        let in_unit = |unit: Unit| Some((unit, in_ticks(unit.nanos())?, in_ticks(unit.nanos() * 2)));
         let others = LazyCell::new(|| Unit::ALL.into_iter().filter_map(in_unit).collect::<Vec<_>>());
         wanted.retain(|(column, times)| {
             let spread = |rows: &RecordBatch| {
@@ -136,8 +137,12 @@ pub fn of_computed_columns(
             let (unit, has_one_time) = (units[*time], times.len() == 1);
             // Parquet has no seconds, so durations that are 1,000 times as long are likelier than those.
             let is_likely = |other: Unit| other != unit && (has_one_time || other != Unit::Time(TimeUnit::Second));
-            let others = others.iter().filter(|(other, _)| is_likely(*other));
-            let others = others.filter_map(|(other, rows)| Some((*other, spread(rows)?))).collect();
+            let others = others.iter().filter(|(other, ..)| is_likely(*other)).filter_map(|(other, rows, halved)| {
+                // A result that stays when the counts are halved is a bound or a placeholder, which tells no unit.
+                let halved = halved.as_ref().and_then(spread).map(|it| it.median);
+                Some((*other, spread(rows).filter(|it| Some(it.median) != halved)?))
+            });
+            let others = others.collect();
             results.insert(column.name.clone(), Results { unit, own, others, has_one_time });
             false
         });
@@ -184,24 +189,24 @@ fn shifted_column(expr: &Expr) -> Option<&str> {
     }
 }
 
-/// The table, with formulas that see all counts in `unit`.
-fn as_if_in(spec: &TableSpec, units: &BTreeMap<String, Unit>, unit: Unit) -> TableSpec {
-    fn expr(it: &Expr, units: &BTreeMap<String, Unit>, to: Unit) -> Option<Expr> {
+/// The table, with formulas that see all counts in ticks of so many `nanos`.
+fn as_if_in(spec: &TableSpec, units: &BTreeMap<String, Unit>, nanos: i64) -> TableSpec {
+    fn expr(it: &Expr, units: &BTreeMap<String, Unit>, to: i64) -> Option<Expr> {
         let Some(from) = it.as_column().and_then(|column| units.get(&column.name)) else {
             return it.map_children(&mut |it| expr(it, units, to), &mut |it| filter(it, units, to));
         };
-        let (operator, factor) = match from.nanos() / to.nanos() {
-            0 => (Operator::Divide, to.nanos() / from.nanos()),
+        let (operator, factor) = match from.nanos() / to {
+            0 => (Operator::Divide, to / from.nanos()),
             factor => (Operator::Multiply, factor),
         };
         Some(Expr::Arithmetic(it.clone().into(), operator, Expr::Literal(Value::Long(factor), ColumnType::Long).into()))
     }
-    fn filter(it: &Filter, units: &BTreeMap<String, Unit>, to: Unit) -> Option<Filter> {
+    fn filter(it: &Filter, units: &BTreeMap<String, Unit>, to: i64) -> Option<Filter> {
         it.map_children(&mut |it| expr(it, units, to), &mut |it| filter(it, units, to))
     }
     let (mut spec, mut as_read) = (spec.clone(), units.clone());
     for formula in &mut spec.formulas {
-        formula.value = expr(&formula.value, &as_read, unit).expect("every part is replaced");
+        formula.value = expr(&formula.value, &as_read, nanos).expect("every part is replaced");
         as_read.retain(|name, _| Some(name) != formula.column.as_ref());
     }
     spec
