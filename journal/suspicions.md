@@ -13,6 +13,8 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **etcd's memory did not level off** (K51): not shown to be a bug, and not measured again. Each trim deletes old commits and compacts etcd's history. etcd 3.4 keeps its last 100,000 writes in memory (`--snapshot-count`), and the run had only 34,000 commits, which would explain the growth.
 - **Saves were fenced in three bursts of the long run** (K54): not looked into. A fenced save commits nothing, and the partition's new leader reads those events again. The failed listings are in [sweep_fails_silently](bugs/sweep_fails_silently.md).
 - **A load with a misspelt name creates a table** (K17): that is the documented way to create one. It says so, loses no row, and with `--replace` it refuses.
+- **CSV without a header and without times loses its first row:** true, and no bug, since the guide requires a header. `DE,2023,2024` as a row and as the header of a table by years are the same bytes, so a refusal would hit right files. It takes `--fixed-time`, and a note now warns if a column of numbers has a number for its name.
+- **`1.250` in CSV without a decimal comma is a fraction:** true, and no bug where nothing else speaks against it. It is how prices and weights with three decimals are written, and the guide says that they are a `double`. With semicolons and a bare `980` beside it, it [now stays text](bugs/input_inferred_thousands_beside_a_dash_become_fractions.md).
 - **Namibia's `NA` becomes null** (K19): no longer. Among strings it is kept unless `--null` names it, or the file quotes all its other text.
 - **Parquet's decimals become doubles** (K38): only in a column that is declared `double`, which gets the nearest one. Inference says so if a decimal has more than 15 digits, and a `string` column keeps all. Epoch seconds were [a bug](bugs/input_epoch_seconds_land_in_1970.md).
 - **A sampled load's bounds can be too narrow** (K39): by reading, no fix can exist. The rows do not say how they were picked, nor how large the dropped ones were. `--sampled-one-in` is the user's statement that each had its own chance, and the guide says what follows.

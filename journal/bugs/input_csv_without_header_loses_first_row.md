@@ -10,4 +10,4 @@
 
 **Test.** `testing/bugs/repro/input_csv_without_header_loses_first_row.py`.
 
-**Cost.** A real header with such a name must be changed. A file without any times, which needs `--fixed-time`, still cannot be told from one with a header.
+**Cost.** A real header with such a name must be changed. A file without any times, which needs `--fixed-time`, still cannot be told from one with a header ([why](../suspicions.md)).

@@ -10,4 +10,4 @@
 
 **Test.** `testing/bugs/repro/input_inferred_thousands_become_fractions.py`.
 
-**Cost.** Such a column is a `string`. Without a decimal comma in the files, nothing tells `1.250` from a fraction, and it is read as one.
+**Cost.** Such a column is a `string`. If nothing in the files tells `1.250` from a fraction, it is read as one ([why](../suspicions.md)).

@@ -167,6 +167,49 @@ fn objects_become_columns_or_json_and_arrays_can_become_rows() {
 }
 
 #[test]
+fn exploded_elements_that_are_not_objects_are_kept() {
+    let records = r#"{"__time": 0, "a": ["x", [1]]}
+{"__time": 0, "a": {"b": 2}}"#;
+    let rows = try_describe("a.json", records, Hints { explode: Some("a".into()), ..Hints::default() }, false).unwrap();
+    assert_eq!(rows[0], "__time timestamp, a json, a_b long a.b");
+    let values: Vec<_> = rows[1..4].iter().map(|row| row.split_once(' ').unwrap().1).collect();
+    assert_eq!(values, [r#""x" ∅"#, "[1] ∅", r#"{"b":2} 2"#]);
+}
+
+#[test]
+fn points_that_may_separate_thousands_stay_text() {
+    for (delimiter, beside, cells, expected) in [
+        (';', "19,99|-|k.A.", "1.253|2.001|3.999", "string"),
+        (';', "+3,10 EUR|3,-|4", "1.253|2.001|3.999", "string"),
+        (';', "19,99|2,50|3", "1.253|0.001|3.999", "double"),
+        (';', "[1,2]|[3,4]|[5,6]", "1.253|2.001|3.999", "double"),
+        (';', "a|b|c", "1.250|980|3.999", "string"),
+        (';', "a|b|c", "1.250|-1|0", "double"),
+        (';', "a|b|c", "1.125|2|3", "double"),
+        (',', "a|b|c", "1.250|980|3.999", "double"),
+        (',', "19,99|2,50|3", "1.253|2.001|3.999", "string"),
+        (',', "4|3,17|12", "1.250|2.001|3.999", "double"),
+        (',', "4|3,17|12", "1.250|980|3.999", "string"),
+    ] {
+        let line = |(a, x)| format!("0{delimiter}\"{a}\"{delimiter}{x}\n");
+        let lines: String = beside.split('|').zip(cells.split('|')).map(line).collect();
+        let columns = describe("a.csv", format!("__time{delimiter}a{delimiter}x\n{lines}")).remove(0);
+        assert!(columns.ends_with(expected), "{lines} gave {columns}");
+    }
+}
+
+#[test]
+fn a_header_with_numbers_gets_a_note_if_there_are_no_times() {
+    let hints = Hints { fixed_time: Some("2027-01-04".into()), ..Hints::default() };
+    let notes = |text: &'static str| {
+        let input = Input::open("a.csv".into(), Source::memory(text.into()), None).unwrap();
+        Sample::of_file(input, false, NullMarkers::new(&[])).unwrap().propose("t", &hints).unwrap().notes.concat()
+    };
+    assert!(notes("DE,500\nUS,7\n").contains("taken for the header"));
+    assert_eq!(notes("country,n\nUS,7\n"), "");
+}
+
+#[test]
 fn profiles_of_parts_merge_into_that_of_the_whole() {
     let profile = |records: &[&str]| {
         let mut profile = Profile::default();

@@ -1,5 +1,6 @@
 //! Infers a table from records.
 
+mod points;
 mod profile;
 mod propose;
 mod times;
@@ -40,7 +41,7 @@ impl Input {
                 csv.read(text, None, |record| {
                     let cells = record.iter().map(|cell| Some(cell.text).filter(|cell| !nulls.is_null(cell)));
                     if !record.is_blank() {
-                        profile.add_cells(csv.names.iter().map(String::as_str).zip(cells));
+                        profile.add_cells(csv.names.iter().map(String::as_str).zip(cells), csv.delimiter);
                     }
                     Ok(ControlFlow::Continue(()))
                 })

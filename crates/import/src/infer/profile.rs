@@ -1,6 +1,9 @@
 //! What has been seen in each field of some records. Profiles of parts of the input can be merged.
 
-use super::times::TimeFits;
+use super::{
+    points::{Evidence, Spelling},
+    times::TimeFits,
+};
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
@@ -81,10 +84,7 @@ pub struct Field {
     pair_values: BTreeSet<PairValue>,
     /// How many of its scalars are cells of CSV.
     pub cells: u64,
-    /// How many of its first cells are numbers if the point separates thousands, as in `1.299,00`.
-    comma_numbers: u64,
-    /// Some of those has a comma that cannot separate thousands.
-    has_decimal_comma: bool,
+    pub spelling: Spelling,
 }
 
 /// How deep wrappers are followed. A list with deeper ones stays an array.
@@ -148,6 +148,8 @@ pub struct Profile {
     /// The field that stands for the whole record, so its `objects` counts the records.
     pub(super) root: Field,
     fields: usize,
+    /// What separates the cells of its files of CSV.
+    delimiters: BTreeSet<u8>,
 }
 
 impl Profile {
@@ -155,9 +157,9 @@ impl Profile {
         self.root.objects
     }
 
-    /// Whether some column of CSV has numbers with a decimal comma.
-    pub(super) fn has_decimal_commas(&self) -> bool {
-        self.root.members.values().any(|it| it.has_decimal_comma && it.may_group_by_points())
+    pub(super) fn evidence_of_decimal_commas(&self) -> Evidence {
+        let of_file = |&delimiter| self.root.members.values().map(move |it| it.spelling.evidence(it.cells, delimiter));
+        self.delimiters.iter().flat_map(of_file).max().unwrap_or(Evidence::None)
     }
 
     /// Fails, and adds nothing, unless the record is a JSON object.
@@ -168,7 +170,8 @@ impl Profile {
     }
 
     /// A record of CSV, as each column's name and its text. Null cells have none.
-    pub fn add_cells<'a>(&mut self, cells: impl Iterator<Item = (&'a str, Option<&'a str>)>) {
+    pub fn add_cells<'a>(&mut self, cells: impl Iterator<Item = (&'a str, Option<&'a str>)>, delimiter: u8) {
+        self.delimiters.insert(delimiter);
         self.root.objects += 1;
         for (position, (name, text)) in cells.enumerate() {
             if let (Some(field), Some(text)) = (self.root.member(name, position, 0, &mut self.fields), text) {
@@ -191,6 +194,7 @@ impl Profile {
     /// Fields keep the order in which they were first seen, so `later` is to be of later records.
     pub fn merge(&mut self, later: &Self) {
         self.root.merge(&later.root, 0, &mut self.fields);
+        self.delimiters.extend(&later.delimiters);
     }
 }
 
@@ -232,19 +236,9 @@ impl Field {
     }
 
     fn add_cell(&mut self, text: &str) {
-        if self.comma_numbers == self.cells
-            && let Some(has_decimal_comma) = as_comma_number(text)
-        {
-            self.comma_numbers += 1;
-            self.has_decimal_comma |= has_decimal_comma;
-        }
+        self.spelling.add(text);
         self.cells += 1;
         self.add_scalar(text, true);
-    }
-
-    /// Whether each point in it could separate thousands.
-    pub fn may_group_by_points(&self) -> bool {
-        self.comma_numbers == self.scalars
     }
 
     /// An object or a scalar in the place of an array is exploded like an array of one.
@@ -374,8 +368,7 @@ impl Field {
         self.objects += later.objects;
         self.arrays += later.arrays;
         self.cells += later.cells;
-        self.comma_numbers += later.comma_numbers;
-        self.has_decimal_comma |= later.has_decimal_comma;
+        self.spelling.merge(&later.spelling);
         self.kinds.extend(&later.kinds);
         self.is_unquoted |= later.is_unquoted;
         self.is_quoted |= later.is_quoted;
@@ -415,20 +408,6 @@ impl Field {
             kind => kind,
         }
     }
-}
-
-/// `None` unless it is a number like `-1.299,00 €` or `980`. Otherwise, whether it has a comma that must be the decimal sign.
-fn as_comma_number(text: &str) -> Option<bool> {
-    let number = text.trim_matches(|it: char| it.is_whitespace() || matches!(it, '-' | '€' | '%'));
-    let (whole, fraction) = number.split_once(',').map_or((number, None), |(whole, it)| (whole, Some(it)));
-    let are_digits = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit());
-    let can_start_groups = |it: &str| are_digits(it) && it.len() <= 3 && !it.starts_with('0');
-    let is_whole = match whole.split_once('.') {
-        Some((first, rest)) => can_start_groups(first) && rest.split('.').all(|it| it.len() == 3 && are_digits(it)),
-        None => are_digits(whole),
-    };
-    (is_whole && fraction.is_none_or(are_digits))
-        .then(|| fraction.is_some_and(|it| it.len() != 3 || !can_start_groups(whole)))
 }
 
 fn declared_type(kind: &DataType) -> ColumnType {

@@ -1,6 +1,7 @@
 //! From what was seen in the fields to a table file, with a note on each choice that its owner should check.
 
 use super::{
+    points::Evidence,
     profile::{Field, Profile, Scalar},
     times::TimeFormat,
 };
@@ -148,6 +149,11 @@ impl Leaf<'_> {
         self.field.cells > 0 && self.time_rank().is_some() && self.field.times.would_fit(self.names[0].trim())
     }
 
+    /// Whether it is a column of CSV that holds numbers, and has one for its name.
+    fn is_named_by_a_number(&self) -> bool {
+        self.field.cells > 0 && self.field.scalar_type().is_number() && convert::double(self.names[0].trim()).is_ok()
+    }
+
     /// How well it would do as the event time, the lowest best. `None` if it does not hold times.
     fn time_rank(&self) -> Option<(bool, bool, bool)> {
         if let Some(kind) = self.declared_time() {
@@ -210,7 +216,7 @@ struct Proposer<'a> {
     /// The arrays of keys and values, as OpenTelemetry has them, which are stored as objects.
     key_value_lists: Vec<String>,
     lacks_times: bool,
-    has_decimal_commas: bool,
+    decimal_commas: Evidence,
     notes: Vec<String>,
 }
 
@@ -231,12 +237,16 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
         is_exploded: false,
         key_value_lists: Vec::new(),
         lacks_times: false,
-        has_decimal_commas: profile.has_decimal_commas(),
+        decimal_commas: profile.evidence_of_decimal_commas(),
         notes: Vec::new(),
     };
     proposer.flatten(&[], &root, true, 0);
     if let Some(leaf) = proposer.leaves.iter().find(|leaf| leaf.is_named_by_a_record()) {
         return Err(InferError::NoHeader(leaf.names[0].to_owned()));
+    }
+    // Without times nothing tells a first row from a header such as `country,2023,2024`.
+    if hints.fixed_time.is_some() && proposer.leaves.iter().any(Leaf::is_named_by_a_number) {
+        proposer.notes.push("Line 1 has numbers, but is taken for the header. If it is a row, add a header.".into());
     }
     if let Some(explode) = hints.explode.as_ref().filter(|_| !proposer.is_exploded) {
         return Err(InferError::NoSuchArray(explode.clone()));
@@ -315,6 +325,12 @@ impl<'a> Proposer<'a> {
                     if elements.members.is_empty() || elements.is_open_ended {
                         self.leaves.push(Leaf { names, field: elements, is_always_there: false });
                     } else {
+                        if beyond == Some("") && elements.scalars + elements.arrays > 0 {
+                            let path = path(&names);
+                            self.notes
+                                .push(format!("Not all elements of {path} are objects, so each is also kept as JSON."));
+                            self.leaves.push(Leaf { names: names.clone(), field: elements, is_always_there: false });
+                        }
                         self.flatten(&names, elements, true, 0);
                     }
                 }
@@ -383,9 +399,8 @@ impl<'a> Proposer<'a> {
         if field.scalars == 0 && field.declared.is_empty() {
             self.notes.push(format!("{path} is always null, so its type is a guess."));
         }
-        if kind == ColumnType::Double && self.has_decimal_commas && field.may_group_by_points() {
-            self.notes
-                .push(format!("{path} stays text, since beside decimal commas its points may separate thousands."));
+        if kind == ColumnType::Double && field.spelling.may_group_by_points(field.scalars, self.decimal_commas) {
+            self.notes.push(format!("{path} stays text, since its points may separate thousands."));
             return (ColumnType::String, None);
         }
         let is_long_decimal = |kind: &DataType| match kind {

@@ -27,7 +27,7 @@ const ESCAPED_NULL: &str = "\\N";
 
 #[derive(Clone)]
 pub struct Csv {
-    delimiter: u8,
+    pub delimiter: u8,
     pub quoting: Option<Quoting>,
     pub names: Vec<String>,
     /// Its first record has its time as `baton export` writes it, or its header has an export's mark.
