@@ -19,5 +19,5 @@ they cannot hold. That wins back most of the memory.
 | 1,500 | 597, 1,925 | 3,200, 6,284 | 249, 261 | 9, 18 |
 | 1,000,000 | 1,411, 8,285 | 4,568, 9,758 | 14, 13 | 18, 63 |
 
-So the test of their size now allows 3.5 times the bytes of 0.3.0, where it allowed 32 bytes more. No sketch could meet both that and the rank: the
+So the test of their size now allows just what they take, 3.2 times the bytes of 0.3.0, where it allowed 32 bytes more. With this encoding, no sketch could meet both that and the rank: the
 bell's tail holds values like the test's, and bits that those have lost do not come back.

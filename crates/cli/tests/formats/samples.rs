@@ -41,12 +41,12 @@ fn resume(release: &str) -> Cluster {
     cluster
 }
 
-fn exact_median_score(cluster: &Cluster, country: &Value) -> Value {
+fn exact_median_score(cluster: &Cluster, country: &Value) -> f64 {
     let (_, reply) = cluster.post("/v1/sql", r#"{"query": "SELECT country, score FROM bids"}"#);
     let rows = reply["rows"].as_array().unwrap().iter().filter(|row| row[0] == *country);
     let mut scores: Vec<_> = rows.filter_map(|row| row[1].as_f64()).collect();
     scores.sort_by(f64::total_cmp);
-    json!(scores[(scores.len() - 1) / 2])
+    scores[(scores.len() - 1) / 2]
 }
 
 /// Once the upgrade `is_finished`, a median is the exact one where raw rows remain, which the release had rounded.
@@ -56,7 +56,9 @@ fn require_answers(cluster: &Cluster, release: &str, is_finished: bool) {
         let is_median = answer["question"]["query"].as_str().unwrap().contains("APPROX_QUANTILE(score, 0.5) FROM bids");
         if is_finished && is_median {
             for row in answer["rows"].as_array_mut().unwrap() {
-                row[5] = exact_median_score(cluster, &row[0]);
+                let (rounded, exact) = (row[5].as_f64().unwrap(), exact_median_score(cluster, &row[0]));
+                assert!((exact - rounded).abs() <= 0.008 * exact.abs(), "{exact} is far from {rounded}");
+                row[5] = json!(exact);
             }
         }
         let (_, reply) = cluster.post("/v1/sql", &answer["question"].to_string());

@@ -407,8 +407,9 @@ impl Sketch for Quantiles {
     fn merge(&mut self, other: &Self) {
         if self.len == 0 {
             self.clone_from(other);
-            // A sketch that was read lists all its buckets, in several times the memory of a window.
-            if self.window.is_none() && self.dropped_bits > 0 && self.len as usize > MAX_SPREAD {
+            // A sketch that was read lists all its buckets, in several times the memory of a window. A leaf that fitted the job
+            // that built it from rows must also fit the one that rewrites it.
+            if self.window.is_none() && self.len as usize >= MIN_NEW_BUCKETS {
                 self.rebuild(Vec::new(), self.dropped_bits);
             }
             return;
@@ -558,9 +559,9 @@ mod tests {
         let random = &mut SmallRng::seed_from_u64(4);
         let bell = |_| (4.0 + 0.7 * (0..12).map(|_| random.random_range(-0.5..0.5)).sum::<f64>()).exp();
         let values: Vec<_> = (0..1_500).map(bell).collect();
-        let [fine, coarse] = [Fine, Coarse].map(|precision| sketch_of(&values, precision));
-        assert!(fine.heap_bytes() <= 2 * 3_200);
-        assert!(2 * fine.encode().len() <= 7 * coarse.encode().len());
+        let fine = sketch_of(&values, Fine);
+        assert!(fine.heap_bytes() <= 6_284);
+        assert!(fine.encode().len() <= 1_925);
     }
 
     /// Each value is counted as often as its density says, which gives the thin tails of very many rows.
