@@ -8,8 +8,8 @@ deletions and row filters with that condition.
 **Cause.** `~` had become a call of `regexp_like`, which can fail on a long string. Stored conditions may not fail. In 0.3.0, DataFusion had made `LIKE`
 of simple patterns.
 
-**Fix.** `crates/sql/src/rewrite/patterns.rs` does so for a literal pattern that has only characters, choices and anchors. Those include all that 0.3.0 took.
+**Fix.** `crates/sql/src/rewrite/patterns.rs` does so for a literal pattern that has only characters, choices and anchors. As in 0.3.0, it may search for four texts. It may list 32 whole strings.
 
 **Test.** `testing/bugs/repro/sql_new_summary_with_pattern_is_refused.py`.
 
-**Cost.** None.
+**Cost.** See [sql_summary_by_pattern_misses_its_negation](sql_summary_by_pattern_misses_its_negation.md).

@@ -176,6 +176,25 @@ impl Client {
         time_limit: Duration,
         request: impl Fn() -> RequestBuilder,
     ) -> Result<Value, Failure> {
+        self.retry(time_limit, request, Failure::Refused).await
+    }
+
+    /// [`Self::send_with_retries`] for an append. The log may have forgotten its first copy, so no refusal speaks for that.
+    pub async fn append_with_retries(
+        &self,
+        time_limit: Duration,
+        request: impl Fn() -> RequestBuilder,
+    ) -> Result<Value, Failure> {
+        self.retry(time_limit, request, Failure::Unknown).await
+    }
+
+    /// `late_refusal` is what a refusal means after a copy whose outcome is unknown.
+    async fn retry(
+        &self,
+        time_limit: Duration,
+        request: impl Fn() -> RequestBuilder,
+        late_refusal: fn(String) -> Failure,
+    ) -> Result<Value, Failure> {
         let (started, mut pause) = (tokio::time::Instant::now(), Duration::from_millis(50));
         let mut uncertain = false;
         loop {
@@ -187,6 +206,7 @@ impl Client {
                     }
                 }
                 Err(Failure::Denied(why)) if uncertain => return Err(Failure::Unknown(why)),
+                Err(Failure::Refused(why)) if uncertain => return Err(late_refusal(why)),
                 answered => return answered,
             }
             tokio::time::sleep(pause).await;

@@ -61,7 +61,7 @@ impl Producer {
             let request = self.client.request(reqwest::Method::POST, &["tables", &self.table, "events"]);
             request.query(&query).query(&[("sequence", sequence)]).body(lines.clone()).timeout(Duration::from_secs(30))
         };
-        let reply = self.client.send_with_retries(self.time_limit, request).await?;
+        let reply = self.client.append_with_retries(self.time_limit, request).await?;
         self.batches += 1;
         Ok(reply["to"].as_u64().unwrap_or(0) - reply["from"].as_u64().unwrap_or(0))
     }

@@ -10,6 +10,8 @@ use regex_syntax::ast::{AssertionKind, Ast, parse::Parser};
 /// A longer pattern, or one that spells out more texts, stays a regular expression.
 const MAX_PLAIN_BYTES: usize = 1 << 10;
 const MAX_TEXTS: usize = 32;
+/// So does one with more texts to search for, as in 0.3.0. As a summary's key, one call answers more conditions than `LIKE`s do.
+const MAX_SEARCHES: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Operator {
@@ -75,7 +77,9 @@ fn as_likes(pattern: &str) -> Option<Vec<String>> {
         });
         Some(format!("{before}{}{after}", escaped.collect::<Option<String>>()?))
     };
-    spelled_out(&parsed)?.iter().map(like).collect()
+    let texts = spelled_out(&parsed)?;
+    let is_whole = |parts: &Vec<Part>| matches!(parts[..], [Part::Start, .., Part::End]);
+    (texts.len() <= MAX_SEARCHES || texts.iter().all(is_whole)).then(|| texts.iter().map(like).collect())?
 }
 
 /// Each way to take one of every choice, if the pattern has nothing but choices, characters and anchors.
