@@ -8,7 +8,8 @@ Right: the value leaves `sys.tuning` with the deletion, as in the control, whose
 """
 from _life import *
 
-TUNED = ["--tuning-patience", "0s", "--tuning-interval", "1s", "--tuning-rows", "1", "--summary-rows", "10", "--query-log-retention", "5s", "--rollback-window", "1s"]
+# Tuning gives the summary up only in a round that sees the replaced file, which stays for the rollback window.
+TUNED = ["--tuning-patience", "0s", "--tuning-interval", "1s", "--tuning-rows", "1", "--summary-rows", "10", "--query-log-retention", "5s", "--rollback-window", "15s"]
 
 
 def attempt(c, table, is_given_up):
