@@ -43,3 +43,6 @@ What was admitted or suspected without a script, and turned out to be no bug, or
 - **A topic's bytes are in Base64 in a `string[]` column, and text in a `string` column:** true by reading, and not changed. Base64 loses nothing, and is what every release has stored. An array has no `format`, so reading text would reject the binary values of working topics. The guide now says so.
 - **A CSV load with `"from": "$"` leaves out a null field:** true by reading, and no bug. CSV does not tell a missing value from a null one, and a path to either is null.
 - **Epoch seconds after a file's first rows pass among more milliseconds from before 1978:** tried, and 3,000 after 5,000 were stored in January 1970. That is what table-file.md has said since 0.3.0 of a column without a `format`. Nothing tells them from dates of birth in that month, and the refusal of others is only a help.
+- **Events that a restore reads again escape a repeated deletion:** tried, and they do if it is sent before they are saved. That is what api.md says of each deletion, and one that was sent later removed them. The steps of a restore did not say to wait for a `lag` of 0, and now do.
+- **A summary by `s LIKE 'a%'` or `s ~ '^a'` gives `rows_gone` for the negated condition:** true, also of `s = 'ab'` and `n > 1`, and the same in 0.3.0. summaries.md says that such a key serves queries that have this condition, and that expressions are matched by their form. Grouping by the key gives the answer.
+- **`x = ANY(ARRAY[1,,2])` is accepted over PostgreSQL's protocol:** true, and not changed. The list is read as `ARRAY[1,2]`, and so is one with a comma at either end, while HTTP refuses them. No valid query gets another answer, and no document promises that refusal.

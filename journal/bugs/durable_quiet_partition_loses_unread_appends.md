@@ -1,0 +1,14 @@
+# A quiet partition loses the unread appends of an older disk (open)
+
+**How it showed.** The log ran on a copy of its disk from the same run. A busy partition stopped, but a quiet one acknowledged 5 events while no ingester ran.
+With the right disk back it read on without them, and its status said nothing. Events that were read in time count, and their partition stops.
+
+**Found by** a tester of the fix for [durable_stopped_quiet_partition_takes_appends](durable_stopped_quiet_partition_takes_appends.md).
+
+**Cause.** An append is checked only against its own partition's history, all of which the older disk has. The right disk has no trace of it.
+
+**Why it stays.** No fix was tried. It was shown too late to make and check one.
+
+**Test.** `testing/bugs/repro/durable_quiet_partition_loses_unread_appends.py`, which is expected to fail.
+
+**Cost.** None.

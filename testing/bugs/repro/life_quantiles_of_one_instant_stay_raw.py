@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A day whose rows all have one timestamp stays raw if its quantiles outgrow a job, although 0.3.0 rolled it up in the same memory.
+
+Promise: docs/guides/roll-up.md, old days are rolled up. It names the limit, but an upgrade should not take away what a cluster did in its memory.
+Cause: the finer sketch of crates/scan/src/sketch/quantiles.rs takes more room, and a job can halve a day only by time, down to a minute.
+Right: the day is rolled up, as is the control, whose latencies are whole milliseconds. 0.3.0 passes.
+"""
+import random
+from _life import *
+
+ROWS, HOSTS, START = 600_000, 400, TODAY - 20 * DAY
+
+
+def main():
+    draw = random.Random(1)
+    latencies = [draw.lognormvariate(4, 0.2) for _ in range(ROWS)]
+    flags = ["--servers", "1", "--ingesters", "1", "--seal-lag", "1s", "--expiry-undo", "2s", "--threads", "2", "--memory", "1GiB", "--job-memory", "16MiB"]
+    with Cluster(*flags) as c:
+        for table, digits, judge in ("whole", 0, need), ("fractions", 3, promised):
+            summaries = [{"by": ["host"], "aggregates": ["APPROX_QUANTILE(latency)"]}]
+            c.create(table, {"host": "string", "latency": "double"}, chunk="1d", tuning="off", keep={"raw": "2d"}, summaries=summaries)
+            lines = "".join(f"{START},h{n % HOSTS},{latency:.{digits}f}\n" for n, latency in enumerate(latencies))
+            c.cli("load", table, c.file("rows.csv", "__time,host,latency\n" + lines))
+            is_rolled_up = lambda: origins(c, table) == {"rollup"}
+            need(until(lambda: is_rolled_up() or "outgrows" in str(status(c, table)["problem"]), 90, 0.5), f"{table} was neither rolled up nor given up")
+            judge(is_rolled_up(), f"{table} was not rolled up: {status(c, table)['problem']}")
+            promised(c.rows(f"SELECT COUNT(*) FROM {table}") == [[ROWS]], f"{table} has other rows than it should")
+
+
+run(main)
