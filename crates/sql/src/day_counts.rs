@@ -11,9 +11,9 @@ use chrono_tz::Tz;
 use datafusion::{
     common::{DFSchema, ScalarValue},
     error::Result,
-    logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast, lit},
+    logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast, lit, when},
 };
-use std::{mem, slice};
+use std::mem;
 
 const BUCKETS: [&str; 2] = ["date_bin", "time_bucket"];
 
@@ -45,9 +45,56 @@ fn is_unit_of_days(unit: &Expr) -> bool {
     text(unit).is_some_and(|it| Length::unit(it).is_ok_and(|it| has_whole_days(&it)))
 }
 
+fn is_interval(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|kind| durations::is_duration(&kind))
+}
+
+/// Whether both are dates. One may be a string that is spelled out.
+fn are_dates(operands: [&Expr; 2], dates: Dates) -> bool {
+    let (dates, others): (Vec<_>, Vec<_>) = operands.into_iter().partition(|it| dates.include(it));
+    !dates.is_empty() && others.into_iter().all(dates::is_spelled)
+}
+
+/// The days of the calendar in `sign` times an interval. Hours and the difference of two times have none.
+fn days_of(interval: &Expr, sign: i64, dates: Dates, schema: &DFSchema) -> Option<Expr> {
+    let of = |part: &Expr, sign: i64| days_of(part, sign, dates, schema);
+    Some(match interval {
+        _ if let Some(it) = durations::spelled(interval).ok()? => lit(sign * i64::from(it.days)),
+        Expr::ScalarFunction(call) if call.name() == NAMED => of(&call.args[0], sign)?,
+        Expr::Cast(it) if is_interval(&it.expr, schema) => of(&it.expr, sign)?,
+        Expr::Negative(inner) => of(inner, -sign)?,
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_interval(left, schema) => {
+            let (left, right) = (of(left, sign)?, of(right, if *op == Operator::Minus { -sign } else { sign })?);
+            match (long(&left), long(&right)) {
+                (Some(left), Some(right)) => lit(left + right),
+                _ => left + right,
+            }
+        }
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) if !are_dates([left, right], dates) => {
+            // This is how `n * INTERVAL '1' DAY` is written where it is not added to a time.
+            let multiple = Shift::of(dates::bare(left), dates, schema);
+            let multiple =
+                multiple.filter(|it| dates::bare(it.time) == dates::bare(right) && long(&it.months) == Some(0));
+            multiple.map_or(lit(0_i64), |it| it.days * lit(sign))
+        }
+        Expr::Case(case) => {
+            let mut days = case.clone();
+            for result in days.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut days.else_expr) {
+                **result = of(result, sign)?;
+            }
+            Expr::Case(days)
+        }
+        // Of any other only the length is known.
+        _ => {
+            let millis = durations::parts(interval, sign).ok()?.1;
+            when((millis.clone() % lit(DAY)).eq(lit(0_i64)), millis / lit(DAY)).otherwise(lit(0_i64)).ok()?
+        }
+    })
+}
+
 impl<'a> Shift<'a> {
     /// Matches a sum of a time and an interval, and a call that adds whole days or months to a time.
-    fn of(term: &'a Expr, schema: &DFSchema) -> Option<Self> {
+    fn of(term: &'a Expr, dates: Dates, schema: &DFSchema) -> Option<Self> {
         let times = |time, length: Length, count: &Expr| {
             let part = |each: i64| if each == 0 { lit(0_i64) } else { count.clone() * lit(each) };
             let (months, days) = (part(length.months), part(length.days));
@@ -60,7 +107,7 @@ impl<'a> Shift<'a> {
         };
         match term {
             Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Plus | Operator::Minus), right }) => {
-                let is_interval = |it: &Expr| it.get_type(schema).is_ok_and(|kind| durations::is_duration(&kind));
+                let is_interval = |it: &Expr| is_interval(it, schema);
                 let (time, sign, interval) = match op {
                     Operator::Minus if is_interval(right) => (left, -1, right),
                     Operator::Plus if is_interval(right) => (left, 1, right),
@@ -68,9 +115,10 @@ impl<'a> Shift<'a> {
                     _ => return None,
                 };
                 let (months, millis) = durations::parts(interval, sign).ok()?;
-                let (days, millis) = match long(&millis) {
-                    Some(millis) => (lit(millis / DAY), lit(millis % DAY)),
-                    None => (millis.clone() / lit(DAY), millis % lit(DAY)),
+                let days = days_of(interval, sign, dates, schema)?;
+                let millis = match (long(&millis), long(&days)) {
+                    (Some(millis), Some(days)) => lit(millis - days * DAY),
+                    _ => millis - days.clone() * lit(DAY),
                 };
                 Some(Self { time, months, days, millis })
             }
@@ -90,18 +138,26 @@ pub fn is_moved(term: &Expr) -> bool {
 }
 
 /// If `term` is a whole day wherever certain of its operands are, returns those.
-pub fn moved_days<'a>(term: &'a Expr, schema: &DFSchema) -> Option<&'a [Expr]> {
+pub fn moved_days<'a>(term: &'a Expr, dates: Dates, schema: &DFSchema) -> Option<Vec<&'a Expr>> {
     match term {
-        Expr::ScalarFunction(call) if call.name() == "date_trunc" && call.args.len() == 2 => Some(&call.args[1..]),
+        Expr::ScalarFunction(call) if let ("date_trunc" | "date_ceil", [_, time]) = (call.name(), &call.args[..]) => {
+            Some(vec![time])
+        }
+        Expr::ScalarFunction(call)
+            if let ("time_floor" | "time_ceil", [time, period, origin @ ..]) = (call.name(), &call.args[..]) =>
+        {
+            let is_day = has_whole_days(&Length::parse(text(period)?).ok()?) && origin.len() < 2;
+            is_day.then(|| [time].into_iter().chain(origin).collect())
+        }
         Expr::ScalarFunction(call) if BUCKETS.contains(&call.name()) => {
             let stride = dates::uncast(&call.args[0]).unwrap_or(&call.args[0]);
             let millis = match text(stride) {
                 Some(words) => Length::in_words(words).ok()?.millis,
                 None => long(&durations::parts(stride, 1).ok()?.1)?,
             };
-            (millis % DAY == 0).then(|| &call.args[1..])
+            (millis % DAY == 0).then(|| call.args[1..].iter().collect())
         }
-        _ => Shift::of(term, schema).filter(|it| long(&it.millis) == Some(0)).map(|it| slice::from_ref(it.time)),
+        _ => Shift::of(term, dates, schema).filter(|it| long(&it.millis) == Some(0)).map(|it| vec![it.time]),
     }
 }
 
@@ -138,7 +194,7 @@ impl DayCounter<'_> {
 
     /// Returns whether it changed `term`, whose operands must not have been rewritten yet.
     pub fn rewrite(&self, term: &mut Expr) -> Result<bool> {
-        if let Some(shift) = Shift::of(term, self.schema).filter(|it| self.dates.include(it.time))
+        if let Some(shift) = Shift::of(term, self.dates, self.schema).filter(|it| self.dates.include(it.time))
             && [&shift.months, &shift.days].into_iter().any(|it| long(it) != Some(0))
         {
             *term = cast(self.shifted(shift), term.get_type(self.schema)?);
@@ -186,10 +242,9 @@ impl DayCounter<'_> {
         if long(&millis) == Some(0) { day } else { self.call("add_interval", vec![day, lit(0_i64), millis]) }
     }
 
-    /// Moves two dates to UTC, in which all days are equally long. One may be a string that is spelled out.
+    /// Moves two dates to UTC, in which all days are equally long.
     fn move_to_utc(&self, operands: [&mut Expr; 2]) -> bool {
-        let (dates, others): (Vec<_>, Vec<_>) = operands.iter().partition(|it| self.dates.include(it));
-        let are_dates = !dates.is_empty() && others.into_iter().all(|it| dates::is_spelled(it));
+        let are_dates = are_dates([&*operands[0], &*operands[1]], self.dates);
         if are_dates {
             operands.into_iter().for_each(|it| *it = self.in_utc(it));
         }

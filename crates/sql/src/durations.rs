@@ -58,14 +58,14 @@ pub fn round_to_micros(nanos: i64) -> i64 {
 }
 
 /// Writes a length as an ISO 8601 period. The period has no days, because an interval's days last 24 hours in any zone.
-pub fn period(Length { months, millis, .. }: Length, sign: i64) -> String {
-    format!("P{}MT{}S", sign * months, (sign * millis) as f64 / 1e3)
+pub fn period(Length { months, days, millis, .. }: Length, sign: i64) -> String {
+    format!("P{}MT{}S", sign * months, (sign * (days * DAY + millis)) as f64 / 1e3)
 }
 
 /// Reads a period. One that [`period`] wrote gets its days back.
 pub fn of_period(text: &str) -> Option<Length> {
     let length = Length::parse(text).ok()?;
-    let is_interval = period(length, 1) == text;
+    let is_interval = length.days == 0 && period(length, 1) == text;
     Some(if is_interval { Length { days: length.millis / DAY, millis: length.millis % DAY, ..length } } else { length })
 }
 
@@ -75,7 +75,7 @@ pub fn may_go_back(interval: IntervalMonthDayNano) -> bool {
 }
 
 /// The interval that `expr` spells out, as a literal or as a string that is cast to one.
-fn spelled(expr: &Expr) -> Result<Option<IntervalMonthDayNano>> {
+pub fn spelled(expr: &Expr) -> Result<Option<IntervalMonthDayNano>> {
     let value = match expr {
         Expr::Literal(value @ ScalarValue::IntervalMonthDayNano(_), _) => value.clone(),
         Expr::Cast(Cast { expr, field }) if matches!(field.data_type(), DataType::Interval(_)) => match &**expr {

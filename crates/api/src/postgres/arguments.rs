@@ -25,6 +25,8 @@ const NULL: Parameter = Parameter::Value(Value::Null);
 #[derive(Clone)]
 pub enum Argument {
     One(Parameter),
+    /// The midnight of a date. The engine has no parameters of that type, so a cast is written into the query.
+    Date(Parameter),
     /// An array's elements, and the array's type.
     Array(Vec<Parameter>, Type),
     /// A null of this type of array.
@@ -59,6 +61,7 @@ impl Argument {
         let reader = Reader { kind: kind.element(), is_binary, zone };
         let argument = match kind {
             Type::INTERVAL => reader.interval(bytes).map(Self::Interval),
+            Type::DATE => reader.value(bytes).map(Self::Date),
             _ if kind.is_array() => reader.array(bytes).map(|elements| Self::Array(elements, kind)),
             _ => reader.value(bytes).map(Self::One),
         };
@@ -81,7 +84,7 @@ impl Argument {
     pub fn bytes(&self) -> usize {
         let of = |parameter: &Parameter| size_of::<Self>() + parameter.text_bytes();
         match self {
-            Self::One(parameter) => of(parameter),
+            Self::One(parameter) | Self::Date(parameter) => of(parameter),
             Self::Array(elements, _) => elements.iter().map(of).sum(),
             Self::NullArray(_) => size_of::<Self>(),
             Self::Interval(text) => size_of::<Self>() + text.len(),
@@ -236,11 +239,11 @@ pub struct Expanded {
     pub arrays: BTreeSet<usize>,
 }
 
-/// Rewrites `sql` so that it needs no array or interval parameters. `may_have_arrays` is false if the text is known to
-/// have no arrays.
+/// Rewrites `sql` so that it needs no array, date or interval parameters. `may_have_arrays` is false if the text is known
+/// to have no arrays.
 pub fn expand(sql: &str, may_have_arrays: bool, arguments: &[Argument]) -> Result<Expanded, ApiError> {
     let first = |argument: &Argument| match argument {
-        Argument::One(parameter) => parameter.clone(),
+        Argument::One(parameter) | Argument::Date(parameter) => parameter.clone(),
         Argument::Array(elements, _) => elements.first().cloned().unwrap_or(NULL),
         Argument::NullArray(_) | Argument::Interval(_) => NULL,
     };
@@ -384,6 +387,7 @@ impl Expander<'_> {
         let place = token.parameter()?;
         match self.arguments.get(place)? {
             Argument::One(_) => None,
+            Argument::Date(_) => Some(format!("CAST({} AS DATE)", token.text)),
             Argument::Array(..) => Some(format!("ARRAY[{}]", self.elements(place).0.join(", "))),
             Argument::NullArray(kind) => {
                 Some(format!("CAST({} AS {}[])", token.text, own_type(kind.element()).sql_name()))

@@ -59,7 +59,8 @@ pub fn uncast(expr: &Expr) -> Option<&Expr> {
     }
 }
 
-fn bare(value: &Expr) -> &Expr {
+/// A value without its casts.
+pub fn bare(value: &Expr) -> &Expr {
     uncast(value).map_or(value, bare)
 }
 
@@ -96,7 +97,7 @@ impl Dates<'_> {
         match expr {
             _ if cast_to_date(expr).is_some() => self.with_casts,
             _ if self.with_moved && day_counts::is_moved(expr) => true,
-            _ if let Some(days) = self.moved_days(expr) => picks_all(days.iter().collect()),
+            _ if let Some(days) = self.moved_days(expr) => picks_all(days),
             Expr::Alias(it) => self.include(&it.expr),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
                 let mut rows = self.rows.iter().enumerate().rev();
@@ -125,9 +126,9 @@ impl Dates<'_> {
         }
     }
 
-    fn moved_days(self, expr: &Expr) -> Option<&[Expr]> {
+    fn moved_days(self, expr: &Expr) -> Option<Vec<&Expr>> {
         let may_move = self.with_moved && matches!(expr, Expr::BinaryExpr(_) | Expr::ScalarFunction(_));
-        may_move.then(|| day_counts::moved_days(expr, &merge_schema(self.rows)))?
+        may_move.then(|| day_counts::moved_days(expr, self, &merge_schema(self.rows)))?
     }
 
     /// Whether `value` takes the type of the values beside it.

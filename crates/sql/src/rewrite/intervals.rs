@@ -30,7 +30,8 @@ impl Rewriter<'_> {
                 return Err(durations::no_fixed_length());
             }
             let form = "time_shift(millis_to_timestamp(0), $1, $2) - millis_to_timestamp(0)";
-            *expr = Expr::Nested(self.expand(form, [string(period(length, 1)), count])?.into());
+            let period = self.period(length, 1)?;
+            *expr = Expr::Nested(self.expand(form, [period, count])?.into());
         }
         match expr {
             // In `FLOOR(t + INTERVAL '1' DAY TO DAY)` the parser has given `TO DAY` to the interval.
@@ -44,19 +45,54 @@ impl Rewriter<'_> {
             Expr::BinaryOp { left, op: op @ (BinaryOperator::Plus | BinaryOperator::Minus), right } => {
                 let sign = if *op == BinaryOperator::Minus { -1 } else { 1 };
                 let shift = match take_multiple(right, release)? {
-                    Some(multiple) => Some((left, multiple)),
-                    None if sign == 1 => take_multiple(left, release)?.map(|multiple| (right, multiple)),
+                    Some(multiple) => Some((&mut *left, multiple)),
+                    None if sign == 1 => take_multiple(left, release)?.map(|multiple| (&mut *right, multiple)),
                     None => None,
                 };
                 if let Some((time, (count, length))) = shift {
-                    let period = string(period(length, sign));
+                    let period = self.period(length, sign)?;
                     *expr = self.expand("time_shift($1, $2, $3)", [take(time), period, count])?;
+                } else if release >= Format::V0_3_1 {
+                    keep_hours(left)?;
+                    keep_hours(right)?;
                 }
             }
             _ => {}
         }
         Ok(())
     }
+
+    /// A period does not tell days from hours. So where hours make whole days, it is hidden from [`crate::day_counts`].
+    fn period(&mut self, length: Length, sign: i64) -> Result<Expr> {
+        let text = string(period(length, sign));
+        let looks_like_days = length.millis != 0 && length.millis % DAY == 0 && self.dialect.release >= Format::V0_3_1;
+        if looks_like_days { self.expand("named($1, '')", [text]) } else { Ok(text) }
+    }
+}
+
+/// Keeps the hours of an interval that is added from becoming days, which for a date go by the calendar.
+fn keep_hours(operand: &mut Expr) -> Result<()> {
+    match operand {
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } => keep_hours(inner)?,
+        Expr::Case { conditions, else_result, .. } => {
+            conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut()).try_for_each(keep_hours)?
+        }
+        Expr::Interval(interval) if is_in_hours(interval) => {
+            let Some((sign, text)) = literal_text(&interval.value) else { return Ok(()) };
+            let value = literal(interval, sign, text)?;
+            let of_days = i64::from(value.days).checked_mul(DAY * NANOS_PER_MILLI);
+            if let Some(nanos) = of_days.and_then(|it| it.checked_add(value.nanoseconds)).filter(|_| value.days != 0) {
+                *operand = of_words(format!("{nanos} nanoseconds"));
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Whether the interval's first field is shorter than a day.
+fn is_in_hours(interval: &Interval) -> bool {
+    interval.leading_field.as_ref().is_some_and(|unit| Length::unit(&unit.to_string()).is_ok_and(|it| it.millis != 0))
 }
 
 /// Writes an interval, times `sign`, in words that DataFusion reads as we do. It would give a sign to the first part alone,
@@ -138,14 +174,15 @@ fn take_multiple(mut expr: &mut Expr, release: Format) -> Result<Option<(Expr, L
                 }
                 let value = literal(interval, sign, text)?;
                 let (months, millis) = (value.months.into(), durations::whole_millis(value)?);
-                Some((take(count), Length { months, millis, ..Length::default() }))
+                let days = if is_in_hours(interval) { 0 } else { value.days.into() };
+                Some((take(count), Length { months, days, millis: millis - days * DAY, weeks: 0 }))
             }
             _ => None,
         },
         Expr::Interval(Interval { value, leading_field: Some(unit), last_field: None, .. })
             if literal_text(value).is_none() =>
         {
-            Some((take(value), in_hours(Length::unit(&unit.to_string())?)))
+            Some((take(value), Length::unit(&unit.to_string())?))
         }
         _ => None,
     })
