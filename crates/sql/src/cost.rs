@@ -27,8 +27,8 @@ const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cb
     ipv4_match ipv4_parse ipv4_stringify ipv6_match strpos_from text_to_boolean text_to_equal_double text_to_equal_long \
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null calendar_day fold_case logarithm \
     digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key digits_to_whole exact_double \
-    exact_digits exact_total exact_double_sum exact_double_difference exact_double_product written_day written_midnight \
-    digits_to_whole_part";
+    exact_digits exact_elements exact_total exact_double_sum exact_double_difference exact_double_product written_day \
+    written_midnight digits_to_whole_part";
 /// The scalar functions that may compare each character of one argument with each character of another.
 const QUADRATIC_SCALARS: &str = "btrim ltrim rtrim translate";
 const LINEAR_AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or count first_value grouping last_value max \

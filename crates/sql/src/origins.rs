@@ -3,7 +3,10 @@
 
 use crate::{
     functions::{NAMED, conversion::*},
-    nested::calls::{FLATTEN, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED},
+    nested::{
+        calls::{FLATTEN, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED},
+        element_of,
+    },
 };
 use baton_types::json;
 use datafusion::{
@@ -27,7 +30,7 @@ pub enum Origin {
     /// A number in quotes, for which the query names no type.
     QuotedLong,
     QuotedDouble,
-    /// Any other constant, or a number. It may stand in for a JSON value.
+    /// Any other constant, a number or an array of numbers. It may stand in for a JSON value.
     Fallback,
     /// A double that was read from a string although the query has no cast. See [`crate::whole_numbers`].
     ReadDouble,
@@ -213,7 +216,9 @@ impl Scope<'_> {
             _ => Origin::Other,
         };
         match origin {
-            Origin::Other if expr.get_type(self.schema).is_ok_and(|kind| kind.is_numeric()) => Origin::Fallback,
+            Origin::Other if expr.get_type(self.schema).is_ok_and(|it| element_of(&it).unwrap_or(&it).is_numeric()) => {
+                Origin::Fallback
+            }
             _ => origin,
         }
     }

@@ -8,7 +8,10 @@
 use crate::{
     Dialect,
     functions::{self, NAMED, conversion::*, kernel},
-    nested::{calls::TypedFunction, element_of},
+    nested::{
+        calls::{EXACT_LONGS, TypedFunction, typed_call},
+        element_of,
+    },
     origins::{self, Origin, READ_DOUBLE, Scope},
 };
 use baton_types::{ColumnType, Value, json, scan};
@@ -128,8 +131,18 @@ fn has_doubles(expr: &Expr, schema: &DFSchema) -> bool {
 fn guard_long(expr: &mut Expr, schema: &DFSchema) {
     match expr {
         Expr::Alias(alias) => guard_long(&mut alias.expr, schema),
+        Expr::Cast(it) if element_of(it.field.data_type()).is_some_and(DataType::is_floating) => {
+            guard_longs(&mut it.expr, schema)
+        }
         _ if is_widened(expr, schema) => wrap(expr, EXACT_DOUBLE),
         _ => {}
+    }
+}
+
+/// Guards `expr` if it is an array of longs.
+fn guard_longs(expr: &mut Expr, schema: &DFSchema) {
+    if expr.get_type(schema).is_ok_and(|kind| element_of(&kind).is_some_and(DataType::is_integer)) {
+        *expr = typed_call(EXACT_LONGS, mem::take(expr));
     }
 }
 
@@ -138,6 +151,7 @@ fn guard_uncast_long(expr: &mut Expr, schema: &DFSchema) {
     if expr.get_type(schema).is_ok_and(|kind| kind.is_integer()) {
         *expr = cast(mem::take(expr), DataType::Float64);
     }
+    guard_longs(expr, schema);
     guard_long(expr, schema);
 }
 

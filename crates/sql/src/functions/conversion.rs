@@ -17,6 +17,8 @@ pub use baton_types::functions::{
 pub const EXACT_DOUBLE: &str = "exact_double";
 /// Passes on a string, and fails if it spells a whole number that large.
 pub const EXACT_DIGITS: &str = "exact_digits";
+/// Passes on the text of an array of longs, and fails if one is that large.
+pub const EXACT_ELEMENTS: &str = "exact_elements";
 /// Like [`EXACT_DOUBLE`], for a sum that may be one of floats. Beyond all 64-bit numbers it is taken for that.
 pub const EXACT_TOTAL: &str = "exact_total";
 /// Operators on doubles, which fail if two smaller whole numbers give one that large.
@@ -48,6 +50,10 @@ pub const FUNCTIONS: &[Definition] =
         define(EXACT_DIGITS, &[Text], 1..=1, Text, |c| {
             let text = c.text(0);
             exact(number(text).unwrap_or_default(), is_written_whole(text)).map(|_| Value::String(text.into()))
+        }),
+        define(EXACT_ELEMENTS, &[Text], 1..=1, Text, |c| {
+            let mut longs = c.text(0).split(['[', ',', ']']).filter_map(number);
+            longs.try_for_each(|it| exact(it, true).map(drop)).map(|()| Value::String(c.text(0).into()))
         }),
         define(EXACT_TOTAL, &[Double], 1..=1, Double, |c| exact(c.double(0), c.double(0).abs() <= u64::MAX as f64)),
         define(EXACT_SUM, &[Double, Double], 2..=2, Double, |c| exact_result(c, |left, right| left + right)),

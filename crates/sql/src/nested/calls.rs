@@ -5,7 +5,10 @@ use super::{
     JSON, element_of, has_json, is_nested, list_of, lists,
     typed::{Typed, as_element, call, common_element, element_name},
 };
-use crate::error::{invalid, unsupported};
+use crate::{
+    error::{invalid, unsupported},
+    functions::conversion::EXACT_ELEMENTS,
+};
 use baton_types::json::{self, Path};
 use datafusion::{
     arrow::datatypes::DataType::{self, Boolean, Int64, Utf8},
@@ -17,7 +20,7 @@ use datafusion::{
 };
 use std::{any::Any, sync::Arc};
 
-/// Calls that only [`super::syntax`], [`super::equality`] and [`super::lower`] write.
+/// Calls that only [`super::syntax`], [`super::equality`], [`super::lower`] and [`crate::whole_numbers`] write.
 pub const MAKE_ARRAY: &str = "make_array";
 pub const CAST_TO_ARRAY: &str = "cast_to_array";
 pub const TRY_CAST_TO_ARRAY: &str = "try_cast_to_array";
@@ -32,6 +35,7 @@ pub const SORT_KEY: &str = "sort_key_of";
 pub const OF_SORT_KEY: &str = "json_of_sort_key";
 pub const EQUALITY_KEY: &str = "equality_key_of";
 pub const OF_GROUP: &str = "json_of_group";
+pub const EXACT_LONGS: &str = "exact_longs";
 pub const UNNESTED: &str = "unnested";
 pub const TO_ARRAY: &str = "mv_to_array";
 
@@ -157,6 +161,10 @@ const FORMS: &[Form] = &[
     form(SORTED_SET, "(array)", |arguments| {
         let Typed { expr, kind } = only(arguments)?;
         Some(Typed::new(call("array_sorted_set", [expr, element_name(element_of(&kind)?)]), kind))
+    }),
+    form(EXACT_LONGS, "(array)", |arguments| {
+        let Typed { expr, kind } = own_array(only(arguments)?)?;
+        Some(Typed::new(call(EXACT_ELEMENTS, [expr]), kind))
     }),
     form(SORT_KEY, "(array)", |arguments| Some(Typed::new(only(arguments)?.sort_key(), Utf8))),
     form(OF_SORT_KEY, "(string)", |arguments| {

@@ -210,6 +210,20 @@ fn scalar_cast(kind: CastKind, value: Expr, to: DataType) -> Expr {
     Expr::Cast { kind, expr: value.into(), data_type: to, format: None }
 }
 
+/// The string in braces, or the parameter, that `value` casts to a string. It is an array to a cast just as it is without that.
+fn text_under_cast(value: &Expr) -> Option<&Expr> {
+    use DataType::{CharacterVarying, Text, Varchar};
+    match value {
+        Expr::Nested(inner)
+        | Expr::Cast { expr: inner, data_type: Text | Varchar(None) | CharacterVarying(None), .. } => match &**inner {
+            Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. }) => Some(inner),
+            _ if spelled_elements(inner).is_some() => Some(inner),
+            _ => text_under_cast(inner),
+        },
+        _ => None,
+    }
+}
+
 fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Result<Expr> {
     let is_current = dialect.release >= Format::V0_3_1;
     // Before 0.3.1, a cast to an array made null of what did not fit, and `TRY_CAST` was no different.
@@ -219,6 +233,9 @@ fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Resu
         let to_json = if tries { "try_parse_json" } else { CAST_TO_JSON };
         return Ok(if is_nested(&to) { call(to_json, [value]) } else { scalar_cast(kind, value, to) });
     };
+    if is_current && let Some(text) = text_under_cast(&value) {
+        value = text.clone();
+    }
     let has_size = is_current && dialect.heeds_sizes && element.to_string().contains('(');
     // Each element is cast by itself, since an array has no sizes, and inside it a time is only its milliseconds.
     if (has_size || is_time(element))
