@@ -11,4 +11,5 @@
 **Test.** `testing/bugs/repro/sql_bucket_of_a_date_misses_bucket_of_a_time.py`.
 
 **Cost.** In such a query, the bucket's start is shown as that of a time is, which west of Greenwich is on the day before. With an origin, a date there counts
-as its midnight, as in PostgreSQL's `date_bin`, so a change of the clocks can move it to the bucket before.
+as its midnight, as in PostgreSQL's `date_bin`, so a change of the clocks can move it to the bucket before. That is the open bug
+[sql_bucket_of_a_date_moves_beside_bucket_of_a_time](sql_bucket_of_a_date_moves_beside_bucket_of_a_time.md).

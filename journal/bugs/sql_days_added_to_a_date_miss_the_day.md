@@ -11,4 +11,5 @@ same days in UTC. A date that is moved by whole days, or rounded, is still a dat
 
 **Test.** `testing/bugs/repro/sql_days_added_to_a_date_miss_the_day.py`, which compares two years of days in three zones with UTC.
 
-**Cost.** Outside UTC such a sum takes two calls of the calendar. That was not measured. A parameter counts as a date only with `::date`.
+**Cost.** Outside UTC such a sum takes two calls of the calendar. That was not measured.
+It brought [sql_hours_added_to_a_date_count_as_days](sql_hours_added_to_a_date_count_as_days.md) and [sql_date_and_time_shift_apart](sql_date_and_time_shift_apart.md).
