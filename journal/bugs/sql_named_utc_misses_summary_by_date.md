@@ -1,14 +1,14 @@
-# A query that names UTC misses a summary by a month or a date (open)
+# A query that named UTC missed a summary by a month or a date
 
 **How it showed.** Summaries by `DATE_TRUNC('month', d)` and `CAST(ts AS DATE)` answered their own texts in rolled-up days, but gave `rows_gone` with `"time_zone": "UTC"`.
 0.3.0 does the same. In another zone that is right for a timestamp, whose date depends on the zone.
 
 **Found by** a tester of the fixes for dates.
 
-**Cause.** Not traced. It seems that a named zone gives these calls another form than the key's.
+**Cause.** A call of a time function carries the query's zone, and a summary's calls have none.
 
-**Why it stays.** No fix was tried. It was shown too late to make and check one.
+**Fix.** A query that finds its rows gone is planned again as a summary is, and so without a zone if its own is UTC (`run_translating` in `crates/sql/src/engine.rs`).
 
-**Test.** `testing/bugs/repro/sql_named_utc_misses_summary_by_date.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/sql_named_utc_misses_summary_by_date.py`.
 
-**Cost.** None.
+**Cost.** Such a query is planned twice.

@@ -30,6 +30,7 @@ use baton_types::{
     scan::{Expr, Filter},
     work_budget,
 };
+use chrono_tz::Tz;
 use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, future::try_join, stream};
 use std::{
@@ -141,8 +142,11 @@ impl Engine {
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
         let Err(QueryError::RowsGone(missing)) = &result else { return result };
         // A summary is compiled with its literals known, by which the planner may simplify what a cached plan leaves as it is.
-        if options.plan_cache {
-            let uncached = Options { plan_cache: false, ..options };
+        // And its calls name no zone, which means UTC.
+        let time_zone =
+            options.time_zone.filter(|zone| !matches!(zone, Tz::UTC | Tz::Etc__UTC | Tz::GMT | Tz::Etc__GMT));
+        if options.plan_cache || time_zone != options.time_zone {
+            let uncached = Options { plan_cache: false, time_zone, ..options };
             match Box::pin(self.run_once(sql, parameters, uncached, snapshot.clone())).await {
                 Err(QueryError::RowsGone(_) | QueryError::Unsupported(_)) => {}
                 found => return found,

@@ -2,7 +2,7 @@
 """With `"time_zone": "UTC"`, a summary by a column's month or date does not answer its own text, so rolled-up days give `rows_gone`.
 
 Promise: docs/concepts/summaries.md, "A query can use a summary if everything that it reads is a key", and docs/guides/roll-up.md.
-Cause: not traced. It seems that a named zone gives these calls another form than the key's, and expressions are matched by their form.
+Cause: these calls carry the query's zone, the key's have none, and expressions are matched by their form.
 Right: the answer of the control, which names no zone and so is in UTC too.
 """
 from _life import *

@@ -37,7 +37,8 @@ pub struct Csv {
 }
 
 /// Returns the delimiter that splits the header into the most cells, or `None` if no delimiter splits it. Names have
-/// commas far more often than tabs, so tabs win a tie, and win in any case if the file `is_named_tsv`.
+/// commas far more often than tabs, so tabs win a tie, and win in any case if the file `is_named_tsv`. Semicolons win
+/// a tie if the first record has as many.
 pub fn delimiter(start: &[u8], is_named_tsv: bool) -> Option<u8> {
     let header = |delimiter| Splitter::new(&mut &*start, delimiter, Some(Quoting::On)).header().unwrap_or_default();
     let cells = |delimiter: &u8| header(*delimiter).len();
@@ -49,7 +50,14 @@ pub fn delimiter(start: &[u8], is_named_tsv: bool) -> Option<u8> {
         // Tabs around a name only align it.
         false => cells(&b'\t') == names.len() && unquoted.any(|name| name.trim().contains('\t')),
     };
-    Some(if tabs_win { b'\t' } else { best })
+    let mut text = start;
+    let mut by_semicolons = Splitter::new(&mut text, b';', Some(Quoting::On));
+    let semicolons_win = best == b',' && (0..2).all(|_| by_semicolons.header().is_ok_and(|it| it.len() == names.len()));
+    Some(match () {
+        () if tabs_win => b'\t',
+        () if semicolons_win => b';',
+        () => best,
+    })
 }
 
 /// What a table does with one of a file's columns. Of several uses, the last in this list counts.

@@ -79,13 +79,16 @@ impl Formula {
         names
     }
 
-    /// The paths and positions at which it looks into JSON, an array or a text of several parts.
+    /// The paths, positions and patterns by which it looks into JSON, an array or a text of several parts.
     fn places(&self) -> Vec<&Expr> {
         const LOOKUPS: [&str; 5] =
             [crate::json::VALUE_FUNCTION, "json_query", "json_query_array", "array_element", "split_part"];
         let mut places = Vec::new();
         self.value.walk(&mut |part| match part {
             Expr::Call(call) if LOOKUPS.contains(&&*call.name) => places.extend(call.arguments.last()),
+            Expr::Call(call) if call.name == "regexp_extract" => {
+                places.extend(call.arguments.iter().skip(1).filter(|it| matches!(it, Expr::Literal(..))))
+            }
             _ => {}
         });
         places
