@@ -37,6 +37,7 @@ const PROPORTIONAL_RATIO: f64 = 2.0;
 /// What some values are like. Zeros are left out, since they are the same in each unit.
 #[derive(Clone, Copy)]
 struct Spread {
+    count: usize,
     median: f64,
     /// The quartiles of their absolute values.
     sizes: [f64; 3],
@@ -48,7 +49,11 @@ impl Spread {
         values.sort_by(f64::total_cmp);
         let median = *values.get(values.len() / 2)?;
         values.sort_by(|a, b| a.abs().total_cmp(&b.abs()));
-        Some(Self { median, sizes: [1, 2, 3].map(|quarters| values[values.len() * quarters / 4].abs()) })
+        Some(Self {
+            count: values.len(),
+            median,
+            sizes: [1, 2, 3].map(|quarters| values[values.len() * quarters / 4].abs()),
+        })
     }
 
     /// Whether these values, times `factor`, are within `ratio` of the other's.
@@ -138,9 +143,10 @@ pub fn of_computed_columns(
             // Parquet has no seconds, so durations that are 1,000 times as long are likelier than those.
             let is_likely = |other: Unit| other != unit && (has_one_time || other != Unit::Time(TimeUnit::Second));
             let others = others.iter().filter(|(other, ..)| is_likely(*other)).filter_map(|(other, rows, halved)| {
-                // A result that stays when the counts are halved is a bound or a placeholder, which tells no unit.
-                let halved = halved.as_ref().and_then(spread).map(|it| it.median);
-                Some((*other, spread(rows).filter(|it| Some(it.median) != halved)?))
+                // A result that stays when the counts are halved is a bound or a placeholder, which tells no unit. A median
+                // of 1 stays too, but then some results become 0.
+                let halved = halved.as_ref().and_then(spread).map(|it| (it.median, it.count));
+                Some((*other, spread(rows).filter(|it| Some((it.median, it.count)) != halved)?))
             });
             let others = others.collect();
             results.insert(column.name.clone(), Results { unit, own, others, has_one_time });

@@ -47,8 +47,8 @@ impl Spelling {
     /// What this column of so many `cells` says about a file with this `delimiter`.
     pub fn evidence(&self, cells: u64, delimiter: u8) -> Evidence {
         let has_decimal_commas = self.decimal_commas > 0 && self.comma_numbers >= self.misfits;
-        // Where commas separate the cells, a few such as "3,17" are likelier to be lists.
-        if has_decimal_commas && (delimiter != b',' || self.decimal_commas * 2 >= cells) {
+        // Unless semicolons separate the cells, a few such as "3,17" are likelier to be lists or names.
+        if has_decimal_commas && (delimiter == b';' || self.decimal_commas * 2 >= cells) {
             Evidence::Strong
         } else if has_decimal_commas || delimiter == b';' {
             Evidence::Weak
