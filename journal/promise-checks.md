@@ -246,6 +246,22 @@ After the fixes, at 88d3eaf, `audit-services` passed on the same seed, and so di
 file whose reads it had just made fail. No earlier fault had done that, so its listing must have named the file twice, as that of a tmpfs was then seen to do beside
 renames. Its listings now name each file once.
 
+## a46660e4
+
+`scripts/check-promises 170000`, with the upgrade from 665e1bf, and four of its runs again from 170100, made 783 faults and judged 70,143 answers. All 25 runs
+passed. The machine was too busy for timings. The models below were written after some reading of the code, and are not kept.
+
+| Run | Outcome |
+|---|---|
+| 13 runs of appends, loads, replacements, rollbacks, deletions, replays and roll-ups on the same rows | 312 faults and 88,229 answers, none wrong |
+| 22 runs of odd values and layouts against a plain twin table | 13,529 answers, none wrong |
+| 15 runs of the log on copies of its disk | 357 swaps. Passed |
+| 14 such runs with damaged files | **Three counted events twice.** Their histories fit `durable_log_restart_hides_former_disk`, which was not proven for each. **One failed** since its model required events whose loss a skip had accepted |
+| 82 runs of an operator's commands, also across upgrades | 56,568 answers, none wrong. Eight ended early during an unfinished upgrade: two as documented, two apparently over a feature that 0.2 lacks, and four with days that stayed raw, which fits the wait for the finish but was not traced |
+| 91 restores under load | Each acknowledged event counted once, or lay in a recorded skip |
+
+Reading beside the runs found that B1, E3, E4, K9, K12, C3, D1, D5, D6 and P10 were broken, by bugs that [the list](../testing/bugs/PROMISES.md#found-by-later-checks) names.
+
 ## Checks that changed with the system
 
 - `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be
