@@ -254,6 +254,9 @@ pub fn expand(sql: &str, may_have_arrays: bool, arguments: &[Argument]) -> Resul
     let mut expander = Expander { sql, arguments, expanded, numbers: BTreeMap::new() };
     let (mut tokens, mut copied) = (Tokens::new(sql), 0);
     while let Some(token) = tokens.peek() {
+        if expander.skip_typed_dates(&mut tokens) {
+            continue;
+        }
         let mut ahead = tokens.clone();
         let Some(written) = expander.membership(&mut ahead).or_else(|| {
             tokens.next();
@@ -285,6 +288,23 @@ struct Expander<'a> {
 }
 
 impl Expander<'_> {
+    /// Consumes dates that need no cast: one after a type's name, or the first items of an `IN` list, which casts would make costly.
+    fn skip_typed_dates(&self, tokens: &mut Tokens) -> bool {
+        let eat_date = |ahead: &mut Tokens| {
+            let argument = ahead.next().and_then(|it| self.arguments.get(it.parameter()?));
+            matches!(argument, Some(Argument::Date(_)))
+        };
+        let (start, mut ahead) = (tokens.offset(), tokens.clone());
+        if ahead.eat("in (") {
+            while eat_date(&mut ahead) && ahead.eat_any(&[",", ")"]) {
+                *tokens = ahead.clone();
+            }
+        } else if ahead.eat_any(&["date", "timestamp", "timestamptz", "time zone"]) && eat_date(&mut ahead) {
+            *tokens = ahead;
+        }
+        tokens.offset() != start
+    }
+
     /// Consumes `= ANY (array)` or `<> ALL (array)`, and returns it rewritten with `IN` or `NOT IN`.
     fn membership(&mut self, tokens: &mut Tokens) -> Option<String> {
         let is_after_comparison = self.sql[..tokens.offset()].ends_with(['<', '>', '!']);
