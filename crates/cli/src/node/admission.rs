@@ -84,11 +84,14 @@ async fn compare_with_coordinators(
     for coordinator in others.cycle() {
         let asked = Instant::now();
         let look = async {
-            deep.get_if_exists(&transport.call(coordinator, MarkStorage, MARK_TIMEOUT).await.ok()?).await.ok()
+            let mark = transport.call(coordinator, MarkStorage, MARK_TIMEOUT).await.ok()?;
+            // A store may answer 404 for a file that it has, so the mark is absent only if a listing lacks it too.
+            let (folder, _) = mark.rsplit_once('/')?;
+            Some(deep.get_if_exists(&mark).await.ok()?.is_some() || deep.list(folder).await.ok()?.contains(&mark))
         };
         match timeout(MARK_TIMEOUT, look).await {
-            Ok(Some(Some(_))) => break,
-            Ok(Some(None)) if asked.elapsed() < MARK_TIMEOUT => return Err(Mismatch::NotSharedWithCoordinators.into()),
+            Ok(Some(true)) => break,
+            Ok(Some(false)) if asked.elapsed() < MARK_TIMEOUT => return Err(Mismatch::NotSharedWithCoordinators.into()),
             _ => sleep(REPORT_TIMEOUT).await,
         }
     }
