@@ -386,6 +386,10 @@ impl Expander<'_> {
             if token.is("]") || depth == 0 && token.is(",") {
                 return Some(item + &self.sql[copied..token.start]);
             }
+            // The brackets of a list must be counted.
+            if !token.is("in") && self.skip_typed_dates(tokens) {
+                continue;
+            }
             tokens.next();
             depth += i32::from(token.is("(")) - i32::from(token.is(")"));
             if let Some(written) = self.parameter(token, tokens) {

@@ -53,7 +53,7 @@ pub fn delimiter(start: &[u8], is_named_tsv: bool) -> Option<u8> {
     let mut text = start;
     let mut by_semicolons = Splitter::new(&mut text, b';', Some(Quoting::On));
     let semicolons_win = best == b','
-        && names.iter().any(|name| !name.is_quoted && name.text.contains(';'))
+        && names.iter().any(|name| !name.is_quoted && !name.text.contains('"') && name.text.contains(';'))
         && (0..2).all(|_| by_semicolons.header().is_ok_and(|it| it.len() == names.len()));
     Some(match () {
         () if tabs_win => b'\t',
