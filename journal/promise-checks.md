@@ -262,8 +262,28 @@ passed. The machine was too busy for timings. The models below were written afte
 
 Reading beside the runs found that B1, E3, E4, K9, K12, C3, D1, D5, D6 and P10 were broken, by bugs that [the list](../testing/bugs/PROMISES.md#found-by-later-checks) names.
 
+## 6f6ac6a
+
+`scripts/check-promises 180000`, with the upgrade from 665e1bf, made 729 faults and judged 72,299 answers, of which none was wrong. The machine was too busy for timings.
+
+| Run | Outcome |
+|---|---|
+| `audit-services` | **Failed** `stays-up`, by a real bug: `durable_passing_404_stops_starting_node`. With its fix, the same seed and `direct-2` passed on a lightly optimised build |
+| `audit-s3` | **Failed,** since a load was refused when the catalog did not answer in 2 s. It stored nothing, as promised, but the check demands success at the first try. No fault was under way, and the machine's load was over 100, which is the likely cause. The check was not changed, and the run not repeated |
+| The other 19 runs | Passed |
+| Upgrades from 0.2 | `promise_under_faults.py` **could not tell,** since it needs a computed column. A copy without that passed, and so did the audit: 195 faults and 10,535 answers |
+| The 52 scripts of `slow.txt` but `known_many_tables_memory` | 47 were right, and the 5 open ones showed their bug |
+| 7 runs of the models of a46660e | Passed |
+| SOAKED seeds of the simulation, from 80,000 on in each of the five ranges | **One failed:** `known_backlog_of_seals_delays_reading` |
+
+Of the 194 promises, 158 held, 12 held in part, and 24 are broken, each by a script of `open.txt`. No long run with timings was made on a quiet machine.
+
 ## Checks that changed with the system
 
+- The test of a widely spread sketch's size allows 1,925 bytes, where it allowed 629. **That is looser,** and the price of
+  [a bell's rank](bugs/sql_quantile_of_a_bell_is_far_from_its_rank.md). The limit that 665e1bf had is unchanged.
+- After an upgrade's finish, the test of released clusters demands the exact median, within 0.8% of the recorded one. It demanded the recorded one.
+- `life_dropped_choice_keeps_erased_value` could once not tell, since its set-up needed a round of tuning within a rollback window of 1 s. That is now 15 s.
 - `lost_log.check` required the log to take an append on a wrong disk, and the partition not to read it. It now requires the append to be
   refused (0a3798f). That was read again, and is as strict: the saved events, the stop and the reading after the skip are checked as before.
 - The model of shaped records let a replay bring back rows that a deletion had covered. It now requires them to stay out.
