@@ -274,7 +274,8 @@ Reading beside the runs found that B1, E3, E4, K9, K12, C3, D1, D5, D6 and P10 w
 | Upgrades from 0.2 | `promise_under_faults.py` **could not tell,** since it needs a computed column. A copy without that passed, and so did the audit: 195 faults and 10,535 answers |
 | The 52 scripts of `slow.txt` but `known_many_tables_memory` | 47 were right, and the 5 open ones showed their bug |
 | 7 runs of the models of a46660e | Passed |
-| SOAKED seeds of the simulation, from 80,000 on in each of the five ranges | **One failed:** `known_backlog_of_seals_delays_reading` |
+| 30,000 seeds of the simulation, 6,000 from the 80,000th on in each of the five ranges | **One failed:** `known_backlog_of_seals_delays_reading` |
+| The 438 fast scripts, after the last fixes and on a lightly optimised build | 419 were right, and the 18 open ones showed their bug. **`known_unknown_schema_ids` failed** its five minutes, at the lowest priority on a full machine. At the usual priority it took 79 s, at a46660e and at 6f6ac6a alike |
 
 Of the 194 promises, 158 held, 12 held in part, and 24 are broken, each by a script of `open.txt`. No long run with timings was made on a quiet machine.
 
