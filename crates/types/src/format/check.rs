@@ -13,7 +13,8 @@ use std::{
 };
 
 /// The schema of each format that has been released, oldest first.
-const SCHEMAS: [&str; 2] = [include_str!("schema-0.2.txt"), include_str!("schema-0.3.txt")];
+const SCHEMAS: [&str; 3] =
+    [include_str!("schema-0.2.txt"), include_str!("schema-0.3.txt"), include_str!("schema-0.3.1.txt")];
 
 /// The error for a value that uses a field, variant or function which some nodes may not know yet.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -22,10 +22,11 @@ impl Format {
     pub const V0_2: Self = Self(6);
     pub const V0_3: Self = Self(7);
     pub const V0_3_1: Self = Self(8);
+    pub const V0_4: Self = Self(9);
 
     /// This build reads every format from the oldest to the newest.
     pub const OLDEST: Self = Self::V0_2;
-    pub const NEWEST: Self = Self::V0_3_1;
+    pub const NEWEST: Self = Self::V0_4;
 
     /// What this build names when it greets another node. A release goes on only with a format that is next to its
     /// own, and this build works with every release from the oldest on, so it names the format after that one.
@@ -147,6 +148,7 @@ pub struct Since<const FORMAT: u8>;
 
 pub type Since0_3 = Since<{ Format::V0_3.0 }>;
 pub type Since0_3_1 = Since<{ Format::V0_3_1.0 }>;
+pub type Since0_4 = Since<{ Format::V0_4.0 }>;
 
 impl<const FORMAT: u8> Since<FORMAT> {
     pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
