@@ -3,14 +3,14 @@
 
 use crate::{
     functions::{self, NAMED},
-    grammar,
+    grammar, walk,
 };
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, VisitMut, VisitorMut};
 use std::{collections::HashMap, mem, ops::ControlFlow};
 
 /// Functions must have DataFusion's names by now.
 pub fn keep_apart(tree: &mut impl VisitMut) {
-    let _ = tree.visit(&mut Labeller::default());
+    let _ = walk::visit_mut(tree, &mut Labeller::default());
 }
 
 #[derive(Default)]

@@ -3,6 +3,7 @@
 use crate::{
     error::{flow, spend, too_large},
     functions::{GROWING, MAX_STRING_BYTES},
+    walk,
 };
 use datafusion::{
     common::{
@@ -68,7 +69,7 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
 
 /// Counts the tables that a query reads once every use of a `WITH` query is written out, and its grouping sets.
 pub fn check_tree(tree: &impl Visit) -> Result<()> {
-    tree.visit(&mut Tables::default()).break_value().map_or(Ok(()), Err)
+    walk::visit(tree, &mut Tables::default()).break_value().map_or(Ok(()), Err)
 }
 
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! Corrects what DataFusion makes of the relations after `FROM`, before it plans the rest of a `SELECT` on them.
 
-use crate::{error::unsupported, input_names, optimizer::forget_dependencies};
+use crate::{error::unsupported, input_names, optimizer::forget_dependencies, walk};
 use datafusion::{
     common::{
         Column,
@@ -13,7 +13,7 @@ use datafusion::{
     },
     sql::sqlparser::ast::{
         self, Ident, JoinOperator, Query, Select, SetExpr, TableAlias, TableFactor, TableWithJoins, VisitMut,
-        VisitorMut, visit_expressions,
+        VisitorMut,
     },
 };
 use std::{
@@ -39,7 +39,7 @@ pub type Merged = Vec<Column>;
 /// is given it as one relation and notes its columns. Returns whether there are any.
 pub fn bracket(query: &mut Query) -> bool {
     let mut bracketer = Bracketer::default();
-    let _ = query.visit(&mut bracketer);
+    let _ = walk::visit_mut(query, &mut bracketer);
     bracketer.labels > 0
 }
 
@@ -127,7 +127,7 @@ impl VisitorMut for Bracketer {
             false => ControlFlow::Continue(()),
         };
         if let SetExpr::Select(select) = &mut *query.body
-            && visit_expressions(&query.order_by, find).is_break()
+            && walk::visit_expressions(&query.order_by, find).is_break()
         {
             self.bracket(select);
         }

@@ -7,7 +7,7 @@
 use crate::{
     error::{flow, invalid},
     from_clause::{self, Merged, Relations},
-    functions,
+    functions, walk,
 };
 use datafusion::{
     common::Column,
@@ -22,7 +22,7 @@ use std::{iter, mem, ops::ControlFlow, slice};
 /// Qualifies names by the columns that `relations` saw when `query` was last planned. Returns whether it changed any.
 pub fn qualify(query: &mut Query, relations: &Relations) -> Result<bool> {
     let mut qualifier = Qualifier { relations, has_changed: false };
-    match query.visit(&mut qualifier) {
+    match walk::visit_mut(query, &mut qualifier) {
         ControlFlow::Break(stopped) => stopped.map(|()| true),
         ControlFlow::Continue(()) => Ok(qualifier.has_changed),
     }
@@ -45,7 +45,7 @@ impl Qualifier<'_> {
         meaning: impl Fn(&str, bool) -> Result<Option<Expr>>,
     ) -> Result<()> {
         let mut names = Names { meaning, subqueries: 0, aggregates: 0, has_changed: &mut self.has_changed };
-        clause.visit(&mut names).break_value().map_or(Ok(()), Err)
+        walk::visit_mut(clause, &mut names).break_value().map_or(Ok(()), Err)
     }
 
     fn qualify_select(&mut self, select: &mut Select, inputs: &[Merged]) -> Result<()> {

@@ -57,6 +57,7 @@ mod summary;
 mod syntax;
 mod template;
 mod values;
+mod walk;
 mod whole_numbers;
 mod windows;
 mod workers;

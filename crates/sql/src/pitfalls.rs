@@ -4,7 +4,7 @@
 use crate::{
     durations,
     error::{flow, unsupported},
-    values,
+    values, walk,
 };
 use baton_types::Value;
 use datafusion::{
@@ -26,7 +26,7 @@ use std::ops::ControlFlow;
 
 /// Refuses syntax that DataFusion would misread or ignore.
 pub fn refuse(tree: &impl Visit) -> Result<()> {
-    tree.visit(&mut Refuser).break_value().map_or(Ok(()), Err)
+    walk::visit(tree, &mut Refuser).break_value().map_or(Ok(()), Err)
 }
 
 struct Refuser;

@@ -18,6 +18,7 @@ use crate::{
     nested::dates::DATE_LABEL,
     parse,
     shape::Argument,
+    walk,
 };
 use baton_types::{Format, Millis, Value};
 use datafusion::{
@@ -25,7 +26,6 @@ use datafusion::{
     sql::sqlparser::ast::{
         self, BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, FunctionArg, FunctionArgExpr,
         FunctionArguments, Ident, Query, Select, SelectItem, SetExpr, UnaryOperator, VisitMut, VisitorMut,
-        visit_expressions, visit_expressions_mut,
     },
 };
 use std::{collections::HashSet, mem, ops::ControlFlow};
@@ -119,9 +119,11 @@ pub enum Now {
 pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, dialect: Dialect) -> Result<()> {
     let mut rewriter = Rewriter { parameters, now, dialect, depth: 0, copied: 0 };
     // These come first, so that all later steps treat them as the plain literals of the same values.
-    visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr))).break_value().map_or(Ok(()), Err)?;
+    walk::visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr)))
+        .break_value()
+        .map_or(Ok(()), Err)?;
     nested::syntax::apply(tree, dialect)?;
-    tree.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
+    walk::visit_mut(tree, &mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
 /// The function to which the clauses of a call of `name` go, such as its `FILTER`.
@@ -139,7 +141,7 @@ pub fn function_behind(name: &str) -> &str {
 
 /// Makes a call of each `PI` that has neither brackets nor quotes.
 pub fn call_pi(tree: &mut impl VisitMut) {
-    let _ = visit_expressions_mut(tree, |expr| {
+    let _ = walk::visit_expressions_mut(tree, |expr| {
         if matches!(expr, Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("pi"))
         {
             *expr = grammar::call("pi", []);
@@ -352,7 +354,7 @@ impl Rewriter<'_> {
     /// Clones an expression and counts its terms against a limit, since nested macros could otherwise grow
     /// exponentially.
     fn copy(&mut self, expr: &Expr) -> Result<Expr> {
-        let _ = visit_expressions(expr, |_| {
+        let _ = walk::visit_expressions(expr, |_| {
             self.copied += 1;
             ControlFlow::<()>::Continue(())
         });
@@ -555,7 +557,7 @@ impl Rewriter<'_> {
         let mut arguments: Vec<_> = arguments.into_iter().zip(1..).map(|(it, n)| (format!("${n}"), it)).collect();
         let mut expanded = parse::expression(form)?;
         // Arguments go in on the way up, so their own placeholders are not looked at.
-        let filled = visit_expressions_mut(&mut expanded, |expr| {
+        let filled = walk::visit_expressions_mut(&mut expanded, |expr| {
             let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr else {
                 return ControlFlow::Continue(());
             };

@@ -5,7 +5,7 @@
 
 use crate::{
     error::{flow, invalid, unsupported},
-    functions, rewrite,
+    functions, rewrite, walk,
 };
 use baton_types::json;
 use datafusion::{
@@ -32,7 +32,7 @@ const TAKE_WITHIN_GROUP: &str = "approx_percentile_cont percentile_cont quantile
 
 /// Refuses all syntax in `tree` that is not known to be answered rightly.
 pub fn check(tree: &impl Visit) -> Result<()> {
-    tree.visit(&mut Checker).break_value().map_or(Ok(()), Err)
+    walk::visit(tree, &mut Checker).break_value().map_or(Ok(()), Err)
 }
 
 struct Checker;
@@ -438,7 +438,7 @@ fn is_constant(expr: &Expr) -> bool {
         }
         _ => ControlFlow::Break(()),
     };
-    ast::visit_expressions(expr, check).is_continue()
+    walk::visit_expressions(expr, check).is_continue()
 }
 
 /// Refuses each clause of a call that its function would not heed.

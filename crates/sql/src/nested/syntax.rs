@@ -13,7 +13,7 @@ use crate::{
         json::{TIME_TEXT, unsupported_path},
     },
     origins::READ_DOUBLE,
-    parse,
+    parse, walk,
 };
 use baton_types::{Format, json};
 use datafusion::{
@@ -75,7 +75,7 @@ pub fn list_members(tokens: &mut Vec<TokenWithSpan>) {
 }
 
 pub fn apply(tree: &mut impl VisitMut, dialect: Dialect) -> Result<()> {
-    tree.visit(&mut Rewriter(dialect)).break_value().map_or(Ok(()), Err)
+    walk::visit_mut(tree, &mut Rewriter(dialect)).break_value().map_or(Ok(()), Err)
 }
 
 struct Rewriter(Dialect);

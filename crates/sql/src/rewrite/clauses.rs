@@ -1,7 +1,7 @@
 //! Forms of `GROUP BY`, `HAVING`, `CASE` and window frames that DataFusion refuses, as the forms that it takes.
 
 use super::{Rewriter, number};
-use crate::{bounds, error::flow, functions, parse};
+use crate::{bounds, error::flow, functions, parse, walk};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
@@ -61,7 +61,7 @@ impl Rewriter<'_> {
             _ => None,
         });
         let mut resolver = AliasResolver { rewriter: self, aliases: aliased.collect(), depth: 0, skipped_from: None };
-        having.visit(&mut resolver).break_value().map_or(Ok(()), Err)
+        walk::visit_mut(having, &mut resolver).break_value().map_or(Ok(()), Err)
     }
 }
 
