@@ -103,7 +103,6 @@ impl<'a> Query<'a> {
             estimate,
             estimate_rows,
             row_limit,
-            beyond_nodes: None,
             dialect: self.dialect,
         }
     }

@@ -37,6 +37,14 @@ pub struct RestrictedSnapshot {
     pub filtered: Arc<AtomicBool>,
 }
 
+impl Caller {
+    /// See [`Snapshot::kept_summaries`]. What tuning chose comes from others' queries, so only an admin may know of it.
+    pub fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
+        let Some(table) = self.catalog.table(table) else { return Vec::new() };
+        table.kept_summaries().into_iter().filter(|it| self.require_admin().is_ok() || table.declares(it)).collect()
+    }
+}
+
 impl RestrictedSnapshot {
     fn may_read(&self, table: &str) -> bool {
         self.caller.rows(table, Right::Read).is_ok()
@@ -94,8 +102,8 @@ impl Snapshot for RestrictedSnapshot {
         if self.may_read(name) { self.pinned.table(name) } else { None }
     }
 
-    fn undeclared_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
-        if self.may_read(table) { self.pinned.undeclared_summaries(table) } else { Vec::new() }
+    fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
+        if self.may_read(table) { self.caller.kept_summaries(table) } else { Vec::new() }
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

@@ -222,8 +222,8 @@ impl Snapshot for Pinned {
         self.find(name).map(|table| table.spec.clone())
     }
 
-    fn undeclared_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
-        self.find(table).map(|table| table.undeclared_summaries()).unwrap_or_default()
+    fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
+        self.find(table).map(|table| table.kept_summaries()).unwrap_or_default()
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

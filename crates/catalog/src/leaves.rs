@@ -12,7 +12,7 @@ use crate::{
 };
 use baton_types::{
     Content, FileId, Format, Interval, Intervals, Level, Millis, SegmentMeta, Summary, SummaryId, Version,
-    scan::{Expr, Filter, Scan},
+    scan::{Expr, Scan},
     time::DAY,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -50,13 +50,11 @@ impl Table {
         kept.any(|it| it.is_declared && *it.definition == *summary)
     }
 
-    /// The summaries of closed days that were chosen by tuning, or have since left the table file.
-    pub fn undeclared_summaries(&self) -> Vec<Arc<Summary>> {
-        let count = Summary::groups(Filter::TRUE, Vec::new(), []).id();
-        let is_declared = |id| self.physical.summaries.iter().any(|it| it.is_declared && it.id == id);
-        let kept = self.closing.summaries().filter(|it| !it.definition.is_sample() && it.id != count);
-        let undeclared = kept.filter(|it| !is_declared(it.id)).map(|it| (it.id, it.definition.clone()));
-        undeclared.collect::<std::collections::BTreeMap<_, _>>().into_values().collect()
+    /// The summaries that the table file declares, and those of closed days.
+    pub fn kept_summaries(&self) -> Vec<Arc<Summary>> {
+        let kept = self.physical.summaries.iter().filter(|it| it.is_declared).chain(self.closing.summaries());
+        let by_id = kept.filter(|it| !it.definition.is_sample()).map(|it| (it.id, it.definition.clone()));
+        by_id.collect::<std::collections::BTreeMap<_, _>>().into_values().collect()
     }
 
     /// Whether the summary's definition may show what some user asked. Only admins are then shown it.

@@ -109,17 +109,8 @@ impl PlanCache {
     /// Plans the client's own text with all its values known, and neither reads nor fills the cache.
     pub fn plan_uncached(&self, statement: &Statement, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
-        let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, beyond_nodes, .. } =
-            statement.options;
-        let query = Shape {
-            text: statement.sql.to_string(),
-            parameters,
-            zone,
-            allows_estimate,
-            row_limit,
-            dialect,
-            beyond_nodes,
-        };
+        let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, .. } = statement.options;
+        let query = Shape { text: statement.sql.to_string(), parameters, zone, allows_estimate, row_limit, dialect };
         let before = work_budget::left();
         let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[])?;
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })

@@ -5,9 +5,10 @@ use crate::{
     functions::{self, Library},
     information::View,
     nested::{calls, planned_schema},
+    summary::Kept,
     template::Template,
 };
-use baton_types::{Format, Snapshot, TableSpec, sample::draw_column};
+use baton_types::{Snapshot, TableSpec, sample::draw_column};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, SchemaRef},
@@ -62,8 +63,6 @@ pub struct NameResolver<'a> {
     pub options: &'a ConfigOptions,
     pub relation_planners: [Arc<dyn RelationPlanner>; 2],
     pub zone: Option<Tz>,
-    /// See [`crate::Dialect::release`].
-    pub release: Format,
     pub snapshot: Option<&'a dyn Snapshot>,
     /// Whether tables have their hidden column of draws, which they do only for a query that names it.
     pub shows_draws: bool,
@@ -105,7 +104,7 @@ impl ContextProvider for NameResolver<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        &self.library.planners[&self.release]
+        &self.library.planners
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
@@ -115,6 +114,7 @@ impl ContextProvider for NameResolver<'_> {
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         let ours = calls::function(name).or_else(|| functions::scalar(name, self.zone));
         ours.or_else(|| self.library.scalars.get(name).cloned())
+            .or_else(|| Kept::find(name, &self.used.borrow(), self.snapshot?))
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {

@@ -8,10 +8,7 @@ use crate::{
     decimals,
     error::unsupported,
 };
-use baton_types::{
-    ColumnType::{self, Boolean, Double, Long, String as Text, Timestamp},
-    Format,
-};
+use baton_types::ColumnType::{self, Boolean, Double, Long, String as Text, Timestamp};
 use datafusion::{
     arrow::datatypes::DataType,
     common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
@@ -28,10 +25,10 @@ pub fn is_number(kind: Option<ColumnType>) -> bool {
 }
 
 /// Rewrites the comparisons of a plan whose types are not resolved yet.
-pub fn apply(plan: LogicalPlan, release: Format) -> Result<LogicalPlan> {
+pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
-        let converter = Converter { schema: &schema, release };
+        let converter = Converter { schema: &schema };
         let rewrite = |expr: Expr| {
             expr.apply(|term| refuse_tuples(term, converter))?;
             if !expr.exists(|term| Ok(may_change(term)))? {
@@ -104,26 +101,21 @@ fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr
                 && matches!(other, Expr::Literal(..) | Expr::Placeholder(_))
                 && kinds[1] == Some(Text))
     };
-    let is_current = converter.release >= Format::V0_3_1;
     match &mut term {
         Expr::Like(like) if kind(&like.expr).is_some_and(|kind| kind != Text) => to_text(&mut like.expr),
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if converts(left, right) => {
             term = converter.binary(mem::take(left), *op, mem::take(right));
         }
         Expr::Between(Between { expr, negated, low, high })
-            if (is_current && (is_constant(expr) || converts(expr, low) || converts(expr, high)))
+            if is_constant(expr)
+                || converts(expr, low)
+                || converts(expr, high)
                 || (kind(expr) == Some(Text) && is_number(kind(low)) && is_number(kind(high))) =>
         {
             let from_low = converter.binary(*expr.clone(), Operator::GtEq, mem::take(low));
             let inside = from_low.and(converter.binary(mem::take(expr), Operator::LtEq, mem::take(high)));
             term = if *negated { !inside } else { inside };
         }
-        // Earlier releases read the string once for the whole list, and left the other forms to DataFusion.
-        Expr::InList(it) if !is_current && kind(&it.expr) == Some(Text) && it.list.iter().map(kind).all(is_number) => {
-            let widest = if it.list.iter().any(|item| kind(item) == Some(Double)) { Double } else { Long };
-            *it.expr = converter.convert(mem::take(&mut it.expr), Operator::Eq, [Some(Text), Some(widest)]);
-        }
-        Expr::InList(_) | Expr::Case(_) if !is_current => return Ok(Transformed::no(term)),
         // DataFusion takes a `CASE` in a list for a constant if it gives one value for no rows.
         Expr::InList(InList { expr, list, negated })
             if list.iter().any(|item| !is_constant(item) || converts(expr, item) || decimals::has_digits(expr)) =>
@@ -179,7 +171,7 @@ fn any(mut conditions: Vec<Expr>) -> Expr {
 fn convert_for_subquery(value: &mut Expr, op: Operator, subquery: &mut Subquery, converter: Converter) -> Result<()> {
     let rows = subquery.subquery.clone();
     let [column] = &rows.schema().columns()[..] else { return Ok(()) };
-    let (column, inner) = (Expr::Column(column.clone()), Converter { schema: rows.schema(), ..converter });
+    let (column, inner) = (Expr::Column(column.clone()), Converter { schema: rows.schema() });
     let (own, other) = (converter.kind(value), inner.kind(&column));
     if own == Some(Text) && is_number(other) && matches!(value, Expr::Literal(..) | Expr::Placeholder(_)) {
         return Ok(());

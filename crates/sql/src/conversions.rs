@@ -18,7 +18,7 @@ use crate::{
 };
 use baton_types::{
     ColumnType::{self, Boolean, Double, Long, String as Text, Timestamp},
-    Format, json,
+    json,
 };
 use chrono_tz::Tz;
 use datafusion::{
@@ -94,8 +94,6 @@ fn longs_around(text: &Expr) -> [Expr; 2] {
 #[derive(Clone, Copy)]
 pub struct Converter<'a> {
     pub schema: &'a DFSchema,
-    /// See [`crate::Dialect::release`].
-    pub release: Format,
 }
 
 impl Converter<'_> {
@@ -110,7 +108,7 @@ impl Converter<'_> {
 
     /// A string as a double, or null if it is not a finite number.
     fn double(self, text: Expr) -> Expr {
-        if is_json_value(&text) || self.release < Format::V0_3_1 {
+        if is_json_value(&text) {
             return try_cast(text, Double.arrow());
         }
         typed(either(call(TEXT_TO_LONG, text.clone()).is_not_null(), call(TEXT_TO_EQUAL_DOUBLE, text), None), Double)
@@ -125,7 +123,6 @@ impl Converter<'_> {
             (Long, _) if is_equality => call(TEXT_TO_EQUAL_LONG, text),
             (Long, GtEq | Lt) => call(TEXT_TO_LONG_FLOOR, text),
             (Long, LtEq | Gt) => call(TEXT_TO_LONG_CEIL, text),
-            (Long, _) if self.release < Format::V0_3_1 => call(TEXT_TO_LONG, text),
             (Long, _) => typed(call(DIGITS_TO_WHOLE_PART, text), Long),
             _ if is_equality => call(TEXT_TO_EQUAL_DOUBLE, text),
             _ => self.double(text),
@@ -152,7 +149,7 @@ impl Converter<'_> {
             right = cast(right, DataType::Interval(IntervalUnit::MonthDayNano));
         }
         let (swapped, kinds) = (op.swap().unwrap_or(op), [self.kind(&left), self.kind(&right)]);
-        let compares = self.release >= Format::V0_3_1 && !op.is_numerical_operators();
+        let compares = !op.is_numerical_operators();
         match kinds {
             [Some(Text), Some(Long)] if self.is_json_factor(&left, op) => try_cast(left, Double.arrow()) * right,
             [Some(Long), Some(Text)] if self.is_json_factor(&right, op) => left * try_cast(right, Double.arrow()),
@@ -166,7 +163,7 @@ impl Converter<'_> {
 
     /// Whether `text` is a choice of `JSON_VALUE` in a product, such as a price. It keeps a fraction, as a bare `JSON_VALUE` does.
     fn is_json_factor(self, text: &Expr, op: Operator) -> bool {
-        self.release >= Format::V0_3_1 && op == Operator::Multiply && self.origin(text) == Origin::Json
+        op == Operator::Multiply && self.origin(text) == Origin::Json
     }
 
     /// Like [`Self::convert`], for an operand that is compared with values of which nothing is known but their type. For
@@ -266,14 +263,14 @@ impl Converter<'_> {
     }
 }
 
-/// Converts the operands of operators and functions, as the SQL of this release does. That must happen as each is
+/// Converts the operands of operators and functions. That must happen as each is
 /// planned, since DataFusion asks for its type at once. [`comparisons`] converts those of the other comparisons.
 #[derive(Debug)]
-pub struct Operands(pub Format);
+pub struct Operands;
 
 impl ExprPlanner for Operands {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        let converter = Converter { schema, release: self.0 };
+        let converter = Converter { schema };
         let op = match raw.op {
             BinaryOperator::Eq => Operator::Eq,
             BinaryOperator::NotEq => Operator::NotEq,
@@ -290,12 +287,12 @@ impl ExprPlanner for Operands {
             BinaryOperator::StringConcat | BinaryOperator::Custom(_) => {
                 let kinds = [&raw.left, &raw.right].map(|it| converter.kind(it));
                 let is_of_text = raw.op == BinaryOperator::StringConcat && kinds.contains(&Some(Text));
-                if self.0 >= Format::V0_3_1 && kinds.contains(&Some(Boolean)) && !is_of_text {
+                if kinds.contains(&Some(Boolean)) && !is_of_text {
                     return Err(invalid(
                         "|| joins strings; write OR to join conditions, or CONCAT for a boolean's text",
                     ));
                 }
-                if self.0 >= Format::V0_3_1 && would_merge_json([&raw.left, &raw.right], schema) {
+                if would_merge_json([&raw.left, &raw.right], schema) {
                     return Err(invalid("|| does not join JSON; use JSON_MERGE, or cast the JSON to VARCHAR first"));
                 }
                 return Ok(PlannerResult::Planned(functions::call("concat", None, vec![raw.left, raw.right])));
@@ -306,14 +303,14 @@ impl ExprPlanner for Operands {
     }
 
     fn plan_scalar(&self, mut raw: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
-        let converter = Converter { schema, release: self.0 };
+        let converter = Converter { schema };
         let is_text = |expr: &Expr| converter.kind(expr) == Some(Text);
         let is_spelled = |expr: &Expr, text: &str| spelled(expr).is_some_and(|it| it.eq_ignore_ascii_case(text));
         let own = functions::Scalar::of_function(&raw.func);
         let zone = own.and_then(functions::Scalar::zone);
         // DataFusion would read a string literal itself: a time in UTC and as nanoseconds, and JSON as its bytes.
         let read_as = |argument: &mut Expr, kind: DataType| {
-            if self.0 >= Format::V0_3_1 && is_text(argument) && is_spelled_out(argument) {
+            if is_text(argument) && is_spelled_out(argument) {
                 *argument = cast(mem::take(argument), kind);
             }
         };
@@ -332,14 +329,12 @@ impl ExprPlanner for Operands {
                     arguments.iter_mut().for_each(|it| read_as(it, kind.clone()));
                 }
                 // DataFusion reads a literal by itself.
-                if self.0 >= Format::V0_3_1 && arguments.iter().any(|it| !is_spelled_out(it) && is_text(it)) {
+                if arguments.iter().any(|it| !is_spelled_out(it) && is_text(it)) {
                     converter.read_quoted_numbers(arguments.iter_mut().collect());
                 }
                 takes_text = arguments.iter().any(|it| is_text(it) && !spells_number(it));
             }
-            (MAKE_ARRAY, elements) if self.0 >= Format::V0_3_1 => {
-                converter.read_quoted_numbers(elements.iter_mut().collect())
-            }
+            (MAKE_ARRAY, elements) => converter.read_quoted_numbers(elements.iter_mut().collect()),
             (TYPED_CASE, [value]) => {
                 if let Expr::Case(_) = value {
                     converter.read_quoted_numbers(origins::choices_mut(value));
@@ -350,7 +345,7 @@ impl ExprPlanner for Operands {
                 return converter.time_of_seconds(mem::take(seconds), zone).map(PlannerResult::Planned);
             }
             // These functions take a number without a unit for months. A string that is spelled out has got its unit.
-            ("date_bin" | "time_bucket", [length, ..]) if self.0 >= Format::V0_3_1 => match length.get_type(schema) {
+            ("date_bin" | "time_bucket", [length, ..]) => match length.get_type(schema) {
                 Ok(kind) if kind.is_numeric() => {
                     return Err(invalid("the length of a bucket needs a unit; write it like INTERVAL '5' MINUTE"));
                 }
@@ -371,9 +366,7 @@ impl ExprPlanner for Operands {
                 *length = call("millis_to_timestamp", cast(mem::take(length), Long.arrow()));
             }
             // As in Druid, a string that does not hold JSON is a JSON string.
-            (json::VALUE_FUNCTION | "json_query", [text, path])
-                if self.0 >= Format::V0_3_1 && is_text(text) && is_spelled(path, "$") =>
-            {
+            (json::VALUE_FUNCTION | "json_query", [text, path]) if is_text(text) && is_spelled(path, "$") => {
                 let is_plain = call("try_parse_json", text.clone()).is_null();
                 *text = either(is_plain, call("string_to_json", text.clone()), Some(text.clone()));
             }
@@ -442,7 +435,7 @@ pub fn refuse_quoted_numbers(plan: &LogicalPlan) -> Result<()> {
             }
         }
         let (inputs, schema) = (node.inputs(), LazyCell::new(|| merge_schema(&node.inputs())));
-        let kind = |expr: &Expr| Converter { schema: &schema, release: Format::NEWEST }.kind(expr);
+        let kind = |expr: &Expr| Converter { schema: &schema }.kind(expr);
         let origin = |expr: &Expr| Scope { schema: &schema, inputs: &inputs, outer: &outer }.origin(expr);
         let mut check_term = |term: &Expr| {
             if let Expr::InSubquery(InSubquery { expr, subquery, .. })

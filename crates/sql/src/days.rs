@@ -15,7 +15,7 @@ use crate::{
 };
 use baton_pg_catalog::Type;
 use baton_types::{
-    ColumnType, Format,
+    ColumnType,
     time_text::{OffsetDay, day_with_foreign_offset},
 };
 use chrono_tz::Tz;
@@ -78,7 +78,7 @@ pub fn apply(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<Lo
 
 /// Druid has no dates but rounded instants.
 fn reads_written_days(dialect: Dialect) -> bool {
-    dialect.release >= Format::V0_3_1 && !dialect.is_druids
+    !dialect.is_druids
 }
 
 fn next_id(count: &mut usize) -> String {
@@ -120,7 +120,7 @@ pub fn convert(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<
             && (0..node.schema().fields().len()).any(|place| dates::is_date(node, place));
         Ok(TreeNodeRecursion::Continue)
     })?;
-    if has_dates && dialect.release >= Format::V0_3_1 {
+    if has_dates {
         let plan = match zone.filter(|_| reads_written_days(dialect)) {
             Some(zone) => with_one_kind_of_bucket(plan, zone)?,
             None => plan,

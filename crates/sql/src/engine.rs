@@ -9,10 +9,9 @@
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 use crate::{
-    Accuracy, BeyondNodes, Description, Limits, Options, Parameter, Rows, Statement,
+    Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
     cache::{BoundPlan, PlanCache},
     catalog::{PlanSource, SourceKind},
-    earlier::Translating,
     error,
     estimate::{self, Decision, Reading},
     execute::{self, Input},
@@ -22,10 +21,11 @@ use crate::{
     plan::Attempt,
     process::{self, Prefetched},
     rehearsed::{Purpose, Rehearsed},
+    summary::Quotations,
     workers::Workers,
 };
 use baton_types::{
-    ColumnType, Format, QueryError, Snapshot, TableScan, TableSpec,
+    ColumnType, QueryError, Snapshot, TableScan, TableSpec,
     in_flight::Reservation,
     scan::{Expr, Filter},
     work_budget,
@@ -58,6 +58,7 @@ pub struct Engine {
     workers: Workers,
     processes: Option<process::Pool>,
     rehearsed: Rehearsed,
+    pub(crate) quotations: Quotations,
     /// The bytes that one query may hold: [`Limits::query_memory`].
     memory: usize,
 }
@@ -99,6 +100,7 @@ impl Engine {
             workers: Workers::new(limits.threads),
             processes: None,
             rehearsed: Rehearsed::new(),
+            quotations: Quotations::default(),
             memory: limits.query_memory,
         }
     }
@@ -114,9 +116,6 @@ impl Engine {
 
     /// Runs a query on `snapshot`. Dropping the future cancels the query. An error from the snapshot is returned
     /// unchanged.
-    ///
-    /// Days without raw rows may have only summaries that an earlier release compiled. So a query that finds its rows
-    /// gone is tried again with those summaries' expressions: see [`crate::earlier`] and [`crate::earlier_text`].
     pub async fn run(
         &self,
         sql: &str,
@@ -124,23 +123,8 @@ impl Engine {
         options: Options,
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
-        match self.run_translating(&statement, &snapshot).await {
-            Err(error @ (QueryError::RowsGone(_) | QueryError::Invalid(_) | QueryError::Unsupported(_))) => {
-                Box::pin(self.run_by_earlier_text(&statement, &error, &snapshot)).await?.ok_or(error)
-            }
-            result => result,
-        }
-    }
-
-    pub(crate) async fn run_translating(
-        &self,
-        statement: &Statement<'_>,
-        snapshot: &Arc<dyn Snapshot>,
-    ) -> Result<Rows, QueryError> {
-        let (sql, parameters, options) = (&*statement.sql, &*statement.parameters, statement.options);
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
-        let Err(QueryError::RowsGone(missing)) = &result else { return result };
+        let Err(QueryError::RowsGone(missing)) = result else { return result };
         // A summary is compiled with its literals known, by which the planner may simplify what a cached plan leaves as it is.
         // And its calls name no zone, which means UTC.
         let time_zone =
@@ -152,36 +136,7 @@ impl Engine {
                 found => return found,
             }
         }
-        let mut formats = vec![snapshot.format(), Format::NEWEST];
-        formats.dedup();
-        for format in formats {
-            let mut beyond_nodes = BeyondNodes::new(snapshot.format());
-            let (mut tables, mut next) = (Vec::new(), missing.first().map(|it| it.table.clone()));
-            let mut translations = Vec::new();
-            // Once one table is answered, it may be another whose rows are gone.
-            while let Some(table) = next.take().filter(|table| !tables.contains(table)) {
-                let more = Box::pin(self.translations(&table, (statement, format), snapshot)).await?;
-                if more.is_empty() {
-                    break;
-                }
-                more.iter().for_each(|it| it.for_each_part(&mut |part| beyond_nodes.allow(&table, part)));
-                let options = Options { beyond_nodes: Some(beyond_nodes), ..options };
-                translations.extend(more);
-                tables.push(table);
-                let translating = Translating {
-                    inner: snapshot.clone(),
-                    translations: translations.clone(),
-                    format,
-                    only_summary: None,
-                };
-                match Box::pin(self.run_once(sql, parameters, options, Arc::new(translating))).await {
-                    Err(QueryError::RowsGone(more)) => next = more.first().map(|it| it.table.clone()),
-                    Err(QueryError::Unsupported(_)) => {}
-                    found => return found,
-                }
-            }
-        }
-        result
+        Err(QueryError::RowsGone(Box::pin(self.quote_kept_summaries(missing, &*snapshot)).await?))
     }
 
     pub(crate) async fn run_once(
@@ -349,18 +304,6 @@ impl Engine {
         }
         let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
         self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.row_wise_scan())).await
-    }
-
-    /// The scans that the statement's exact answer needs. There may be none if it asks for an estimate.
-    pub(crate) async fn scans_of(
-        &self,
-        statement: &Statement<'_>,
-        snapshot: &Arc<dyn Snapshot>,
-    ) -> Result<Vec<TableScan>, QueryError> {
-        Ok(match self.prepare(statement, snapshot).await? {
-            Prepared::InBroker(bound) => bound.scans.iter().flatten().cloned().collect(),
-            Prepared::InWorker(scans) => scans,
-        })
     }
 
     /// Plans a statement that the plan cache could not serve. If the engine has worker processes, the statement is

@@ -12,8 +12,7 @@ use datafusion::{
         planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
     },
     sql::sqlparser::ast::{
-        self, Ident, JoinOperator, Query, Select, SetExpr, TableAlias, TableFactor, TableWithJoins, VisitMut,
-        VisitorMut,
+        self, Ident, JoinOperator, Query, Select, SetExpr, TableAlias, TableFactor, TableWithJoins, VisitorMut,
     },
 };
 use std::{

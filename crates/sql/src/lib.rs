@@ -22,8 +22,6 @@ mod day_counts;
 mod days;
 mod decimals;
 mod durations;
-mod earlier;
-mod earlier_text;
 mod engine;
 mod error;
 mod estimate;
@@ -62,7 +60,6 @@ mod whole_numbers;
 mod windows;
 mod workers;
 
-pub use earlier_text::EarlierSummary;
 pub use engine::Engine;
 pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
 pub use formulas::MAX_FORMULA_BYTES;
@@ -71,9 +68,8 @@ pub use functions::{
     kernel::{install_functions, scan_function_names},
 };
 pub use nested::lists::with_arrow_types;
-pub use pushdown::BeyondNodes;
 
-use baton_types::{ColumnType, Format, Millis, Value};
+use baton_types::{ColumnType, Millis, Value};
 use chrono_tz::Tz;
 use datafusion::arrow::{
     array::RecordBatch,
@@ -118,38 +114,21 @@ pub struct Options {
     /// The result ends after so many rows, whatever `LIMIT` the query has.
     pub row_limit: Option<usize>,
     pub dialect: Dialect,
-    /// The engine sets this when it plans for a newer format than the nodes have, in order to find an earlier release's summary.
-    pub beyond_nodes: Option<BeyondNodes>,
 }
 
 /// What decides the meaning of a query's text, where that is not the same for all queries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dialect {
     /// Whether to follow Druid where its clients and PostgreSQL's expect different things. In Druid a backslash in a `LIKE`
-    /// without `ESCAPE` is itself.
+    /// without `ESCAPE` is itself, and a cast does not heed its type's length or scale.
     pub is_druids: bool,
-    /// Whether a cast heeds its type's length or scale. It does not in Druid, and did not before 0.3.1.
-    pub heeds_sizes: bool,
     /// Whether the query stands for a summary. That groups JSON by its text, so that it can answer any function of it.
     pub is_summary: bool,
-    /// The format of the release whose expressions the text is compiled to. A summary is found by its expressions, and
-    /// one that outlives its raw rows cannot be built again. So whatever changes the expression of a text must keep the
-    /// old one for earlier releases.
-    pub release: Format,
-    /// The summary whose own text keeps the meaning that it had in an earlier release. Only the engine sets it.
-    pub earlier_summary: Option<EarlierSummary>,
 }
 
 impl Dialect {
-    pub const BATON: Self =
-        Self { is_druids: false, heeds_sizes: true, is_summary: false, release: Format::NEWEST, earlier_summary: None };
-    pub const DRUID: Self = Self { is_druids: true, heeds_sizes: false, ..Self::BATON };
-
-    /// The dialects in which an earlier release may have compiled a text, from the nearest to [`Self::BATON`] on.
-    fn earlier() -> impl Iterator<Item = Self> {
-        let of = |format| [true, false].map(|heeds_sizes| Self { heeds_sizes, release: Format(format), ..Self::BATON });
-        (Format::OLDEST.0..Format::NEWEST.0).rev().flat_map(of)
-    }
+    pub const BATON: Self = Self { is_druids: false, is_summary: false };
+    pub const DRUID: Self = Self { is_druids: true, ..Self::BATON };
 }
 
 impl Default for Options {
@@ -161,7 +140,6 @@ impl Default for Options {
             estimate_rows: None,
             row_limit: None,
             dialect: Dialect::BATON,
-            beyond_nodes: None,
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     error::{carry, invalid, unsupported},
     grammar, pitfalls, shape, syntax,
 };
-use baton_types::{ColumnType, DRAW, Format, QueryError, comments};
+use baton_types::{ColumnType, DRAW, QueryError, comments};
 use datafusion::{
     error::Result,
     sql::sqlparser::{
@@ -90,7 +90,7 @@ impl Dialect for Baton {
     }
 }
 
-fn tokens(text: &str, release: Format) -> Result<Vec<TokenWithSpan>> {
+fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     bounds::check_text(text)?;
     let mut tokens = Tokenizer::new(&Baton, text).tokenize_with_location().map_err(ParserError::from)?;
     // The parser would read `x / 1_000` as `x / 1` with the alias `_000`, and `5k` as 5 with the alias `k`.
@@ -103,9 +103,7 @@ fn tokens(text: &str, release: Format) -> Result<Vec<TokenWithSpan>> {
             return Err(carry(QueryError::Syntax(format!("write the number{} without {suffix}", pair[0].span.start))));
         }
     }
-    if release >= Format::V0_3_1 {
-        check_comments(text, &tokens)?;
-    }
+    check_comments(text, &tokens)?;
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     // Across a line break they are one string in SQL. The parser would take the second for an alias.
     if let Some(pair) = tokens.windows(2).find(|pair| pair.iter().all(|it| is_string(&it.token))) {
@@ -160,29 +158,19 @@ fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
 }
 
 pub fn expression(text: &str) -> Result<Expr> {
-    let expression = expression_of_release(text, Format::NEWEST)?;
-    syntax::check(&expression).map(|()| expression)
-}
-
-/// Leaves [`syntax::check`] to the caller. Earlier releases did without it, and took any comment.
-pub fn expression_of_release(text: &str, release: Format) -> Result<Expr> {
-    let mut parser = parser(tokens(text, release)?);
+    let mut parser = parser(tokens(text)?);
     let expression = parser.parse_expr()?;
     parser.expect_token(&Token::EOF)?;
     bounds::check_tree(&expression)?;
     pitfalls::refuse(&expression)?;
+    syntax::check(&expression)?;
     Ok(expression)
 }
 
 /// Parses a query, with or without `EXPLAIN`. `is_shape` says that the text comes from [`shape::of`], not from a
 /// client. [`syntax::check`] is left to the caller.
 pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
-    query_of_release(text, is_shape, Format::NEWEST)
-}
-
-/// Like [`query`], but an earlier release took any comment.
-pub fn query_of_release(text: &str, is_shape: bool, release: Format) -> Result<Parsed> {
-    let mut tokens = tokens(text, release)?;
+    let mut tokens = tokens(text)?;
     let (parameters, lifted) = number_placeholders(&mut tokens, is_shape)?;
     let names_draws = tokens.iter().any(|it| matches!(&it.token, Token::Word(word) if word.value == DRAW));
     let mut parser = parser(tokens);

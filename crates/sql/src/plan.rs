@@ -9,7 +9,6 @@ use crate::{
     comparisons, conversions,
     cost::Cost,
     days,
-    earlier_text::{self, Compiled},
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
     exact,
@@ -25,11 +24,13 @@ use crate::{
     relations::DruidRelations,
     rewrite::{self, Now},
     shape::{Argument, Shape},
-    subqueries, syntax, values, whole_numbers,
+    subqueries,
+    summary::Kept,
+    syntax, values, whole_numbers,
 };
 use baton_pg_catalog::Type;
 use baton_types::{
-    ColumnType, Format, Millis, Snapshot, TableSpec,
+    ColumnType, Millis, Snapshot, TableSpec,
     scan::{self, Filter},
 };
 use chrono_tz::Tz;
@@ -54,8 +55,7 @@ use std::sync::Arc;
 /// The ways to plan a query, from the fastest on. Each can answer where those before it fail.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Attempt {
-    /// It may add up the aggregates of finer groups, of which one can overflow, compute an expression before its [`guards`],
-    /// or have a scan read a string with the functions of an earlier release.
+    /// It may add up the aggregates of finer groups, of which one can overflow, or compute an expression before its [`guards`].
     Shortcuts,
     /// It does none of that, but still computes a correlated subquery's aggregates and windows for rows that no outer row asks for.
     Guarded,
@@ -101,8 +101,6 @@ struct Resolved {
     is_plain: bool,
     logical: LogicalPlan,
     tables: Vec<Arc<TableSpec>>,
-    /// What the markers of [`earlier_text`] stand for.
-    marked: Vec<Compiled>,
 }
 
 impl Planner {
@@ -152,7 +150,7 @@ impl Planner {
 
     /// Plans a client's own text, in which all literals, all parameters and the current time are known.
     pub fn plan(&self, query: &Shape, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
-        let _format = FormatGuard::new(snapshot.format(), query.beyond_nodes, attempt == Attempt::Shortcuts);
+        let _format = FormatGuard::new(snapshot.format());
         let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, attempt)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
@@ -161,8 +159,15 @@ impl Planner {
     /// current time, in that order. Returns `None` if anything but a scan's filter needs one of those values, since
     /// knowing the value might then give a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
-        let _format = FormatGuard::new(snapshot.format(), shape.beyond_nodes, true);
-        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, Attempt::Shortcuts)?;
+        let _format = FormatGuard::new(snapshot.format());
+        let resolved = self.resolve(shape, None, snapshot)?;
+        // Whether such a function exists depends on the user, and a cached plan serves all users.
+        let mut calls_kept = false;
+        bounds::for_each_term(&resolved.logical, |term| calls_kept |= Kept::of(term).is_some())?;
+        if calls_kept {
+            return Ok(None);
+        }
+        let plan = self.finish(resolved, shape, Attempt::Shortcuts)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
 
@@ -172,15 +177,8 @@ impl Planner {
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
-        let mut query = Shape {
-            text,
-            parameters,
-            zone: None,
-            allows_estimate: false,
-            row_limit: None,
-            dialect: Dialect::BATON,
-            beyond_nodes: None,
-        };
+        let mut query =
+            Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None, dialect: Dialect::BATON };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
         let (inferred, finer) = (logical.get_parameter_types()?, inference::finer_types(&logical)?);
         let infer = |id: String| {
@@ -203,7 +201,7 @@ impl Planner {
         let schema = match resolved.mode {
             Mode::Run => {
                 bounds::check_plan(&resolved.logical)?;
-                self.resolve_types(resolved.logical, None, Dialect::BATON, &[])?.1
+                self.resolve_types(resolved.logical, None, Dialect::BATON)?.1
             }
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
@@ -212,15 +210,9 @@ impl Planner {
 
     /// Plans an expression over one row of `table`, and returns it with an empty relation that has the table's
     /// columns. An expression that depends on the current time is refused.
-    fn over_rows(
-        &self,
-        mut expression: ast::Expr,
-        table: &TableSpec,
-        zone: Option<Tz>,
-        dialect: Dialect,
-    ) -> Result<(Expr, LogicalPlanBuilder)> {
-        rewrite::apply(&mut expression, &[], Now::Refused, dialect)?;
-        let names = NameResolver { release: dialect.release, ..self.names(zone, None) };
+    fn over_rows(&self, mut expression: ast::Expr, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
+        rewrite::apply(&mut expression, &[], Now::Refused, Dialect::BATON)?;
+        let names = self.names(None, None);
         let columns = nested::planned_schema(&table.arrow_schema());
         let schema = Arc::new(DFSchema::try_from(columns.clone())?);
         let expression = SqlToRel::new(&names).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
@@ -228,28 +220,15 @@ impl Planner {
         let source = PlanSource { origin: SourceKind::Table(Arc::new(table.clone())), schema: columns };
         let scan = LogicalPlanBuilder::scan("rows", Arc::new(source), None)?.build()?;
         let computed = LogicalPlan::Projection(Projection::try_new(vec![expression.alias("value")], scan.into())?);
-        let expression = days::apply(computed, zone, dialect)?.expressions().remove(0).unalias();
+        let expression = days::apply(computed, None, Dialect::BATON)?.expressions().remove(0).unalias();
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
         Ok((expression, LogicalPlanBuilder::from(rows)))
     }
 
-    /// Compiles a part of a summary's text as far as [`Self::lower`] goes.
-    fn part(&self, part: ast::Expr, table: &TableSpec, zone: Option<Tz>, dialect: Dialect) -> Result<Compiled> {
-        let (value, rows) = self.over_rows(part, table, zone, dialect)?;
-        let plan = rows.project([value.alias("value")])?.build()?;
-        bounds::check_plan(&plan)?;
-        match self.lower(plan, zone, dialect)? {
-            (LogicalPlan::Projection(top), kinds) => {
-                Ok(Compiled { value: top.expr[0].clone().unalias(), kind: kinds[0], table: table.name.clone() })
-            }
-            _ => Err(unsupported("it must be computed from one row alone")),
-        }
-    }
-
     /// Translates the text of an expression over one row of `table` into an expression that a scan can compute.
     pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
-        let (value, rows) = self.over_rows(parse::expression(text)?, table, None, Dialect::BATON)?;
-        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON, &[])?;
+        let (value, rows) = self.over_rows(parse::expression(text)?, table)?;
+        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON)?;
         let is_condition = *schema.field(0).data_type() == DataType::Boolean;
         let pushed = match self.simplify(with_types(plan, &schema)?)? {
             LogicalPlan::Projection(top) => match &*top.input {
@@ -270,8 +249,8 @@ impl Planner {
 
     /// Translates the text of a condition on one row of `table` into a filter that a scan can evaluate.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
-        let (condition, rows) = self.over_rows(parse::expression(text)?, table, None, Dialect::BATON)?;
-        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Dialect::BATON, &[])?;
+        let (condition, rows) = self.over_rows(parse::expression(text)?, table)?;
+        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Dialect::BATON)?;
         let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,
@@ -292,7 +271,6 @@ impl Planner {
             relation_planners,
             zone,
             snapshot,
-            release: Format::NEWEST,
             shows_draws: false,
             used: Default::default(),
         }
@@ -301,7 +279,7 @@ impl Planner {
     /// Parses the query and resolves its names. `now` is `None` when a shape is planned: the time is then a
     /// placeholder.
     fn resolve(&self, query: &Shape, now: Option<Millis>, snapshot: &dyn Snapshot) -> Result<Resolved> {
-        let parse = || parse::query_of_release(&query.text, now.is_none(), query.dialect.release);
+        let parse = || parse::query(&query.text, now.is_none());
         let mut parsed = parse()?;
         match self.resolve_parsed(parsed, query, now, snapshot) {
             // Druid writes `PI` without brackets. A column of that name comes first.
@@ -321,14 +299,7 @@ impl Planner {
         now: Option<Millis>,
         snapshot: &dyn Snapshot,
     ) -> Result<Resolved> {
-        let compile = |part, table: &TableSpec, dialect| self.part(part, table, query.zone, dialect);
-        let marked = match query.dialect.earlier_summary {
-            Some(summary) => summary.mark(&mut parsed.query, snapshot, compile)?,
-            None => Vec::new(),
-        };
-        if query.dialect.release >= Format::V0_3_1 {
-            syntax::check(&parsed.query)?;
-        }
+        syntax::check(&parsed.query)?;
         if parsed.parameters != query.parameters.len() {
             let given = query.parameters.len();
             return Err(invalid(format!("the query has {} parameters, but {given} were given", parsed.parameters)));
@@ -349,11 +320,7 @@ impl Planner {
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
         let has_labels = from_clause::bracket(&mut parsed.query);
-        let mut names = NameResolver {
-            release: query.dialect.release,
-            shows_draws: parsed.names_draws,
-            ..self.names(query.zone, Some(snapshot))
-        };
+        let mut names = NameResolver { shows_draws: parsed.names_draws, ..self.names(query.zone, Some(snapshot)) };
         let mut tree = parsed.query;
         let logical = loop {
             let relations = Arc::new(Relations::default());
@@ -372,46 +339,31 @@ impl Planner {
             Some(rows) => LogicalPlanBuilder::from(logical).limit(0, Some(rows))?.build()?,
             None => logical,
         };
-        Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take(), marked })
+        Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
     }
 
     /// Checks a plan that is to be run, and resolves its types.
-    fn analyze(
-        &self,
-        plan: LogicalPlan,
-        zone: Option<Tz>,
-        dialect: Dialect,
-        marked: &[Compiled],
-    ) -> Result<(LogicalPlan, SchemaRef)> {
+    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
-        self.resolve_types(days::apply(plan, zone, dialect)?, zone, dialect, marked)
+        self.resolve_types(days::apply(plan, zone, dialect)?, zone, dialect)
     }
 
     /// Resolves the types, and also gives the columns of the result as a client is shown them.
-    fn resolve_types(
-        &self,
-        plan: LogicalPlan,
-        zone: Option<Tz>,
-        dialect: Dialect,
-        marked: &[Compiled],
-    ) -> Result<(LogicalPlan, SchemaRef)> {
+    fn resolve_types(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
         let (plan, kinds) = self.lower(plan, zone, dialect)?;
         let schema = result_schema(plan.schema(), kinds);
-        Ok((exact::expressions(earlier_text::replace_markers(plan, marked)?, zone)?, schema))
+        Ok((exact::expressions(plan, zone)?, schema))
     }
 
     /// Resolves the types, and then replaces those that are not stored: see [`nested::lower::lower`].
     fn lower(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
-        let release = dialect.release;
         pitfalls::refuse_ranges(&plan)?;
-        if release >= Format::V0_3_1 {
-            conversions::refuse_quoted_numbers(&plan)?;
-        }
-        let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, release)?)?;
+        conversions::refuse_quoted_numbers(&plan)?;
+        let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?)?)?;
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
-        let plan = if release >= Format::V0_3_1 { whole_numbers::guard(plan, dialect)? } else { plan };
+        let plan = whole_numbers::guard(plan, dialect)?;
         nested::lower::lower(days::convert(plan, zone, dialect)?, zone, dialect)
     }
 
@@ -439,11 +391,11 @@ impl Planner {
     /// Takes a resolved query through analysis, optimization and pushdown.
     fn finish(
         &self,
-        Resolved { mode, is_plain, logical, tables, marked }: Resolved,
+        Resolved { mode, is_plain, logical, tables }: Resolved,
         query: &Shape,
         attempt: Attempt,
     ) -> Result<QueryPlan> {
-        let (logical, schema) = self.analyze(logical, query.zone, query.dialect, &marked)?;
+        let (logical, schema) = self.analyze(logical, query.zone, query.dialect)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
             let marked = self.optimizer.optimize(logical.clone(), false, &self.context())?;
@@ -454,11 +406,10 @@ impl Planner {
         } else {
             (logical, None)
         };
-        let substitutes = pushdown::may_substitute_in(&logical)?;
         let (may_take_shortcuts, per_outer_row) = (attempt == Attempt::Shortcuts, attempt == Attempt::PerOuterRow);
         let mut is_correlated = false;
         let (logical, direct, takes_shortcuts) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
-            Some((logical, direct)) => (logical, Some(direct), substitutes),
+            Some((logical, direct)) => (logical, Some(direct), false),
             None => {
                 bounds::for_each_term(&logical, |term| {
                     is_correlated |= matches!(term, Expr::OuterReferenceColumn(..))
@@ -475,7 +426,7 @@ impl Planner {
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_take_shortcuts)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(logical)?, query.zone)?;
                 let direct = DirectProjection::of(&logical);
-                (logical, direct, regroups || may_need_guards || substitutes)
+                (logical, direct, regroups || may_need_guards)
             }
         };
         let next_attempt = match takes_shortcuts && may_take_shortcuts {

@@ -7,8 +7,6 @@ mod sketches;
 mod templates;
 mod tuples;
 
-pub use sketches::as_earlier_histogram;
-
 use crate::{
     Dialect, Parameter, bounds,
     decimals::{self, Neighbours},
@@ -20,7 +18,7 @@ use crate::{
     shape::Argument,
     walk,
 };
-use baton_types::{Format, Millis, Value};
+use baton_types::{Millis, Value};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
@@ -33,31 +31,22 @@ use std::{collections::HashSet, mem, ops::ControlFlow};
 /// A function that is written in terms of others: its names, its numbers of arguments, and its meaning.
 type Macro = (&'static [&'static str], &'static [usize], &'static str);
 
-/// The macros that have come since 0.2, each with its release. They take precedence, and see [`Dialect::release`].
-const LATER_MACROS: &[(Format, Macro)] = &[
-    (Format::V0_3, (&["regexp_like"], &[2], "regexp_like($1, java_pattern($2))")),
-    (Format::V0_3, (&["regexp_extract"], &[2], "regexp_extract($1, java_pattern($2))")),
-    (Format::V0_3, (&["regexp_extract"], &[3], "regexp_extract($1, java_pattern($2), $3)")),
-    (Format::V0_3, (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)")),
-    (Format::V0_3_1, (&["log", r#""log""#], &[1], "log10($1)")),
-    (Format::V0_3_1, (&["log", r#""log""#], &[2], "logarithm($1, $2)")),
-    // As in Druid it drops a fraction, but a number that is too large is an error.
-    (
-        Format::V0_3_1,
-        (
-            &["string_as_long"],
-            &[1],
-            "CASE WHEN digits_to_long($1) BETWEEN -9223372036854775807 AND 9223372036854775806 THEN digits_to_long($1) \
-                ELSE digits_to_whole($1) END",
-        ),
-    ),
-    (Format::V0_3_1, (&["string_as_double"], &[1], "$1 * 1.0")),
-];
-
 const MACROS: &[Macro] = &[
-    // Native queries read a string as a number with these two.
-    (&["string_as_long"], &[1], "TRY_CAST($1 AS BIGINT)"),
-    (&["string_as_double"], &[1], "TRY_CAST($1 AS DOUBLE)"),
+    (&["regexp_like"], &[2], "regexp_like($1, java_pattern($2))"),
+    (&["regexp_extract"], &[2], "regexp_extract($1, java_pattern($2))"),
+    (&["regexp_extract"], &[3], "regexp_extract($1, java_pattern($2), $3)"),
+    (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)"),
+    (&["log", r#""log""#], &[1], "log10($1)"),
+    (&["log", r#""log""#], &[2], "logarithm($1, $2)"),
+    // Native queries read a string as a number with these two. As in Druid a long drops a fraction, but a number that is too
+    // large is an error.
+    (
+        &["string_as_long"],
+        &[1],
+        "CASE WHEN digits_to_long($1) BETWEEN -9223372036854775807 AND 9223372036854775806 THEN digits_to_long($1) \
+            ELSE digits_to_whole($1) END",
+    ),
+    (&["string_as_double"], &[1], "$1 * 1.0"),
     (&["time_in_interval"], &[2], "$1 >= interval_start($2) AND $1 < interval_end($2)"),
     (&["date_part"], &[2], "time_extract($2, $1)"),
     (&["nvl", "ifnull"], &[2], "coalesce($1, $2)"),
@@ -270,23 +259,18 @@ impl Rewriter<'_> {
             // As calls, so that their argument is converted like any other function's.
             Expr::Floor { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("floor", [*expr])),
             Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("ceil", [*expr])),
-            Expr::Substring { .. } if self.dialect.release >= Format::V0_3 => Ok(grammar::call(EMPTY_TO_NULL, [expr])),
+            Expr::Substring { .. } => Ok(grammar::call(EMPTY_TO_NULL, [expr])),
             Expr::Trim { expr: text, trim_where, trim_what, trim_characters } => {
                 let expr = Box::new(self.cast(CastKind::Cast, *text, DataType::Text)?);
                 Ok(Expr::Trim { expr, trim_where, trim_what, trim_characters })
             }
             // `conversions` makes a call of it, once the operands' types are known.
             Expr::BinaryOp { op: BinaryOperator::StringConcat | BinaryOperator::Custom(_), .. } => Ok(expr),
-            Expr::BinaryOp { left, op, right }
-                if self.dialect.release >= Format::V0_3_1
-                    && let Some(operator) = patterns::Operator::of(&op) =>
-            {
+            Expr::BinaryOp { left, op, right } if let Some(operator) = patterns::Operator::of(&op) => {
                 self.search(*left, operator, *right)
             }
             Expr::BinaryOp { ref left, ref op, ref right }
-                if self.dialect.release >= Format::V0_3
-                    && let Some(digits) =
-                        digits(left).zip(digits(right)).and_then(|(a, b)| decimals::fold(a, op, b)) =>
+                if let Some(digits) = digits(left).zip(digits(right)).and_then(|(a, b)| decimals::fold(a, op, b)) =>
             {
                 Ok(number(digits))
             }
@@ -300,12 +284,8 @@ impl Rewriter<'_> {
             }
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
-            Expr::Interval(interval) if self.dialect.release < Format::V0_3_1 => intervals::as_earlier(interval),
             Expr::Interval(interval) => intervals::spell_out(interval, 1),
-            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr }
-                if self.dialect.release >= Format::V0_3_1
-                    && let Expr::Interval(interval) = &**expr =>
-            {
+            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Expr::Interval(interval) = &**expr => {
                 intervals::spell_out(interval.clone(), -1)
             }
             Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Some(digits) = digits(expr) => {
@@ -328,7 +308,7 @@ impl Rewriter<'_> {
                 for operand in operands(&mut other).into_iter().filter(|operand| is_operation(operand)) {
                     *operand = self.expand("named($1, '')", [take(operand)])?;
                 }
-                let needs_types = self.dialect.release >= Format::V0_3_1 && matches!(other, Expr::Case { .. });
+                let needs_types = matches!(other, Expr::Case { .. });
                 Ok(if needs_types { grammar::call(TYPED_CASE, [other]) } else { other })
             }
         }
@@ -420,7 +400,7 @@ impl Rewriter<'_> {
         let sizes = written
             .split(['(', ')'])
             .nth(1)
-            .filter(|_| self.dialect.heeds_sizes)
+            .filter(|_| !self.dialect.is_druids)
             .map(|it| it.split(',').collect::<Vec<_>>());
         let form = match (name.as_str(), nearest, sizes.as_deref()) {
             ("DECIMAL" | "NUMERIC", _, Some([_])) => format!("round({form}, 0)"),
@@ -452,8 +432,7 @@ impl Rewriter<'_> {
         if let Some(ast::WindowType::WindowSpec(window)) = &mut function.over {
             clauses::fix_frame(window);
         }
-        let (release, mut arguments) = (self.dialect.release, arguments(&mut function));
-        let is_current = release >= Format::V0_3_1;
+        let mut arguments = arguments(&mut function);
         match (name.as_str(), &mut arguments[..]) {
             ("now", []) | ("current_timestamp" | "localtimestamp", [] | [Expr::Value(_)]) => return self.now(),
             (name, _) if sketches::OPAQUE.split(' ').any(|opaque| opaque == name) => return Err(sketches::refusal()),
@@ -474,29 +453,22 @@ impl Rewriter<'_> {
                 let now = self.now()?;
                 return self.cast(CastKind::Cast, now, DataType::Date);
             }
-            ("to_timestamp", [seconds]) if !is_current && !is_string(seconds) => {
-                return self.expand("millis_to_timestamp(CAST($1 * 1000 AS BIGINT))", [take(seconds)]);
-            }
             ("to_timestamp", [text, template]) => return self.read_by_template(take(text), template),
             ("to_date", [text, template]) => {
                 let time = self.read_by_template(take(text), template)?;
                 return self.cast(CastKind::Cast, time, DataType::Date);
             }
             // The released functions stay wherever they give the same result, since summaries are found by them.
-            ("regexp_replace", [value, pattern, replacement])
-                if is_current && text(replacement).is_none_or(names_late_group) =>
-            {
+            ("regexp_replace", [value, pattern, replacement]) if text(replacement).is_none_or(names_late_group) => {
                 let pattern = self.expand("java_pattern($1)", [take(pattern)])?;
                 return Ok(grammar::call(REPLACE_ANY_GROUP, [take(value), pattern, take(replacement)]));
             }
             // In a whole string, a sigma's lower case depends on whether it ends a word.
-            ("icontains_string", [value, part])
-                if is_current && text(part).is_none_or(|it| it.contains(['Σ', 'σ', 'ς'])) =>
-            {
+            ("icontains_string", [value, part]) if text(part).is_none_or(|it| it.contains(['Σ', 'σ', 'ς'])) => {
                 return self.expand("contains_string(fold_case($1), fold_case($2))", [take(value), take(part)]);
             }
             // As in an interval, a number without a unit is seconds. So a plan is not cached without its parameter's value.
-            ("date_bin" | "time_bucket", [stride, ..]) if is_current => match text(stride) {
+            ("date_bin" | "time_bucket", [stride, ..]) => match text(stride) {
                 Some(words) if words.trim_end().ends_with(|it: char| it.is_ascii_digit()) => {
                     **stride = string(format!("{} seconds", words.trim_end()));
                 }
@@ -521,9 +493,8 @@ impl Rewriter<'_> {
         if OTHER_INTEGERS.contains(&name.as_str()) {
             return self.expand("CAST($1 AS BIGINT)", [Expr::Function(function)]);
         }
-        let later = LATER_MACROS.iter().filter(|(since, _)| *since <= release).map(|(_, it)| it);
         let fits = |(names, counts, _): &&Macro| names.contains(&name.as_str()) && counts.contains(&arguments.len());
-        let Some((_, _, form)) = later.chain(MACROS).find(fits) else { return Ok(Expr::Function(function)) };
+        let Some((_, _, form)) = MACROS.iter().find(fits) else { return Ok(Expr::Function(function)) };
         // The arguments that a macro leaves out only size a sketch or a buffer.
         for (argument, number) in arguments.iter().zip(1..) {
             if !form.contains(&format!("${number}")) && !matches!(argument, Expr::Value(_)) {

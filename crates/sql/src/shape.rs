@@ -40,8 +40,6 @@ pub struct Shape {
     /// See [`crate::Options::row_limit`].
     pub row_limit: Option<usize>,
     pub dialect: Dialect,
-    /// See [`crate::Options::beyond_nodes`].
-    pub beyond_nodes: Option<crate::BeyondNodes>,
 }
 
 /// What planning is told about a parameter.
@@ -71,7 +69,7 @@ pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
 /// The shape of a statement, or `None` if the text is too long or the lexer gives up on it. The lifted literals are
 /// appended to `slots`.
 pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
-    let Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, beyond_nodes, .. } = options;
+    let Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, .. } = options;
     if text_bytes(sql, parameters) > MAX_TEXT_BYTES {
         return None;
     }
@@ -100,7 +98,7 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         zone,
         allows_estimate,
         row_limit,
-        beyond_nodes,
+
         dialect,
     })
 }

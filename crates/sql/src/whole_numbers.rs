@@ -7,14 +7,13 @@
 
 use crate::{
     Dialect,
-    functions::{self, NAMED, conversion::*, kernel},
+    functions::{self, NAMED, conversion::*},
     nested::{
         calls::{EXACT_LONGS, TypedFunction, typed_call},
         element_of,
     },
     origins::{self, Origin, READ_DOUBLE, Scope},
 };
-use baton_types::{ColumnType, Value, json, scan};
 use datafusion::{
     arrow::datatypes::DataType,
     common::{
@@ -236,43 +235,5 @@ fn guard_union(node: &mut LogicalPlan, outer: &[(Column, Origin)]) {
         if let LogicalPlan::Projection(top) = Arc::make_mut(branch) {
             places.iter().for_each(|place| guard_long(&mut top.expr[*place], top.input.schema()));
         }
-    }
-}
-
-/// What [`guard`] makes of the text that earlier releases compiled to `stored`, if that is an operation on `JSON_VALUE`.
-pub fn guarded_form(stored: &scan::Expr) -> Option<scan::Expr> {
-    use scan::{Expr::*, Operator::*};
-    let of_doubles = |name, arguments| kernel::call(name, arguments, ColumnType::Double, None);
-    let read = |operand: &scan::Expr| match operand {
-        Call(call) if call.name == json::DOUBLE_FUNCTION => {
-            let text = kernel::call(EXACT_DIGITS, call.arguments.clone(), ColumnType::String, None);
-            Some(of_doubles(json::DOUBLE_FUNCTION, vec![text]))
-        }
-        other => guarded_form(other),
-    };
-    let long = |operand: &scan::Expr, is_divisor: bool| match operand {
-        ToDouble(_) if !is_divisor => Some(of_doubles(EXACT_DOUBLE, vec![operand.clone()])),
-        ToDouble(_) => Some(operand.clone()),
-        Literal(Value::Double(double), _) if double.fract() == 0.0 => Some(operand.clone()),
-        _ => None,
-    };
-    match stored {
-        Call(call) if KEEP_WHOLE.contains(&&*call.name) => {
-            let (first, others) = call.arguments.split_first()?;
-            Some(of_doubles(&call.name, [&[read(first)?], others].concat()))
-        }
-        Arithmetic(left, op, right) => {
-            let [left, right] = match (read(left), read(right)) {
-                (Some(left), read) => [left, read.or_else(|| long(right, *op == Divide))?],
-                (None, read) => [long(left, false)?, read?],
-            };
-            Some(match op {
-                Add => of_doubles(EXACT_SUM, vec![left, right]),
-                Subtract => of_doubles(EXACT_DIFFERENCE, vec![left, right]),
-                Multiply => of_doubles(EXACT_PRODUCT, vec![left, right]),
-                Divide | Remainder => Arithmetic(left.into(), *op, right.into()),
-            })
-        }
-        _ => None,
     }
 }

@@ -422,6 +422,17 @@ impl Expr {
         Self::Case(vec![(filter, boolean(true))], Box::new(boolean(false)))
     }
 
+    /// The filter, if this is a [`Self::condition`].
+    pub fn as_condition(&self) -> Option<&Filter> {
+        let Self::Case(branches, otherwise) = self else { return None };
+        match (&branches[..], &**otherwise) {
+            ([(filter, Self::Literal(Value::Boolean(true), _))], Self::Literal(Value::Boolean(false), _)) => {
+                Some(filter)
+            }
+            _ => None,
+        }
+    }
+
     pub fn as_column(&self) -> Option<&Column> {
         if let Self::Column(column) = self { Some(column) } else { None }
     }

@@ -69,8 +69,8 @@ pub trait Snapshot: Send + Sync {
     /// The definition of a table. It is the same `Arc` for as long as the definition is unchanged.
     fn table(&self, name: &str) -> Option<Arc<TableSpec>>;
 
-    /// The summaries that some of the table's rolled-up days keep, and that its file does not declare now.
-    fn undeclared_summaries(&self, _table: &str) -> Vec<Arc<crate::Summary>> {
+    /// The summaries that the table's file declares or its closed days keep, as far as the query's user may know of them.
+    fn kept_summaries(&self, _table: &str) -> Vec<Arc<crate::Summary>> {
         Vec::new()
     }
 

@@ -170,7 +170,9 @@ pub async fn forget(Admin(by): Admin, name: Name) -> Reply {
 pub async fn finish_upgrade(Admin(by): Admin) -> Reply {
     let nodes = leader_status(&by.service).await?.nodes;
     let newest = nodes.iter().flat_map(|node| &node.build).map(|build| build.format).fold(Format::NEWEST, Ord::max);
-    by.commit("finishing the upgrade", Op::FinishUpgrade(newest)).await
+    let reply = by.commit("finishing the upgrade", Op::FinishUpgrade(newest)).await?;
+    super::table_file::restate_summaries(&by).await?;
+    Ok(reply)
 }
 
 /// Renders the status as Prometheus gauges. They are made anew for each scrape, so that no gauge outlives its table or

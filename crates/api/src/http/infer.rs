@@ -140,7 +140,7 @@ pub async fn infer(Admin(by): Admin, body: Body) -> Result<Response, ApiError> {
     let mut spec: TableSpec = serde_json::from_value(table).map_err(|error| Code::BadRequest.because(error))?;
     // The sample has been read, so the credentials are no longer needed. In an inferred table they are hidden anyway.
     spec.source.credentials = Default::default();
-    let spec = table_file::compile(&by.service, spec, None).await?;
+    let spec = table_file::compile(&by, spec, None).await?;
     let (tried, rows) = records.ask(&by.service, Question::Preview(spec.into())).await?;
     let rows = rows.expect("a preview has rows");
 

@@ -4,8 +4,8 @@ use super::{
     guard::Known,
     worker::{Done, Task, bad_input},
 };
-use crate::{ApiError, Code, Service};
-use baton_catalog::Table;
+use crate::{ApiError, Code};
+use baton_catalog::{Op, Table, TableOp};
 use baton_log::Stream;
 use baton_types::{
     Credentials, Env, Format, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
@@ -15,12 +15,8 @@ use baton_types::{
 const COMPILING_COPIES: usize = 4;
 
 /// Checks the file and its schema, compiles its SQL, and fills in the credentials that it leaves as they are in `current`.
-pub async fn compile(
-    service: &Service,
-    mut spec: TableSpec,
-    current: Option<&TableSpec>,
-) -> Result<TableSpec, ApiError> {
-    let bytes = memory_bytes(&spec);
+pub async fn compile(by: &Known, mut spec: TableSpec, current: Option<&TableSpec>) -> Result<TableSpec, ApiError> {
+    let (service, bytes) = (&by.service, memory_bytes(&spec));
     let _held = Reservation::new(COMPILING_COPIES * bytes + baton_sql::MAX_FORMULA_BYTES)?;
     spec.source.credentials.fill_from(current.map_or(&Credentials::default(), |it| &it.source.credentials))?;
     spec.validate()?;
@@ -28,15 +24,32 @@ pub async fn compile(
     if spec.source.schema.is_some() && current.is_none_or(|it| !has_same_schema(&it.source, &spec.source)) {
         Task::CheckSchema.run(service, &spec, bytes).await.map_err(bad_input)?;
     }
-    let mut spec = service.engine.compile_formulas_after(spec, current).await?;
-    if let Some(current) = current {
-        service.engine.keep_refused_summaries(&mut spec, current).await?;
+    let spec = service.engine.compile_formulas_after(spec, current).await?;
+    let kept = current.map(|it| by.caller.kept_summaries(&it.name)).unwrap_or_default();
+    Ok(service.engine.compile_summaries_beside(spec, kept).await?)
+}
+
+/// Makes the text of each table's summaries mean what is stored for them, as the last step of an upgrade. It is safe to repeat.
+pub async fn restate_summaries(by: &Known) -> Result<(), ApiError> {
+    let (engine, broker, mut outcome) = (&by.service.engine, &by.service.broker, Ok(()));
+    let tables: Vec<_> = broker.head().await?.tables.values().cloned().collect();
+    for table in tables {
+        let restate = async {
+            if let Some(spec) = engine.restate_summaries(&table.spec, table.kept_summaries()).await? {
+                let update = TableOp::UpdateIfUnchanged { declared_at: table.declared_at, spec: spec.into() };
+                let version = broker.propose(Op::Table(table.id, update)).await?;
+                tracing::info!(%version, "the summaries of table {} are restated in this release's SQL", table.spec.name);
+            }
+            Ok(())
+        };
+        outcome = outcome.and(restate.await.map_err(|ApiError { code, message, .. }| {
+            let name = &table.spec.name;
+            code.because(format!(
+                "the upgrade is finished but for the summaries of table {name}, so repeat it: {message}"
+            ))
+        }));
     }
-    let mut spec = service.engine.compile_summaries(spec).await?;
-    if let Some(current) = current {
-        service.engine.keep_earlier_definitions(&mut spec, current, service.broker.head().await?.format).await;
-    }
-    Ok(spec)
+    outcome
 }
 
 fn has_same_schema(a: &Source, b: &Source) -> bool {

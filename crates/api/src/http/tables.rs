@@ -48,7 +48,7 @@ pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> Resu
 }
 
 pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
-    let mut spec = table_file::compile(&by.service, spec, None).await?;
+    let mut spec = table_file::compile(&by, spec, None).await?;
     if by.caller.catalog.table(&spec.name).is_some() {
         return Err(Code::Conflict.because(format!("table {} exists; change it with `baton table update`", spec.name)));
     }
@@ -92,7 +92,7 @@ pub async fn update(
     if table_file::connects_differently(&access.table.spec, &spec) {
         access.caller.require_admin()?;
     }
-    let mut spec = table_file::compile(&access.service, spec, Some(&access.table.spec)).await?;
+    let mut spec = table_file::compile(&access, spec, Some(&access.table.spec)).await?;
     access.caller.catalog.check_update(&access.table, &spec).map_err(CallError::from)?;
     let lasting = LastingChanges::between(&access.table.spec, &spec);
     if mode.dry_run {

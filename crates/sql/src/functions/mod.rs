@@ -25,7 +25,6 @@ pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::{EMPTY_TO_NULL, FOLD_CASE, GROWING};
 
 use crate::{conversions, error::unsupported, estimate::marks::MARKS};
-use baton_types::Format;
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::DataType,
@@ -69,8 +68,7 @@ pub struct Library {
     pub scalars: BTreeMap<String, Arc<ScalarUDF>>,
     pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
     pub windows: BTreeMap<String, Arc<WindowUDF>>,
-    /// For the SQL of each release.
-    pub planners: BTreeMap<Format, Vec<Arc<dyn ExprPlanner>>>,
+    pub planners: Vec<Arc<dyn ExprPlanner>>,
 }
 
 macro_rules! by_name {
@@ -95,15 +93,12 @@ impl Library {
         let labels = MARKS.iter().map(|(name, _)| (*name, 1)).chain([(NAMED, 2), (TYPED_CASE, 1)]).map(first);
         let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
-        let planners = |release| {
-            let ours: Arc<dyn ExprPlanner> = Arc::new(conversions::Operands(release));
-            [ours].into_iter().chain(SessionStateDefaults::default_expr_planners()).collect()
-        };
+        let operands: Arc<dyn ExprPlanner> = Arc::new(conversions::Operands);
         Self {
             scalars: by_name!(scalars.chain(rounding::functions()).chain(labels)),
             aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
-            planners: (Format::OLDEST.0..=Format::NEWEST.0).map(Format).map(|it| (it, planners(it))).collect(),
+            planners: [operands].into_iter().chain(SessionStateDefaults::default_expr_planners()).collect(),
         }
     }
 }

@@ -13,11 +13,12 @@ use crate::{
     comparisons::is_constant,
     error::{invalid, unsupported},
     functions::{self, APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
-    origins::{Origin, Scope, is_json_value, outer_columns},
+    origins::{Origin, Scope, outer_columns},
     pushdown::project_as,
+    summary::Kept,
 };
 use baton_types::{
-    ColumnType, Format,
+    ColumnType,
     functions::{DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_NUMBER, through_doubles},
     json,
 };
@@ -64,21 +65,14 @@ pub fn lower(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(L
     if !needs_lowering(&plan, zone)? {
         return Ok((plan, kinds));
     }
-    let release = dialect.release;
     let by_value = |node| {
         let node = equality::compare(node)?;
         if dialect.is_summary { Ok(node) } else { node.transform_data(equality::group) }
     };
-    let plan = match release >= Format::V0_3_1 {
-        true => plan.transform_up_with_subqueries(json_extremes)?.data.transform_up_with_subqueries(by_value)?.data,
-        false => plan,
-    };
+    let plan = plan.transform_up_with_subqueries(json_extremes)?.data.transform_up_with_subqueries(by_value)?.data;
     let outer = outer_columns(&plan)?;
     let plan = plan
-        .transform_down_up_with_subqueries(
-            |node| lower_expressions(node, &outer, release),
-            |node| lower_schema(node, zone),
-        )?
+        .transform_down_up_with_subqueries(|node| lower_expressions(node, &outer), |node| lower_schema(node, zone))?
         .data;
     let plan = move_dates(plan, |place| kinds[place] == ColumnType::Date, zone, None)?;
     Ok((plan, kinds))
@@ -157,15 +151,11 @@ fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 
 /// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have their nested
 /// types.
-fn lower_expressions(
-    mut node: LogicalPlan,
-    outer: &[(Column, Origin)],
-    release: Format,
-) -> Result<Transformed<LogicalPlan>> {
+fn lower_expressions(mut node: LogicalPlan, outer: &[(Column, Origin)]) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&node.inputs());
     let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
     let inputs: Vec<_> = inputs.iter().collect();
-    let scope = (release >= Format::V0_3_1).then_some(Scope { schema: &schema, inputs: &inputs, outer });
+    let scope = Scope { schema: &schema, inputs: &inputs, outer };
     let lowering = Lowering { schema: &schema, scope };
     match &mut node {
         LogicalPlan::Unnest(unnest) => {
@@ -240,8 +230,8 @@ fn unordered_json() -> DataFusionError {
 #[derive(Clone, Copy)]
 struct Lowering<'a> {
     schema: &'a DFSchema,
-    /// Where those columns come from. Releases before 0.3.1 did not ask.
-    scope: Option<Scope<'a>>,
+    /// Where those columns come from.
+    scope: Scope<'a>,
 }
 
 impl Lowering<'_> {
@@ -258,16 +248,8 @@ impl Lowering<'_> {
         expr.get_type(self.schema).is_ok_and(|kind| shown_kind(&kind) == ColumnType::Json)
     }
 
-    /// Releases before 0.3.1 compared JSON as its text.
-    fn lacks_order(self, expr: &Expr) -> bool {
-        self.scope.is_some() && self.is_json(expr)
-    }
-
     fn is_json_value(self, expr: &Expr) -> bool {
-        match self.scope {
-            Some(scope) => scope.is_json_text(expr),
-            None => is_json_value(expr),
-        }
+        self.scope.is_json_text(expr)
     }
 
     fn children(self, expr: Expr) -> Result<Expr> {
@@ -280,11 +262,9 @@ impl Lowering<'_> {
             Expr::ScalarFunction(call) if let Some(function) = TypedFunction::of(call) => {
                 let arguments = call.args.iter().map(|argument| self.typed(argument.clone()));
                 let arguments = arguments.collect::<Result<Vec<_>>>()?;
-                if self.scope.is_some() {
-                    function.check_types(&arguments)?;
-                }
+                function.check_types(&arguments)?;
                 // The operands of these operators are arrays, so a null is no element, as it is to Druid's functions.
-                let is_operator = self.scope.is_some() && [calls::HAS_ALL, calls::OVERLAPS].contains(&call.name());
+                let is_operator = [calls::HAS_ALL, calls::OVERLAPS].contains(&call.name());
                 let scalars = arguments.iter().filter(|it| is_operator && element_of(&it.kind).is_none());
                 let nullable = scalars.filter(|it| it.expr.as_literal().is_none_or(ScalarValue::is_null));
                 let is_known = nullable.map(|it| it.expr.clone().is_not_null()).reduce(Expr::and);
@@ -292,7 +272,7 @@ impl Lowering<'_> {
                 if let Some(is_known) = is_known {
                     lowered = when(is_known, lowered).end()?;
                 }
-                let has_path = self.scope.is_some() && PATH_FUNCTIONS.contains(&call.name());
+                let has_path = PATH_FUNCTIONS.contains(&call.name());
                 return Ok(if has_path { with_checked_path(lowered) } else { lowered });
             }
             // A cast that the query wrote is wrapped in `named`. Only such a cast is handled here, because a cast that
@@ -309,8 +289,7 @@ impl Lowering<'_> {
             }
             // A string loses its fraction beside a long, but a number from JSON must not.
             Expr::ScalarFunction(call)
-                if call.name() == DIGITS_TO_WHOLE_PART
-                    && self.scope.is_some_and(|it| it.may_read_json(&call.args[0])) =>
+                if call.name() == DIGITS_TO_WHOLE_PART && self.scope.may_read_json(&call.args[0]) =>
             {
                 return self.expr(functions::call(DIGITS_TO_WHOLE, None, mem::take(&mut call.args)));
             }
@@ -322,10 +301,11 @@ impl Lowering<'_> {
                 return Ok(expr);
             }
             Expr::ScalarFunction(call)
-                if matches!(call.name(), "greatest" | "least") && call.args.iter().any(|it| self.lacks_order(it)) =>
+                if matches!(call.name(), "greatest" | "least") && call.args.iter().any(|it| self.is_json(it)) =>
             {
                 return Err(unordered_json());
             }
+            Expr::ScalarFunction(call) if call.name().starts_with(Kept::PREFIX) => {}
             Expr::ScalarFunction(call) => self.check_arguments(call.name(), &call.args)?,
             Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
                 let (from, to) = (value.get_type(self.schema)?, field.data_type());
@@ -340,7 +320,7 @@ impl Lowering<'_> {
             Expr::BinaryExpr(BinaryExpr { left: value, op: Lt | LtEq | Gt | GtEq, .. })
             | Expr::Between(Between { expr: value, .. })
             | Expr::SetComparison(SetComparison { expr: value, op: Lt | LtEq | Gt | GtEq, .. })
-                if self.lacks_order(value) =>
+                if self.is_json(value) =>
             {
                 return Err(unordered_json());
             }

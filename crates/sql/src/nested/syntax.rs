@@ -15,7 +15,7 @@ use crate::{
     origins::READ_DOUBLE,
     parse, walk,
 };
-use baton_types::{Format, json};
+use baton_types::json;
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
@@ -142,10 +142,10 @@ fn rewrite(expr: &mut Expr, dialect: Dialect) -> Result<()> {
             rewrite_call(expr, dialect)?;
         }
         Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
-            read_as_number(left, dialect);
-            read_as_number(right, dialect);
+            read_as_number(left);
+            read_as_number(right);
         }
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr, dialect),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
         Expr::Function(_) => rewrite_call(expr, dialect)?,
         _ => {}
     }
@@ -225,18 +225,15 @@ fn text_under_cast(value: &Expr) -> Option<&Expr> {
 }
 
 fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Result<Expr> {
-    let is_current = dialect.release >= Format::V0_3_1;
-    // Before 0.3.1, a cast to an array made null of what did not fit, and `TRY_CAST` was no different.
-    let kind = if is_current { kind } else { CastKind::Cast };
     let tries = matches!(kind, CastKind::TryCast | CastKind::SafeCast);
     let Some(element) = element_type(&to) else {
         let to_json = if tries { "try_parse_json" } else { CAST_TO_JSON };
         return Ok(if is_nested(&to) { call(to_json, [value]) } else { scalar_cast(kind, value, to) });
     };
-    if is_current && let Some(text) = text_under_cast(&value) {
+    if let Some(text) = text_under_cast(&value) {
         value = text.clone();
     }
-    let has_size = is_current && dialect.heeds_sizes && element.to_string().contains('(');
+    let has_size = !dialect.is_druids && element.to_string().contains('(');
     // Each element is cast by itself, since an array has no sizes, and inside it a time is only its milliseconds.
     if (has_size || is_time(element))
         && let Some(elements) = written_elements(&value).or_else(|| spelled_elements(&value))
@@ -254,18 +251,16 @@ fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Resu
     }
     // The second argument is a null that serves only to carry the elements' type.
     let example = cast(CastKind::Cast, Expr::value(Value::Null), element.clone(), dialect)?;
-    Ok(call(if tries || !is_current { TRY_CAST_TO_ARRAY } else { CAST_TO_ARRAY }, [value, example]))
+    Ok(call(if tries { TRY_CAST_TO_ARRAY } else { CAST_TO_ARRAY }, [value, example]))
 }
 
 /// `JSON_VALUE` without `RETURNING` gives a string, except where only a number will do.
-fn read_as_number(expr: &mut Expr, dialect: Dialect) {
+fn read_as_number(expr: &mut Expr) {
     match expr {
-        Expr::Nested(inner) => read_as_number(inner, dialect),
+        Expr::Nested(inner) => read_as_number(inner),
         Expr::Function(function) if is_named(&function.name, json::VALUE_FUNCTION) => {
             *expr = scalar_cast(CastKind::Cast, take(expr), DataType::DoublePrecision);
-            if dialect.release >= Format::V0_3_1 {
-                *expr = call(NAMED, [take(expr), Expr::value(Value::SingleQuotedString(READ_DOUBLE.into()))]);
-            }
+            *expr = call(NAMED, [take(expr), Expr::value(Value::SingleQuotedString(READ_DOUBLE.into()))]);
         }
         _ => {}
     }
@@ -273,9 +268,7 @@ fn read_as_number(expr: &mut Expr, dialect: Dialect) {
 
 fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
     let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else { return Ok(()) };
-    let is_current = dialect.release >= Format::V0_3_1;
-    if is_current
-        && PATH_FUNCTIONS.iter().any(|it| is_named(name, it))
+    if PATH_FUNCTIONS.iter().any(|it| is_named(name, it))
         && let Some(path) = list.args.get_mut(1..).and_then(first_argument)
     {
         check_path(path)?;
@@ -290,7 +283,7 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
             *name = ObjectName::from(vec![Ident::new("json_query")]);
         }
         // A cast of `JSON_VALUE` to a number or a boolean never fails.
-        let reads_time = is_time(&kind) && is_current;
+        let reads_time = is_time(&kind);
         if reads_time {
             *expr = call(TIME_TEXT, [take(expr)]);
         }
@@ -312,7 +305,7 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         if is_named(name, "unnest") {
             *first = call(TO_ARRAY, [take(first)]);
         } else if NUMERIC_FUNCTIONS.iter().any(|numeric| is_named(name, numeric)) {
-            read_as_number(first, dialect);
+            read_as_number(first);
         }
     }
     Ok(())

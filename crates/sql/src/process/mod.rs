@@ -364,6 +364,7 @@ impl Host<'_> {
                     pipes.send(&self.snapshot()?.sampling(&scan, &need, row_budget).await, None).await?;
                 }
                 Request::Summarised(scan, rows) => pipes.send(&self.snapshot()?.summarised(&scan, rows), None).await?,
+                Request::KeptSummaries(table) => pipes.send(&self.snapshot()?.kept_summaries(&table), None).await?,
                 Request::Format => pipes.send(&self.snapshot()?.format(), None).await?,
                 Request::EstimateBasis(table) => pipes.send(&self.snapshot()?.estimate_basis(&table), None).await?,
                 Request::Explain(scan) => pipes.send(&self.snapshot()?.explain(&scan), None).await?,

@@ -93,6 +93,8 @@ pub enum Request {
     Summarised(TableScan, u64),
     /// `Format`
     Format,
+    /// `Vec<Arc<Summary>>`
+    KeptSummaries(String),
     /// `Option<EstimateBasis>`
     EstimateBasis(String),
     /// `Vec<String>`

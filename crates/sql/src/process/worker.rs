@@ -7,7 +7,7 @@ use super::{
 use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
 use async_trait::async_trait;
 use baton_types::{
-    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage,
+    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec, ThreadUsage,
     sample::{Need, Sampling},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -174,6 +174,10 @@ fn no_rows() -> QueryError {
 impl Snapshot for BrokerSnapshot {
     fn now(&self) -> Millis {
         self.now
+    }
+
+    fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
+        self.ask(Request::KeptSummaries(table.into())).0
     }
 
     fn format(&self) -> Format {

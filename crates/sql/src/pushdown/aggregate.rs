@@ -3,6 +3,7 @@
 use super::{OperatorChain, Outputs, Translator};
 use crate::{
     functions::{APPROX_DISTINCT, quantile},
+    summary::Kept,
     template,
 };
 use baton_types::{
@@ -10,7 +11,7 @@ use baton_types::{
     scan::{self, Filter, Function},
 };
 use datafusion::{
-    common::Column,
+    common::{Column, tree_node::TreeNode},
     logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when},
 };
 
@@ -29,7 +30,8 @@ pub fn push(chain: &mut OperatorChain, aggregate: &Aggregate) -> Option<()> {
         // for each row.
         let is_implied = |column: &Column| keys.contains(&Expr::Column(column.clone()));
         let inputs = key.column_refs();
-        if key.try_as_col().is_none() && !inputs.is_empty() && inputs.into_iter().all(is_implied) {
+        let is_computed = key.try_as_col().is_none() && !key.exists(|it| Ok(Kept::of(it).is_some())).ok()?;
+        if is_computed && !inputs.is_empty() && inputs.into_iter().all(is_implied) {
             columns.push(outputs.columns_of(key.clone(), table).ok()?);
         } else {
             columns.push(outputs.value(value));
@@ -81,11 +83,12 @@ pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Functio
         (quantile::NAME, [value, fraction, ..], false) => Function::ApproxQuantile(
             uncast(value)?,
             quantile::millionths(fraction, &call.order_by)?,
-            super::precision(),
+            scan::Precision::Fine,
         ),
         _ => return None,
     };
-    Some(without_case(function, filter))
+    let is_kept = call.args.first().and_then(Kept::of).is_some();
+    Some(if is_kept { (function, filter) } else { without_case(function, filter) })
 }
 
 /// Summaries serve a filtered aggregate of a column. So `SUM(CASE WHEN c THEN x END)` becomes `SUM(x) FILTER (WHERE c)`.

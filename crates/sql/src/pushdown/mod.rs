@@ -11,11 +11,12 @@ mod upgrade;
 
 pub use aggregate::grouping;
 pub use translate::Translator;
-pub use upgrade::{BeyondNodes, FormatGuard, may_substitute_in, precision};
+pub use upgrade::FormatGuard;
 
 use crate::{
     catalog::{PlanSource, SourceKind},
     error::invalid,
+    summary::Kept,
     template::{Condition, Template},
 };
 use baton_types::{
@@ -132,6 +133,13 @@ impl Outputs {
                 (None, Expr::Column(_)) => {
                     self.value(table.value(&expr).ok_or_else(|| invalid("a column is unknown"))?)
                 }
+                // A summary has the value, but not its inputs.
+                (None, _)
+                    if Kept::of(&expr).is_some()
+                        && let Some(value) = table.value(&expr) =>
+                {
+                    self.value(value)
+                }
                 // A file may have this as a column, and the whole JSON value would make a group of nearly every row.
                 (None, Expr::ScalarFunction(call))
                     if call.name() == baton_types::json::VALUE_FUNCTION
@@ -180,7 +188,6 @@ impl OperatorChain {
             return if let LogicalPlan::TableScan(scan) = plan { Self::table(scan) } else { None };
         };
         let mut chain = Self::of(input)?;
-        let _format = (chain.grouped || !chain.earlier.is_empty()).then(FormatGuard::for_later_stage);
         let inline = |chain: &Self, expr: &Expr| chain.inline(expr, input.schema());
         match plan {
             LogicalPlan::SubqueryAlias(_) => {}
@@ -315,7 +322,6 @@ impl OperatorChain {
 
     /// Builds the plan that replaces the chain: its scan, and a projection to the columns of `schema`.
     fn finish(mut self, schema: &DFSchema, number: usize) -> Result<LogicalPlan> {
-        let _format = (!self.earlier.is_empty()).then(FormatGuard::for_later_stage);
         let mut columns = std::mem::take(&mut self.columns);
         if !self.grouped {
             columns = columns.into_iter().map(|it| self.row_output(it)).collect::<Result<_>>()?;

@@ -4,14 +4,15 @@
 use crate::{
     buckets,
     functions::{
-        CHECKED, EMPTY_TO_NULL, Scalar, canonical, kernel,
+        CHECKED, Scalar, canonical, kernel,
         time::{self, Effect},
     },
+    summary::Kept,
     template::{self, Comparison, Condition, Hole},
     values,
 };
 use baton_types::{
-    ColumnType, Format, Grain, TIME, TableSpec, Value,
+    ColumnType, Grain, TIME, TableSpec, Value,
     scan::{self, Filter},
     time::Period,
 };
@@ -80,6 +81,11 @@ impl Translator<'_> {
                 let part = text(&call.args[1])?.replace('\\', "\\\\").replace('%', "\\%").replace('_', "\\_");
                 self.like(&call.args[0], format!("%{part}%"), false, wanted)?
             }
+            _ if Kept::of(expr).is_some()
+                && let Some(filter) = self.plain(expr)?.as_condition() =>
+            {
+                either(Condition::Fixed(filter.clone()), wanted)
+            }
             _ => match hole(expr) {
                 Some(hole) => Condition::Is(hole, Value::Boolean(wanted)),
                 None => Condition::Fixed(Filter::In(self.operand(expr)?, vec![Value::Boolean(wanted)])),
@@ -88,7 +94,7 @@ impl Translator<'_> {
     }
 
     fn is_null(self, expr: &Expr) -> Option<Condition> {
-        // Nodes may lack the key, which is null only for null.
+        // The key is null only for null.
         let expr = keyed_json(expr).unwrap_or(expr);
         match hole(expr) {
             Some(hole) => Some(Condition::Is(hole, Value::Null)),
@@ -97,15 +103,7 @@ impl Translator<'_> {
     }
 
     fn is_in(self, value: &Expr, list: Vec<Hole>, negated: bool) -> Option<Condition> {
-        if let Some(value) = self.operand(value) {
-            return Some(Condition::In { value, list, negated });
-        }
-        // Nodes that lack the key of JSON can still test its text, if the list is known.
-        let key = self.plain_in_any_format(value).filter(|it| kernel::keyed_json(it).is_some())?;
-        let of_texts = Condition::In { value: key, list, negated }.bind(&[]).ok();
-        of_texts
-            .filter(|it| super::upgrade::may_push(&self.0.name, &scan::Expr::condition(it.clone())))
-            .map(Condition::Fixed)
+        Some(Condition::In { value: self.operand(value)?, list, negated })
     }
 
     fn like(self, value: &Expr, pattern: String, ignore_case: bool, wanted: bool) -> Option<Condition> {
@@ -181,7 +179,7 @@ impl Translator<'_> {
 
     /// Translates an expression that is not a predicate, provided that every node of the cluster can compute it.
     fn plain(self, expr: &Expr) -> Option<scan::Expr> {
-        self.plain_in_any_format(expr).filter(|value| super::upgrade::may_push(&self.0.name, value))
+        self.plain_in_any_format(expr).filter(super::upgrade::is_known_to_all_nodes)
     }
 
     fn plain_in_any_format(self, expr: &Expr) -> Option<scan::Expr> {
@@ -204,13 +202,7 @@ impl Translator<'_> {
                 (canonical::NAME, [double], _) => self.plain(double),
                 (_, _, Some((time, Effect::Floor(grain)))) if is_time(time) => Some(scan::Expr::TimeFloor(grain)),
                 ("nullif", [value, unless], _) => self.null_if(value, unless),
-                (name, [text], _) if super::upgrade::has_substitute(name) => {
-                    Some(super::upgrade::read_or_fail(name, self.plain(text)?))
-                }
-                // Nodes of 0.2 lack this function.
-                (EMPTY_TO_NULL, [text], _) if !super::upgrade::is_at_least(Format::V0_3) => {
-                    self.null_if(text, &lit(""))
-                }
+                (_, arguments, _) if let Some(kept) = Kept::of(expr) => kept.apply(arguments, self.0),
                 (name, [left, right], _) if let Some(op) = CHECKED.iter().find(|op| op.1 == name) => {
                     arithmetic(left, op.2, right)
                 }
@@ -251,7 +243,7 @@ impl Translator<'_> {
         let kind = values::kind(call.func.return_field_from_args(types).ok()?.data_type())?;
         let name = call.name();
         let zone = Scalar::of(call).filter(|_| time::defines(name)).and_then(Scalar::zone);
-        // A subquery's constant column can leave a call of literals, which nodes of 0.3.0 compute for one row of a batch.
+        // A subquery's constant column can leave a call of literals.
         kernel::fold(kernel::call(name, arguments, kind, zone))
     }
 

@@ -5,8 +5,8 @@ use crate::{bounds, error::flow, functions, parse, walk};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        self, CaseWhen, Expr, GroupByExpr, Query, Select, SelectItem, VisitMut, VisitorMut, WindowFrameBound,
-        WindowFrameUnits, WindowSpec,
+        self, CaseWhen, Expr, GroupByExpr, Query, Select, SelectItem, VisitorMut, WindowFrameBound, WindowFrameUnits,
+        WindowSpec,
     },
 };
 use std::{collections::HashMap, mem, ops::ControlFlow};

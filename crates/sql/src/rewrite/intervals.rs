@@ -6,7 +6,7 @@ use crate::{
     error::{invalid, unsupported},
     functions::calendar::Length,
 };
-use baton_types::{Format, time::DAY};
+use baton_types::time::DAY;
 use datafusion::{
     arrow::datatypes::IntervalMonthDayNano,
     error::Result,
@@ -23,9 +23,8 @@ const MAX_FIELD_MILLIS: f64 = 1e15;
 impl Rewriter<'_> {
     /// Must run before the operands of `expr` are rewritten, while an interval is still as the query wrote it.
     pub(super) fn rewrite_intervals(&mut self, expr: &mut Expr) -> Result<()> {
-        let release = self.dialect.release;
         // A multiple that is added to a time has been taken apart with its sum. Any other becomes a difference of times.
-        if let Some((count, length)) = take_multiple(expr, release)? {
+        if let Some((count, length)) = take_multiple(expr)? {
             if length.months != 0 {
                 return Err(durations::no_fixed_length());
             }
@@ -44,15 +43,15 @@ impl Rewriter<'_> {
             }
             Expr::BinaryOp { left, op: op @ (BinaryOperator::Plus | BinaryOperator::Minus), right } => {
                 let sign = if *op == BinaryOperator::Minus { -1 } else { 1 };
-                let shift = match take_multiple(right, release)? {
+                let shift = match take_multiple(right)? {
                     Some(multiple) => Some((&mut *left, multiple)),
-                    None if sign == 1 => take_multiple(left, release)?.map(|multiple| (&mut *right, multiple)),
+                    None if sign == 1 => take_multiple(left)?.map(|multiple| (&mut *right, multiple)),
                     None => None,
                 };
                 if let Some((time, (count, length))) = shift {
                     let period = self.period(length, sign)?;
                     *expr = self.expand("time_shift($1, $2, $3)", [take(time), period, count])?;
-                } else if release >= Format::V0_3_1 {
+                } else {
                     keep_hours(left)?;
                     keep_hours(right)?;
                 }
@@ -65,7 +64,7 @@ impl Rewriter<'_> {
     /// A period does not tell days from hours. So where hours make whole days, it is hidden from [`crate::day_counts`].
     fn period(&mut self, length: Length, sign: i64) -> Result<Expr> {
         let text = string(period(length, sign));
-        let looks_like_days = length.millis != 0 && length.millis % DAY == 0 && self.dialect.release >= Format::V0_3_1;
+        let looks_like_days = length.millis != 0 && length.millis % DAY == 0;
         if looks_like_days { self.expand("named($1, '')", [text]) } else { Ok(text) }
     }
 }
@@ -111,29 +110,6 @@ pub(super) fn spell_out(interval: Interval, sign: i64) -> Result<Expr> {
     Ok(of_words(format!("{months} months {days} days {nanoseconds} nanoseconds")))
 }
 
-/// Writes an interval as releases before 0.3.1 did, whose summaries are found by that.
-pub(super) fn as_earlier(interval: Interval) -> Result<Expr> {
-    let Some(Length { months, millis, .. }) = earlier_length(&interval)? else { return Ok(Expr::Interval(interval)) };
-    Ok(of_words(match months {
-        0 if millis.abs() < DAY => format!("{millis} milliseconds"),
-        0 => format!("{} days {} milliseconds", millis / DAY, millis % DAY),
-        _ => format!("{months} months"),
-    }))
-}
-
-/// The length that those releases gave a literal, to the nearest millisecond. `None` if they left it to DataFusion.
-fn earlier_length(interval: &Interval) -> Result<Option<Length>> {
-    let (Some((sign, text)), Some(unit)) = (literal_text(&interval.value), &interval.leading_field) else {
-        return Ok(None);
-    };
-    if interval.last_field.is_none() && !is_countable(&unit.to_string(), text) {
-        return Ok(None);
-    }
-    let IntervalMonthDayNano { months, days, nanoseconds } = literal(interval, sign, text)?;
-    let millis = i64::from(days) * DAY + (nanoseconds as f64 / NANOS_PER_MILLI as f64).round() as i64;
-    Ok(Some(Length { months: months.into(), millis, ..Length::default() }))
-}
-
 fn of_words(words: String) -> Expr {
     Expr::Interval(Interval {
         value: Box::new(string(words)),
@@ -160,7 +136,7 @@ fn trailing_interval(mut expr: &mut Expr) -> Option<&mut Interval> {
 }
 
 /// Takes `n * INTERVAL '1' DAY` or `INTERVAL n DAY` apart, into the count and what is counted. Leaves anything else as it is.
-fn take_multiple(mut expr: &mut Expr, release: Format) -> Result<Option<(Expr, Length)>> {
+fn take_multiple(mut expr: &mut Expr) -> Result<Option<(Expr, Length)>> {
     while let Expr::Nested(inner) = expr {
         expr = inner;
     }
@@ -168,10 +144,6 @@ fn take_multiple(mut expr: &mut Expr, release: Format) -> Result<Option<(Expr, L
         Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => match (&mut **left, &mut **right) {
             (Expr::Interval(interval), count) | (count, Expr::Interval(interval)) => {
                 let Some((sign, text)) = literal_text(&interval.value) else { return Ok(None) };
-                if release < Format::V0_3_1 {
-                    let length = earlier_length(interval)?.map_or_else(|| Length::in_words(text).map(in_hours), Ok)?;
-                    return Ok(Some((take(count), length)));
-                }
                 let value = literal(interval, sign, text)?;
                 let (months, millis) = (value.months.into(), durations::whole_millis(value)?);
                 let days = if is_in_hours(interval) { 0 } else { value.days.into() };

@@ -5,10 +5,9 @@
 
 use super::{Rewriter, arguments, digits, number, take, text};
 use crate::error::{invalid, unsupported};
-use baton_types::Format;
 use datafusion::{
     error::{DataFusionError, Result},
-    sql::sqlparser::ast::{BinaryOperator, Expr, Ident, UnaryOperator},
+    sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator},
 };
 
 /// The functions that give a sketch, or that show one.
@@ -28,8 +27,6 @@ const BIN: &str = "COUNT(CASE WHEN $1 > $2 AND $1 <= $3 THEN 1 END)";
 /// For ends that are computed. If they are not in order, a remark is cast to a number, which fails and shows that remark.
 const CHECKED_BIN: &str = "COUNT(CASE WHEN $1 > $2 AND $1 <= $3 THEN 1 ELSE CAST(CASE WHEN ($2 <= $3) IS NOT TRUE \
     THEN 'split points of DS_HISTOGRAM that do not ascend' END AS BIGINT) END)";
-/// A function that no query can name, since a name with a space needs quotes.
-const EARLIER_HISTOGRAM: &str = "earlier ds_histogram";
 
 /// The value of a number that is written out, with or without quotes.
 fn signed_number(expr: &Expr) -> Option<f64> {
@@ -37,19 +34,6 @@ fn signed_number(expr: &Expr) -> Option<f64> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => signed_number(expr).map(|it| -it),
         other => digits(other).or_else(|| text(other))?.parse().ok(),
     }
-}
-
-/// If `term` is a histogram whose split points may be refused, lets it count as earlier releases did, and returns its value.
-pub fn as_earlier_histogram(term: &mut Expr) -> Option<&mut Expr> {
-    let Expr::Function(call) = term else { return None };
-    let is_histogram = call.name.to_string().eq_ignore_ascii_case("ds_histogram");
-    let splits: Option<Vec<_>> = arguments(call).into_iter().skip(1).map(|it| signed_number(it)).collect();
-    if !is_histogram || splits.is_some_and(|it| it.is_sorted()) {
-        return None;
-    }
-    call.name = Ident::new(EARLIER_HISTOGRAM).into();
-    let Expr::Function(sketch) = arguments(call).into_iter().next()? else { return None };
-    arguments(sketch).into_iter().next()
 }
 
 pub fn refusal() -> DataFusionError {
@@ -157,12 +141,11 @@ impl Rewriter<'_> {
                 self.list(items)?
             }
             // With one number Druid takes it for a count of bins, which would need the values' range first.
-            ("ds_histogram" | EARLIER_HISTOGRAM, [sketch, splits @ ..]) if splits.len() > 1 => {
+            ("ds_histogram", [sketch, splits @ ..]) if splits.len() > 1 => {
                 let sketch = quantiles(sketch)?;
                 let mut items = vec![self.read(&sketch, "COUNT(CASE WHEN $1 <= $2 THEN 1 END)", &[splits[0]])?];
                 for ends in splits.windows(2) {
                     let form = match signed_number(ends[0]).zip(signed_number(ends[1])) {
-                        _ if self.dialect.release < Format::V0_3_1 || name == EARLIER_HISTOGRAM => BIN,
                         Some((low, high)) if low <= high => BIN,
                         Some(_) => return Err(invalid("the split points of DS_HISTOGRAM must ascend")),
                         None => CHECKED_BIN,

@@ -24,7 +24,6 @@ const ALLOWED: Options = Options {
     estimate: true,
     estimate_rows: None,
     row_limit: None,
-    beyond_nodes: None,
     dialect: baton_sql::Dialect::BATON,
 };
 const PLAIN: Sampling = Sampling { method: Method::UNWEIGHTED, level: 6 };

@@ -175,8 +175,10 @@ impl Snapshot for Fixture {
         *self.format.lock()
     }
 
-    fn undeclared_summaries(&self, _: &str) -> Vec<Arc<Summary>> {
-        self.undeclared_summaries.lock().clone()
+    fn kept_summaries(&self, _: &str) -> Vec<Arc<Summary>> {
+        let (spec, mut summaries) = (self.spec.lock(), self.undeclared_summaries.lock().clone());
+        summaries.extend(spec.summaries.iter().filter_map(|it| it.definition(&spec).unwrap()));
+        summaries
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
@@ -196,9 +198,9 @@ impl Snapshot for Fixture {
             self.format().check(scan).map_err(|error| QueryError::Unsupported(error.to_string()))?;
         }
         let gone = scan.intervals.intersect(&self.rolled_up.lock());
-        let mut summaries = self.undeclared_summaries.lock().clone();
-        summaries.extend(self.spec.lock().summaries.iter().filter_map(|it| it.compiled.clone()));
-        if !gone.is_empty() && !summaries.iter().any(|it| baton_scan::summary::answers(it, &scan.scan)) {
+        if !gone.is_empty()
+            && !self.kept_summaries(&scan.table).iter().any(|it| baton_scan::summary::answers(it, &scan.scan))
+        {
             let missing =
                 |interval| baton_types::Missing { table: scan.table.clone(), interval, reason: String::new() };
             return Err(QueryError::RowsGone(gone.iter().map(missing).collect()));

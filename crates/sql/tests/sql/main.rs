@@ -9,6 +9,7 @@ mod formulas;
 mod functions;
 mod generated;
 mod hostile;
+mod kept;
 mod moving;
 mod path_columns;
 mod shares;

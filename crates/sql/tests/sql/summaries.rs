@@ -1,7 +1,7 @@
 //! The SQL in a table file's summaries.
 
 use crate::fixture::{ENGINE, NESTED_SPEC, SPEC};
-use baton_types::{DeclaredSummary, Format, Summary, TableSpec};
+use baton_types::{DeclaredSummary, Summary, TableSpec};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -37,37 +37,5 @@ async fn a_definition_survives_being_written_as_sql() {
         let summary = compile(table, serde_json::from_value(case).unwrap()).await;
         let written = DeclaredSummary::of(&summary);
         assert_eq!(compile(table, written.clone()).await, summary, "{written:?}");
-    }
-}
-
-#[tokio::test]
-async fn an_update_keeps_an_interval_as_an_earlier_release_read_it() {
-    let declared = |key| serde_json::from_value(json!({"by": [key], "aggregates": ["COUNT(*)"]})).unwrap();
-    let misread = "TIME_FLOOR(__time + -INTERVAL '5 hours 30 minutes', 'P1D')";
-    let earlier = compile(SPEC, declared("TIME_FLOOR(__time + INTERVAL '-270 minutes', 'P1D')")).await;
-    let mut current = TableSpec::from_json(SPEC).unwrap();
-    current.keep.raw = Some(serde_json::from_value(json!("30d")).unwrap());
-    current.summaries = vec![declared(misread)];
-    let mut next = ENGINE.compile_summaries(current.clone()).await.unwrap();
-    assert_ne!(next.summaries[0].compiled.as_ref(), Some(&earlier));
-    current.summaries[0].compiled = Some(earlier.clone());
-    ENGINE.keep_earlier_definitions(&mut next, &current, Format::NEWEST).await;
-    assert_eq!(next.summaries[0].compiled, Some(earlier));
-}
-
-#[tokio::test]
-async fn an_update_keeps_an_earlier_definition_if_days_without_raw_rows_may_have_it() {
-    let declared = |key| serde_json::from_value(json!({"by": [key], "aggregates": ["COUNT(*)"]})).unwrap();
-    let earlier = compile(SPEC, declared(r#"LOWER("substr"(domain, 2))"#)).await;
-    for (raw, format, is_kept) in
-        [(true, Format::NEWEST, true), (false, Format::V0_2, true), (false, Format::NEWEST, false)]
-    {
-        let mut current = TableSpec::from_json(SPEC).unwrap();
-        current.keep.raw = raw.then(|| serde_json::from_value(json!("30d")).unwrap());
-        current.summaries = vec![declared("LOWER(SUBSTRING(domain, 2))")];
-        let mut next = ENGINE.compile_summaries(current.clone()).await.unwrap();
-        current.summaries[0].compiled = Some(earlier.clone());
-        ENGINE.keep_earlier_definitions(&mut next, &current, format).await;
-        assert_eq!(next.summaries[0].compiled.as_ref() == Some(&earlier), is_kept, "{raw} {format}");
     }
 }

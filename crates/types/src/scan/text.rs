@@ -152,6 +152,9 @@ impl Style {
                 (Self::Sql, _) => format!("(({}) IS NOT TRUE)", filter(inner)),
             },
             Filter::IsNull(value) => format!("{} IS NULL", expr(value)),
+            Filter::In(call @ Expr::Call(_), list) if self == Self::Sql && *list == [Value::Boolean(true)] => {
+                expr(call)
+            }
             Filter::In(value, list) => {
                 format!("{} IN ({})", expr(value), join(list.iter().map(|it| self.literal(it, value.kind())), ", "))
             }

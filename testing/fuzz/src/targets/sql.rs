@@ -113,7 +113,6 @@ impl Target for Queries {
             estimate: input.len().is_multiple_of(5),
             estimate_rows: None,
             row_limit: None,
-            beyond_nodes: None,
             dialect: baton_sql::Dialect::BATON,
         };
         let run = |sql| self.engine.run(sql, &[], options, self.snapshot.clone());
