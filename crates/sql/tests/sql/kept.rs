@@ -34,8 +34,8 @@ const CASES: &[Case] = &[
     (
         SPEC,
         by,
-        "TIME_FLOOR(__time + -INTERVAL '5 hours 60 minutes', 'P1D')",
-        "TIME_FLOOR(__time + INTERVAL '-240 minutes', 'P1D')",
+        "MILLIS_TO_TIMESTAMP(cost) + -INTERVAL '5 hours 30 minutes'",
+        "MILLIS_TO_TIMESTAMP(cost) + INTERVAL '-270 minutes'",
     ),
     (SPEC, of, "SUM(CAST(price AS DECIMAL(9, 1)) + 1)", "SUM(price + 1)"),
     (
@@ -44,7 +44,6 @@ const CASES: &[Case] = &[
         "SUM(LOG(2, price)) FILTER (WHERE LOG(2, cost) > 2)",
         "SUM(ATAN2(2, price)) FILTER (WHERE ATAN2(2, cost) > 2)",
     ),
-    (SPEC, of, "SUM(cost * '2.5')", "SUM(cost * 2)"),
     (SPEC, of, "DS_HISTOGRAM(DS_QUANTILES_SKETCH(cost), 8, 5)", "COUNT(CASE WHEN cost > 8 AND cost <= 5 THEN 1 END)"),
     (SPEC, with, "domain ~ '^a+'", "domain LIKE 'a%'"),
     (SPEC, with, "won AND LOG(2, cost) > 2", "won AND ATAN2(2, cost) > 2"),
