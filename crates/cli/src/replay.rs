@@ -31,11 +31,7 @@ pub async fn run(client: &Client, table: &str, yes: bool) -> anyhow::Result<Stri
 }
 
 async fn next_batch(client: &Client, table: &str, up_to: &Value, yes: bool) -> Result<Value, Failure> {
-    let (path, mut body) = (["tables", table, "replay"], json!({"up_to": up_to}));
-    // Brokers before 0.3.1 refuse the field.
-    if yes {
-        body["confirm"] = true.into();
-    }
+    let (path, body) = (["tables", table, "replay"], json!({"up_to": up_to, "confirm": yes}));
     for _ in 1..TRIES {
         match client.post_change(&path, &body).await {
             Err(Failure::Refused(_) | Failure::Busy(_)) => {}

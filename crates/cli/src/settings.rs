@@ -51,9 +51,6 @@ pub struct Settings {
     /// What one query may hold on a broker above its scans, with its result [default: 512MiB, or 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<Size>,
-    /// It has no effect any more, and is accepted so that a node of an earlier release can be upgraded with its settings
-    #[arg(long, hide = true)]
-    recheck_interval: Option<Span>,
     #[command(flatten)]
     pub security: Security,
     #[command(flatten)]

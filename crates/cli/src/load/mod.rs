@@ -212,15 +212,9 @@ async fn with_stored_formulas(client: &Client, spec: TableSpec) -> anyhow::Resul
     if !spec.has_sql() {
         return Ok(spec);
     }
-    match client.send(client.request(Method::GET, &["tables", &spec.name]).query(&[("formulas", true)])).await {
-        Ok(reply) => {
-            let encoded = reply["formulas"].as_str().context("the broker did not give the table's formulas")?;
-            Ok(TableSpec { formulas: format::decode(&BASE64_STANDARD.decode(encoded)?)?, ..spec })
-        }
-        // A broker of an earlier release has only their text to give.
-        Err(Failure::Refused(_)) => with_formulas(spec).await,
-        Err(failure) => Err(failure.into()),
-    }
+    let reply = client.send(client.request(Method::GET, &["tables", &spec.name]).query(&[("formulas", true)])).await?;
+    let encoded = reply["formulas"].as_str().context("the broker did not give the table's formulas")?;
+    Ok(TableSpec { formulas: format::decode(&BASE64_STANDARD.decode(encoded)?)?, ..spec })
 }
 
 /// Compiles the `as` and `where` of a table file.
@@ -306,7 +300,7 @@ impl Load {
     }
 
     /// Fails if the table no longer makes the rows that `declared` made. The catalog abandons the loads that are under
-    /// way at such an update, but not one that begins just after it, and none while an upgrade is unfinished.
+    /// way at such an update, but not one that begins just after it.
     async fn check_definition(&self, declared: &TableSpec) -> anyhow::Result<()> {
         let request = || definition_request(&self.client, &self.table);
         let present = serde_json::from_value(self.client.send_with_retries(CHANGE_RETRY_TIMEOUT, request).await?)?;
