@@ -55,10 +55,6 @@ impl RestrictedSnapshot {
         let Some(rows) = self.caller.rows(&asked.table, Right::Read)? else { return Ok(Cow::Borrowed(asked)) };
         self.filtered.store(true, Ordering::Relaxed);
         let filter = Filter::restricted(rows.clone(), asked.scan.filter.clone());
-        // Until an upgrade is finished, some nodes may know only a plain `AND`. The row filter comes first in it, so that
-        // the query's own conditions cannot fail on a hidden row.
-        let is_known = self.format() >= Format::V0_3_1;
-        let filter = if is_known { filter } else { Filter::All(filter.conjuncts().into_iter().cloned().collect()) };
         Ok(Cow::Owned(TableScan { scan: Arc::new(Scan { filter, ..Scan::clone(&asked.scan) }), ..asked.clone() }))
     }
 

@@ -341,7 +341,8 @@ impl Broker {
 
     /// Whether this broker has read the catalog at least once.
     pub fn is_ready(&self) -> bool {
-        self.replica.newest().version > Version::default()
+        let catalog = self.replica.newest();
+        catalog.version > Version::default() && !catalog.needs_migration()
     }
 
     /// The newest version seen so far: at least as new as any that [`Self::head`] has given, but no query's pin.
@@ -353,11 +354,19 @@ impl Broker {
     pub async fn head(&self) -> Result<Arc<Catalog>, QueryError> {
         let give_up = Instant::now() + HEAD_TIMEOUT;
         loop {
-            match self.replica.head().await {
+            let obstacle = match self.replica.head().await {
+                Ok(catalog) if catalog.needs_migration() => {
+                    "the catalog has not been migrated yet; start the coordinators with this release \
+                     (docs/guides/upgrading.md)"
+                        .into()
+                }
                 Ok(catalog) => return Ok(catalog),
-                Err(error) if Instant::now() >= give_up => return Err(QueryError::Unavailable(error.to_string())),
-                Err(_) => sleep(HEAD_RETRY_PAUSE).await,
+                Err(error) => error.to_string(),
+            };
+            if Instant::now() >= give_up {
+                return Err(QueryError::Unavailable(obstacle));
             }
+            sleep(HEAD_RETRY_PAUSE).await;
         }
     }
 
@@ -472,19 +481,8 @@ impl Broker {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
         let head = self.head().await?;
         // A leader of an earlier release does not know what is new, so it cannot be the one to refuse it.
-        if !matches!(op, Op::FinishUpgrade(_) | Op::DropTableIfUnchanged { .. }) {
-            head.format.check(&op).map_err(|error| baton_catalog::Refusal::Invalid(error.to_string()))?;
-        }
+        head.format.check(&op).map_err(|error| baton_catalog::Refusal::Invalid(error.to_string()))?;
         let request = Propose { stamp: head.version, id, op, receipt, clock: self.env.now() };
-        if let Op::DropTableIfUnchanged { table, .. } = request.op {
-            return match self.leader.call(request.clone(), ADMIN_TIMEOUT).await {
-                // A leader of an earlier release can only drop without a condition.
-                Err(error) if error.is_unreadable_request() => {
-                    self.leader.call(Propose { op: Op::DropTable(table), ..request }, ADMIN_TIMEOUT).await
-                }
-                outcome => outcome,
-            };
-        }
         self.leader.call(request, if loads { LOAD_TIMEOUT } else { ADMIN_TIMEOUT }).await
     }
 

@@ -10,8 +10,7 @@ use baton_holder::DeepStore;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    EnvExt, Format, HiddenRows, Interval, LoadId, Millis, OFFSET, Offset, Reservation, SpecError, TIME, TableSpec,
-    Version,
+    EnvExt, HiddenRows, Interval, LoadId, Millis, OFFSET, Offset, Reservation, SpecError, TIME, TableSpec, Version,
 };
 use baton_wire::CallError;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -53,8 +52,7 @@ impl Broker {
     /// time than staging it anew, in which the next of a run of deletions would overtake it.
     pub async fn catch_replay_up(&self, table: &Table, staged: &mut StagedReplay) -> bool {
         let (Ok(head), Some(files)) = (self.head().await, staged.files.clone()) else { return false };
-        let is_unchanged =
-            |newest: &&Arc<Table>| head.format >= Format::V0_3_1 && newest.declared_at == table.declared_at;
+        let is_unchanged = |newest: &&Arc<Table>| newest.declared_at == table.declared_at;
         let Some(newest) = head.tables.get(&table.id).filter(is_unchanged) else { return false };
         let hide = |(interval, filter)| HiddenRows { interval, below: None, filter, blank: Vec::new() };
         let hidden: Vec<_> = newest.overtaking(&staged.replay).into_iter().map(hide).collect();

@@ -345,6 +345,11 @@ impl Step<'_> {
 }
 
 impl Catalog {
+    /// Whether its format is too old for this build's roles to work on. [`Op::FinishUpgrade`] to the previous format mends that.
+    pub fn needs_migration(&self) -> bool {
+        self.version > Version::default() && self.format < Format::PREVIOUS
+    }
+
     /// Returns the version that `commit` makes of this one. The commit's writer has checked it, so a refusal means
     /// damage or a bug.
     pub fn apply(&self, commit: Commit) -> Result<Self, Refusal> {
@@ -510,15 +515,8 @@ impl Draft {
     pub fn add(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<(), Refusal> {
         let mut next = self.next.clone();
         let mut retired = Vec::new();
-        let mut ops: Vec<_> = ops.into_iter().collect();
-        for op in &mut ops {
-            // Nodes of an earlier release must be able to apply the commit, so only its writer checks the condition.
-            if let Op::DropTableIfUnchanged { table, declared_at } = *op
-                && next.format < Format::V0_3_1
-            {
-                next.tables.get(&table).map_or(Ok(()), |it| it.require_declared_at(declared_at))?;
-                *op = Op::DropTable(table);
-            }
+        let ops: Vec<_> = ops.into_iter().collect();
+        for op in &ops {
             crate::rules::check(&next, op)?;
             next.perform(op.clone(), self.commit.nonce, &mut retired)?;
             crate::size::check(&self.next, &next, op)?;

@@ -4,7 +4,7 @@
 //! that replay makes (`perform` and `sound`) must never become stricter within a format. New limits go here.
 
 use crate::{Catalog, Grant, Op, Refusal, Role, Table, TableOp, UserOp, commit::require, decode, encode};
-use baton_types::{Choices, ColumnType, Content, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
+use baton_types::{Choices, Content, Format, SpecError, TableSpec, format::RELEASE, scan::Filter};
 use bytes::Bytes;
 use serde::Serialize;
 
@@ -30,9 +30,6 @@ pub(crate) fn invalid(error: SpecError) -> Refusal {
 /// Whether `op` may be added to a draft that has made `catalog` so far. `perform` refuses ops on what does not exist.
 pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
     catalog.format.check(op).map_err(|error| Refusal::Invalid(error.to_string()))?;
-    if let Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) = op {
-        check_further_timestamps(catalog.format, spec)?;
-    }
     match op {
         Op::FinishUpgrade(format) => {
             require!(
@@ -65,27 +62,12 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
     }
 }
 
-/// Release 0.2 has the type `timestamp`, so its schema does not show that it reads only `__time` as a time.
-fn check_further_timestamps(format: Format, spec: &TableSpec) -> Result<(), Refusal> {
-    require!(
-        format >= Format::V0_3 || spec.columns.iter().all(|it| it.kind != ColumnType::Timestamp || it.name == TIME),
-        Invalid,
-        "a timestamp column other than __time cannot be used until `baton upgrade finish` has been run (docs/guides/upgrading.md)"
-    );
-    Ok(())
-}
-
 /// The rules about what an op may do to days that are rolled up, or are about to be.
-fn check_rolled_up_days(format: Format, table: &Table, op: &TableOp) -> Result<(), Refusal> {
+fn check_rolled_up_days(table: &Table, op: &TableOp) -> Result<(), Refusal> {
     match op {
-        TableOp::Delete { interval, filter, .. } if format >= Format::V0_3_1 => {
+        TableOp::Delete { interval, filter, .. } => {
             table.choices_lost_to(*interval, filter, false)?;
         }
-        TableOp::Forget { forget, .. } if format < Format::V0_3_1 => require!(
-            !forget.columns.is_empty(),
-            Invalid,
-            "name the columns to forget; drop_summaries cannot go without until `baton upgrade finish` has been run"
-        ),
         TableOp::RollUp { inputs, outputs, .. } => {
             let has_raw_rows = inputs.iter().filter_map(|id| table.timeline.get(*id)).any(|it| !it.is_rolled_up());
             let mut leaves = outputs.iter().filter(|file| matches!(file.content, Content::Summaries(_)));
@@ -98,7 +80,7 @@ fn check_rolled_up_days(format: Format, table: &Table, op: &TableOp) -> Result<(
 }
 
 fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), Refusal> {
-    check_rolled_up_days(catalog.format, table, op)?;
+    check_rolled_up_days(table, op)?;
     if let TableOp::Forget { interval, forget, .. } = op {
         catalog.check_forgetting(table, *interval, &forget.columns)?;
     }
@@ -131,11 +113,6 @@ impl Catalog {
     /// Whether `table` may get the definition `next`.
     pub fn check_update(&self, table: &Table, next: &TableSpec) -> Result<(), Refusal> {
         require!(next.name == table.spec.name, Invalid, "name: a table cannot be renamed");
-        require!(
-            self.format >= Format::V0_3 || table.spec.has_same_logs_as(next),
-            Invalid,
-            "source: a table's topics cannot change until `baton upgrade finish` has been run"
-        );
         table.spec.validate_change(next).map_err(invalid)?;
         self.check_row_filters(next)?;
         table.check_widened_keys(next)?;

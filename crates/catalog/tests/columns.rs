@@ -134,9 +134,8 @@ fn a_table_gets_the_new_decoding_when_the_upgrade_is_finished_and_its_tail_keeps
 }
 
 #[test]
-fn a_drop_checks_its_revision_before_the_upgrade_is_finished_too() {
+fn a_drop_checks_its_revision() {
     let mut rig = Rig::new(json!({}));
-    rig.0.format = Format::V0_3;
     let drop = |rig: &Rig| Op::DropTableIfUnchanged { table: rig.table().id, declared_at: rig.table().declared_at };
     let stale = drop(&rig);
     rig.update(json!([{"name": "cost", "type": "long"}]), json!({})).unwrap();

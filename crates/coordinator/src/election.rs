@@ -4,7 +4,7 @@
 //! The nodes vote with their heartbeats, by saying whether any leader welcomes them. So it does not matter whether a
 //! standby can hear the leader, and a leader that is alive but of no use to anybody loses its place.
 
-use crate::{context::Context, leadership::Leadership, members::Votes};
+use crate::{context::Context, leadership::Leadership, members::Votes, upgrade};
 use baton_catalog::{Catalog, Draft, Op};
 use baton_types::{Epoch, Version};
 use parking_lot::Mutex;
@@ -106,10 +106,11 @@ pub(crate) async fn run(context: Arc<Context>, current: Arc<Mutex<Option<Arc<Lea
         if (is_vacant(&seen) || candidate.should_claim(seen.epoch, seen.version, votes, now))
             && let Ok(head) = context.replica.head().await
             && (is_vacant(&head) || head.epoch == seen.epoch && (votes.is_majority() || head.version == seen.version))
+            && let Ok(migration) = upgrade::migration(&context, &head).await
         {
             let mut draft = Draft::new(&head, context.env.now(), context.env.random());
             let claim = [Op::Lead { address: address.clone() }, Op::Register(context.config.node.clone())];
-            draft.add(claim).expect("a claim is never refused");
+            draft.add(claim.into_iter().chain(migration)).expect("a claim is never refused");
             let asked = Instant::now();
             if let Ok(catalog) = context.replica.commit(draft).await {
                 tracing::info!(epoch = %catalog.epoch, poll = ?votes, "this coordinator leads");

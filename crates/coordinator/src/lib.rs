@@ -162,7 +162,7 @@ impl Handler for Coordinator {
             Request::Propose(proposal) => answer::<Propose>(self.leadership()?.propose(proposal).await?),
             Request::GetStatus(_) => answer::<GetStatus>(self.leadership()?.status().await?),
             Request::GetProblems(_) => answer::<GetProblems>(self.context.cluster_problems()),
-            Request::GetFormat(_) => answer::<GetFormat>(upgrade::cluster_format(&self.context.replica).await?),
+            Request::GetFormat(_) => answer::<GetFormat>(upgrade::cluster_format(&self.context).await?),
             Request::CannotStart(CannotStart { node, reason }) => {
                 self.context.node_problems.lock().note_refusal(&node, &reason, Instant::now());
                 answer::<CannotStart>(())

@@ -3,7 +3,7 @@
 use crate::term::Term;
 use baton_catalog::{LongQuery, Op, QueryOp, QueryState};
 use baton_types::{
-    Format, Millis, QueryId, Version,
+    Millis, QueryId, Version,
     time::{DAY, MINUTE},
 };
 use futures::future::join_all;
@@ -47,7 +47,7 @@ pub(crate) async fn end_lapsed(term: Arc<Term>) {
                 QueryOp::Report(QueryState::failed("unavailable", LAPSED))
             } else if !query.is_running() && kept_for >= RESULT_RETENTION {
                 QueryOp::Forget
-            } else if unrecorded >= record_every && catalog.format >= Format::V0_3_1 {
+            } else if unrecorded >= record_every {
                 QueryOp::KeptFor { changed: query.changed, time: kept_for }
             } else {
                 continue;

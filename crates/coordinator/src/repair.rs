@@ -11,7 +11,7 @@ use crate::{
     term::{TICK, Term},
 };
 use baton_catalog::{Role, TableOp};
-use baton_types::{FileId, Format, NodeId};
+use baton_types::{FileId, NodeId};
 use baton_wire::{CallError, Inventory, Ping, Release, TransportExt};
 use futures::future::join_all;
 use std::{
@@ -134,9 +134,7 @@ async fn release(repair: Arc<Repair>, server: NodeId, incarnation: u64, mut file
     }
     let time_limit = time_limit(spare.iter().map(|file| file.bytes).sum());
     // A long query reads the files of its version from deep storage, so their originals must be good before the copies go.
-    let is_leased = |file: &FileId| {
-        head.format >= Format::V0_3 && head.long_queries.values().any(|query| query.may_read(*file, head.version))
-    };
+    let is_leased = |file: &FileId| head.long_queries.values().any(|query| query.may_read(*file, head.version));
     let (leased, garbage) = garbage.into_iter().partition(is_leased);
     let release = Release { turn, epoch: term.epoch, incarnation, garbage, spare, leased };
     _ = term.call(server, release, time_limit).await;

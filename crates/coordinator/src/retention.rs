@@ -4,9 +4,9 @@
 //! predecessors committed, so a change of leader can delay a deletion, and never hastens one.
 
 use crate::term::Term;
-use baton_catalog::{KeptRejects, Op, PacedClock, Table, TableOp, Tick, WallEvidence};
+use baton_catalog::{Op, PacedClock, Table, TableOp, Tick, WallEvidence};
 use baton_types::{
-    EnvExt, Format, Interval, Millis, TableId, TableSpec, Version,
+    EnvExt, Interval, Millis, TableId, TableSpec, Version,
     time::{DAY, MINUTE, SECOND},
 };
 use futures::future::join_all;
@@ -291,10 +291,6 @@ pub(crate) async fn expire(term: Arc<Term>) {
             if is_untidy {
                 ops.push(TableOp::Tidy);
             }
-            // From format 8 on, rejected events age by the ticks themselves.
-            let clock = table.expiry.clock.filter(|_| catalog.format < Format::V0_3_1);
-            let outlived = clock.map(|clock| clock.irreversible_now().saturating_sub(KeptRejects::LIFETIME));
-            ops.extend(outlived.filter(|time| table.has_rejects_before(*time)).map(TableOp::ForgetRejects));
             if !ops.is_empty() {
                 changes.push((table.id, ops));
             }

@@ -1,40 +1,64 @@
 //! Keeps the cluster's format one that every node can read. See docs/guides/upgrading.md.
 
 use crate::{
+    context::Context,
     members::Members,
     term::{TICK, Term},
 };
-use baton_catalog::{Catalog, CatalogError, Refusal, Replica, Role};
+use baton_catalog::{Catalog, CatalogError, Op, Refusal};
 use baton_types::{Format, Version};
-use baton_wire::{CallError, HEARTBEAT, Heartbeat};
+use baton_wire::{CallError, HEARTBEAT, Heartbeat, Ping, TransportExt};
+use futures::future::join_all;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// How long the end of an upgrade waits for a new heartbeat from every node.
+/// How long a migration or the end of an upgrade waits for a new heartbeat from every node.
 const HEARTBEATS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node may take to greet. It is short, since a node that asks for the cluster's format waits for it.
+const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Refuses the heartbeat of a node that cannot read the cluster's format. Such a node is never heard, so it gets no work.
 pub(crate) fn admit(beat: &Heartbeat, catalog: &Catalog) -> Result<(), CallError> {
     if beat.build.format < catalog.format {
-        return Err(CallError::Failed(format!("Baton {} is too old for this cluster", beat.build.release)));
+        let advice = "start this node with the new binary (docs/guides/upgrading.md)";
+        return Err(CallError::Failed(format!("Baton {} is too old for this cluster; {advice}", beat.build.release)));
     }
     Ok(())
 }
 
 /// The cluster's format as of the head, even if this coordinator is too old to read that head.
-pub(crate) async fn cluster_format(replica: &Replica) -> Result<Format, CallError> {
-    match replica.head().await {
+pub(crate) async fn cluster_format(context: &Context) -> Result<Format, CallError> {
+    match context.replica.head().await {
         Ok(head) if head.version == Version::default() => Err(CallError::NotLeader),
+        Ok(head) if head.needs_migration() => require_no_outdated_node(context, &head).await.map(|()| head.format),
         Ok(head) => Ok(head.format),
         Err(CatalogError::TooNew(format)) => Ok(format),
         Err(error) => Err(CallError::Failed(error.to_string())),
     }
 }
 
-/// Whether there are nodes of this role, and each has said in its last heartbeat that it reads `format`.
-pub(crate) fn runs_release(catalog: &Catalog, members: &Members, role: Role, format: Format) -> bool {
-    let mut nodes = catalog.nodes.values().filter(|node| node.role == role).peekable();
-    nodes.peek().is_some() && nodes.all(|node| members.beat(&node.name).is_some_and(|beat| beat.build.format >= format))
+/// The op that a claim of `head` must include, so that no term works on a format before the previous one. It fails while
+/// a node runs that could not follow. A silent node is no obstacle, since [`admit`] keeps it out if it comes back unchanged.
+pub(crate) async fn migration(context: &Context, head: &Catalog) -> Result<Option<Op>, CallError> {
+    if !head.needs_migration() {
+        return Ok(None);
+    }
+    sleep(HEARTBEATS_TIMEOUT).await;
+    require_no_outdated_node(context, head).await?;
+    Ok(Some(Op::FinishUpgrade(Format::PREVIOUS)))
+}
+
+/// Some releases show their age in their heartbeats, and others already in their greeting.
+async fn require_no_outdated_node(context: &Context, catalog: &Catalog) -> Result<(), CallError> {
+    let checks = catalog.nodes.values().map(async |node| {
+        let is_heard = context.members.lock().beat(&node.name).is_some_and(|it| it.build.format < Format::PREVIOUS);
+        let ping = context.transport.call(&node.address, Ping, GREETING_TIMEOUT);
+        if is_heard || matches!(ping.await, Err(CallError::Outdated(_))) {
+            return Err(CallError::Outdated(node.name.clone()));
+        }
+        Ok(())
+    });
+    join_all(checks).await.into_iter().collect()
 }
 
 /// Waits until every node has said anew that it reads `format`. An earlier heartbeat, or one that is on its way now, may be

@@ -19,7 +19,7 @@ use crate::{
 };
 use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
 use baton_log::{LogError, Stream};
-use baton_types::{Epoch, FileId, Format, Millis, Offset};
+use baton_types::{Epoch, FileId, Millis, Offset};
 use baton_wire::ReleaseLogLater;
 use metrics::counter;
 use serde::Serialize;
@@ -130,11 +130,7 @@ impl PartitionLeader {
             charge: _until_saved,
         } = unsaved;
         let rows = file.as_ref().map_or(0, |(file, _)| file.rows());
-        let UnstoredRecords { rejected, samples, mut records, filtered, too_old } = unstored;
-        if self.saver.format() < Format::V0_3 {
-            // Nodes of release 0.2 cannot read a checkpoint that keeps its rejected records.
-            records.clear();
-        }
+        let UnstoredRecords { rejected, samples, records, filtered, too_old } = unstored;
         let segments = self.saver.store_segments(state, WriteKind::Checkpoint, Packing::ThisTick, Vec::from_iter(file));
         let (files, rejects, records) =
             tokio::join!(biased; segments, self.store_rejects(state, samples), self.store_rejects(state, records));
@@ -154,7 +150,7 @@ impl PartitionLeader {
                 too_old,
                 accepted_from,
                 digest,
-                landmarks: landmarks.filter(|_| self.saver.format() >= Format::V0_3_1),
+                landmarks,
             })
         };
         self.saver.save(state, WriteKind::Checkpoint, &offsets, files, checkpoint).await?;
@@ -189,7 +185,7 @@ impl PartitionLeader {
             };
             // In another log this offset means something else. A log that is told which one is meant sees to that itself.
             // Otherwise the log may be another one while reading fails.
-            let expected = tail.log.filter(|_| self.saver.format() >= Format::V0_3_1);
+            let expected = tail.log;
             let is_safe = expected.is_some() || tail.stop.is_none() && state.status.lock().reading.is_none();
             let offset = tail.log_offset(cut);
             if offset > Offset::default() && is_safe && tail.former_log_at(cut).is_none() {

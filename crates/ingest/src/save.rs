@@ -12,7 +12,7 @@ use crate::{
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
 use baton_storage::StoreError;
-use baton_types::{FileRef, Format, Offsets, SegmentMeta};
+use baton_types::{FileRef, Offsets, SegmentMeta};
 use baton_wire::{CallError, Leader, Save};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -47,11 +47,6 @@ pub struct Saver {
 impl Saver {
     pub fn new(context: Arc<Context>, coordinator: Arc<Leader>, packer: Arc<Packer>) -> Self {
         Self { context, coordinator, packer }
-    }
-
-    /// The newest format that commits may use.
-    pub fn format(&self) -> Format {
-        self.coordinator.format()
     }
 
     /// Makes one attempt to write a file as an object of its own.

@@ -12,7 +12,7 @@ use baton_log::{
     LogError, Place, Stream,
     divergence::{self, Change, Evidence},
 };
-use baton_types::{Epoch, Format, Offset, Offsets, Partition};
+use baton_types::{Epoch, Offset, Offsets, Partition};
 use futures::future::OptionFuture;
 use std::time::Duration;
 use tokio::{
@@ -87,7 +87,7 @@ impl Stopper<'_> {
                 if is_first_look_better(&found) && !self.is_put_right(tail, stop, evidence).await {
                     return;
                 }
-                Stop { reason: self.reason_to_go_on(tail, evidence).into(), ..found }
+                Stop { reason: Self::reason_to_go_on(evidence).into(), ..found }
             }
         };
         if is_news(&found) {
@@ -109,17 +109,12 @@ impl Stopper<'_> {
     }
 
     /// What the status says of a log that goes on from `saved` again.
-    fn reason_to_go_on(&self, tail: &Tail, evidence: Evidence) -> &'static str {
-        match self.stream(tail) {
-            _ if evidence == Evidence::None => {
-                "the log goes on from where reading stopped, and a skip reads on there; but it has none of the records that \
-                 were read, so whether it has lost events cannot be known"
-            }
-            (Stream::Builtin(_), _) if self.saver.format() < Format::V0_3_1 => {
-                "the log has its disk again, and a skip reads on where reading stopped; but events that were appended \
-                 while it ran on another disk are not on this one, so send them again"
-            }
-            _ => "the log had lost events, but has them again, so a skip loses nothing",
+    fn reason_to_go_on(evidence: Evidence) -> &'static str {
+        if evidence == Evidence::None {
+            "the log goes on from where reading stopped, and a skip reads on there; but it has none of the records that \
+             were read, so whether it has lost events cannot be known"
+        } else {
+            "the log had lost events, but has them again, so a skip loses nothing"
         }
     }
 

@@ -104,9 +104,6 @@ pub struct AppendOptions {
     pub user_mark: u32,
     /// See [`baton_wire::AppendLog::own_producer`].
     pub own_producer: Option<String>,
-    /// Whether the catalog's format is from before producers belonged to users. The `user` is then named only to a log that
-    /// asks for it.
-    pub is_before_upgrade: bool,
     /// See [`baton_wire::AppendLog::saved`].
     pub saved: Option<(LogIdentity, Offset)>,
     /// See [`baton_wire::AppendLog::refusal`].
@@ -239,12 +236,12 @@ pub trait Log: Send + Sync + 'static {
         expected: Option<LogIdentity>,
     ) -> Result<(), LogError>;
 
-    /// As [`Self::release`], but after a delay that the built-in log measures, so that it outlasts restarts. It needs format 8.
+    /// As [`Self::release`], but after a delay that the built-in log measures, so that it outlasts restarts.
     async fn release_later(&self, _release: ReleaseLogLater) -> Result<(), LogError> {
         Ok(())
     }
 
-    /// The partitions that the built-in log has records of. It needs format 8.
+    /// The partitions that the built-in log has records of.
     async fn builtin_contents(&self) -> Result<LogContents, LogError> {
         Err(LogError::Invalid("there is no built-in log".into()))
     }

@@ -5,7 +5,7 @@
 
 use crate::{Config, segment_cache::SegmentCache};
 use baton_holder::WantedFile;
-use baton_types::{Env, FileId, Format};
+use baton_types::{Env, FileId};
 use baton_wire::{IsInUse, Leader};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -61,9 +61,5 @@ pub async fn run(
 
 /// Whether a file that is only known from this disk is still needed. This server may have missed its release.
 async fn is_in_use(leader: &Leader, id: FileId) -> bool {
-    match leader.welcome() {
-        // An older coordinator cannot be asked.
-        Some(welcome) if welcome.format < Format::V0_3_1 => true,
-        _ => leader.call(IsInUse(id), ASK_TIMEOUT).await.unwrap_or(false),
-    }
+    leader.call(IsInUse(id), ASK_TIMEOUT).await.unwrap_or(false)
 }

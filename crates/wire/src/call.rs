@@ -8,9 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
-/// Every release says this in the same words.
-const UNREADABLE_REQUEST: &str = "an unreadable request";
-
 /// Why a call to another node gave no result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
@@ -29,17 +26,18 @@ pub enum CallError {
     /// The node could not carry the request out. Trying again, there or elsewhere, may help.
     #[error("{0}")]
     Failed(String),
+    /// The node of this name or address runs a release before the previous one.
+    #[error(
+        "{0} runs a release before 0.3.1, which cannot share a cluster with this one; stop every node, and then start them \
+         all with the new binary (docs/guides/upgrading.md)"
+    )]
+    Outdated(String),
 }
 
 impl CallError {
     /// The error for a change whose loss would go unnoticed, so that its client must not rely on it yet.
     pub fn unnoted(cause: impl std::fmt::Display) -> Self {
         Self::Failed(format!("the change is committed, but that cannot be noted: {cause}"))
-    }
-
-    /// Whether the other node could not decode the request, as one of an earlier release cannot if it has something new.
-    pub fn is_unreadable_request(&self) -> bool {
-        matches!(self, Self::Failed(why) if why.starts_with(UNREADABLE_REQUEST))
     }
 }
 
@@ -101,7 +99,7 @@ pub fn answer<C: Call>(reply: C::Reply) -> Result<Bytes, CallError> {
 
 pub fn decode_request(bytes: &[u8]) -> Result<Request, CallError> {
     let mut request =
-        format::decode(bytes).map_err(|error| CallError::Failed(format!("{UNREADABLE_REQUEST}: {error}")))?;
+        format::decode(bytes).map_err(|error| CallError::Failed(format!("an unreadable request: {error}")))?;
     crate::shared_filters::restore(&mut request)?;
     Ok(request)
 }

@@ -90,7 +90,7 @@ impl Leader {
 
     /// The newest format that this node knows it may write. It may be behind the catalog's, but is never ahead.
     pub fn format(&self) -> Format {
-        self.found.borrow().as_ref().map_or(Format::OLDEST, |(_, welcome)| welcome.format)
+        self.found.borrow().as_ref().map_or(Format::PREVIOUS, |(_, welcome)| welcome.format)
     }
 
     /// The problems of all coordinators that answer, whether or not one leads.

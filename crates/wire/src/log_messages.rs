@@ -15,7 +15,7 @@ pub struct AppendLog {
     pub once: Option<(String, u64)>,
     pub records: Bytes,
     /// The user whose producer `once` names. Before format 8, all users shared their producers. It is empty in a cluster
-    /// without users. A log that has known format 8 answers `once` without a user with [`crate::CallError::Refused`].
+    /// without users. A log that has seen a user answers `once` without a user with [`crate::CallError::Refused`].
     #[serde(with = "Since0_3_1")]
     pub user: Option<String>,
     /// Tells `user` from another of that name, whom a restore has forgotten, or who is the same client from before it.

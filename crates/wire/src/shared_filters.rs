@@ -1,7 +1,7 @@
 //! Sends a tombstone's filter once for a whole request, and not once for each of its pieces.
 
 use crate::{CallError, Job, Piece, Request, RunJob, RunScan};
-use baton_types::{Format, HiddenRows, scan::Filter};
+use baton_types::{HiddenRows, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, sync::Arc};
 
@@ -15,9 +15,9 @@ pub struct SharedFilters {
 }
 
 impl SharedFilters {
-    fn take_from<'a>(hidden: impl Iterator<Item = &'a mut HiddenRows>, format: Format) -> Self {
+    fn take_from<'a>(hidden: impl Iterator<Item = &'a mut HiddenRows>) -> Self {
         let (mut shared, mut positions, placeholder) = (Self::default(), HashMap::new(), Arc::new(Filter::TRUE));
-        for hidden in hidden.take_while(|_| format >= Format::V0_3_1) {
+        for hidden in hidden {
             let filter = std::mem::replace(&mut hidden.filter, placeholder.clone());
             shared.uses.push(*positions.entry(Arc::as_ptr(&filter)).or_insert_with(|| {
                 shared.filters.push(filter);
@@ -39,10 +39,10 @@ impl SharedFilters {
 }
 
 impl RunScan {
-    /// This request with each filter only once, if nodes of the cluster's `format` understand that. It is only fit to be sent.
+    /// This request with each filter only once. It is only fit to be sent.
     #[must_use]
-    pub fn sharing_filters(mut self, format: Format) -> Self {
-        self.filters = SharedFilters::take_from(self.hidden_rows(), format);
+    pub fn sharing_filters(mut self) -> Self {
+        self.filters = SharedFilters::take_from(self.hidden_rows());
         self
     }
 
@@ -57,8 +57,8 @@ impl RunScan {
 impl RunJob {
     /// As [`RunScan::sharing_filters`].
     #[must_use]
-    pub fn sharing_filters(mut self, format: Format) -> Self {
-        self.filters = SharedFilters::take_from(self.hidden_rows(), format);
+    pub fn sharing_filters(mut self) -> Self {
+        self.filters = SharedFilters::take_from(self.hidden_rows());
         self
     }
 

@@ -161,11 +161,7 @@ impl Cluster {
         let (name, coordinators) = (machine.name, self.with_role(Role::Coordinator).map(|it| it.name.into()).collect());
         let node = Node { name: name.into(), role: machine.role, address: name.into(), zone: String::new() };
         let handler: Arc<dyn Handler> = match machine.role {
-            Role::Log => {
-                let log = LogNode::start(env, disk).await?;
-                log.follow_format(|| baton_types::Format::NEWEST);
-                log
-            }
+            Role::Log => LogNode::start(env, disk).await?,
             Role::Ingester => {
                 let config = self.scenario.ingester(dice, node, coordinators);
                 Ingester::start(env, config, transport, deep, self.log(&process), pool)

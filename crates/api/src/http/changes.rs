@@ -9,7 +9,7 @@ use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
 use baton_catalog::{Cause, Forget, ForgetOutcome, Op, Table, TableOp, Tail, check_stored_filter};
 use baton_types::{
-    Env, Format, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
+    Env, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
     scan::{Filter, Scan},
     time,
 };
@@ -134,9 +134,7 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
         .await;
     }
     access.table.require_applicable(interval, &filter).map_err(CallError::from)?;
-    if access.caller.catalog.format >= Format::V0_3_1 {
-        access.table.choices_lost_to(interval, &filter, false).map_err(CallError::from)?;
-    }
+    access.table.choices_lost_to(interval, &filter, false).map_err(CallError::from)?;
     if mode.dry_run {
         return Ok(json!({"rows": unless_missing(count(&access, interval, filter).await)?}).into());
     }
@@ -176,7 +174,7 @@ async fn forget(access: TableAdmin, mode: Mode, interval: Interval, filter: Filt
     let head = access.service.broker.head().await.map_err(CallError::from)?;
     let outcome = judge(head.tables.get(&access.table.id).unwrap_or(&access.table))?;
     let reply = describe(&outcome);
-    let forget = Forget { expected: (head.format >= Format::V0_3_1).then(|| outcome.into()), ..forget };
+    let forget = Forget { expected: Some(outcome.into()), ..forget };
     commit_deletion(&access, TableOp::Forget { interval, filter, forget, probe }, reply).await
 }
 

@@ -9,7 +9,7 @@ use crate::{ApiError, Code, Service};
 use axum::{body::Body, http::HeaderMap};
 use baton_catalog::{Op, RequestKey, Table, TableOp};
 use baton_log::AppendOptions;
-use baton_types::{Env, Format, Partition, SystemEnv};
+use baton_types::{Env, Partition, SystemEnv};
 use serde::Deserialize;
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
@@ -41,7 +41,6 @@ pub async fn append(
     body: Body,
 ) -> Reply {
     let (name, refuse) = (&table.spec.name, |why: String| Err(Code::BadRequest.because(why)));
-    let is_before_upgrade = by.caller.catalog.format < Format::V0_3_1;
     let refusal = (table.spec.source.kafka.is_some())
         .then(|| format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
     let count = table.builtin_partitions().unwrap_or(0);
@@ -50,10 +49,6 @@ pub async fn append(
         let is_named = target.producer.is_some() || bare_key(&headers)?.is_some();
         if !is_named || target.partition.is_none_or(|partition| partition >= count) {
             return refuse(why);
-        } else if is_before_upgrade {
-            return refuse(format!(
-                "{why}, unless this repeats an append from before its move, which may count already"
-            ));
         }
     }
     let producer_of = |key: RequestKey| format!("key-{:032x}", u128::from_le_bytes(key.0));
@@ -84,19 +79,17 @@ pub async fn append(
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
     }
     let (user, user_mark) = (Some(by.caller.name_in_log()), by.caller.mark_in_log());
-    let mut options = AppendOptions { once, user, user_mark, own_producer, is_before_upgrade, saved: None, refusal };
-    if !is_before_upgrade {
-        let is_unidentified = options.refusal.is_none() && table.tails[partition as usize].is_unidentified();
-        let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };
-        let tail = &identified.tails[partition as usize];
-        // The log's own check goes by the last checkpoint, and the partition's reader may have seen a later run of it.
-        if tail.has_stopped_for_divergence() {
-            return Err(Code::Unavailable.because(format!(
-                "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
-            )));
-        }
-        options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
+    let mut options = AppendOptions { once, user, user_mark, own_producer, saved: None, refusal };
+    let is_unidentified = options.refusal.is_none() && table.tails[partition as usize].is_unidentified();
+    let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };
+    let tail = &identified.tails[partition as usize];
+    // The log's own check goes by the last checkpoint, and the partition's reader may have seen a later run of it.
+    if tail.has_stopped_for_divergence() {
+        return Err(Code::Unavailable.because(format!(
+            "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
+        )));
     }
+    options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
     let offsets = by.service.log.append(table.id, Partition(partition), options, events).await?;
     Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())
 }
@@ -110,7 +103,7 @@ fn any_partition(table: &Table, count: u32) -> u32 {
 /// Tries to [`identify`] a table's new partitions at once, so that their first appends need no coordinator.
 pub async fn prepare(service: &Service, name: &str) {
     let attempt = async {
-        let head = service.broker.head().await.ok().filter(|head| head.format >= Format::V0_3_1)?;
+        let head = service.broker.head().await.ok()?;
         let table = head.table(name).filter(|table| table.spec.source.builtin_partitions().is_some())?;
         identify(service, table).await.ok()
     };

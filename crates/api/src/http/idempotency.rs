@@ -21,7 +21,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use baton_catalog::{Catalog, Receipt, RequestKey};
-use baton_types::{Env, Format, Millis, SystemEnv, time::MINUTE};
+use baton_types::{Env, Millis, SystemEnv, time::MINUTE};
 use serde_json::Value;
 use std::sync::Arc;
 
@@ -70,7 +70,7 @@ pub fn bare_key(headers: &HeaderMap) -> Result<Option<RequestKey>, ApiError> {
 /// The [`Receipt::sender`] of this user's requests.
 pub fn sender(by: &Known) -> Option<u64> {
     let hashed = hash(&[by.caller.name.as_deref().unwrap_or_default().as_bytes()]);
-    hashed.first_chunk().copied().map(u64::from_le_bytes).filter(|_| by.caller.catalog.format >= Format::V0_3_1)
+    hashed.first_chunk().copied().map(u64::from_le_bytes)
 }
 
 fn key_of(headers: &HeaderMap, user: Option<&Arc<str>>) -> Result<Option<RequestKey>, ApiError> {

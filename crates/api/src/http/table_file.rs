@@ -8,7 +8,7 @@ use crate::{ApiError, Code};
 use baton_catalog::{Op, Table, TableOp};
 use baton_log::Stream;
 use baton_types::{
-    Credentials, Env, Format, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
+    Credentials, Env, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
 };
 
 /// Compiling a table file holds up to this many copies of it.
@@ -96,9 +96,7 @@ pub async fn fix_start(by: &Known, spec: &mut TableSpec, table: Option<&Table>) 
         // The identity is asked for first, so that a topic which is recreated in between stops the table.
         let (identity, _) = log.describe(&stream).await.map_err(unavailable)?;
         spec.start_offsets.insert(topic.clone(), log.offsets_at(&stream, start).await.map_err(unavailable)?);
-        if by.caller.catalog.format >= Format::V0_3_1 {
-            spec.start_topics.insert(topic, identity.0);
-        }
+        spec.start_topics.insert(topic, identity.0);
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use baton_catalog::{Catalog, Table, Tail, TailEntry, TailPiece};
 use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch, TailInputs};
 use baton_scan::Input;
 use baton_segment::Segment;
-use baton_types::{Budget, EnvExt, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta, TableId, Version};
+use baton_types::{Budget, EnvExt, FileRef, Millis, Offset, Offsets, Partition, SegmentMeta, TableId, Version};
 use baton_wire::{CopyTail, CopyUnsaved};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::RwLock;
@@ -445,8 +445,7 @@ impl Mirror {
 
 /// The tail's leader, if checkpoints can be copied from it ahead of their commits.
 fn unsaved_source(broker: &Broker, tail: &Tail) -> Option<Arc<Peer>> {
-    let catalog = broker.newest();
-    broker.peers.get(&catalog, tail.leader.filter(|_| catalog.format >= Format::V0_3)?)
+    broker.peers.get(&broker.newest(), tail.leader?)
 }
 
 /// What the files of these entries take in memory.

@@ -32,7 +32,7 @@ use baton_scan::{
     summary,
 };
 use baton_types::{
-    EnvExt, Format, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
+    EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
     scan::{Expr, Priority, Progress, Scan},
 };
 use baton_wire::{Call, CallError, GetProgress, GetUptime, Piece};
@@ -223,18 +223,15 @@ impl<'a> Reader<'a> {
         self.read_pieces(plan, strategy).await
     }
 
-    /// Asks a node how it is getting on with this query. `None` if it does not say in time, or may be of an earlier release.
+    /// Asks a node how it is getting on with this query. `None` if it does not say in time.
     async fn progress(&self, peer: &Peer) -> Option<Result<Progress, CallError>> {
-        if self.catalog.format < Format::V0_3_1 {
-            return None;
-        }
         tokio::time::timeout(PROGRESS_TIMEOUT, self.broker.peers.call(peer, GetProgress(self.query()))).await.ok()
     }
 
     /// Whether the node that seemed to die of this scan answers, and has been running since before it was asked.
     async fn has_survived(&self, Casualty { node, asked_at }: Casualty) -> bool {
         let peers = &self.broker.peers;
-        let Some(peer) = peers.get(self.catalog, node).filter(|_| self.catalog.format >= Format::V0_3_1) else {
+        let Some(peer) = peers.get(self.catalog, node) else {
             return false;
         };
         let uptime = tokio::time::timeout(PING_TIMEOUT, peers.call(&peer, GetUptime)).await;

@@ -351,7 +351,7 @@ impl<'a> Round<'_, 'a> {
             verify: true,
             filters: Default::default(),
         }
-        .sharing_filters(self.reader.catalog.format);
+        .sharing_filters();
         peers.earn_hedge(rows(sub_requests));
         let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| HeavyRequest::new(&self.reader.busy, target.node));
         let asked_at = Instant::now();

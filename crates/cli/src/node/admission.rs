@@ -5,11 +5,13 @@ use super::{
     storage::{CatalogUse, Joined, Storage},
 };
 use anyhow::anyhow;
-use baton_catalog::{Node, Role};
+use baton_catalog::{Node, Op, Role};
 use baton_storage::{DirStore, Identity, JoinError, Mismatch, Store};
-use baton_types::{Format, Membership};
-use baton_wire::{CannotStart, Credentials, GetFormat, MarkStorage, TcpTransport, Tls, TransportExt};
-use futures::future::join_all;
+use baton_types::{Env, Format, Membership, SystemEnv};
+use baton_wire::{
+    CallError, CannotStart, Credentials, GetFormat, GetStatus, MarkStorage, Propose, TcpTransport, Tls, TransportExt,
+};
+use futures::future::{join_all, try_join_all};
 use std::{future::pending, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +21,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_START_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node that cannot start tries to tell the coordinators so.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a leader may take to migrate the catalog. It first waits some seconds for every node's heartbeat.
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How soon after asking for a mark a node must have looked for it. That is well before the mark is deleted.
 const MARK_TIMEOUT: Duration = Duration::from_secs(MarkStorage::LIFETIME.as_secs() / 2);
 
@@ -72,14 +76,19 @@ async fn compare_with_coordinators(
     // An upgrade is not finished while a node of the cluster runs the old release, so one answer is enough.
     let format = loop {
         let asks = args.coordinators.iter().chain(own).map(|to| transport.call(to, GetFormat, REPORT_TIMEOUT));
-        match join_all(asks).await.into_iter().flatten().max() {
-            None => sleep(REPORT_TIMEOUT).await,
-            Some(format) => break format,
+        let replies = join_all(asks).await;
+        let outdated = replies.iter().find(|reply| matches!(reply, Err(CallError::Outdated(_))));
+        match (replies.iter().flatten().max(), outdated) {
+            (Some(&format), _) if format >= Format::PREVIOUS => break format,
+            (_, Some(Err(outdated))) => return Err(outdated.clone().into()),
+            (Some(_), _) => drop(try_join_all(args.coordinators.iter().map(|to| ask_to_migrate(transport, to))).await?),
+            (None, _) => {}
         }
+        sleep(REPORT_TIMEOUT).await;
     };
     format.readable().map_err(|error| anyhow!("this node is too old for its cluster: {error}"))?;
     let Admitted::WithStorage(Joined { deep, .. }) = admitted else { return Ok(()) };
-    let others = args.coordinators.iter().filter(|address| format >= Format::V0_3_1 && Some(*address) != own);
+    let others = args.coordinators.iter().filter(|address| Some(*address) != own);
     // A copy of deep storage has the same identity as the original, but not a file that has only just been written.
     for coordinator in others.cycle() {
         let asked = Instant::now();
@@ -94,6 +103,22 @@ async fn compare_with_coordinators(
             Ok(Some(false)) if asked.elapsed() < MARK_TIMEOUT => return Err(Mismatch::NotSharedWithCoordinators.into()),
             _ => sleep(REPORT_TIMEOUT).await,
         }
+    }
+    Ok(())
+}
+
+/// Has a leader of the previous release finish the upgrade to that release, if nobody has done so. One of this release does
+/// it by itself. It fails only if a node of a still older release is running.
+async fn ask_to_migrate(transport: &TcpTransport, coordinator: &str) -> Result<(), CallError> {
+    let Ok(status) = transport.call(coordinator, GetStatus, REPORT_TIMEOUT).await else { return Ok(()) };
+    let mut nodes = status.nodes.into_iter();
+    if let Some(outdated) = nodes.find(|it| it.build.as_ref().is_some_and(|build| build.format < Format::PREVIOUS)) {
+        return Err(CallError::Outdated(outdated.node.name));
+    }
+    let op = Op::FinishUpgrade(Format::PREVIOUS);
+    let proposal = Propose { stamp: status.version, id: SystemEnv.random(), op, receipt: None, clock: SystemEnv.now() };
+    if let Err(error) = transport.call(coordinator, proposal, MIGRATION_TIMEOUT).await {
+        tracing::warn!(%error, "cannot migrate the catalog yet; waiting");
     }
     Ok(())
 }

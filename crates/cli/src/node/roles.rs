@@ -74,8 +74,7 @@ pub async fn start(
             let log = LogNode::start(env.clone(), Arc::new(DirStore::shared(disk)?)).await?;
             let reporter = log.clone();
             let report = move || Report { problem: reporter.problem(), ..Report::default() };
-            let leader = Leader::start(&env, transport, coordinators, node, report);
-            log.follow_format(move || leader.format());
+            Leader::start(&env, transport, coordinators, node, report);
             started(log, |_| true)
         }
         Role::Ingester => {

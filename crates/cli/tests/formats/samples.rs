@@ -17,7 +17,7 @@ use std::{
     process::Command,
 };
 
-const RELEASES: [(&str, Format); 2] = [("0.2", Format::V0_2), ("0.3", Format::V0_3)];
+const RELEASES: [&str; 2] = ["0.2", "0.3"];
 
 fn sample(release: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(release).join(name)
@@ -49,12 +49,12 @@ fn exact_median_score(cluster: &Cluster, country: &Value) -> f64 {
     scores[(scores.len() - 1) / 2]
 }
 
-/// Once the upgrade `is_finished`, a median is the exact one where raw rows remain, which the release had rounded.
-fn require_answers(cluster: &Cluster, release: &str, is_finished: bool) {
+/// A median is the exact one where raw rows remain, which releases before 0.3.1 had rounded.
+fn require_answers(cluster: &Cluster, release: &str) {
     let answers = fs::read_to_string(sample(release, "answers.jsonl")).unwrap();
     for mut answer in answers.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
         let is_median = answer["question"]["query"].as_str().unwrap().contains("APPROX_QUANTILE(score, 0.5) FROM bids");
-        if is_finished && is_median {
+        if is_median {
             for row in answer["rows"].as_array_mut().unwrap() {
                 let (rounded, exact) = (row[5].as_f64().unwrap(), exact_median_score(cluster, &row[0]));
                 assert!((exact - rounded).abs() <= 0.008 * exact.abs(), "{exact} is far from {rounded}");
@@ -68,55 +68,21 @@ fn require_answers(cluster: &Cluster, release: &str, is_finished: bool) {
 
 #[test]
 fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_finished() {
-    for (release, format) in RELEASES {
+    for release in RELEASES {
         let mut cluster = resume(release);
         let status = |cluster: &Cluster| cluster.get("/v1/status").1;
         let has_read_log =
             |status: &Value| status["tables"].as_array().is_some_and(|it| it.iter().all(|it| it["lag"] == 0));
         assert_eq!(
             wait_for("the log to be read", || Some(status(&cluster)).filter(has_read_log))["format"],
-            json!(format)
+            json!(Format::PREVIOUS)
         );
-        require_answers(&cluster, release, false);
+        require_answers(&cluster, release);
 
         assert_eq!(cluster.post("/v1/upgrade/finish", "").0, 200);
         cluster.restart();
-        require_answers(&cluster, release, true);
+        require_answers(&cluster, release);
         assert_eq!(status(&cluster)["format"], json!(Format::NEWEST));
-    }
-}
-
-/// Until then, a node of the release may have to read the sketch.
-#[test]
-fn quantiles_keep_more_than_7_bits_only_once_the_upgrade_is_finished() {
-    let cluster = resume("0.3");
-    let quantile = "SELECT APPROX_QUANTILE(2018 + score * 0, 0.5)";
-    let questions = [format!("{quantile} FROM bids"), format!("{quantile} + 0 * STDDEV(score) FROM bids")];
-    let expect = |year: f64| {
-        for query in &questions {
-            let ask = || cluster.post("/v1/sql", &json!({"query": query}).to_string()).1.get("rows").cloned();
-            assert_eq!(wait_for("an answer", ask), json!([[year]]), "{query}");
-        }
-    };
-    expect(2016.0);
-    wait_for("every node to report its release", || (cluster.post("/v1/upgrade/finish", "").0 == 200).then_some(()));
-    expect(2018.0);
-}
-
-#[test]
-fn the_column_types_of_0_3_are_refused_until_the_upgrade_is_finished() {
-    let cluster = resume("0.2");
-    let create = |kind: &str| {
-        let columns = json!([{"name": "__time", "type": "timestamp"}, {"name": "new", "type": kind}]);
-        cluster.post("/v1/tables", &json!({"name": kind.replace("[]", "s"), "columns": columns}).to_string())
-    };
-    let kinds = ["timestamp", "date", "string[]", "json"];
-    for (status, reply) in kinds.map(create) {
-        assert!(status == 400 && reply["message"].to_string().contains("baton upgrade finish"), "{reply}");
-    }
-    wait_for("every node to report its release", || (cluster.post("/v1/upgrade/finish", "").0 == 200).then_some(()));
-    for (status, reply) in kinds.map(create) {
-        assert!((200..300).contains(&status), "{reply}");
     }
 }
 
@@ -144,13 +110,13 @@ fn a_backup_from_before_the_upgrade_was_finished_gets_added_partitions_back() {
     cluster.restart();
     let count = || cluster.post("/v1/sql", r#"{"query": "SELECT COUNT(*) FROM grown"}"#).1["rows"].clone();
     wait_for("the added partition to be read", || (count() == json!([[1]])).then_some(()));
-    assert_eq!(cluster.get("/v1/status").1["format"], json!(Format::V0_3));
+    assert_eq!(cluster.get("/v1/status").1["format"], json!(Format::PREVIOUS));
 }
 
 /// So replicas of two releases agree, and the older can read the snapshots of the newer.
 #[tokio::test]
 async fn released_commits_lead_to_the_released_snapshot_byte_for_byte() {
-    for (release, _) in RELEASES {
+    for release in RELEASES {
         let dir = tempfile::tempdir().unwrap();
         unpack_cluster(release, dir.path());
         let snapshots = fs::read_dir(dir.path().join("deep").join(FIRST_SNAPSHOTS)).unwrap();
@@ -202,14 +168,14 @@ fn a_released_partial_merges_with_ours_as_one_of_ours_does() {
         // This writes the sample files. The gain was not measured. It is off because the test must read what an earlier
         // build wrote. Set it once for a new release or format version. journal/upgrades.md says what the files guard.
         if std::env::var_os("BATON_WRITE_SAMPLE").is_some() {
-            fs::write(sample(RELEASES[RELEASES.len() - 1].0, name), &ours).unwrap();
+            fs::write(sample(RELEASES[RELEASES.len() - 1], name), &ours).unwrap();
         }
         let merged_with = |other| {
             let mut partial = Partial::decode(scan, ours.clone()).unwrap();
             partial.merge(scan, &Partial::decode(scan, other).unwrap());
             partial.finish(scan).unwrap()
         };
-        for (release, _) in RELEASES {
+        for release in RELEASES {
             assert_eq!(merged_with(fs::read(sample(release, name)).unwrap().into()), merged_with(ours.clone()));
         }
     }

@@ -10,12 +10,11 @@ use crate::{
     members::Member,
     sealers::Sealers,
     term::{TICK, Term},
-    upgrade,
 };
 use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::{LogError, Stream};
-use baton_types::{Format, NodeId, Offset, Partition, Start, TableId, TableSpec};
+use baton_types::{NodeId, Offset, Partition, Start, TableId, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, LogContents, ReleaseLogLater, WatchTails};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -91,7 +90,7 @@ async fn recount(term: &Term, table: &Table) {
         let Some(now) = catalog.tables.get(&table.id).filter(|now| now.declared_at == table.declared_at) else {
             return;
         };
-        let failure = match found.map(|found| found.changes(now, catalog.format)) {
+        let failure = match found.map(|found| found.changes(now)) {
             Ok(ops) if ops.is_empty() => None,
             Ok(ops) => term.commit(table.id, ops).await.err().map(|error| error.to_string()),
             Err(why) => Some(format!("cannot learn the topic's partitions: {why}")),
@@ -106,7 +105,7 @@ async fn find_topic<'a>(term: &Term, table: &Table, name: &'a str) -> Result<Fou
     let described = timeout(DISCOVER_TIMEOUT, term.log.describe(&stream)).await;
     let (log, partitions) = described.map_err(|_| LogError::Unavailable("Kafka does not answer".into()))??;
     let mut found = FoundTopic { name, log, partitions, starts: None };
-    if found.needs_starts(table, term.catalog().format) {
+    if found.needs_starts(table) {
         let starts = timeout(DISCOVER_TIMEOUT, term.log.offsets_at(&stream, Start::Earliest)).await;
         found.starts = starts.ok().and_then(Result::ok);
     }
@@ -144,11 +143,6 @@ pub(crate) async fn reconcile_log(term: Arc<Term>) {
 
 /// Returns whether the log could be listed, and every table got its partitions back.
 async fn reconcile_log_once(term: &Term) -> bool {
-    let is_upgraded = term.catalog().format >= Format::V0_3_1;
-    // A backup from before an upgrade brings its format back, while the log has all that came after it.
-    if !is_upgraded && !upgrade::runs_release(&term.catalog(), &term.members.lock(), Role::Log, Format::V0_3_1) {
-        return false;
-    }
     let Ok(LogContents { log: expected, mut ends, partitions }) = term.log.builtin_contents().await else {
         return false;
     };
@@ -157,7 +151,7 @@ async fn reconcile_log_once(term: &Term) -> bool {
         partitions.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
     let commits = join_all(regained.map(|(table, op)| term.commit(table, vec![op]))).await;
     ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
-    if is_upgraded && !ends.is_empty() {
+    if !ends.is_empty() {
         // Another leader may have created a table. A head that is read after the listing has each one that took an append.
         let Ok(head) = term.replica.head().await else { return false };
         ends.retain(|(table, ..)| !head.tables.contains_key(table));

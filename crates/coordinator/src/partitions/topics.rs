@@ -1,7 +1,7 @@
 //! Decides which partitions a table gets of a Kafka topic, which topic they belong to, and where they begin.
 
 use baton_catalog::{LogIdentity, Table, TableOp};
-use baton_types::{Format, Offset, Partition};
+use baton_types::{Offset, Partition};
 
 /// What Kafka says about the topic that has one of a table's topics' names now.
 pub struct FoundTopic<'a> {
@@ -14,12 +14,12 @@ pub struct FoundTopic<'a> {
 
 impl FoundTopic<'_> {
     /// Whether some partitions have yet to be told the first offset that the topic has.
-    pub fn needs_starts(&self, table: &Table, format: Format) -> bool {
-        format >= Format::V0_3_1 && self.unidentified(table).iter().any(|it| it.starts_late)
+    pub fn needs_starts(&self, table: &Table) -> bool {
+        self.unidentified(table).iter().any(|it| it.starts_late)
     }
 
     /// The ops that add the table's new partitions, and say which topic each belongs to. They must be committed together.
-    pub fn changes(&self, table: &Table, format: Format) -> Vec<TableOp> {
+    pub fn changes(&self, table: &Table) -> Vec<TableOp> {
         let mut ops = Vec::new();
         // With fewer partitions, the topic has been recreated. The ingesters find that out, and stop by themselves.
         if self.count(table) > table.partitions_of(self.name) {
@@ -27,9 +27,6 @@ impl FoundTopic<'_> {
                 true => TableOp::Partitions(self.partitions),
                 false => TableOp::TopicPartitions { topic: self.name.into(), count: self.partitions },
             });
-        }
-        if format < Format::V0_3_1 {
-            return ops;
         }
         let log = self.own_log(table);
         let mut partitions = Vec::new();
@@ -117,9 +114,9 @@ mod tests {
             let (partitions, starts) = (starts.len() as u32, Some(starts.iter().copied().map(Offset).collect()));
             let found = FoundTopic { name: "t", log: LogIdentity(log), partitions, starts };
             let table = self.0.catalog().table("t").unwrap().clone();
-            self.0.add(found.changes(&table, Format::NEWEST).into_iter().map(|op| Op::Table(table.id, op))).unwrap();
+            self.0.add(found.changes(&table).into_iter().map(|op| Op::Table(table.id, op))).unwrap();
             let table = self.0.catalog().table("t").unwrap();
-            assert_eq!(found.changes(table, Format::NEWEST), []);
+            assert_eq!(found.changes(table), []);
             table.tails.iter().map(|tail| (tail.log.unwrap().0, tail.log_offset(tail.saved).0)).collect()
         }
     }

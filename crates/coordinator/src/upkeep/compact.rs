@@ -2,7 +2,7 @@
 
 use super::{UpkeepContext, UpkeepTask, Work, erase, runs, scope::MergeScope, tier};
 use baton_catalog::SegmentEntry;
-use baton_types::{Content, Format, Interval, Intervals, Layout, Level, time::DAY};
+use baton_types::{Content, Interval, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
 
 /// Rows that have been rewritten this often are merged no more, which bounds write amplification. They are still rewritten
@@ -79,10 +79,8 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
     }
 
     let purge = |segment: &SegmentEntry, task| UpkeepTask { is_deferred: erase::may_wait(context, segment), ..task };
-    let can_purge_seals = policy.format >= Format::V0_3_1;
-    for &seal in siblings
-        .iter()
-        .filter(|it| can_purge_seals && table.is_purged_as_seal(it, version, policy.format) && context.needs_purge(it))
+    for &seal in
+        siblings.iter().filter(|it| table.is_purged_as_seal(it, version, policy.format) && context.needs_purge(it))
     {
         tasks.push(purge(seal, cutting("purge", &[seal], Cut::Seal)));
     }

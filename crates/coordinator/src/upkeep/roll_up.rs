@@ -2,7 +2,7 @@
 
 use super::{UpkeepContext, UpkeepPolicy, UpkeepTask, Work, erase, has_tombstones, runs, sample, tier};
 use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
-use baton_types::{Format, Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
+use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
 use baton_wire::{Job, LeafSource, SampleSource};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -26,7 +26,7 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
     let mut groups = BTreeMap::<(Interval, Millis), Vec<&SegmentEntry>>::new();
     let left_raw = table.days_left_raw();
-    let awaited = if policy.format >= Format::V0_3_1 { awaited_days(table, &left_raw) } else { Intervals::default() };
+    let awaited = awaited_days(table, &left_raw);
     let mut tasks = Vec::new();
     for &segment in segments.iter().filter(|segment| !segment.is_derived()) {
         let Some((start, days)) =

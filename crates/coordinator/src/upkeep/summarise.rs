@@ -3,7 +3,7 @@
 use super::{UpkeepContext, UpkeepTask, Work, erase, has_tombstones, is_seal, runs, sample, scope::MergeScope, tier};
 use baton_catalog::{KeptSummary, PlannedSegment, SegmentEntry, Table};
 use baton_types::{
-    FileId, Format, Interval, Intervals, Level, Millis, SummaryId,
+    FileId, Interval, Intervals, Level, Millis, SummaryId,
     scan::{Expr, Filter, Output, Scan},
     time::{MINUTE, SECOND},
 };
@@ -48,10 +48,8 @@ pub(super) fn due(
     };
     let (summaries, mut raw): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
         siblings.iter().partition(|segment| segment.is_summary());
-    // Before format 8 a renewed summary keeps its spans, and so would be renewed for ever.
-    let has_outlived_rows =
-        |segment: &SegmentEntry| policy.format >= Format::V0_3_1 && context.has_outlived_rows(segment);
-    let is_outdated = |segment: &SegmentEntry| has_outlived_rows(segment) || table.has_coarse_quantiles(segment);
+    let is_outdated =
+        |segment: &SegmentEntry| context.has_outlived_rows(segment) || table.has_coarse_quantiles(segment);
     let (stale, fresh): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
         summaries.iter().partition(|segment| is_stale(table, segment) || is_outdated(segment));
 
@@ -64,7 +62,7 @@ pub(super) fn due(
     let renew = |segment| UpkeepTask {
         is_deferred: erase::may_wait(context, segment),
         // Coarse sketches can be in all of history.
-        is_paced: !is_stale(table, segment) && !has_outlived_rows(segment),
+        is_paced: !is_stale(table, segment) && !context.has_outlived_rows(segment),
         ..task("renew summary", &[segment], true)
     };
     let mut tasks: Vec<_> = ready.map(renew).collect();

@@ -42,7 +42,7 @@ impl Client {
         &self,
         table: TableId,
         partition: Partition,
-        AppendOptions { once, user, user_mark, own_producer, is_before_upgrade, saved, refusal }: AppendOptions,
+        AppendOptions { once, user, user_mark, own_producer, saved, refusal }: AppendOptions,
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         let records = format::pack(records);
@@ -53,15 +53,7 @@ impl Client {
             self.address()?,
             AppendLog { table, partition, once, records, user, user_mark, own_producer, saved, refusal },
         );
-        let send = |append| self.transport.call(address, append, APPEND_TIMEOUT);
-        let reply = if is_before_upgrade {
-            match send(AppendLog { user: None, user_mark: 0, own_producer: None, ..append.clone() }).await {
-                Err(CallError::Refused(_)) => send(append).await,
-                reply => reply,
-            }
-        } else {
-            send(append).await
-        };
+        let reply = self.transport.call(address, append, APPEND_TIMEOUT).await;
         reply.map_err(unavailable)?.map_err(LogError::Invalid)
     }
 

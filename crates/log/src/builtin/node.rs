@@ -11,18 +11,14 @@ use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
 use baton_catalog::Refusal;
 use baton_storage::{Store, StoreError};
-use baton_types::{Budget, Env, EnvExt, Format, Millis, Offsets};
+use baton_types::{Budget, Env, EnvExt, Millis, Offsets};
 use baton_wire::{
     ADMIN, AppendLog, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents, LogReply, Ping, ReleaseLog,
     ReleaseLogLater, Request, answer,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     time::{Instant, sleep, sleep_until, timeout_at},
@@ -66,8 +62,6 @@ pub struct LogNode {
     grown: watch::Sender<()>,
     /// Why the latest group could not be written, and when that was.
     failure: Mutex<Option<(StoreError, Instant)>>,
-    /// Tells the cluster's format.
-    format: OnceLock<Box<dyn Fn() -> Format + Send + Sync>>,
 }
 
 /// The reply to an append. The outer error may pass. The inner one is final, and is sent to the client as text.
@@ -104,17 +98,11 @@ impl LogNode {
             reading: Budget::new(READING_BYTES),
             grown: Default::default(),
             failure: Mutex::default(),
-            format: OnceLock::new(),
         });
         env.start(node.clone().commit_groups(queued));
         env.start(node.clone().tidy());
         env.start(node.clone().age_releases());
         Ok(node)
-    }
-
-    /// Tells the log how to learn the cluster's format. Until then it writes only what every release can read.
-    pub fn follow_format(&self, format: impl Fn() -> Format + Send + Sync + 'static) {
-        self.format.get_or_init(|| Box::new(format));
     }
 
     /// What `baton status` should say of this node.
@@ -124,10 +112,6 @@ impl LogNode {
             "appends fail: {error}. If the disk is full, enlarge it, or give up a table with `baton table drop TABLE`. \
              Room also comes back by itself, --release-after after events are handed off"
         ))
-    }
-
-    fn has_format(&self, wanted: Format) -> bool {
-        self.format.get().is_some_and(|format| format() >= wanted)
     }
 
     async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
@@ -181,12 +165,10 @@ impl LogNode {
                 bytes += queued.append.batch.len();
                 waiting.push(queued);
             }
-            // An append that names its user shows that the upgrade is finished, even before this node has heard of it.
-            let is_upgraded = self.has_format(Format::V0_3_1) || waiting.iter().any(|it| it.append.shared_id.is_some());
             let (outcomes, written) = loop {
                 let _writing = self.disk.writing.lock().await;
                 let appends = waiting.iter().map(|it| &it.append);
-                let (group, batches, outcomes) = plan(&self.disk.index.lock(), appends, is_upgraded);
+                let (group, batches, outcomes) = plan(&self.disk.index.lock(), appends);
                 let written = if batches.is_empty() { Ok(()) } else { self.write(group, &batches).await };
                 match written {
                     // An earlier group turns out to have been written, so this one needs other offsets.
@@ -286,7 +268,7 @@ impl LogNode {
                 Ok(true) => self.disk.snapshot().await,
                 swept => swept.map(drop),
             };
-            let compacted = if self.has_format(Format::V0_3_1) { compactor.run(&self.disk).await } else { Ok(()) };
+            let compacted = compactor.run(&self.disk).await;
             if let Err(error) = advanced.and(tidied).and(compacted) {
                 tracing::warn!(%error, "cannot tidy the log's disk");
             }
@@ -296,11 +278,7 @@ impl LogNode {
 
 /// Gives offsets to the appends that are new. Returns the group's head, its batches, and each append's outcome, which holds
 /// once the group is durable.
-fn plan<'a>(
-    index: &Index,
-    appends: impl Iterator<Item = &'a Append>,
-    is_upgraded: bool,
-) -> (Group, Vec<Bytes>, Vec<AppendOutcome>) {
+fn plan<'a>(index: &Index, appends: impl Iterator<Item = &'a Append>) -> (Group, Vec<Bytes>, Vec<AppendOutcome>) {
     let mut has_users = false;
     let mut entries = Vec::new();
     let mut batches = Vec::new();
@@ -308,9 +286,8 @@ fn plan<'a>(
     let mut ends = BTreeMap::new();
     let mut planned = BTreeMap::new();
     let outcomes = appends.map(|append @ &Append { partition, once, records, batch: ref bytes, .. }| {
-        // The append may have been made under its user's name: by a repeat that overtook it at the end of an upgrade, or
-        // before a restore took the catalog back to an earlier format.
-        if once.is_some() && append.shared_id.is_none() && (is_upgraded || index.has_users) {
+        // The append may have been made under its user's name, by a repeat that overtook it at the catalog's migration.
+        if once.is_some() && append.shared_id.is_none() && (has_users || index.has_users) {
             let why = "it knows producers by their users, which only a broker of 0.3.1 or later names";
             return Err(Refusal::Stale(why.into()).into());
         }

@@ -59,15 +59,12 @@ struct Builtin {
     machine: Arc<Machine>,
     disk: Arc<dyn Store>,
     logs: Logs,
-    /// The cluster's format, as far as the node has heard.
-    format: Arc<Mutex<Format>>,
 }
 
 impl Builtin {
     async fn on(disk: Arc<dyn Store>) -> Self {
         let machine = Arc::new(Machine::default());
-        let format = Arc::new(Mutex::new(Format::NEWEST));
-        let mut builtin = Self { logs: Logs::new(machine.clone(), Some("log".into())), machine, disk, format };
+        let mut builtin = Self { logs: Logs::new(machine.clone(), Some("log".into())), machine, disk };
         builtin.crash_and_restart().await;
         builtin
     }
@@ -134,8 +131,6 @@ impl Subject for Builtin {
                 break node;
             }
         };
-        let format = self.format.clone();
-        node.follow_format(move || *format.lock());
         *self.machine.node.lock() = Some(node);
     }
 
@@ -302,17 +297,16 @@ impl Store for FailingDisk {
 
 #[tokio::test(start_paused = true)]
 async fn producers_that_retry_through_crashes_and_disk_failures_append_exactly_once() {
-    retry_through_crashes_and_disk_failures(Format::NEWEST, Some("user")).await;
+    retry_through_crashes_and_disk_failures(Some("user")).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn producers_without_a_user_append_exactly_once_before_the_upgrade_is_finished() {
-    retry_through_crashes_and_disk_failures(Format::V0_3, None).await;
+    retry_through_crashes_and_disk_failures(None).await;
 }
 
-async fn retry_through_crashes_and_disk_failures(format: Format, user: Option<&str>) {
+async fn retry_through_crashes_and_disk_failures(user: Option<&str>) {
     let mut log = Builtin::on(Arc::new(FailingDisk::default())).await;
-    *log.format.lock() = format;
     let (client, mut reader) = (Logs::new(log.machine.clone(), Some("log".into())), log.reader(0, 0, None));
     let producer = async |name: u64| {
         let mut sent = Vec::new();
@@ -473,9 +467,7 @@ async fn each_user_has_its_own_producers_and_a_repeat_across_the_upgrade_counts_
     let append = async |user, producer, numbers| {
         log.append_with(once_as(user, producer, 0), events(numbers)).await.map(|offsets| offsets.start.0)
     };
-    *log.format.lock() = Format::V0_3;
     assert_eq!(append(None, "old", 0..1).await, Ok(0));
-    *log.format.lock() = Format::NEWEST;
     assert_eq!(append(Some("ann"), "old", 0..1).await, Ok(0));
     assert!(matches!(append(Some("bob"), "old", 1..2).await, Err(LogError::Invalid(_))));
 
@@ -488,7 +480,6 @@ async fn each_user_has_its_own_producers_and_a_repeat_across_the_upgrade_counts_
 #[tokio::test(start_paused = true)]
 async fn only_the_same_events_repeat_the_append_of_a_namesake_that_a_restore_has_forgotten() {
     let mut log = Builtin::start().await;
-    *log.format.lock() = Format::NEWEST;
     let ann = |user_mark, sequence| AppendOptions { user_mark, ..once_as(Some("ann"), "p", sequence) };
     log.append_with(ann(1, 0), events(0..1)).await.unwrap();
     let first = log.append_with(ann(u32::MAX, 1), events(1..4)).await.unwrap();
@@ -516,10 +507,8 @@ async fn an_append_from_before_the_upgrade_that_its_repeat_has_overtaken_is_refu
     let is_refused = async |log: &Builtin| {
         matches!(log.append_with(once_as(None, "p", 0), events(0..1)).await, Err(LogError::Unavailable(_)))
     };
-    *log.format.lock() = Format::V0_3;
     log.append_with(once_as(Some("ann"), "p", 0), events(0..1)).await.unwrap();
-    assert!(is_refused(&log).await, "the node has not heard of the upgrade");
-    *log.format.lock() = Format::NEWEST;
+    assert!(is_refused(&log).await);
     log.crash_and_restart().await;
     assert!(is_refused(&log).await);
 }
@@ -528,11 +517,10 @@ async fn an_append_from_before_the_upgrade_that_its_repeat_has_overtaken_is_refu
 async fn a_repeat_counts_once_after_a_restore_has_taken_the_catalog_back_to_before_the_upgrade() {
     let mut log = Builtin::start().await;
     let first = log.append_with(once_as(Some("ann"), "p", 0), events(0..1)).await.unwrap();
-    *log.format.lock() = Format::V0_3;
     // The first start reads the group, and the second one only a snapshot.
     for sequence in 1..3 {
         log.crash_and_restart().await;
-        let as_ann = |sequence| AppendOptions { is_before_upgrade: true, ..once_as(Some("ann"), "p", sequence) };
+        let as_ann = |sequence| once_as(Some("ann"), "p", sequence);
         let by_old_broker = log.append_with(once_as(None, "p", 0), events(0..1)).await;
         assert!(matches!(by_old_broker, Err(LogError::Unavailable(_))));
         assert_eq!(log.append_with(as_ann(0), events(0..1)).await, Ok(first.clone()));
@@ -543,11 +531,9 @@ async fn a_repeat_counts_once_after_a_restore_has_taken_the_catalog_back_to_befo
 #[tokio::test(start_paused = true)]
 async fn without_users_a_repeat_across_the_upgrade_is_known_after_its_events_are_released() {
     let log = Builtin::start().await;
-    *log.format.lock() = Format::V0_3;
-    let early = AppendOptions { is_before_upgrade: true, ..once_as(Some(""), "p", 0) };
+    let early = once_as(None, "p", 0);
     let first = log.append_with(early, events(0..3)).await.unwrap();
     log.drop_before(0, first.end).await;
-    *log.format.lock() = Format::NEWEST;
     assert_eq!(log.append_with(once_as(Some(""), "p", 0), events(0..3)).await, Ok(first));
     assert!(matches!(log.append_with(once_as(Some("bob"), "p", 0), events(3..6)).await, Err(LogError::Invalid(_))));
 }
@@ -556,7 +542,6 @@ async fn without_users_a_repeat_across_the_upgrade_is_known_after_its_events_are
 async fn a_users_repeat_across_the_upgrade_is_known_after_its_events_are_released() {
     for is_snapshot_of_earlier_release in [false, true] {
         let mut log = Builtin::start().await;
-        *log.format.lock() = Format::V0_3;
         let first = log.append_with(once_as(None, "p", 0), events(0..3)).await.unwrap();
         sleep(Duration::from_secs(60)).await;
         if is_snapshot_of_earlier_release {
@@ -567,7 +552,6 @@ async fn a_users_repeat_across_the_upgrade_is_known_after_its_events_are_release
         sleep(Duration::from_secs(60)).await;
         assert!(log.files("group").await.is_empty());
         assert!(log.disk.get(&log.files("snapshot").await[0]).await.unwrap()[8] <= Format::V0_3.0);
-        *log.format.lock() = Format::NEWEST;
         log.crash_and_restart().await;
         assert_eq!(log.append_with(once_as(Some("ann"), "p", 0), events(0..3)).await, Ok(first));
         assert!(matches!(log.append_with(once_as(Some("bob"), "p", 0), events(3..6)).await, Err(LogError::Invalid(_))));

@@ -128,7 +128,7 @@ impl Pulse {
         deep.restore(&path(&self.name), checked_line(&count)).await?;
         let ours = LastPulse { process: self.name.clone(), count, location: self.location.clone() };
         // Another process's record may be the last pulse, unless ours has just become that.
-        // Earlier releases would remove it all the same, so there is none while the cluster may go back to one.
+        // Releases before 0.3.1 would remove it all the same, so there is none until the catalog is migrated.
         if format >= Format::V0_3_1
             && !etcd.swap_last_pulse(identity.membership.token, checked.last, checked_line(&ours)).await?
         {

@@ -28,9 +28,9 @@ impl Format {
     pub const OLDEST: Self = Self::V0_2;
     pub const NEWEST: Self = Self::V0_4;
 
-    /// What this build names when it greets another node. A release goes on only with a format that is next to its
-    /// own, and this build works with every release from the oldest on, so it names the format after that one.
-    pub const GREETING: Self = Self(Self::OLDEST.0 + 1);
+    /// The oldest format that a running cluster can have, and whose nodes work together with this build. An older catalog
+    /// is raised to it before any role uses it (`coordinator/src/upgrade.rs`).
+    pub const PREVIOUS: Self = Self(Self::NEWEST.0 - 1);
 
     pub fn readable(self) -> Result<Self, FormatError> {
         match self {
@@ -38,11 +38,6 @@ impl Format {
             _ if self > Self::NEWEST => Err(FormatError::TooNew(self)),
             _ => Ok(self),
         }
-    }
-
-    /// Whether a node that greets with this format can be in one cluster with this build.
-    pub fn is_neighbour(self) -> bool {
-        self.0.abs_diff(Self::GREETING.0) <= 1
     }
 }
 

@@ -173,7 +173,10 @@ async fn connection(address: String, credentials: Credentials, mut commands: mps
             callers.insert(call, caller);
         }
     }
-    let error = CallError::Unreachable(format!("{address}: {error}"));
+    let error = match error.downcast() {
+        Ok(socket::OutdatedPeer) => CallError::Outdated(address),
+        Err(error) => CallError::Unreachable(format!("{address}: {error}")),
+    };
     for caller in callers.values_mut() {
         caller.tell(Err(error.clone()));
     }

@@ -31,6 +31,11 @@ pub struct Credentials {
     pub membership: Option<Membership>,
 }
 
+/// The peer's greeting shows that its release is older than the previous one.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", crate::CallError::Outdated("it".into()))]
+pub struct OutdatedPeer;
+
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
@@ -62,21 +67,19 @@ pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled:
 }
 
 /// Exchanges greetings. Both ends send one, so both can tell what is wrong. Returns whether the peer is a member of any
-/// cluster.
+/// cluster. Each release names its previous format, and goes on only with one that is next to that.
 async fn greet(stream: &mut impl Stream, ours: [u8; 6], is_member: bool) -> io::Result<bool> {
-    stream.write_all(&[&ours[..], &[Format::GREETING.0, is_member.into()]].concat()).await?;
+    stream.write_all(&[&ours[..], &[Format::PREVIOUS.0, is_member.into()]].concat()).await?;
     stream.flush().await?;
     let mut greeting = [0; 8];
     stream.read_exact(&mut greeting).await?;
     let [magic @ .., format, peer_is_member] = greeting;
-    let mismatch = match Format(format) {
+    let mismatch: String = match Format(format) {
         _ if !MAGIC.contains(&magic) => "it is not a Baton node's internal port; check the address".into(),
         _ if magic != ours => "only one of the two nodes uses TLS; give --tls to all or to none".into(),
-        theirs if theirs.is_neighbour() => return Ok(peer_is_member != 0),
-        other => format!(
-            "it speaks protocol {other} and this node {}; only neighbouring releases of Baton work together, from 0.2 on",
-            Format::GREETING
-        ),
+        theirs if theirs.0.abs_diff(Format::PREVIOUS.0) <= 1 => return Ok(peer_is_member != 0),
+        theirs if theirs < Format::PREVIOUS => return Err(io::Error::other(OutdatedPeer)),
+        _ => "it runs a release that is too new for this node (docs/guides/upgrading.md)".into(),
     };
     Err(io::Error::new(io::ErrorKind::InvalidData, mismatch))
 }
