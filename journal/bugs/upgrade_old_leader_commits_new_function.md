@@ -11,3 +11,5 @@
 **Test.** `testing/bugs/repro/upgrade_old_leader_commits_new_function.py`.
 
 **Cost.** None.
+
+**Later.** The script went with [the live mix of 0.2 or 0.3.0](../older-formats.md) that it needed.

@@ -12,3 +12,5 @@ can apply. A leader of an earlier release cannot read the request, and then gets
 **Test.** The script, and `a_drop_checks_its_revision_before_the_upgrade_is_finished_too`.
 
 **Cost.** None. While the broker or the leader still runs an earlier release, the drop is as it was in that release.
+
+**Later.** The script went with [the live mix of 0.2 or 0.3.0](../older-formats.md) that it needed.

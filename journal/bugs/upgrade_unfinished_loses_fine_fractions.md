@@ -16,3 +16,5 @@ rejected, since an ordinary `WHERE s = 1` would no longer filter in the scan. A 
 **Cost.** Until the upgrade is finished, such a comparison is slower, and is not served by path columns, or on raw days by a summary of
 that very comparison. A query that meets such a string runs twice. If it is an estimate, or has too many rows for the broker, it is refused
 with an error that names `baton upgrade finish`.
+
+**Later.** The script went with [the live mix of 0.2 or 0.3.0](../older-formats.md) that it needed.

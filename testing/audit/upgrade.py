@@ -19,7 +19,6 @@ EVIDENCE = ["faults: upgrade", "faults: rollback", "answers while upgrading", "r
 NEW_FUNCTIONS = """SELECT COUNT(*) FILTER (WHERE ARRAY_CONTAINS(STRING_TO_ARRAY(CAST(w AS VARCHAR), ','), '1')), COUNT(*) FILTER (WHERE w = 1)
     FROM {} WHERE __time >= NOW() - INTERVAL '1' MINUTE"""
 PROBE_SECONDS = .2
-SHAPING_FORMAT = 7  # The first that has `explode`, `where` and computed columns.
 
 
 class Upgrader(Nemesis):
@@ -35,7 +34,7 @@ class Upgrader(Nemesis):
             self.roll("upgrade", options.baton, before_the_last=self.require_unfinished)
             if self.current()["format"] != first_format:
                 self.record.broken("upgrade", "the cluster's format has changed before the upgrade was finished")
-            self.require_only_known_options(first_format)
+            self.require_known_options()
             self.require(self.finish(), 0, "finished")
             self.cluster.is_upgrading = False
             if self.current()["format"] != first_format:
@@ -108,12 +107,11 @@ class Upgrader(Nemesis):
                 elif status != 429:
                     self.record.broken("upgrade", f"a query with new functions got {status} {reply} from {broker.name}")
 
-    def require_only_known_options(self, first_format):
-        """Every node runs the new binary, but could still go back. A table may have just those options that the old one knows."""
+    def require_known_options(self):
+        """Every node runs the new binary, but could still go back. A table may have the options that the old one knows."""
         status, reply = definite(self.cluster, "/v1/tables", dict(name="early", **shaping_model.Definition().table_file()))
-        is_refused = status == 400 and "baton upgrade finish" in reply["message"]
-        if not (is_refused if first_format < SHAPING_FORMAT else status in (200, 201)):
-            self.record.broken("upgrade", f"a table that shapes its records got {status} {reply} in format {first_format}")
+        if status not in (200, 201):
+            self.record.broken("upgrade", f"a table that shapes its records got {status} {reply} before the finish")
 
     def require_old_binary_refused(self):
         for role in "server", "ingester", "coordinator":

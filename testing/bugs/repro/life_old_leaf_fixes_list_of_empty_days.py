@@ -4,7 +4,7 @@
 Promise: docs/guides/roll-up.md, "the summaries that the table file declares outlive the raw rows".
 Cause: every day from a leaf's first to its last keeps the leaf's list (catalog/src/forget.rs, `rolled_up_days`), and releases before
 0.3.1 made leaves across empty days.
-Right: the day gets the table's present list, or its raw rows stay. Needs $OLD_BATON.
+Right: the day gets the table's present list, or its raw rows stay.
 """
 from _upgrade import *
 
@@ -13,7 +13,7 @@ rows = lambda start, count: [{"__time": start + i, "k": "a", "u": i % 10, "v": 1
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_2, *QUICK) as c:
         table = c.create("t", {"k": "string", "u": "long", "v": "long"}, keep={"raw": "30d"}, summaries=SUMMARIES)
         # Today's events, one with a time in seconds, and one that is five weeks late.
         c.append("t", rows(now_ms(), 1000) + rows(now_ms() // 1000, 1) + rows(TODAY - 35 * DAY, 1))

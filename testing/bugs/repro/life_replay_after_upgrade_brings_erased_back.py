@@ -3,14 +3,14 @@
 
 Promise: docs/guides/changing-tables.md, "it does not bring back an erased person, or double a day that you have replaced from files".
 Cause: such a removal is known only while its tombstone or the table's recent changes show it (catalog/src/removal.rs).
-Right: the replay is refused unless it is confirmed. Needs $OLD_BATON to be 0.3.0, since 0.2 keeps no rejected events.
+Right: the replay is refused unless it is confirmed.
 """
 from _upgrade import *
 from _life import between
 
 
 def main():
-    with OldCluster(*QUICK, "--rollback-window", "1s") as c:
+    with OldCluster(V0_3, *QUICK, "--rollback-window", "1s") as c:
         day = TODAY - 2 * DAY
         rows = [{"__time": day, "cost": 2.5}]
         for name in "control", "t":

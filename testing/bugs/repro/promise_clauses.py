@@ -2,12 +2,12 @@
 """Tries those clauses of ../PROMISES.md that the other checks leave out. Usage: promise_clauses.py [SCENARIO...]
 
 This is a check, not one bug: it exits with 0 if every clause held. Each scenario's first line names its promises.
-It needs what promise_direct.py needs, and `power` needs root and a loop device. `earlier_release` needs $OLD_BATON.
+It needs what promise_direct.py needs, and `power` needs root and a loop device. `earlier_release` needs scripts/released-binary to have run.
 """
 import bisect, collections, concurrent.futures, datetime, fcntl, glob, operator, random, re, socket, statistics, struct, threading, zoneinfo
 from _durable import *
 from _life import QUICK, TODAY, iso, millis, rolled_up, settled, update
-from _upgrade import OLD, OldCluster
+from _upgrade import V0_3_1, OldCluster, released
 
 SCENARIOS, MINUTE = {}, 60_000
 files_in = lambda folder: [file for file in glob.glob(folder + "/**", recursive=True) if os.path.isfile(file)]
@@ -377,19 +377,19 @@ def etcd_member():
 @scenario
 def earlier_release():
     """N8: the finish waits for every node, whether it is old, dead or paused, and then no role starts with the old binary."""
-    with OldCluster(*SMALL) as c:
+    with OldCluster(V0_3_1, *SMALL) as c:
         c.create("t", {"n": "long"}), c.append("t", events(0, 5))
         finish = lambda: c.call("/v1/upgrade/finish", b"")[0]
         c.switch(BINARY)
         for role in "log", "server", "ingester":
             node = c.role(role)[-1]
-            c.switch(OLD, [node]), promised(finish() != 200, f"N8: finished just after an old {role} got ready")
+            c.switch(released(V0_3_1), [node]), promised(finish() != 200, f"N8: finished just after an old {role} got ready")
             c.signal(node, signal.SIGKILL), time.sleep(4), promised(finish() != 200, f"N8: finished beside a dead old {role}")
             c.restart(node), time.sleep(3), c.signal(node, signal.SIGSTOP), time.sleep(10), promised(finish() != 200, f"N8: finished beside a paused {role}"), c.signal(node, signal.SIGCONT)
         need(until(lambda: finish() == 200, 60), "the upgrade could not be finished")
         for node in c.nodes:
             c.signal(node, signal.SIGKILL), time.sleep(0.5)
-            old = c.spawn([OLD, *node["argv"][1:]])
+            old = c.spawn([released(V0_3_1), *node["argv"][1:]])
             promised(until(lambda: old.poll(), 60), f"N8: the old binary runs as {node['name']} after the finish"), old.kill(), old.wait(), c.restart(node), answers(c)
         promised(values(c) == list(range(5)), f"N8: the rows are {values(c)}")
 

@@ -11,12 +11,12 @@ from _durable import SMALL, count, events, serve
 
 
 def main():
-    cluster = OldCluster(*SMALL)
+    cluster = OldCluster(V0_3_1, *SMALL)
     cluster.argv += ["--etcd", serve(cluster, "etcd")["etcd"]]
     with cluster:
         cluster.create("t", {"n": "long"})
         cluster.load("t", events(0, 100))
-        for binary in BINARY, OLD:
+        for binary in BINARY, released(V0_3_1):
             cluster.switch(binary)
             time.sleep(10)  # Several pulses.
         for node in cluster.role("broker") + cluster.role("coordinator"):

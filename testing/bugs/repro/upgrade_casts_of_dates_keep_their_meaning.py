@@ -3,7 +3,7 @@
 
 Promise: docs/development/formats.md: stored deletions, row filters, formulas and summaries keep their meaning.
 No deletion or row filter has such a cast, since those must not fail on any row.
-Right: they do, a summary is read by its text, and old nodes answer the new casts. Needs $OLD_BATON, of 0.3.0.
+Right: they do, a summary is read by its text, and old nodes answer the new casts.
 """
 from _upgrade import *
 from _sql import right
@@ -13,7 +13,7 @@ KEYS = ["CAST(day AS VARCHAR)", "CAST(s AS DATE)", "CONCAT(day, '')", "day = s",
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         columns = {"day": "date", "s": "string", "tags": "string[]", "nothing": "string"}
         row = {"__time": TODAY - 10 * DAY, "day": "2024-02-29", "s": LATE, "tags": [None]}
         summaries = [{"by": [key], "aggregates": ["COUNT(*)"]} for key in KEYS]

@@ -4,7 +4,7 @@
 Promise: A8 and Q8 of PROMISES.md.
 Cause: its sketches have 7 significant bits of each value (crates/scan/src/sketch/quantiles.rs), and nothing builds it again.
 Right: where the raw rows are still there, the answer that they give, from the finish on. Soon it comes from summaries again. That also holds
-for a summary that was declared after the rows came, or that the new release built before the finish. Needs $OLD_BATON.
+for a summary that was declared after the rows came, or that the new release built before the finish.
 """
 from _upgrade import *
 
@@ -12,7 +12,7 @@ MEDIAN, ROWS = {"by": [], "aggregates": ["APPROX_QUANTILE(year)"]}, 6000
 
 
 def main():
-    with OldCluster(*QUICK, "--summary-rows", "1") as c:
+    with OldCluster(V0_2, *QUICK, "--summary-rows", "1") as c:
         def fill(name, summaries):
             table = c.create(name, {"year": "long"}, chunk="1d", tuning="off", summaries=summaries)
             c.cli("load", name, c.file("t.csv", "__time,year\n" + "".join(f"{TODAY - 3 * DAY + n},{2018 + n % 6}\n" for n in range(ROWS))))
@@ -27,9 +27,9 @@ def main():
         fill("t", [MEDIAN])
         update(c, fill("attached", [{"aggregates": ["SUM(year)"]}]), summaries=[{"aggregates": ["SUM(year)"]}, MEDIAN])
         need(until(lambda: "attachment" in origins(c, "attached")), "the summary was not attached")
-        c.upgrade(finish=False)
+        c.leave_unfinished()
         fill("meanwhile", [MEDIAN])
-        c.finish()
+        c.upgrade()
         queries = [f"SELECT APPROX_QUANTILE(year, 0.5) FROM {table}" for table in ("t", "attached", "meanwhile")]
         until(lambda: c.rows(queries[0], summaries=False) == [[2020]], 5)
         expect("after the finish")

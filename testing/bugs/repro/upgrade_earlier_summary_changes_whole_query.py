@@ -4,7 +4,7 @@
 For the same reason a window cannot span days of two releases' definitions of one text, and gets `rows_gone`.
 Promise: docs/reference/sql.md, "`SUBSTRING` (null if nothing is left)" and "A value that is not a number, such as `'nan'`".
 Cause: crates/sql/src/engine.rs, `run`, has one dialect for a whole query.
-Right: only the summary's own expressions keep their earlier meaning, or the query is refused. Needs $OLD_BATON.
+Right: only the summary's own expressions keep their earlier meaning, or the query is refused.
 """
 from _upgrade import *
 
@@ -13,7 +13,7 @@ QUERY = f"SELECT SUBSTRING(k, 9), s > 5.0 FROM (SELECT {KEY} AS k, s, COUNT(*) F
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_2, *QUICK) as c:
         summary = {"by": [KEY, "s"], "aggregates": ["COUNT(*)"]}
         c.create("t", {"path": "string", "s": "string"}, summaries=[summary], keep={"raw": "2d"}, chunk="1d", source={"partitions": 1})
         c.load("t", [{"__time": TODAY - 10 * DAY, "path": "/a/1", "s": "nan"}])

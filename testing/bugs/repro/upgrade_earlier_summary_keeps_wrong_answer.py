@@ -3,7 +3,7 @@
 
 Promise: an answer is right, or an error. docs/guides/roll-up.md admits the exception.
 Cause: such a scan takes the summary's stored expressions for all of its window (crates/sql/src/earlier.rs). 0.3.0 wrote a date with a time of day.
-Right: the raw day counts in both queries, or the wider one fails. Needs 0.3.0 as $OLD_BATON.
+Right: the raw day counts in both queries, or the wider one fails.
 """
 from _upgrade import *
 
@@ -11,7 +11,7 @@ CONDITION = "CAST(day AS VARCHAR) = '2024-01-31'"
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         c.create("t", {"n": "long", "day": "date"}, keep={"raw": "30d"}, summaries=[{"by": ["CAST(day AS VARCHAR)"], "aggregates": ["COUNT(*)"]}])
         c.load("t", [{"__time": TODAY - age * DAY, "n": age, "day": "2024-01-31"} for age in (2, 99)])
         need(until(lambda: c.sql("SELECT n FROM t")[1].get("code") == "rows_gone", 60), "the day was not rolled up")

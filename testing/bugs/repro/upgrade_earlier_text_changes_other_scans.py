@@ -3,7 +3,7 @@
 
 Promise: docs/guides/roll-up.md: the old meaning holds "in a scan that only such a summary can answer", and "The rest of the query means what it means now".
 Cause: `Markers` in crates/sql/src/earlier_text.rs replaces a part of the summary's text wherever the query has it, whichever table or time it reads.
-Right: what that part of the query gives when it is asked alone, or a refusal. Needs 0.3.0 as $OLD_BATON.
+Right: what that part of the query gives when it is asked alone, or a refusal.
 """
 from _upgrade import *
 
@@ -13,7 +13,7 @@ OLD_DAYS, RECENT = (f"t WHERE __time {op} TIMESTAMP '{iso(TODAY - 10 * DAY)}'" f
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         rows = lambda at: [{"__time": at, "n": n, "j": {"price": 19.99, "s": 1.5}} for n in (3, 9, 100)]
         for table, more in ("t", []), ("keyed", [{"by": [S, "n"], "aggregates": ["COUNT(*)"]}]):
             c.create(table, COLUMNS, keep={"raw": "30d"}, summaries=[{"aggregates": [PRODUCT, QUOTED, STRING]}, *more])

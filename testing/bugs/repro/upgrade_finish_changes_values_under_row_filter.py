@@ -6,13 +6,13 @@ reads only the rows that pass the filter, as `baton user list` shows it.
 Cause: crates/catalog/src/columns.rs, `Table::cast_in_steps`, turned '5' into '5.0' without the check of `Catalog::check_row_filters`. The stored
 grant keeps the earlier expression, but its text now means other rows: `v <> '5'` hides nothing once it is compiled again, and until
 then a user with `v <> '5.0'` is shown rows with '5.0'.
-Right: such a column keeps its values, or the upgrade cannot be finished until the grant is revoked. Needs $OLD_BATON, of 0.3.0.
+Right: such a column keeps its values, or the upgrade cannot be finished until the grant is revoked.
 """
 from _upgrade import *
 
 
 def main():
-    with OldCluster(*QUICK, "--servers", "1", "--ingesters", "1", token="a" * 40) as c:
+    with OldCluster(V0_3, *QUICK, "--servers", "1", "--ingesters", "1", token="a" * 40) as c:
         table = c.create("t", {"v": "long", "n": "long"})
         c.load("t", [{"__time": 0, "v": 5, "n": 5}, {"__time": 0, "v": 6, "n": 6}])
         for wider in ["double", "string"]:

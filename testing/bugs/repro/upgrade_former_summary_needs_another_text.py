@@ -4,7 +4,7 @@
 Promise: docs/guides/roll-up.md, a summary goes on answering what it keeps.
 Cause: these texts now compile to other expressions. crates/sql/src/earlier.rs pairs those with the stored ones by the summary's text. A summary
 that has left the table file has none, and the text that is made from its expressions is not the query's.
-Right: the answers from before the upgrade. Needs 0.3.0 as $OLD_BATON.
+Right: the answers from before the upgrade.
 """
 from _upgrade import *
 
@@ -20,7 +20,7 @@ RETURNING = "SUM(JSON_VALUE(j, '$.k' RETURNING DOUBLE) * n)"
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         def answer(name, key, aggregate):
             reply = c.sql(f"SELECT {key}, {aggregate} FROM {name} GROUP BY 1 ORDER BY 2")[1]
             return reply.get("rows", reply.get("code"))

@@ -5,7 +5,7 @@ Promise: docs/guides/roll-up.md, "A summary keeps the meaning that its SQL had i
 must then write in another way has no such cast.
 Cause: `texts_of` in crates/sql/src/earlier.rs writes the stored expressions without the cast to or of a date, so nothing pairs them with
 `written_day` and `time_format`, to which these texts compile now.
-Right: the answers from before the upgrade, or those of raw rows. Needs 0.3.0 as $OLD_BATON.
+Right: the answers from before the upgrade, or those of raw rows.
 """
 from _upgrade import *
 
@@ -14,7 +14,7 @@ CONTROL = "CAST(CAST(s AS TIMESTAMP) AS DATE)"
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         tables = {f"t{number}": key for number, key in enumerate([CONTROL, *KEYS])}
         for name, key in tables.items():
             c.create(name, {"n": "long", "s": "string", "day": "date"}, keep={"raw": "30d"}, summaries=[{"by": [key], "aggregates": ["SUM(n)"]}])

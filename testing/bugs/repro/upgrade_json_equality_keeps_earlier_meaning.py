@@ -2,7 +2,7 @@
 """JSON is now compared by value. What 0.3.0 has stored by the text must stay readable, and keep its rows.
 
 Promise: docs/development/formats.md. Stored deletions and summaries keep their meaning.
-Right: the answers below, before and after `baton upgrade finish`. Needs 0.3.0 as $OLD_BATON.
+Right: the answers below, before and after `baton upgrade finish`.
 """
 from _upgrade import *
 
@@ -21,7 +21,7 @@ ANSWERS = {
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         summaries = [{"by": [Q], "aggregates": ["SUM(n)"]}, {"aggregates": ["APPROX_COUNT_DISTINCT(j)"]}]
         summaries += [{"aggregates": [total], "where": f"{Q} = '{a}'"} for total, a in [("MAX(n)", '"x"'), ("MIN(n)", 2)]]
         c.create("t", {"j": "json", "n": "long"}, keep={"raw": "30d"}, summaries=summaries)

@@ -5,7 +5,7 @@ Promise: E4 and docs/guides/log.md, "Each user has producers of its own", and an
 differ ... it is refused".
 Cause: `append` in api/src/http/events.rs names the user by `Credential::name`, and the admin's token is valid under any name.
 `seen_before_users` in log/src/builtin/node.rs takes the empty name for a cluster without users, and compares nothing.
-Right: the append is stored or refused, as in the control, which gives the name `admin`. Needs $OLD_BATON.
+Right: the append is stored or refused, as in the control, which gives the name `admin`.
 """
 import base64
 from _upgrade import *
@@ -14,7 +14,7 @@ from _secure import ADMIN, user
 
 
 def main():
-    with OldCluster(*SMALL, token=ADMIN) as c:
+    with OldCluster(V0_2, *SMALL, token=ADMIN) as c:
         c.create("t", {"n": "long"}, source={"partitions": 1})
         zeta = user(c, "zeta", "t", ["write"])
 

@@ -3,7 +3,7 @@
 
 Promise: docs/development/formats.md, "Another expression for the same SQL": rolled-up days stay readable.
 Cause: crates/sql/src/earlier.rs translates the whole condition alone. `= '1'` now lists `1.0` too, which the stored list lacks.
-Right: the answer of 0.3.0. No row here has a double. Needs 0.3.0 as $OLD_BATON.
+Right: the answer of 0.3.0. No row here has a double.
 """
 from _upgrade import *
 
@@ -13,7 +13,7 @@ total = lambda where: f"SELECT SUM(n) FROM t WHERE {where}"
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         c.create("t", {"j": "json", "n": "long"}, keep={"raw": "30d"}, summaries=[{"by": [Q], "aggregates": ["SUM(n)"], "where": WHOLE}])
         c.load("t", [{"__time": TODAY - 99 * DAY, "j": {"a": a}, "n": 1 << i} for i, a in enumerate([1, 2, "x", 3])])
         need(until(lambda: c.sql("SELECT n FROM t")[1].get("code") == "rows_gone", 60), "the day was not rolled up")

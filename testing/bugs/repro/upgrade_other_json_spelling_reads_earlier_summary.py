@@ -4,7 +4,7 @@
 Promise: README, never silently wrong. The rule of crates/sql/src/earlier.rs: only a summary's own text has its earlier meaning.
 Cause: crates/sql/src/earlier.rs. Both spellings now compile to one key, and `lacked` tells them apart only in a list of spellings. There is
 none for a constant with more than 16 spellings, or for an element that is looked for in an array.
-Right: the answer of the raw rows, or `rows_gone`. Needs 0.3.0 as $OLD_BATON.
+Right: the answer of the raw rows, or `rows_gone`.
 """
 from _upgrade import *
 
@@ -20,7 +20,7 @@ CASES = [  # The query, the summary's own condition, and the other spelling.
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         summaries = [{"aggregates": ["SUM(n)"], "where": CASES[0][1]}, {"by": [CASES[1][1]], "aggregates": ["SUM(n)"]}]
         summaries += [{"aggregates": [f"MAX(n) FILTER (WHERE {CASES[2][1]})"]}, {"by": [CASES[3][1]], "aggregates": ["SUM(n)"]}]
         c.create("t", {"j": "json", "n": "long"}, keep={"raw": "30d"}, summaries=summaries)

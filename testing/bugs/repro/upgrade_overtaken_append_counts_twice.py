@@ -10,14 +10,15 @@ import socket
 
 
 def main():
-    with OldCluster() as cluster:
+    with OldCluster(V0_2) as cluster:
         cluster.create("t", {"n": "long"}, source={"partitions": 1})
-        cluster.upgrade(finish=False)
+        cluster.leave_unfinished()
         path, body = "/v1/tables/t/events?partition=0&producer=p&sequence=0", json.dumps({"__time": now_ms(), "n": 1}).encode()
         slow = socket.create_connection(("127.0.0.1", 8888))
         slow.sendall(f"POST {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body[:5])
         time.sleep(0.5)
-        cluster.finish()
+        cluster.switch(BINARY, cluster.role("log"))
+        need(until(lambda: cluster.call("/v1/status")[1].get("format") == 8), "the new log did not have the catalog migrated")
         need(until(lambda: cluster.call(path, body)[0] == 200), "the repeat was not acknowledged")
         slow.sendall(body[5:])
         need(slow.recv(1000), "the first attempt got no reply")

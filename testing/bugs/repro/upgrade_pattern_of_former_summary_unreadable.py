@@ -4,7 +4,7 @@
 Promise: docs/guides/roll-up.md, for such a summary "A `REGEXP_LIKE` of 0.2 with a class such as `\\d` must be written with `~`".
 Cause: `regexp_operator` in sql/src/rewrite.rs now puts `(?s)` before the pattern, so `~` no longer compiles to the stored expression, and
 `without_ambiguous` in sql/src/earlier.rs keeps `REGEXP_LIKE` from reading it. It came with the fix of sql_small_differences_from_postgres.py.
-Right: the answer from before the upgrade. Needs 0.2 as $OLD_BATON.
+Right: the answer from before the upgrade.
 """
 from _upgrade import *
 
@@ -16,7 +16,7 @@ KEYS = {
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_2, *QUICK) as c:
         answer = lambda name, key: (it := c.sql(f"SELECT {key}, COUNT(*) FROM {name} GROUP BY 1 ORDER BY 1")[1]).get("rows", it.get("code"))
         for name, (key, _) in KEYS.items():
             c.create(name, {"s": "string", "n": "long"}, keep={"raw": "30d"}, summaries=[{"by": [key], "aggregates": ["COUNT(*)"]}])

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Nodes of two releases must read each other's sketches of quantiles, and the finer ones must come with the finish of the upgrade.
+"""Earlier releases' sketches of quantiles must stay readable, and the finer ones must come with the migration.
 
-Promise: docs/guides/upgrading.md, "No query fails", and a rollback until the finish. docs/reference/sql.md, "The error of a quantile".
-Right: the earlier answers until the finish, also from days that a new server rolled up before a rollback. Then exact ones from raw rows
-and from new summaries, and none worse than before where an earlier sketch takes part. Needs $OLD_BATON.
+Promise: docs/reference/sql.md, "The error of a quantile".
+Right: the earlier answers until the migration. Then exact ones from raw rows
+and from new summaries, and none worse than before where an earlier sketch takes part.
 """
 from _upgrade import *
 
@@ -12,7 +12,7 @@ QUANTILES = "APPROX_QUANTILE(year, 0), APPROX_QUANTILE(year, 0.5), APPROX_QUANTI
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_2, *QUICK) as c:
         def load(table, days_ago):
             lines = "".join(f"{TODAY - days_ago * DAY + n},{YEARS[n % 6]}\n" for n in range(600))
             c.cli("load", table, c.file(f"{table}{days_ago}.csv", "__time,year\n" + lines))
@@ -30,19 +30,13 @@ def main():
         c.create("raw", {"year": "long"}, chunk="1d", tuning="off")
         load("raw", 1), roll_up("old")
         rounded, exact = [2016, 2016, 2016], [2018, 2020, 2023]
-        servers = [node for node in c.nodes if node["role"] == "server"]
-        need(servers, f"no server among {c.nodes}")
-        c.switch(BINARY, servers)
-        expect("with new servers", rounded, "raw", "old")
-        c.upgrade(finish=False)
+        c.leave_unfinished()
         roll_up("meanwhile")
         expect("before the finish", rounded, "raw", "old", "meanwhile")
-        c.switch(OLD, servers)
-        expect("with old servers", rounded, "raw", "old", "meanwhile")
-        c.switch(BINARY, servers)
-        c.finish()
+        c.upgrade()
         roll_up("new")
         expect("after the finish", exact, "raw", "new")
+        expect("after the finish", rounded, "old", "meanwhile")
         load("old", 1)
         [mixed] = c.rows(f"SELECT {QUANTILES} FROM old")
         promised(all(low <= it <= high for low, it, high in zip(rounded, mixed, exact)), f"old and new sketches together gave {mixed}")

@@ -4,14 +4,14 @@
 Promise: CHANGELOG.md, stored conditions keep their old meaning, and "So do computed columns, in topics and loads alike, until their own
 text changes." No update of such a table is possible without that correction.
 Cause: `keep_earlier_formulas` in sql/src/formulas.rs recompiled the whole former definition, and kept nothing if any part failed.
-Right: each formula whose text and inputs are unchanged stays as it is stored. Needs $OLD_BATON, of 0.3.0.
+Right: each formula whose text and inputs are unchanged stays as it is stored.
 """
 from _upgrade import *
 from _durable import SMALL, count
 
 
 def main():
-    with OldCluster(*SMALL) as c:
+    with OldCluster(V0_3, *SMALL) as c:
         conditions = {"control": "ARRAY_CONTAINS(tags, '5')", "t": "5 = ANY(tags)"}
         for name, condition in conditions.items():
             columns = {"n": "long", "s": "string", "tags": "string[]", "big": {"type": "boolean", "as": "s > 5.0"}}

@@ -3,7 +3,7 @@
 
 Promise: docs/guides/roll-up.md, "A summary keeps the meaning that its SQL had in the release that compiled it", and "Updating the table file leaves these summaries as they are".
 Cause: sql/src/earlier.rs needs this release's plan of the query, and sql/src/summary.rs compiles every text of an update anew.
-Right: the answers from before the upgrade, while the rest of a query, and days with raw rows, get this release's meaning. Needs 0.3.0 as $OLD_BATON.
+Right: the answers from before the upgrade, while the rest of a query, and days with raw rows, get this release's meaning.
 """
 from _upgrade import *
 
@@ -26,7 +26,7 @@ CASES = [  # A summary, and a query of it.
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         def answer(query):
             reply = c.sql(query)[1]
             return sorted(reply["rows"], key=json.dumps) if "rows" in reply else reply["code"]

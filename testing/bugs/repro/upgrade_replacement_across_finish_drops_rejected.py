@@ -13,14 +13,14 @@ from _durable import SMALL, count, status_of
 
 def attempt(finishes_meanwhile):
     """Gives the rows and the kept events, of two events that came during a replacement."""
-    with OldCluster(*SMALL, "--rollback-window", "1s") as c:
+    with OldCluster(V0_3, *SMALL, "--rollback-window", "1s") as c:
         table = c.create("t", {"n": "long"}, source={"partitions": 1})
-        c.upgrade(finish=not finishes_meanwhile)
+        (c.leave_unfinished if finishes_meanwhile else c.upgrade)()
         load = c.call("/v1/tables/t/loads", {"replace": f"{iso(TODAY - DAY)}/{iso(TODAY)}"})[1]["load"]
         c.append("t", [{"__time": TODAY - 5, "n": 1}, {"__time": TODAY - 5, "n": 1.5}])
         need(until(lambda: count(c) == 1), "the valid event does not count")
         if finishes_meanwhile:
-            c.finish()
+            c.upgrade()
         need(c.call(f"/v1/tables/t/loads/{load}/finish", {"files": 0})[0] == 200, "the replacement failed")
         need(until(lambda: not any(it["restorable"] for it in status(c)["masks"])), "the replacement can still be undone")
         table["columns"][1]["type"] = "double"

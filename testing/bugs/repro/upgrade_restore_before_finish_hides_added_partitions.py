@@ -12,12 +12,12 @@ from _durable import SMALL, back_up, count, events, restore, status_of
 
 
 def attempt(is_backup_older):
-    with OldCluster(*SMALL) as c:
+    with OldCluster(V0_3, *SMALL) as c:
         table = c.create("t", {"n": "long"}, source={"partitions": 1})
         c.append("t", events(0, 100))
-        c.upgrade(finish=not is_backup_older)
+        (c.leave_unfinished if is_backup_older else c.upgrade)()
         back_up(c)
-        c.finish()
+        c.upgrade()
         table["source"]["partitions"] = 2
         update(c, table)
         c.append("t", events(100, 100), 1)

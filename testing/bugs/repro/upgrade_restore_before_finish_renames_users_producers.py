@@ -13,7 +13,7 @@ from _secure import ADMIN, user
 
 
 def attempt(is_backup_older, has_guest, repeats_guest):
-    with OldCluster(*SMALL, token=ADMIN) as c:
+    with OldCluster(V0_2, *SMALL, token=ADMIN) as c:
         def change_users(with_guest):
             if with_guest:
                 user(c, "guest", "t", ["read"])
@@ -21,9 +21,9 @@ def attempt(is_backup_older, has_guest, repeats_guest):
             return user(c, "loader", "t", ["write"])
 
         c.create("t", {"n": "long"}, source={"partitions": 1})
-        c.upgrade(finish=not is_backup_older)
+        (c.leave_unfinished if is_backup_older else c.upgrade)()
         back_up(c)
-        c.finish()
+        c.upgrade()
         body = "".join(json.dumps(row) + "\n" for row in events(0, 100)).encode()
         send = lambda token: c.call("/v1/tables/t/events?partition=0&producer=p&sequence=1", body, token=token)
         token = change_users(has_guest)

@@ -13,11 +13,11 @@ from _durable import SMALL, back_up, count, events, restore
 
 
 def attempt(is_backup_older):
-    with OldCluster(*SMALL) as c:
+    with OldCluster(V0_2, *SMALL) as c:
         c.create("t", {"n": "long"}, source={"partitions": 1})
-        c.upgrade(finish=not is_backup_older)
+        (c.leave_unfinished if is_backup_older else c.upgrade)()
         back_up(c)
-        c.finish()
+        c.upgrade()
         body = "".join(json.dumps(row) + "\n" for row in events(0, 100)).encode()
         send = lambda: c.call("/v1/tables/t/events?partition=0&producer=p&sequence=1", body)
         need(until(lambda: send()[0] == 200), "the append failed")

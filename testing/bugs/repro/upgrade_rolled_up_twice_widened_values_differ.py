@@ -3,13 +3,13 @@
 
 Promise: docs/guides/changing-tables.md: stored rows "are read as if they were CAST to the new type".
 Cause: such a day has one cell for the long 5 and the string '5', and no rows to build it again from (crates/catalog/src/columns.rs).
-Right: one group. Needs $OLD_BATON, of 0.3.0.
+Right: one group.
 """
 from _upgrade import *
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         table = c.create("t", {"v": "long"}, chunk="1d", source={"partitions": 1})
         for at, wider in enumerate(["double", "string"]):
             c.load("t", [{"__time": TODAY - 10 * DAY + at, "v": 5}])

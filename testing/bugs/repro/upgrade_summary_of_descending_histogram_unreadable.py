@@ -3,7 +3,7 @@
 
 Promise: docs/guides/roll-up.md, "A declared summary also answers its own text if that is now refused".
 Cause: crates/sql/src/earlier_text.rs keeps the meaning of what a summary computes for each row. This refusal is of the aggregate around that.
-Right: the answer from before the upgrade. Needs 0.3.0 as $OLD_BATON.
+Right: the answer from before the upgrade.
 """
 from _upgrade import *
 
@@ -11,7 +11,7 @@ TOTAL = "DS_HISTOGRAM(DS_QUANTILES_SKETCH(n), 8, 5)"
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         table = c.create("t", {"n": "long"}, keep={"raw": "30d"}, summaries=[{"aggregates": [TOTAL]}])
         c.load("t", [{"__time": TODAY - 99 * DAY, "n": n} for n in (3, 7, 10)])
         rolled_up(c)

@@ -3,7 +3,7 @@
 
 Promise: docs/guides/roll-up.md, "A summary keeps the meaning that its SQL had in the release that compiled it".
 Cause: since the fix of sql_json_arithmetic_still_rounds_longs.py, such a text compiles to other expressions than the stored ones.
-Right: the answers from before the upgrade. Needs 0.3.0 as $OLD_BATON.
+Right: the answers from before the upgrade.
 """
 from _upgrade import *
 
@@ -18,7 +18,7 @@ SUMMARIES = {  # The key, the aggregate and the condition.
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         def answer(name, key, aggregate, condition):
             rest = f"{aggregate} FROM {name}" + (f" WHERE {condition}" if condition else "")
             reply = c.sql(f"SELECT {key}, {rest} GROUP BY 1" if key else f"SELECT {rest}")[1]

@@ -8,7 +8,7 @@ file leaves these summaries as they are, so that old and new days can be read to
 Cause: `spell_out` and `literal` in sql/src/rewrite/intervals.rs, the unit that `Rewriter::call` adds for `DATE_BIN`, and `read_as` in
 `Operands::plan_scalar` (sql/src/conversions.rs) ignore `Dialect::release`. So neither `Engine::translations` nor `keep_earlier_definitions`
 finds a dialect that gives the stored expression.
-Right: the same answers as before the upgrade, also after an update that adds a column. Needs 0.3.0 as $OLD_BATON.
+Right: the same answers as before the upgrade, also after an update that adds a column.
 """
 from _upgrade import *
 
@@ -21,7 +21,7 @@ KEYS = {
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         row = lambda age: [{"__time": TODAY - age * DAY, "t": "2024-03-10T01:00:00Z", "n": 1}]
         answers = lambda: {name: (it := c.sql(f"SELECT {key}, COUNT(*) FROM {name} GROUP BY 1")[1]).get("rows", it.get("code")) for name, key in KEYS.items()}
         for name, key in KEYS.items():

@@ -6,7 +6,7 @@ A table with such a computed string column, or with a summary that is now refuse
 Promise: docs/guides/roll-up.md, "A summary keeps the meaning that its SQL had in the release that compiled it".
 Cause: the CASE is now a long and the stored one is a string, and `Translation::add_value` in sql/src/earlier.rs pairs only values of one type.
 It came with the fix of sql_quoted_number_makes_case_text.py. The query must be rewritten with `'0'::varchar`, which no document says.
-Right: the same groups as before the upgrade, as numbers or as text. Needs 0.2 or 0.3.0 as $OLD_BATON.
+Right: the same groups as before the upgrade, as numbers or as text.
 """
 from _upgrade import *
 
@@ -14,7 +14,7 @@ KEYS = {"control": "CASE WHEN n > 5 THEN n ELSE 0 END", "t": "CASE WHEN n > 5 TH
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         def answer(name, key):
             reply = c.sql(f"SELECT {key}, COUNT(*) FROM {name} GROUP BY 1 ORDER BY 1")[1]
             return [[int(it) for it in row] for row in reply["rows"]] if "rows" in reply else reply["code"]

@@ -3,7 +3,7 @@
 
 Promise: docs/guides/roll-up.md, "Updating the table file leaves these summaries as they are".
 Cause: `tokens` in crates/sql/src/parse.rs refuses the comment in every dialect. So `keep_refused_summaries` in summary.rs finds no dialect that gives the stored definition.
-Right: an update that is taken. Needs 0.3.0 as $OLD_BATON.
+Right: an update that is taken.
 """
 from _upgrade import *
 
@@ -12,7 +12,7 @@ TOTAL = "SUM(s * n)"
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         tables = []
         for name, key in KEYS.items():
             tables.append(c.create(name, {"n": "long", "s": "string"}, keep={"raw": "30d"}, summaries=[{"by": [key], "aggregates": ["COUNT(*)"]}, {"aggregates": [TOTAL]}]))

@@ -14,7 +14,7 @@ CONDITIONS = {"control": "path LIKE '/api%'", "t": "path ~ '^/api'"}
 
 
 def main():
-    with OldCluster(*SMALL) as c:
+    with OldCluster(V0_3, *SMALL) as c:
         for name, condition in CONDITIONS.items():
             c.create(name, {"path": "string", "n": "long"}, keep={"raw": "2d"}, summaries=[{"by": [], "aggregates": ["SUM(n)"], "where": condition}])
         apply_own_file = lambda name: c.cli("table", "update", "-", stdin=c.cli("table", "show", name).stdout, check=False)

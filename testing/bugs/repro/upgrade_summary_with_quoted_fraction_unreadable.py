@@ -3,7 +3,7 @@
 
 Promise: docs/guides/roll-up.md, "A declared summary also answers its own text if that is now refused".
 Cause: the text still plans, with a call that fails only when it runs, and has the same type. So crates/sql/src/earlier_text.rs leaves it to a translation, which does not serve it.
-Right: the answers from before the upgrade. Needs 0.3.0 as $OLD_BATON.
+Right: the answers from before the upgrade.
 """
 from _upgrade import *
 
@@ -11,7 +11,7 @@ FACTORS = {"whole": "'2'", "fraction": "'2.5'"}
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         for name, factor in FACTORS.items():
             c.create(name, {"n": "long"}, keep={"raw": "30d"}, summaries=[{"aggregates": [f"SUM(n * {factor})"]}, {"by": [f"{factor} + n"], "aggregates": ["COUNT(*)"]}])
             c.load(name, [{"__time": TODAY - 99 * DAY, "n": 3}])

@@ -4,7 +4,7 @@
 Promise: docs/guides/roll-up.md, "A summary keeps the meaning that its SQL had in the release that compiled it".
 Cause: the product is now a double and the stored one is a long, and sql/src/earlier.rs pairs only aggregates of one type.
 It came with the fix of sql_json_number_still_loses_its_fraction.py.
-Right: the same total as before the upgrade. Needs 0.3.0 as $OLD_BATON.
+Right: the same total as before the upgrade.
 """
 from _upgrade import *
 
@@ -13,7 +13,7 @@ TOTALS = {"control": (f"SUM({VALUE} + n)", 14), "t": (f"SUM({VALUE} * n)", 20)}
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         def answer(name, total):
             reply = c.sql(f"SELECT {total} FROM {name}")[1]
             return reply["rows"][0][0] if "rows" in reply else reply["code"]

@@ -3,7 +3,7 @@
 
 Promise: docs/guides/roll-up.md, "A summary keeps the meaning that its SQL had in the release that compiled it".
 Cause: the argument is now a long, and `Translation` in sql/src/earlier.rs cannot exchange an aggregate for one of another type.
-Right: the value from before the upgrade. Needs 0.3.0 as $OLD_BATON.
+Right: the value from before the upgrade.
 """
 from _upgrade import *
 
@@ -12,7 +12,7 @@ TOTALS = {"control": "MAX(CASE WHEN n > 5 THEN n ELSE 0 END)", "t": "MAX(CASE WH
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         answer = lambda name, total: (it := c.sql(f"SELECT {total} FROM {name}")[1]).get("rows", it.get("code"))
         for name, total in TOTALS.items():
             c.create(name, {"n": "long"}, keep={"raw": "30d"}, summaries=[{"aggregates": [total]}])

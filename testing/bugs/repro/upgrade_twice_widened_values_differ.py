@@ -3,13 +3,13 @@
 
 Promise: docs/guides/changing-tables.md: stored rows "are read as if they were CAST to the new type".
 Cause: crates/types/src/shaping/evolution.rs cast in steps only those columns that were widened again in format 8.
-Right: one group. Needs $OLD_BATON, of 0.3.0.
+Right: one group.
 """
 from _upgrade import *
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         table = c.create("t", {"v": "long"})
         for at, wider in enumerate(["double", "string"]):
             c.load("t", [{"__time": at, "v": 5}])

@@ -5,7 +5,7 @@ Promise: docs/guides/upgrading.md: records are read as before until `baton upgra
 README, never silently wrong.
 Cause: crates/decode/src/protobuf/mod.rs: by the earlier decoding, `split` skips an extension's entries, but `object` still goes through all of
 `message.fields`, and writes a repeated field without entries as `[]`.
-Right: the row of 0.3.0 before the upgrade is finished, and [7, 8] after it. Needs $OLD_BATON, of 0.3.0.
+Right: the row of 0.3.0 before the upgrade is finished, and [7, 8] after it.
 """
 from _input import *
 from _upgrade import *
@@ -16,7 +16,7 @@ RECORD = b"\x0a\x08\x08\x01\xa0\x06\x07\xa0\x06\x08"
 
 
 def main():
-    with OldCluster(*QUICK, "--servers", "1", "--ingesters", "1") as c, Kafka(c, "t") as kafka:
+    with OldCluster(V0_3, *QUICK, "--servers", "1", "--ingesters", "1") as c, Kafka(c, "t") as kafka:
         columns = {"__time": {"type": "timestamp", "from": "$kafka.timestamp"}, "n": {"type": "string", "from": "$kafka.key"}}
         columns |= {"v": "json", "deals": {"type": "long[]", "from": "$.v.deals"}}
         c.create("t", columns, source={"kafka": kafka.address, "format": "protobuf", "schema": SCHEMA})
@@ -27,9 +27,9 @@ def main():
             return c.rows(f"SELECT v, deals FROM t WHERE n = '{offset}'")
 
         before = stored(0)
-        c.upgrade(finish=False)
+        c.leave_unfinished()
         during = stored(1)
-        c.finish()
+        c.upgrade()
         time.sleep(2)
         after = stored(2)
         need(before == [[{"id": 1}, None]] and after[0][1] == [7, 8], f"the controls gave {before} and {after}")

@@ -4,7 +4,7 @@
 Promise: README, never silently wrong. docs/reference/arrays-and-json.md: `MAX` and equality of JSON go by the values of numbers.
 Cause: `Translating::read` in crates/sql/src/earlier.rs. A scan of raw rows that has a function which the nodes lack is refused as unsupported.
 That counts as unanswered, so it is tried with the summary's stored expressions, which compare the text.
-Right: the answers that the same scan gives alone, and after the upgrade, or `rows_gone`. Needs 0.3.0 as $OLD_BATON.
+Right: the answers that the same scan gives alone, and after the upgrade, or `rows_gone`.
 """
 from _upgrade import *
 
@@ -13,7 +13,7 @@ TODAYS = f"FROM t WHERE __time >= MILLIS_TO_TIMESTAMP({TODAY})"
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         c.create("t", {"j": "json"}, keep={"raw": "30d"}, summaries=[{"aggregates": ["MAX(j)", "APPROX_COUNT_DISTINCT(j)"]}])
         c.load("t", [{"__time": TODAY - 99 * DAY, "j": 2}] + [{"__time": TODAY, "j": j} for j in (9, 10, 1, 1.0)])
         summaries = [{"by": ["k"], "aggregates": ["MAX(j)"]}, {"by": ["j"], "aggregates": ["COUNT(*)"]}]

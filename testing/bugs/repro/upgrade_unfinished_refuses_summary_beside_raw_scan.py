@@ -6,13 +6,13 @@ The earlier release answered it, each of its two parts is answered alone, and so
 Promise: docs/guides/roll-up.md, "Queries that the summaries can answer give the same answers as before".
 Cause (inferred): to find the summary, `Engine::run` (crates/sql/src/engine.rs) plans all scans for the newest format. The other scan then has
 a function that the nodes may lack, which no translation replaces. The fix of upgrade_unfinished_refuses_top_extreme_of_json.py covers later stages only.
-Right: an answer. Needs 0.3.0 as $OLD_BATON.
+Right: an answer.
 """
 from _upgrade import *
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         c.create("t", {"j": "json", "n": "long"}, keep={"raw": "30d"}, summaries=[{"by": [], "aggregates": ["MAX(j)"]}])
         c.create("raw", {"n": "long"})
         c.load("t", [{"__time": TODAY - 99 * DAY, "j": 2}, {"__time": TODAY, "n": 8}])

@@ -4,7 +4,7 @@
 Promise: docs/development/formats.md, "Another expression for the same SQL": rolled-up days stay readable.
 Cause: crates/sql/src/nested/equality.rs groups by the key of a value and carries its text. While nodes lack the key, the scan then
 asks for the column and not for the summary's expression.
-Right: the answers of 0.3.0. No number here has two spellings. Needs 0.3.0 as $OLD_BATON.
+Right: the answers of 0.3.0. No number here has two spellings.
 """
 from _upgrade import *
 
@@ -15,7 +15,7 @@ QUERIES += [f"SELECT COUNT(DISTINCT {key}) FROM t" for key in KEYS[:3]]
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         summaries = [{"by": [key], "aggregates": ["SUM(n)"]} for key in KEYS] + [{"aggregates": ["MAX(n)"], "where": WHERE}]
         c.create("t", {"j": "json", "s": "string", "p": "string", "n": "long"}, keep={"raw": "30d"}, summaries=summaries)
         c.load("t", [{"__time": TODAY - 99 * DAY, "j": {"a": [a]}, "s": f'"{a}"', "p": "$.a", "n": n} for n, a in enumerate("xy")])

@@ -6,13 +6,13 @@ The earlier release answered it, and so does this one after `baton upgrade finis
 Promise: docs/guides/roll-up.md, "Queries that the summaries can answer give the same answers as before".
 Cause (inferred): `Engine::run` (crates/sql/src/engine.rs) finds the summary only in a plan for the newest format. That plan also has the
 order's `json_sort_key` in its scan, which no translation replaces, and which the nodes may lack.
-Right: an answer. Needs 0.3.0 as $OLD_BATON.
+Right: an answer.
 """
 from _upgrade import *
 
 
 def main():
-    with OldCluster(*QUICK) as c:
+    with OldCluster(V0_3, *QUICK) as c:
         c.create("t", {"g": "string", "j": "json"}, keep={"raw": "30d"}, summaries=[{"by": ["g"], "aggregates": ["MAX(j)"]}])
         c.load("t", [{"__time": TODAY - 99 * DAY, "g": g, "j": j} for g, j in [("a", 1), ("b", 2)]])
         rolled_up(c)

@@ -11,16 +11,16 @@ from _durable import SMALL, count, events, offsets
 
 
 def main():
-    with OldCluster(*SMALL, *HASTY, token="s3cret-s3cret-s3cret-s3cret-s3cret") as c:
+    with OldCluster(V0_2, *SMALL, *HASTY, token="s3cret-s3cret-s3cret-s3cret-s3cret") as c:
         c.create("t", {"n": "long"}, source={"partitions": 1}, chunk="2s")
-        c.upgrade(finish=False)
+        c.leave_unfinished()
         body = "".join(json.dumps(row) + "\n" for row in events(0, 100)).encode()
         send = lambda: c.call("/v1/tables/t/events?partition=0&producer=p&sequence=1", body)
         first = need(until(lambda: (it := send())[0] == 200 and it), "the append failed")
         need(until(lambda: offsets(c).get("cut") == 100, 40), "the events were not handed off")
         time.sleep(8)
         need(send() == first, "the control's repeat, before the finish, got another reply")
-        c.finish()
+        c.upgrade()
         other = until(lambda: (it := send()) != first and it[0] not in (0, 503) and it, 20, 0.5)
         promised(not other, f"the repeat of an append that got {first} gets {other}")
 

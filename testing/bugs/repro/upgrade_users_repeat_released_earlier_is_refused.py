@@ -11,7 +11,7 @@ from _durable import SMALL, count, events, offsets
 
 
 def main():
-    with OldCluster(*SMALL, *HASTY, token="s3cret-s3cret-s3cret-s3cret-s3cret") as c:
+    with OldCluster(V0_2, *SMALL, *HASTY, token="s3cret-s3cret-s3cret-s3cret-s3cret") as c:
         c.create("t", {"n": "long"}, source={"partitions": 1}, chunk="2s")
         body = "".join(json.dumps(row) + "\n" for row in events(0, 100)).encode()
         send = lambda: c.call("/v1/tables/t/events?partition=0&producer=p&sequence=1", body)
