@@ -10,6 +10,7 @@ mod functions;
 mod generated;
 mod hostile;
 mod kept;
+mod lowered;
 mod moving;
 mod path_columns;
 mod shares;
