@@ -565,6 +565,7 @@ components:
         epoch: *integer
         format: *integer
         upgrading: *boolean
+        time_zone_rules: *string
         problems: {type: array, items: *string}
         nodes:
           type: array

@@ -11,10 +11,9 @@ use arrow_array::{
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
 use baton_sql::{Estimate, Rows};
-use baton_types::{ColumnType, Interval, Millis, in_flight::Reservation, time};
+use baton_types::{ColumnType, Interval, Millis, Zone, in_flight::Reservation, time};
 use bytes::Bytes;
 use chrono::{DateTime, Datelike, SecondsFormat, Timelike};
-use chrono_tz::Tz;
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
     fmt,
@@ -46,7 +45,7 @@ pub struct Layout {
     pub shape: Shape,
     /// The byte that is written after every row.
     pub separator: u8,
-    pub zone: Option<Tz>,
+    pub zone: Option<Zone>,
 }
 
 /// Calls `write` with a buffer of about the right size, on another thread if there is much to write.
@@ -213,9 +212,9 @@ impl<'a> Values<'a> {
     fn write(&self, row: usize, layout: &Layout, out: &mut Vec<u8>) {
         let string = if layout.shape.is_csv() { csv_string } else { json_string };
         match self {
-            Self::Times(times) => match (layout.zone, DateTime::from_timestamp_millis(times[row])) {
-                (Some(zone), Some(at)) if Interval::ALL.contains(times[row]) => {
-                    string(&at.with_timezone(&zone).to_rfc3339_opts(SecondsFormat::Millis, true), out);
+            Self::Times(times) => match layout.zone.and_then(|zone| zone.local(times[row])) {
+                Some(at) if Interval::ALL.contains(times[row]) => {
+                    string(&at.to_rfc3339_opts(SecondsFormat::Millis, true), out);
                 }
                 _ if layout.shape.is_csv() => utc(times[row], out),
                 _ => json_time(times[row], out),

@@ -13,10 +13,9 @@ use baton_broker::{Answer, Broker, Lease, QueryOptions};
 use baton_catalog::Catalog;
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
-use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
+use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv, Zone};
 use baton_wire::{CallError, CancelQueries, Handler, ListQueries, Owners, Request, Span, TraceContext, answer};
 use bytes::Bytes;
-use chrono_tz::Tz;
 use futures::future::{Abortable, Either};
 use std::{
     collections::BTreeSet,
@@ -65,7 +64,7 @@ pub struct Query<'a> {
     pub text: &'a str,
     /// The client's own name for the query, by which the query can be cancelled.
     pub label: Option<&'a str>,
-    pub time_zone: Option<Tz>,
+    pub time_zone: Option<Zone>,
     // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     /// See [`baton_sql::Options`] for these two.
     pub estimate: bool,
@@ -265,6 +264,11 @@ impl Service {
     /// Cancels the query whose id or label is `name`, on whichever broker it runs, if `by` may cancel it.
     pub async fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
         self.registry.cancel_everywhere(name, by.oversees()).await
+    }
+
+    /// The zone as this cluster has it. Until an upgrade is finished, that is by the previous release's rules.
+    pub(crate) fn by_present_rules(&self, zone: Option<Zone>) -> Option<Zone> {
+        zone.map(|zone| zone.under(baton_types::ZoneRules::of(self.broker.newest().format)))
     }
 
     /// Cancels the queries with this label, whoever owns them. The label must be unguessable, since knowing it is the

@@ -4,7 +4,7 @@ use crate::{
     Refusal, Table, Tail,
     commit::{Step, require},
 };
-use baton_types::{Format, Offset, Partition, TableSpec, Version, shaping::Decoding};
+use baton_types::{Format, Offset, Partition, TableSpec, Version, ZoneRules, shaping::Decoding};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -84,10 +84,12 @@ impl EarlierDefinition {
     }
 }
 
-/// `spec` with the decoding that a cluster of this format gives its tables.
+/// `spec` with the decoding and the rules of time zones that a cluster of this format gives its tables.
 pub(crate) fn with_decoding(mut spec: Arc<TableSpec>, format: Format) -> Arc<TableSpec> {
     if spec.decoding != Decoding::of(format) {
-        Arc::make_mut(&mut spec).decoding = Decoding::of(format);
+        let spec = Arc::make_mut(&mut spec);
+        spec.decoding = Decoding::of(format);
+        spec.formulas.iter_mut().for_each(|it| it.value = it.value.under(ZoneRules::of(format)));
     }
     spec
 }

@@ -271,7 +271,7 @@ fn a_zone_of_whole_hours_makes_no_time_possibly_gone_although_its_offset_was_onc
     it.tick_until_due();
     it.change(it.roll_up(RAW, 2, it.0.version)).unwrap();
     let gone = |zone: &str, window: Interval| {
-        let days = Expr::TimeFloor(Grain { zone: Some(zone.parse().unwrap()), ..Level::Day.grain() });
+        let days = Expr::TimeFloor(Grain { zone: Some(baton_types::Zone::named(zone).unwrap()), ..Level::Day.grain() });
         let output = Output::Groups { keys: vec![days], aggregates: Vec::new() };
         it.table().possibly_gone(&Scan { output, ..Scan::count(Filter::TRUE) }, &window.into(), |_| true)
     };

@@ -27,6 +27,7 @@ fn describe(status: &Value) -> String {
     let work = if status["settled"] == true { "settled" } else { "work is due or running" };
     let (version, leader, epoch) = (&status["version"], terminal::cell(&status["leader"]), &status["epoch"]);
     let mut text = format!("Catalog version {version}; {leader} leads in epoch {epoch}; {work}.\n");
+    text += &format!("Time zones go by the rules of {}.\n", terminal::cell(&status["time_zone_rules"]));
     for problem in items(&status["problems"]) {
         text += &format!("Problem: {}\n", terminal::cell(problem));
     }

@@ -51,7 +51,7 @@ fn a_function_sees_each_value_of_the_selected_rows_once_and_no_other() {
 
     let column = |name| Expr::Column(table.column(name).unwrap().clone());
     let arguments = vec![column("name")];
-    let number = Call { name: "parse".into(), arguments, kind: ColumnType::Long, zone: None, can_fail: true };
+    let number = Call::new("parse", arguments, ColumnType::Long, true);
     let number = Expr::Call(Box::new(number));
     let is_even = Filter::In(column("parity"), vec![Value::Long(0)]);
     let even_names: Vec<i64> = (0..NAMES).step_by(2).collect();

@@ -56,7 +56,7 @@ async fn other_scans_of_any_cost_end_while_a_function_keeps_its_thread() {
     let input = Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0);
     let column = Expr::Column(table.column("v").unwrap().clone());
     let arguments = vec![column.clone()];
-    let call = Call { name: "runaway".into(), arguments, kind: ColumnType::Long, zone: None, can_fail: false };
+    let call = Call::new("runaway", arguments, ColumnType::Long, false);
     let (runaway, plain) =
         (scan_of(Function::Sum(Expr::Call(Box::new(call)))), scan_of(Function::CountDistinct(column)));
 

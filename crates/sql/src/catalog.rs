@@ -8,8 +8,7 @@ use crate::{
     summary::Kept,
     template::Template,
 };
-use baton_types::{Snapshot, TableSpec, sample::draw_column};
-use chrono_tz::Tz;
+use baton_types::{Snapshot, TableSpec, Zone, sample::draw_column};
 use datafusion::{
     arrow::datatypes::{DataType, SchemaRef},
     common::{TableReference, config::ConfigOptions},
@@ -62,7 +61,7 @@ pub struct NameResolver<'a> {
     pub library: &'a Library,
     pub options: &'a ConfigOptions,
     pub relation_planners: [Arc<dyn RelationPlanner>; 2],
-    pub zone: Option<Tz>,
+    pub zone: Option<Zone>,
     pub snapshot: Option<&'a dyn Snapshot>,
     /// Whether tables have their hidden column of draws, which they do only for a query that names it.
     pub shows_draws: bool,

@@ -18,9 +18,8 @@ use crate::{
 };
 use baton_types::{
     ColumnType::{self, Boolean, Double, Long, String as Text, Timestamp},
-    json,
+    Zone, json,
 };
-use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, IntervalUnit},
     common::{
@@ -243,7 +242,7 @@ impl Converter<'_> {
     }
 
     /// `TO_TIMESTAMP` of seconds since 1970. A string that is not a number is read as a time.
-    fn time_of_seconds(self, seconds: Expr, zone: Option<Tz>) -> Result<Expr> {
+    fn time_of_seconds(self, seconds: Expr, zone: Option<Zone>) -> Result<Expr> {
         let time = |millis| call("millis_to_timestamp", cast(millis, Long.arrow()));
         // The product of 1.005 and 1,000 is a little less than 1,005.
         let of_double = |seconds: Expr| {

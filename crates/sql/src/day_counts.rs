@@ -6,8 +6,7 @@ use crate::{
     functions::{self, NAMED, calendar::Length, time::CALENDAR_DAY},
     nested::dates::{self, Dates},
 };
-use baton_types::{ColumnType, time::DAY};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Zone, time::DAY};
 use datafusion::{
     common::{DFSchema, ScalarValue},
     error::Result,
@@ -169,7 +168,7 @@ pub fn bucketed(term: &Expr) -> Option<&Expr> {
 
 /// Makes the bucket of a date one that the buckets of times can equal. Those start at midnight in UTC, or else whole strides after
 /// the instant of their origin.
-pub fn bucket_as_time(term: &mut Expr, zone: Tz) {
+pub fn bucket_as_time(term: &mut Expr, zone: Zone) {
     if let Expr::ScalarFunction(call) = term {
         let time = as_time(&call.args[1]);
         call.args[1] = match call.args.len() {
@@ -184,7 +183,7 @@ pub struct DayCounter<'a> {
     /// It must find [moved dates](Dates::with_moved) too.
     pub dates: Dates<'a>,
     pub schema: &'a DFSchema,
-    pub zone: Tz,
+    pub zone: Zone,
 }
 
 impl DayCounter<'_> {
@@ -261,7 +260,7 @@ impl DayCounter<'_> {
 }
 
 /// The time at which the clocks in the zone `to` show what those in `from` show at `time`.
-fn on_same_clock(time: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
+fn on_same_clock(time: Expr, from: Option<Zone>, to: Option<Zone>) -> Expr {
     let written = functions::call("time_format", from, vec![time, lit("yyyy-MM-dd HH:mm:ss.SSS")]);
     functions::call("time_parse", to, vec![written])
 }

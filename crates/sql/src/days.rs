@@ -15,10 +15,9 @@ use crate::{
 };
 use baton_pg_catalog::Type;
 use baton_types::{
-    ColumnType,
+    ColumnType, Zone,
     time_text::{OffsetDay, day_with_foreign_offset},
 };
-use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::Field,
     common::{
@@ -40,7 +39,7 @@ use std::{mem, slice, sync::Arc};
 const OFFSET_DAY: &str = "day ";
 
 /// Whether a string may stand for another day than that of its instant. The plan cache must let the planner see it.
-pub fn is_in_doubt(text: &str, zone: Option<Tz>) -> bool {
+pub fn is_in_doubt(text: &str, zone: Option<Zone>) -> bool {
     day_with_foreign_offset(text, zone).is_some()
 }
 
@@ -48,7 +47,7 @@ pub fn is_in_doubt(text: &str, zone: Option<Tz>) -> bool {
 ///
 /// [`inference`] knows which placeholders meet a date. So it is asked about a copy of the plan, which has placeholders where
 /// the strings in doubt were.
-pub fn apply(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<LogicalPlan> {
+pub fn apply(plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<LogicalPlan> {
     let in_doubt = |term: &Expr| day_with_foreign_offset(term.as_literal()?.try_as_str()??, zone);
     let mut has_doubt = false;
     bounds::for_each_term(&plan, |term| has_doubt |= in_doubt(term).is_some())?;
@@ -112,7 +111,7 @@ fn map_keeping_names(
 }
 
 /// Makes the casts between dates and strings go by the day, in a plan whose types are resolved.
-pub fn convert(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<LogicalPlan> {
+pub fn convert(plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<LogicalPlan> {
     let mut has_dates = false;
     bounds::for_each_term(&plan, |term| has_dates |= dates::cast_to_date(term).is_some())?;
     plan.apply_with_subqueries(|node| {
@@ -132,7 +131,7 @@ pub fn convert(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<
 }
 
 /// A query that puts times in buckets may compare those with the buckets of dates, which must then start at the same instants.
-fn with_one_kind_of_bucket(plan: LogicalPlan, zone: Tz) -> Result<LogicalPlan> {
+fn with_one_kind_of_bucket(plan: LogicalPlan, zone: Zone) -> Result<LogicalPlan> {
     let (mut around, mut has_times) = (Vec::new(), false);
     plan.apply_with_subqueries(|node| {
         // The rows that a subquery can read are met before it.
@@ -178,7 +177,7 @@ fn buckets_date(term: &Expr, around: &[LogicalPlan], inputs: &[&LogicalPlan]) ->
 fn convert_node(
     mut node: LogicalPlan,
     outer: &[&LogicalPlan],
-    zone: Option<Tz>,
+    zone: Option<Zone>,
     dialect: Dialect,
 ) -> Result<Transformed<LogicalPlan>> {
     let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
@@ -199,7 +198,7 @@ fn convert_node(
 struct Converter<'a> {
     dates: Dates<'a>,
     schema: &'a DFSchema,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
     dialect: Dialect,
 }
 

@@ -8,8 +8,7 @@ use crate::{
     error::unsupported,
     functions::{self, CHECKED, NAMED, calendar::Length, time::CALENDAR_DAY},
 };
-use baton_types::{ColumnType, time::DAY};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Zone, time::DAY};
 use datafusion::{
     arrow::{
         compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config},
@@ -102,7 +101,7 @@ pub fn whole_millis(interval: IntervalMonthDayNano) -> Result<i64> {
 
 /// Replaces `expr` if it is an interval that is spelled out, or adds an interval to a time. It must run before the
 /// operands of `expr` are rewritten.
-pub fn lower(expr: Expr, schema: &DFSchema, zone: Option<Tz>) -> Result<Expr> {
+pub fn lower(expr: Expr, schema: &DFSchema, zone: Option<Zone>) -> Result<Expr> {
     if let Some(interval) = spelled(&expr)? {
         return match interval.months {
             0 => Ok(lit(ScalarValue::DurationMillisecond(Some(whole_millis(interval)?)))),
@@ -149,7 +148,7 @@ fn constant(interval: &Expr, sign: i64) -> Result<Option<(i64, i64)>> {
 }
 
 /// A time plus `sign` times an interval.
-fn shift(time: &Expr, sign: i64, interval: &Expr, zone: Option<Tz>) -> Result<Expr> {
+fn shift(time: &Expr, sign: i64, interval: &Expr, zone: Option<Zone>) -> Result<Expr> {
     let (months, millis) = parts(interval, sign)?;
     Ok(functions::call("add_interval", zone, vec![cast(time.clone(), ColumnType::Timestamp.arrow()), months, millis]))
 }
@@ -249,7 +248,7 @@ pub fn has_fixed_range(frame: &WindowFrame) -> bool {
 /// Makes a `RANGE` of months follow the calendar of `zone`, by ordering the rows by their dates. DataFusion counts
 /// months in UTC, where midnight on 1 March in Tokyo is still February. Returns whether the rows are then ordered by
 /// their dates, as [`crate::day_counts`] may have done already.
-pub fn count_months_in(zone: Option<Tz>, window: &mut WindowFunctionParams) -> Result<bool> {
+pub fn count_months_in(zone: Option<Zone>, window: &mut WindowFunctionParams) -> Result<bool> {
     let offsets = offsets(&window.window_frame);
     if zone.is_none() || offsets.iter().flatten().all(|it| it.months == 0) {
         let is_date = |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.name() == CALENDAR_DAY);

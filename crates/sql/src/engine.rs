@@ -30,11 +30,9 @@ use baton_types::{
     scan::{Expr, Filter},
     work_budget,
 };
-use chrono_tz::Tz;
 use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, future::try_join, stream};
 use std::{
-    borrow::Cow,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
@@ -126,11 +124,8 @@ impl Engine {
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
         let Err(QueryError::RowsGone(missing)) = result else { return result };
         // A summary is compiled with its literals known, by which the planner may simplify what a cached plan leaves as it is.
-        // And its calls name no zone, which means UTC.
-        let time_zone =
-            options.time_zone.filter(|zone| !matches!(zone, Tz::UTC | Tz::Etc__UTC | Tz::GMT | Tz::Etc__GMT));
-        if options.plan_cache || time_zone != options.time_zone {
-            let uncached = Options { plan_cache: false, time_zone, ..options };
+        if options.plan_cache {
+            let uncached = Options { plan_cache: false, ..options };
             match Box::pin(self.run_once(sql, parameters, uncached, snapshot.clone())).await {
                 Err(QueryError::RowsGone(_) | QueryError::Unsupported(_)) => {}
                 found => return found,
@@ -146,7 +141,7 @@ impl Engine {
         options: Options,
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
+        let statement = Statement::new(sql, parameters, options, snapshot.format());
         let cached = work_budget::within(CALLER_STEPS, || self.plans.cached(&statement, &*snapshot));
         // Boxed, here and below, so that the future of a cached plan stays small.
         let prepared = match cached {

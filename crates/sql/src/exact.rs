@@ -13,8 +13,7 @@ use crate::{
     pushdown::project_as,
     values,
 };
-use baton_types::ColumnType;
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Zone};
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef},
     common::{
@@ -45,7 +44,7 @@ const STRING_AGG: &str = "string_agg";
 const PICKING: [&str; 5] = ["coalesce", "nullif", "greatest", "least", canonical::NAME];
 
 /// Rewrites every expression of a plan whose types have been resolved. Afterwards every time is in milliseconds.
-pub fn expressions(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
+pub fn expressions(plan: LogicalPlan, zone: Option<Zone>) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
         let rewriter = Rewriter { schema: &schema, zone };
@@ -80,7 +79,7 @@ pub fn expressions(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
 
 struct Rewriter<'a> {
     schema: &'a DFSchema,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
 }
 
 impl Rewriter<'_> {
@@ -276,7 +275,7 @@ fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
 
 /// Corrects the aggregates and windows that were not pushed down. Longs are summed in 128 bits, distinct values are
 /// counted exactly, quantiles are sketched as in a scan, `STRING_AGG(DISTINCT ...)` sorts its strings, and windows are fixed by [`fix_window`].
-pub fn operators(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
+pub fn operators(plan: LogicalPlan, zone: Option<Zone>) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
             return Ok(Transformed::no(plan));

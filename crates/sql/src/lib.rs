@@ -69,8 +69,7 @@ pub use functions::{
 };
 pub use nested::lists::with_arrow_types;
 
-use baton_types::{ColumnType, Millis, Value};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Millis, Value, Zone, ZoneRules};
 use datafusion::arrow::{
     array::RecordBatch,
     compute::cast,
@@ -100,7 +99,7 @@ impl Default for Limits {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Options {
     /// The zone of times that are written without one, and of calendar functions. `None` is UTC.
-    pub time_zone: Option<Tz>,
+    pub time_zone: Option<Zone>,
     /// Whether the query may use the plan cache.
     pub plan_cache: bool,
     // This saves CPU time on large scans: at a budget of 20 million rows, an analyst's query took 17.3 ms instead of
@@ -166,7 +165,13 @@ struct Statement<'a> {
     options: Options,
 }
 
-impl Statement<'_> {
+impl<'a> Statement<'a> {
+    /// The query's zone goes by the rules of a cluster with this format.
+    fn new(sql: &'a str, parameters: &'a [Parameter], options: Options, format: baton_types::Format) -> Self {
+        let time_zone = options.time_zone.and_then(Zone::unless_utc).map(|it| it.under(ZoneRules::of(format)));
+        Self { sql: sql.into(), parameters: parameters.into(), options: Options { time_zone, ..options } }
+    }
+
     fn borrowed(&self) -> Statement<'_> {
         Statement { sql: Cow::Borrowed(&self.sql), parameters: Cow::Borrowed(&self.parameters), options: self.options }
     }

@@ -30,10 +30,9 @@ use crate::{
 };
 use baton_pg_catalog::Type;
 use baton_types::{
-    ColumnType, Millis, Snapshot, TableSpec,
+    ColumnType, Millis, Snapshot, TableSpec, Zone,
     scan::{self, Filter},
 };
-use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, Field, Schema, SchemaRef},
     common::{
@@ -262,7 +261,7 @@ impl Planner {
         })
     }
 
-    fn names<'a>(&'a self, zone: Option<Tz>, snapshot: Option<&'a dyn Snapshot>) -> NameResolver<'a> {
+    fn names<'a>(&'a self, zone: Option<Zone>, snapshot: Option<&'a dyn Snapshot>) -> NameResolver<'a> {
         let (library, options) = (&self.library, self.state.config_options());
         let relation_planners = [Arc::new(Relations::default()) as _, Arc::new(DruidRelations) as _];
         NameResolver {
@@ -343,20 +342,25 @@ impl Planner {
     }
 
     /// Checks a plan that is to be run, and resolves its types.
-    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
+    fn analyze(&self, plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
         self.resolve_types(days::apply(plan, zone, dialect)?, zone, dialect)
     }
 
     /// Resolves the types, and also gives the columns of the result as a client is shown them.
-    fn resolve_types(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
+    fn resolve_types(
+        &self,
+        plan: LogicalPlan,
+        zone: Option<Zone>,
+        dialect: Dialect,
+    ) -> Result<(LogicalPlan, SchemaRef)> {
         let (plan, kinds) = self.lower(plan, zone, dialect)?;
         let schema = result_schema(plan.schema(), kinds);
         Ok((exact::expressions(plan, zone)?, schema))
     }
 
     /// Resolves the types, and then replaces those that are not stored: see [`nested::lower::lower`].
-    fn lower(&self, plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
+    fn lower(&self, plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
         pitfalls::refuse_ranges(&plan)?;
         conversions::refuse_quoted_numbers(&plan)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?)?)?;

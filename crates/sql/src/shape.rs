@@ -11,8 +11,7 @@ use crate::{
     functions::calendar,
     nested::literals::may_be_array,
 };
-use baton_types::{ColumnType, TIME, Value};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, TIME, Value, Zone};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
@@ -34,7 +33,7 @@ pub enum Lift {
 pub struct Shape {
     pub text: String,
     pub parameters: Vec<Argument>,
-    pub zone: Option<Tz>,
+    pub zone: Option<Zone>,
     /// See [`crate::Options::estimate`].
     pub allows_estimate: bool,
     /// See [`crate::Options::row_limit`].
@@ -134,7 +133,7 @@ struct Brackets {
 /// Copies a query's text in one pass, replacing the literals that it lifts.
 struct Lexer<'a> {
     sql: &'a str,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
     lift: Lift,
     slots: &'a mut Vec<Value>,
     text: String,

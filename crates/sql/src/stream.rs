@@ -11,7 +11,7 @@ use datafusion::{
     logical_expr::{Expr, LogicalPlan},
 };
 use futures::future::try_join;
-use std::{borrow::Cow, sync::Arc};
+use std::sync::Arc;
 use tokio::sync::mpsc::{self, Sender};
 
 /// Rows are computed and passed on in batches of about this size.
@@ -74,7 +74,7 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
         to: &Sender<RecordBatch>,
     ) -> Result<(), QueryError> {
-        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
+        let statement = Statement::new(sql, parameters, options, snapshot.format());
         let scan = self.row_wise_scan(&statement, &snapshot).await?;
         let Some(scan) = scan.filter(|scan| scan.is_plain_rows() || scan.is_divisible()) else {
             return send(self.run(sql, parameters, options, snapshot).await?, to).await;

@@ -1,8 +1,7 @@
 //! Conversions between Baton's stored types and values and those of Arrow and DataFusion.
 
 use crate::{Parameter, decimals::Neighbours, functions::calendar::read_time};
-use baton_types::{ColumnType, Value};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Value, Zone};
 use datafusion::{
     arrow::{
         array::{ArrayRef, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMillisecondArray},
@@ -92,7 +91,7 @@ impl Parameter {
     }
 
     /// Reads a time, which is compared by all its digits, as a literal is. `zone` must be that of the query.
-    pub fn time(text: &str, zone: Option<Tz>) -> Option<Self> {
+    pub fn time(text: &str, zone: Option<Zone>) -> Option<Self> {
         let (time, is_finer) = read_time(text, zone)?;
         Some(if is_finer { Self::FineTime(text.into()) } else { Self::Timestamp(time) })
     }

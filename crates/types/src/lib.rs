@@ -28,6 +28,7 @@ pub mod time_text;
 mod tuning;
 mod value;
 pub mod work_budget;
+mod zone;
 
 pub use budget::{Budget, Reservation};
 pub use column_type::ColumnType;
@@ -49,6 +50,7 @@ pub use table::{Column, Keep, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};
 pub use value::Value;
+pub use zone::{Transition, Zone, ZoneRules};
 
 /// The event-time column that every table has.
 pub const TIME: &str = "__time";

@@ -5,12 +5,12 @@
 
 mod implies;
 mod text;
+mod zone_rules;
 
 pub use text::Sql;
 
-use crate::{Column, ColumnType, Grain, Value};
+use crate::{Column, ColumnType, Grain, Value, Zone, ZoneRules};
 use arrow_schema::{Field, Schema};
-use chrono_tz::Tz;
 use serde::{Deserialize, Serialize};
 use std::{cell::Cell, collections::LinkedList, ops::Bound};
 
@@ -223,15 +223,23 @@ pub struct Call {
     pub arguments: Vec<Expr>,
     pub kind: ColumnType,
     /// The query's zone, for a function of times. `None` is UTC.
-    pub zone: Option<Tz>,
+    pub zone: Option<Zone>,
     /// Whether the function refuses some arguments. That is an error only in rows that the filters and cases select.
     pub can_fail: bool,
+    /// The rules for a zone that an argument names. See [`Self::under`].
+    #[serde(with = "crate::format::Since0_4")]
+    pub rules: ZoneRules,
 }
 
 impl Call {
     /// The names of the casts. They convert their one argument to the call's kind.
     pub const CAST: &str = "cast";
     pub const TRY_CAST: &str = "try_cast";
+
+    /// A call that has nothing to do with time zones.
+    pub fn new(name: impl Into<String>, arguments: Vec<Expr>, kind: ColumnType, can_fail: bool) -> Self {
+        Self { name: name.into(), arguments, kind, zone: None, can_fail, rules: Default::default() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Event time: half-open intervals, sets of them, and the calendar.
 
-use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, Offset, SecondsFormat, TimeZone};
-use chrono_tz::Tz;
+use crate::{Zone, zone::LAST_NEW_RULE};
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveTime, SecondsFormat, TimeDelta};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::fmt;
@@ -31,6 +31,14 @@ pub fn parse(text: &str) -> Option<Millis> {
 /// Whether a `date` column can hold it: it is a midnight in UTC, in the years 1 to 9999.
 pub fn is_date(time: Millis) -> bool {
     time % DAY == 0 && Interval::ALL.contains(time)
+}
+
+/// Moves a time in UTC by months, and then by days. A day that the month lacks becomes its last.
+pub fn add_to_date(time: Millis, months: i64, days: i64) -> Option<Millis> {
+    let (time, step) =
+        (DateTime::from_timestamp_millis(time)?.naive_utc(), Months::new(months.unsigned_abs().try_into().ok()?));
+    let time = if months < 0 { time.checked_sub_months(step)? } else { time.checked_add_months(step)? };
+    Some(time.checked_add_signed(TimeDelta::try_days(days)?)?.and_utc().timestamp_millis())
 }
 
 /// The half-open interval of time `[from, to)`.
@@ -253,7 +261,7 @@ impl Level {
 pub struct Grain {
     pub period: Period,
     /// The time zone whose wall clock the period is counted on. `None` is UTC.
-    pub zone: Option<Tz>,
+    pub zone: Option<Zone>,
 }
 
 /// The length of a [`Grain`]'s buckets.
@@ -281,7 +289,7 @@ impl Grain {
     /// at 01:00 if midnight was skipped. A period shorter than a day also ends when the clock shows its start again.
     pub fn bucket(&self, time: Millis) -> Interval {
         let Some(zone) = self.zone else { return self.period.bucket(time) };
-        let here = offset(zone, time);
+        let here = zone.offset(time);
         let wall = self.period.bucket(time + here);
         let changes = [wall.from, wall.to].map(|edge| Change::near(zone, edge));
         if changes.iter().all(|change| change.before == change.after) {
@@ -289,7 +297,7 @@ impl Grain {
         }
         let is_short = matches!(self.period, Period::Fixed { length, .. } if length < DAY);
         let is_edge = |at: &Millis| {
-            let (shown, shown_before) = (at + offset(zone, *at), at - 1 + offset(zone, at - 1));
+            let (shown, shown_before) = (zone.wall(*at), zone.wall(at - 1));
             let period = self.period.bucket(shown);
             !period.contains(shown_before) || (is_short && shown == period.from)
         };
@@ -315,21 +323,10 @@ impl Grain {
         };
         let Some(zone) = self.zone.filter(|_| on_wall) else { return on_wall };
         // The zone's offsets, and the instants at which they change, must be whole units too.
-        let [from, to] = [window.from, window.to].map(|time| time.clamp(CHANGES.from, CHANGES.to));
-        (from..=to + DAY).step_by(2 * DAY as usize).all(|time| {
-            let Change { before, after, at } = Change::near(zone, time);
-            before % unit == 0 && after % unit == 0 && (before == after || at % unit == 0)
-        })
+        let (from, to) = (window.from - DAY, window.to.min(window.from.max(LAST_NEW_RULE) + 366 * DAY) + DAY);
+        let mut changes = zone.transitions_after(from).take_while(|it| it.at <= to);
+        zone.offset(from) % unit == 0 && changes.all(|it| it.offset % unit == 0 && it.at % unit == 0)
     }
-}
-
-/// The years 1800 to 2100. The zone tables have no change of offset outside.
-const CHANGES: Interval = Interval { from: -5_364_662_400_000, to: 4_133_980_800_000 };
-
-/// How far the zone's clocks are ahead of UTC.
-fn offset(zone: Tz, at: Millis) -> Millis {
-    let at = DateTime::from_timestamp_millis(at).unwrap_or_default().naive_utc();
-    Millis::from(zone.offset_from_utc_datetime(&at).fix().local_minus_utc()) * SECOND
 }
 
 /// A zone's change of offset, or with equal offsets the lack of one.
@@ -340,15 +337,11 @@ struct Change {
 }
 
 impl Change {
-    /// Finds the change within a day of `time`, by bisection. No zone has changed twice in two days.
-    fn near(zone: Tz, time: Millis) -> Self {
-        let (mut earlier, mut at) = (time - DAY, time + DAY);
-        let (before, after) = (offset(zone, earlier), offset(zone, at));
-        while before != after && earlier + 1 < at {
-            let middle = earlier.midpoint(at);
-            if offset(zone, middle) == before { earlier = middle } else { at = middle }
-        }
-        Self { before, after, at }
+    /// Finds the change within a day of `time`. No zone has changed twice in two days.
+    fn near(zone: Zone, time: Millis) -> Self {
+        let (before, after) = (zone.offset(time - DAY), zone.offset(time + DAY));
+        let change = if before == after { None } else { zone.transitions_after(time - DAY).next() };
+        Self { before, after, at: change.map_or(time + DAY, |it| it.at) }
     }
 }
 

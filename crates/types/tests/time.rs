@@ -1,11 +1,10 @@
 //! Sets of intervals against sets of instants, and the calendar against the zone tables.
 
 use baton_types::{
-    Grain, Interval, Intervals, Level, Millis,
+    Grain, Interval, Intervals, Level, Millis, Zone,
     time::{self, DAY, HOUR, MINUTE, Period},
 };
 use chrono::{DateTime, Datelike};
-use chrono_tz::{TZ_VARIANTS, Tz};
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 
@@ -63,20 +62,16 @@ fn buckets_follow_the_wall_clock() {
         ("Asia/Kathmandu", fixed(HOUR, 0), "2026-01-01T00:00", "2025-12-31T23:15", "2026-01-01T00:15"),
     ];
     for (zone, period, time, from, to) in cases {
-        let grain = Grain { period, zone: zone.parse().ok() };
+        let grain = Grain { period, zone: Zone::named(zone) };
         assert_eq!(grain.bucket(at(time)), Interval::new(at(from), at(to)), "{zone} {time}");
     }
 }
 
-fn wall(zone: Tz, time: Millis) -> Millis {
-    DateTime::from_timestamp_millis(time).unwrap().with_timezone(&zone).naive_local().and_utc().timestamp_millis()
-}
-
 /// Which period the clock shows, worked out without `Grain`.
-fn shown(period: Period, zone: Tz, time: Millis) -> i64 {
-    let date = DateTime::from_timestamp_millis(wall(zone, time)).unwrap();
+fn shown(period: Period, zone: Zone, time: Millis) -> i64 {
+    let date = DateTime::from_timestamp_millis(zone.wall(time)).unwrap();
     match period {
-        Period::Fixed { length, origin } => (wall(zone, time) - origin).div_euclid(length),
+        Period::Fixed { length, origin } => (zone.wall(time) - origin).div_euclid(length),
         Period::Months(count) => (i64::from(date.year()) * 12 + i64::from(date.month0())) / i64::from(count),
     }
 }
@@ -85,15 +80,15 @@ fn shown(period: Period, zone: Tz, time: Millis) -> i64 {
 fn buckets_tile_the_days_around_changes_of_offset_in_every_zone() {
     let periods = [fixed(HOUR, 0), fixed(90 * MINUTE, 0), fixed(DAY, 0), fixed(7 * DAY, 4 * DAY), Period::Months(1)];
     let mut seen = BTreeSet::new();
-    for zone in TZ_VARIANTS {
+    for zone in tzdb_2026f::available().filter_map(Zone::named) {
         for day in (at("1900-01-01")..at("2030-01-01")).step_by(DAY as usize) {
-            let (before, after) = (wall(zone, day) - day, wall(zone, day + DAY) - day - DAY);
+            let (before, after) = (zone.wall(day) - day, zone.wall(day + DAY) - day - DAY);
             if before == after {
                 continue;
             }
-            assert_eq!(wall(zone, day + 3 * DAY) - day - 3 * DAY, after, "{zone} changes twice near {day}");
+            assert_eq!(zone.wall(day + 3 * DAY) - day - 3 * DAY, after, "{zone} changes twice near {day}");
             // One of each kind of change will do.
-            let hour = (0..=24).find(|hour| wall(zone, day + hour * HOUR) - day - hour * HOUR != before);
+            let hour = (0..=24).find(|hour| zone.wall(day + hour * HOUR) - day - hour * HOUR != before);
             if seen.insert((
                 before,
                 after,
@@ -108,7 +103,7 @@ fn buckets_tile_the_days_around_changes_of_offset_in_every_zone() {
     }
 }
 
-fn check_tiling(period: Period, zone: Tz, window: Interval) {
+fn check_tiling(period: Period, zone: Zone, window: Interval) {
     let grain = Grain { period, zone: Some(zone) };
     let levels: Vec<_> = Level::FINE_TO_COARSE.into_iter().filter(|level| grain.is_made_of(*level, window)).collect();
     let mut bucket = grain.bucket(window.from);
@@ -119,7 +114,7 @@ fn check_tiling(period: Period, zone: Tz, window: Interval) {
             assert_eq!(shown(period, zone, time), shown(period, zone, bucket.from), "{grain:?} at {time}");
         }
         let restarts =
-            matches!(period, Period::Fixed { length, .. } if length < DAY && wall(zone, bucket.to) % length == 0);
+            matches!(period, Period::Fixed { length, .. } if length < DAY && zone.wall(bucket.to) % length == 0);
         assert!(restarts || shown(period, zone, bucket.to) != shown(period, zone, bucket.from), "{grain:?} {bucket}");
         let on_levels = levels.iter().all(|level| level.grain().floor(bucket.to) == bucket.to);
         assert!(on_levels || !window.contains(bucket.to), "{grain:?} {bucket}");
@@ -131,7 +126,7 @@ fn check_tiling(period: Period, zone: Tz, window: Interval) {
 #[test]
 fn a_zone_decides_which_levels_make_its_days() {
     let levels = |zone: &str| {
-        let days = Grain { period: fixed(DAY, 0), zone: zone.parse().ok() };
+        let days = Grain { period: fixed(DAY, 0), zone: Zone::named(zone) };
         Level::FINE_TO_COARSE.map(|level| days.is_made_of(level, Interval::new(at("2026-01-01"), Interval::ALL.to)))
     };
     assert_eq!(levels("Atlantic/Reykjavik"), [true, true, true, false]);

@@ -48,6 +48,7 @@ async fn describe(service: &Service) -> Reply {
         "leader": leader.map(|node| &node.name),
         "epoch": catalog.epoch,
         "format": catalog.format,
+        "time_zone_rules": baton_types::ZoneRules::of(catalog.format).name(),
         "upgrading": status.nodes.iter().flat_map(|it| &it.build).any(|build| build.format > catalog.format),
         "problems": status.problems,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),

@@ -17,8 +17,7 @@ use axum::{
     response::Response,
 };
 use baton_sql::{Parameter, Rows, parse_zone};
-use baton_types::{ColumnType, Value};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Value, Zone};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use std::{borrow::Cow, time::Duration};
@@ -107,7 +106,7 @@ fn setting<T: serde::de::DeserializeOwned>(name: &str, value: &Option<Json>) -> 
     value.as_ref().map(|value| lenient(value).ok_or_else(|| refusal(value))).transpose()
 }
 
-fn parameter(i: usize, typed: &Option<Typed>, zone: Option<Tz>) -> Result<Parameter, ApiError> {
+fn parameter(i: usize, typed: &Option<Typed>, zone: Option<Zone>) -> Result<Parameter, ApiError> {
     let Some(Typed { kind, value }) = typed else { return Ok(Parameter::Value(Value::Null)) };
     let text = || value.as_str().map_or_else(|| value.to_string(), Into::into);
     let plain = |value: Option<Value>| value.map(Parameter::Value);
@@ -179,7 +178,7 @@ impl Format {
         }
     }
 
-    fn write(self, rows: &Rows, zone: Option<Tz>, out: &mut ReplyBuffer) -> Result<(), ApiError> {
+    fn write(self, rows: &Rows, zone: Option<Zone>, out: &mut ReplyBuffer) -> Result<(), ApiError> {
         let layout = Layout { shape: self.shape, separator: if self.lines { b'\n' } else { b',' }, zone };
         out.extend((!self.lines).then_some(b'['));
         if self.header {
@@ -247,10 +246,10 @@ async fn answer(asker: Result<QueryCaller, ApiError>, body: Body) -> Result<Resp
         context.apply(&mut query)?;
         query.row_limit = setting("sqlOuterLimit", &context.sql_outer_limit)?;
     }
+    let zone = service.by_present_rules(query.time_zone);
     let parameters = request.parameters.iter().flatten().enumerate();
-    let parameters =
-        parameters.map(|(i, typed)| parameter(i, typed, query.time_zone)).collect::<Result<Vec<_>, _>>()?;
-    let (rows, zone) = (service.sql(&query, &parameters).await?.value, query.time_zone);
+    let parameters = parameters.map(|(i, typed)| parameter(i, typed, zone)).collect::<Result<Vec<_>, _>>()?;
+    let rows = service.sql(&query, &parameters).await?.value;
     let is_exact = rows.accuracy.estimate().is_none();
     let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
 

@@ -13,12 +13,11 @@ use axum::{body::Body, http::StatusCode, response::Response};
 use baton_broker::{Answer, AsOf, Lease, QueryOptions, Stats};
 use baton_sql::{Accuracy, CONFIDENCE, Estimate, Parameter, Rows, SampleRead};
 use baton_types::{
-    Interval, QueryId, Value,
+    Interval, QueryId, Value, Zone,
     sample::{Method, Sampling, Weight},
     time,
 };
 use bytes::Bytes;
-use chrono_tz::Tz;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use std::{borrow::Cow, num::NonZeroU64, sync::Arc, time::Duration};
@@ -47,8 +46,14 @@ pub struct Request<'a> {
     #[serde(default)]
     pub estimate: bool,
     estimate_rows: Option<NonZeroU64>,
-    time_zone: Option<Tz>,
+    #[serde(default, deserialize_with = "zone_by_name")]
+    time_zone: Option<Zone>,
     label: Option<String>,
+}
+
+fn zone_by_name<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Zone>, D::Error> {
+    let name = Option::<String>::deserialize(from)?;
+    name.map_or(Ok(None), |name| baton_sql::parse_zone(&name).map_err(serde::de::Error::custom))
 }
 
 impl Request<'_> {

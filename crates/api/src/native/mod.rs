@@ -15,7 +15,7 @@ use crate::{
     encode,
 };
 use baton_sql::{Options, Rows};
-use baton_types::{QueryError, Snapshot, TableSpec, in_flight::Reservation};
+use baton_types::{QueryError, Snapshot, TableSpec, ZoneRules, in_flight::Reservation};
 use parts::Scope;
 use serde::Deserialize;
 use serde_json::{Map, Value as Json};
@@ -190,8 +190,9 @@ impl Request {
         })
     }
 
-    fn translate(&self, table: &TableSpec) -> Result<Translation> {
-        let scope = Scope::new(&self.common, table)?;
+    fn translate(&self, table: &TableSpec, rules: ZoneRules) -> Result<Translation> {
+        let mut scope = Scope::new(&self.common, table)?;
+        scope.clock.grain = scope.clock.grain.map(|grain| grain.under(rules));
         let has_buckets = matches!(self.kind, Kind::Timeseries(_) | Kind::TopN(_) | Kind::GroupBy(_) | Kind::Search(_));
         // Druid's tools give a scan the granularity `none`, which leaves each time as it is.
         if !has_buckets && scope.clock.grain.as_ref().is_some_and(|grain| grain.bucket(0).length() > 1) {
@@ -221,7 +222,8 @@ impl Request {
         let work = |snapshot: Arc<dyn Snapshot>| async move {
             let name = self.common.table()?;
             let table = snapshot.table(&name).ok_or_else(|| invalid(format!("there is no table {name:?}")))?;
-            let translation = off_network_thread(self.held.bytes(), || self.translate(&table))?;
+            let rules = ZoneRules::of(snapshot.format());
+            let translation = off_network_thread(self.held.bytes(), || self.translate(&table, rules))?;
             let mut held = Reservation::new(translation.statements.iter().map(String::len).sum())?;
             let mut results = Vec::new();
             for sql in &translation.statements {

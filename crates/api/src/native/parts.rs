@@ -1,9 +1,8 @@
 //! Translates the building blocks of native queries: the table, intervals, the granularity, dimensions and aggregators.
 
 use super::{Result, check_sql, check_wrappings, filter::Filter, invalid, read, unsupported};
-use baton_types::{ColumnType, Grain, Interval, Intervals, Millis, TIME, TableSpec, Value};
-use chrono::{DateTime, SecondsFormat};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Grain, Interval, Intervals, Millis, TIME, TableSpec, Value, Zone};
+use chrono::SecondsFormat;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
@@ -126,7 +125,7 @@ fn buckets(given: &Json) -> Result<Option<(String, Grain)>> {
     let instant = |it: &Json| it.as_i64().or_else(|| baton_sql::parse_time(it.as_str()?, None));
     let origin =
         origin.map(|it| instant(&it).ok_or_else(|| invalid(format!("the origin {it} is no time")))).transpose()?;
-    let (start, place) = (origin.map_or("NULL".into(), time), text(zone.unwrap_or(Tz::UTC).name()));
+    let (start, place) = (origin.map_or("NULL".into(), time), text(zone.unwrap_or(Zone::UTC).name()));
     let floor = format!("TIME_FLOOR(__time, {}, {start}, {place})", text(&period));
     Ok(Some((floor, baton_sql::parse_grain(&period, origin, zone)?)))
 }
@@ -158,9 +157,8 @@ impl Clock {
     }
 
     pub fn show(&self, at: Millis) -> Json {
-        let zone = self.grain.as_ref().and_then(|grain| grain.zone).unwrap_or(Tz::UTC);
-        let at = DateTime::from_timestamp_millis(at).unwrap_or_default().with_timezone(&zone);
-        at.to_rfc3339_opts(SecondsFormat::Millis, true).into()
+        let zone = self.grain.as_ref().and_then(|grain| grain.zone).unwrap_or(Zone::UTC);
+        zone.local(at).unwrap_or_default().to_rfc3339_opts(SecondsFormat::Millis, true).into()
     }
 }
 

@@ -10,10 +10,9 @@ use super::{
 use crate::{ApiError, Code};
 use baton_pg_catalog::{Category, Type, arrays};
 use baton_sql::{Parameter, pg_catalog::own_type};
-use baton_types::{Value, time::DAY};
+use baton_types::{Value, Zone, time::DAY};
 use bytes::Buf;
 use chrono::{DateTime, TimeDelta};
-use chrono_tz::Tz;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Parameters are numbered in 16 bits, and each element of an array becomes one.
@@ -50,7 +49,7 @@ fn is_readable(kind: Type) -> bool {
 }
 
 impl Argument {
-    pub fn read(bytes: Option<&[u8]>, kind: Type, is_binary: bool, zone: Option<Tz>) -> Result<Self, ApiError> {
+    pub fn read(bytes: Option<&[u8]>, kind: Type, is_binary: bool, zone: Option<Zone>) -> Result<Self, ApiError> {
         let Some(bytes) = bytes else {
             return Ok(if kind.is_array() {
                 Self::NullArray(kind)
@@ -112,7 +111,7 @@ fn too_many_elements() -> ApiError {
 struct Reader {
     kind: Type,
     is_binary: bool,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
 }
 
 impl Reader {

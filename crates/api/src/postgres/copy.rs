@@ -12,9 +12,8 @@ use super::{
 use crate::{ApiError, Code};
 use arrow_schema::Schema;
 use baton_sql::Rows;
-use baton_types::in_flight::Reservation;
+use baton_types::{Zone, in_flight::Reservation};
 use bytes::{BufMut, BytesMut};
-use chrono_tz::Tz;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use std::io;
 
@@ -126,14 +125,14 @@ pub async fn send(
     link: &mut Link,
 ) -> Result<usize, Failure> {
     let (rows, rights) = link.unless_disconnected(runner.run(sql, arguments)).await??;
-    let mut sender = Sender { format, zone: runner.settings.current.zone, link, pending: None, rows: 0 };
+    let mut sender = Sender { format, zone: runner.zone(), link, pending: None, rows: 0 };
     sender.send(&rows, || runner.require_unchanged(rights)).await?;
     Ok(sender.finish()?)
 }
 
 struct Sender<'a> {
     format: &'a Format,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
     link: &'a mut Link,
     /// The bytes of the next `CopyData` message. `None` until `CopyOutResponse` has been sent.
     pending: Option<BytesMut>,

@@ -56,6 +56,11 @@ pub fn expand(sql: &Sql, arguments: &[Argument]) -> Result<(Expanded, Reservatio
 }
 
 impl Runner {
+    /// The zone in which the session's parameters are read and its results are shown.
+    pub fn zone(&self) -> Option<baton_types::Zone> {
+        self.service.by_present_rules(self.settings.current.zone)
+    }
+
     pub fn query<'a>(&'a self, sql: &'a str) -> Query<'a> {
         let (Client { credential, label, .. }, settings) = (&self.client, &self.settings.current);
         let mut query = Query { label: Some(label), time_zone: settings.zone, ..Query::new(credential, sql) };

@@ -55,7 +55,7 @@ pub struct Session {
     /// same request, so its rights need no second look at the catalog's head.
     just_run: Option<Name>,
     /// The time zone that the client was last told of, or `None` before the first report.
-    reported: Option<Option<chrono_tz::Tz>>,
+    reported: Option<Option<baton_types::Zone>>,
 }
 
 fn unknown_statement(name: &Name) -> ApiError {
@@ -366,7 +366,7 @@ impl Session {
             (resolved.promised, resolved.quantities) = told;
             self.statements.insert(name.clone(), resolved);
         }
-        let (statement, zone) = (self.statements[name].clone(), self.runner.settings.current.zone);
+        let (statement, zone) = (self.statements[name].clone(), self.runner.zone());
         // Drivers send a list of strings as text without a type, such as `{a,b}`. Functions of arrays also take a string,
         // so only the value can tell that a list is meant.
         let is_list = |bytes: &Option<bytes::Bytes>| bytes.as_ref().is_some_and(|it| it.starts_with(b"{"));
@@ -464,7 +464,7 @@ impl Session {
         };
         for batch in &portal.peek(max_rows) {
             portal.rights.into_iter().try_for_each(|rights| self.runner.require_unchanged(rights))?;
-            let cells = Cells::new(&schema, batch, &portal.formats, self.runner.settings.current.zone);
+            let cells = Cells::new(&schema, batch, &portal.formats, self.runner.zone());
             for row in 0..batch.num_rows() {
                 link.send(cells.message(row)?)?;
                 link.flush_if_full().await?;

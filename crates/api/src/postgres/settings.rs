@@ -2,8 +2,7 @@
 
 use crate::{ApiError, Code};
 use baton_pg_catalog::{DATABASE, SettingChange};
-use baton_types::Span;
-use chrono_tz::Tz;
+use baton_types::{Span, Zone};
 use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
 /// The settings that are reported when a session starts. None can be changed, but setting one to its current value
@@ -50,7 +49,7 @@ pub const MAX_VALUE_BYTES: usize = 256;
 
 #[derive(Clone, Default)]
 pub struct Values {
-    pub zone: Option<Tz>,
+    pub zone: Option<Zone>,
     /// The `statement_timeout`. `None` means the broker's default.
     pub timeout: Option<Duration>,
     /// The row budget of queries with `ESTIMATE(...)`.
@@ -97,7 +96,7 @@ impl Values {
 
     /// The settings that are reported to the client without its asking.
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &'static str)> + use<> {
-        REPORTED.into_iter().chain([("TimeZone", self.zone.unwrap_or(Tz::UTC).name())])
+        REPORTED.into_iter().chain([("TimeZone", self.zone.unwrap_or(Zone::UTC).name())])
     }
 
     pub fn all(&self) -> Vec<(String, String)> {
@@ -113,7 +112,7 @@ impl Values {
 }
 
 /// PostgreSQL takes `+02` for east of Greenwich, but `+02:00` for west, which few users expect. So the second is refused.
-fn session_zone(name: &str) -> Result<Option<Tz>, ApiError> {
+fn session_zone(name: &str) -> Result<Option<Zone>, ApiError> {
     let zone = baton_sql::parse_zone(name)?;
     if zone.is_some() && name.starts_with(['+', '-']) && name.contains(':') {
         return Err(Code::InvalidQuery.because(format!(

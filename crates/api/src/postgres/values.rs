@@ -9,10 +9,8 @@ use arrow_array::{
 use arrow_schema::{DataType, Schema};
 use baton_pg_catalog::{Type, arrays};
 use baton_sql::pg_catalog::{own_type, type_of};
-use baton_types::{Millis, Value, json, time::DAY};
+use baton_types::{Millis, Value, Zone, json, time::DAY};
 use bytes::{BufMut, BytesMut};
-use chrono::DateTime;
-use chrono_tz::Tz;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
 /// PostgreSQL's epoch, from which binary times count: the start of the year 2000.
@@ -39,11 +37,11 @@ pub struct Cells<'a> {
 }
 
 impl<'a> Cells<'a> {
-    pub fn new(schema: &Schema, batch: &'a RecordBatch, formats: &[i16], zone: Option<Tz>) -> Self {
+    pub fn new(schema: &Schema, batch: &'a RecordBatch, formats: &[i16], zone: Option<Zone>) -> Self {
         let form = |(place, field): (usize, &arrow_schema::FieldRef)| Form {
             kind: type_of(field),
             is_binary: is_binary(formats, place),
-            zone: zone.unwrap_or(Tz::UTC),
+            zone: zone.unwrap_or(Zone::UTC),
         };
         Self { columns: batch.columns().iter().zip(schema.fields().iter().enumerate().map(form)).collect() }
     }
@@ -87,7 +85,7 @@ fn put_with_length(value: Option<Vec<u8>>, out: &mut impl BufMut) {
 struct Form {
     kind: Type,
     is_binary: bool,
-    zone: Tz,
+    zone: Zone,
 }
 
 impl Form {
@@ -131,10 +129,10 @@ impl Form {
         if self.is_binary {
             return time.saturating_sub(EPOCH).saturating_mul(1_000).to_be_bytes().into();
         }
-        let Some(at) = DateTime::from_timestamp_millis(time) else {
+        let Some(at) = self.zone.local(time) else {
             return if time < 0 { "-infinity" } else { "infinity" }.into();
         };
-        let text = at.with_timezone(&self.zone).format("%Y-%m-%d %H:%M:%S%.f%::z").to_string();
+        let text = at.format("%Y-%m-%d %H:%M:%S%.f%::z").to_string();
         text.trim_end_matches(":00").into()
     }
 

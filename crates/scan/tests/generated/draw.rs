@@ -150,7 +150,7 @@ impl Draw {
         let fixed = |length, origin| Period::Fixed { length, origin };
         let periods =
             [fixed(7, 3), fixed(MINUTE, 0), fixed(HOUR, 0), fixed(DAY, 0), fixed(7 * DAY, 4 * DAY), Period::Months(1)];
-        let zone = self.pick(&["", "", "Europe/Berlin", "Asia/Kathmandu"]).parse().ok();
+        let zone = baton_types::Zone::named(self.pick(&["", "", "Europe/Berlin", "Asia/Kathmandu"]));
         Grain { period: self.pick(&periods), zone }
     }
 

@@ -190,7 +190,7 @@ fn buckets_agree_with_the_reference_around_changes_of_the_clocks() {
         rows[0].insert(TIME, Value::Long(first + 100_000 * DAY));
         let input = draw::segment(&spec, &rows, Compression::Light, &Split { time_buckets: false, ..Split::default() });
         for length in [15 * MINUTE, 45 * MINUTE, HOUR, 2 * HOUR, 6 * HOUR, DAY] {
-            let keys = vec![Expr::TimeFloor(Grain { zone: zone.parse().ok(), ..Grain::every(length) })];
+            let keys = vec![Expr::TimeFloor(Grain { zone: baton_types::Zone::named(zone), ..Grain::every(length) })];
             let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
             let scan =
                 Scan { filter: Filter::TRUE, output: Output::Groups { keys, aggregates }, top: None, sieve: None };

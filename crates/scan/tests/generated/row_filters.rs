@@ -118,7 +118,7 @@ fn a_costly_branch_that_no_row_takes_does_not_have_each_row_copied_alone() {
         let input = segment(&spec, &rows, Compression::Light, &Split::default());
         let (small, large) = (column("small", kind), column("large", kind));
         let arguments = vec![small.clone(), large.clone()];
-        let costly = Expr::Call(Box::new(Call { name: "costly".into(), arguments, kind, zone: None, can_fail: true }));
+        let costly = Expr::Call(Box::new(Call::new("costly", arguments, kind, true)));
         let is_less = Filter::Less(small.clone(), large.clone());
         let is_not_less = Filter::Not(Box::new(is_less.clone()));
         let spared = Filter::Any(vec![is_less.clone(), is_not_less.clone(), Filter::IsNull(costly.clone())]);

@@ -78,7 +78,7 @@ async fn an_endless_expression_holds_up_no_other_job_and_ends_with_its_own() {
     rig.server = Direct(Some(Server::start(Arc::new(MadeUpCpu), config, transport, rig.deep.clone(), disk, pool)));
     let (file, kind) = (rig.publish(1).await, ColumnType::Long);
     let arguments = vec![Expr::Column(Column { name: "v".into(), kind })];
-    let call = scan::Call { name: "endless".into(), arguments, kind, zone: None, can_fail: false };
+    let call = scan::Call::new("endless", arguments, kind, false);
     let endless = Expr::Call(call.into());
 
     // A summary is given up, and the others of its job are built.

@@ -6,12 +6,11 @@ use crate::{
 };
 pub use baton_types::time_text::{parse_time, read_time};
 use baton_types::{
-    Grain, Interval, Millis, QueryError,
-    time::{DAY, HOUR, MINUTE, Period, SECOND},
+    Grain, Interval, Millis, QueryError, Zone,
+    time::{DAY, HOUR, MINUTE, Period, SECOND, add_to_date},
     time_text::{instant, read_offset},
 };
-use chrono::{DateTime, Datelike, Months, NaiveDateTime, Offset, TimeDelta};
-use chrono_tz::Tz;
+use chrono::{DateTime, Datelike, FixedOffset};
 use datafusion::{
     arrow::compute::kernels::cast_utils::parse_interval_month_day_nano,
     error::{DataFusionError, Result},
@@ -25,28 +24,27 @@ pub fn out_of_range() -> DataFusionError {
 }
 
 /// Takes a name like `Asia/Kolkata`, or an offset in whole hours like `-08:00`. UTC is `None`.
-pub fn parse_zone(name: &str) -> Result<Option<Tz>, QueryError> {
+pub fn parse_zone(name: &str) -> Result<Option<Zone>, QueryError> {
     let by_offset = || match read_offset(name)? {
         // The `Etc/GMT` zones have the opposite sign: `Etc/GMT+8` is `-08:00`.
-        offset if offset % HOUR == 0 => format!("Etc/GMT{:+}", -offset / HOUR).parse().ok(),
+        offset if offset % HOUR == 0 => Zone::named(&format!("Etc/GMT{:+}", -offset / HOUR)),
         _ => None,
     };
-    match name.parse::<Tz>().ok().or_else(by_offset) {
-        Some(Tz::UTC | Tz::Etc__UTC | Tz::GMT | Tz::Etc__GMT | Tz::Etc__GMTPlus0) => Ok(None),
-        Some(zone) => Ok(Some(zone)),
+    match Zone::named(name).or_else(by_offset) {
+        Some(zone) => Ok(zone.unless_utc()),
         None => Err(QueryError::Invalid(format!("there is no time zone {name:?}; use a name such as Asia/Kolkata"))),
     }
 }
 
 /// Parses a time, and applies `round` to it if a fraction of a millisecond was dropped.
-pub fn round_time(text: &str, zone: Option<Tz>, round: fn(Millis) -> Millis) -> Result<Millis> {
+pub fn round_time(text: &str, zone: Option<Zone>, round: fn(Millis) -> Millis) -> Result<Millis> {
     match read_time(text, zone) {
         Some((time, inexact)) => Ok(if inexact { round(time) } else { time }),
         None => Err(invalid(format!("{text:?} is not a time; write it like 2027-01-04 08:00:00"))),
     }
 }
 
-pub fn interval(text: &str, zone: Option<Tz>) -> Result<Interval> {
+pub fn interval(text: &str, zone: Option<Zone>) -> Result<Interval> {
     let wrong = || invalid(format!("{text:?} is not an interval; write it like 2027-01-04/P1D"));
     let (start, end) = text.split_once('/').ok_or_else(wrong)?;
     // Druid's clients say "always" with years of nine digits.
@@ -57,11 +55,11 @@ pub fn interval(text: &str, zone: Option<Tz>) -> Result<Interval> {
     };
     // A period is counted from the time as it is written, even if the zone's clocks skip that time.
     let moved = |text: &str, period: &str, times| {
-        let [in_utc, elsewhere] = [None, Some(Tz::Etc__GMTPlus1)].map(|zone| parse_time(text, zone));
+        let [in_utc, elsewhere] = [None, Zone::named("Etc/GMT+1")].map(|zone| parse_time(text, zone));
         let (length, time) = (Length::parse(period)?, time(text)?);
         let has_offset = in_utc == elsewhere;
-        let wall = if has_offset { local(time, zone)? } else { local(round_time(text, None, |it| it + 1)?, None)? };
-        length.add_to_wall(time, wall.naive_local(), times, zone)
+        let wall = if has_offset { zone.unwrap_or_default().wall(time) } else { round_time(text, None, |it| it + 1)? };
+        length.add_to_wall(time, wall, times, zone)
     };
     let (from, to) = match (start.starts_with(['P', 'p']), end.starts_with(['P', 'p'])) {
         (true, _) => (moved(end, start, -1)?, time(end)?),
@@ -77,23 +75,21 @@ pub fn parse_interval(text: &str) -> Result<Interval, QueryError> {
 }
 
 /// The buckets of `TIME_FLOOR` with these arguments.
-pub fn parse_grain(period: &str, origin: Option<Millis>, zone: Option<Tz>) -> Result<Grain, QueryError> {
+pub fn parse_grain(period: &str, origin: Option<Millis>, zone: Option<Zone>) -> Result<Grain, QueryError> {
     match Length::parse(period).and_then(|length| length.buckets(origin, zone)).map_err(classify)? {
         Buckets::Grain(grain) => Ok(grain),
         Buckets::Months { .. } => Err(classify(unaligned_months())),
     }
 }
 
-pub fn local(time: Millis, zone: Option<Tz>) -> Result<DateTime<Tz>> {
-    Ok(DateTime::from_timestamp_millis(time).ok_or_else(out_of_range)?.with_timezone(&zone.unwrap_or(Tz::UTC)))
+pub fn local(time: Millis, zone: Option<Zone>) -> Result<DateTime<FixedOffset>> {
+    zone.unwrap_or_default().local(time).ok_or_else(out_of_range)
 }
 
 /// Whether the zone has moved west across the date line, and so lacks a whole day, as Samoa does.
-pub fn has_skipped_a_day(zone: Tz) -> bool {
+pub fn has_skipped_a_day(zone: Zone) -> bool {
     // No zone has crossed the line twice in ten years, nor before 1800.
-    let offset = |decade: i64| {
-        local(decade * 3_652 * DAY, Some(zone)).map_or(0, |it| i64::from(it.offset().fix().local_minus_utc()) * SECOND)
-    };
+    let offset = |decade: i64| zone.offset(decade * 3_652 * DAY);
     (-17..10).any(|decade| offset(decade + 1) - offset(decade) > DAY / 2)
 }
 
@@ -129,7 +125,7 @@ impl Buckets {
 }
 
 /// Counts months from the year 0.
-pub fn month_number(time: Millis, zone: Option<Tz>) -> Result<i64> {
+pub fn month_number(time: Millis, zone: Option<Zone>) -> Result<i64> {
     local(time, zone).map(|it| i64::from(it.year()) * 12 + i64::from(it.month()))
 }
 
@@ -218,25 +214,25 @@ impl Length {
     }
 
     /// Adds this length to `time`, `times` times over, on the calendar of `zone`.
-    pub fn add_to(self, time: Millis, times: i64, zone: Option<Tz>) -> Result<Millis> {
-        self.add_to_wall(time, local(time, zone)?.naive_local(), times, zone)
+    pub fn add_to(self, time: Millis, times: i64, zone: Option<Zone>) -> Result<Millis> {
+        self.add_to_wall(time, zone.unwrap_or_default().wall(time), times, zone)
     }
 
     /// As [`Self::add_to`], where `wall` is `time` on the wall clock.
-    fn add_to_wall(self, time: Millis, mut wall: NaiveDateTime, times: i64, zone: Option<Tz>) -> Result<Millis> {
-        let mut add = || {
+    fn add_to_wall(self, time: Millis, wall: Millis, times: i64, zone: Option<Zone>) -> Result<Millis> {
+        let add = || {
             let (months, days) = (self.months.checked_mul(times)?, self.days.checked_mul(times)?);
-            let step = Months::new(months.unsigned_abs().try_into().ok()?);
-            wall = if months < 0 { wall.checked_sub_months(step)? } else { wall.checked_add_months(step)? };
-            wall = wall.checked_add_signed(TimeDelta::try_days(days)?)?;
-            let moved = if (months, days) == (0, 0) { time } else { instant(wall, zone)? };
+            let moved = match (months, days) {
+                (0, 0) => time,
+                _ => zone.unwrap_or_default().instant(add_to_date(wall, months, days)?),
+            };
             moved.checked_add(self.millis.checked_mul(times)?)
         };
         add().ok_or_else(out_of_range)
     }
 
     /// Like [`Self::grain`], but months may have any origin, and without one they are counted from 1970, as in Druid.
-    pub fn buckets(self, origin: Option<Millis>, zone: Option<Tz>) -> Result<Buckets> {
+    pub fn buckets(self, origin: Option<Millis>, zone: Option<Zone>) -> Result<Buckets> {
         if self.months == 0 {
             return self.grain(origin, zone).map(Buckets::Grain);
         }
@@ -251,9 +247,8 @@ impl Length {
 
     /// Buckets of this length, one of which starts at `origin`. Without one, as in Druid, a single week starts
     /// on Monday, and any other length is counted from Thursday, 1 January 1970: `P7D` and `P2W` too.
-    pub fn grain(self, origin: Option<Millis>, zone: Option<Tz>) -> Result<Grain> {
-        let wall =
-            origin.map(|it| local(it, zone)).transpose()?.map(|it| it.naive_local().and_utc().timestamp_millis());
+    pub fn grain(self, origin: Option<Millis>, zone: Option<Zone>) -> Result<Grain> {
+        let wall = origin.map(|it| zone.unwrap_or_default().wall(it));
         let period = match (self.fixed(), self.months) {
             (Some(length), _) if (1..=Interval::ALL.length()).contains(&length) => {
                 let is_one_week = (self.weeks, self.days, self.millis) == (1, 7, 0);

@@ -3,12 +3,11 @@
 use super::{Library, address, calendar::parse_zone, printf, regexp, scalar::MAX_STRING_BYTES};
 use crate::{error::classify, values};
 use baton_types::{
-    ColumnType, QueryError, Value,
+    ColumnType, QueryError, Value, Zone,
     functions::{Kernel, WorstCase},
     json::{self, Path},
     scan::{Call, Expr},
 };
-use chrono_tz::Tz;
 use datafusion::{
     arrow::{
         array::ArrayRef,
@@ -103,14 +102,15 @@ pub fn never_fails(name: &str) -> bool {
 }
 
 /// Builds a scan's call of a function, and works out whether the call can fail.
-pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>) -> Expr {
+pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Zone>) -> Expr {
     let is_total = is_total(name, &arguments, kind);
     // The bound on a string that is made from a computed one grows with each level, until a scan refuses it as too costly.
     let is_computed = |argument: &Expr| !matches!(argument, Expr::Column(_) | Expr::Literal(..));
     let may_grow = kind == ColumnType::String
         && ![super::EMPTY_TO_NULL, json::BOOLEAN_DIGIT_FUNCTION, json::EQUALITY_KEY_FUNCTION].contains(&name)
         && arguments.iter().any(|it| it.kind() == kind && is_computed(it));
-    Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
+    let call = Call { zone, ..Call::new(name, arguments, kind, !is_total || may_grow) };
+    Expr::Call(Box::new(call.under(crate::pushdown::zone_rules())))
 }
 
 /// The literal that a call of literals gives, or `None` if it fails. Any other expression is returned as it is.
@@ -172,7 +172,8 @@ impl BoundCall {
             Call::CAST => Body::Cast(DEFAULT_CAST_OPTIONS),
             Call::TRY_CAST => Body::Cast(CastOptions { safe: true, ..DEFAULT_CAST_OPTIONS }),
             name => {
-                let function = super::scalar(name, call.zone).or_else(|| LIBRARY.scalars.get(name).cloned());
+                let function =
+                    super::scalar_under(name, call.zone, call.rules).or_else(|| LIBRARY.scalars.get(name).cloned());
                 Body::Function(function.ok_or_else(|| QueryError::Unsupported(format!("a node lacks {name}")))?)
             }
         };

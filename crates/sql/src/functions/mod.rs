@@ -25,7 +25,7 @@ pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::{EMPTY_TO_NULL, FOLD_CASE, GROWING};
 
 use crate::{conversions, error::unsupported, estimate::marks::MARKS};
-use chrono_tz::Tz;
+use baton_types::Zone;
 use datafusion::{
     arrow::datatypes::DataType,
     common::ScalarValue,
@@ -143,14 +143,18 @@ pub fn scalar_names() -> impl Iterator<Item = &'static str> {
 }
 
 /// One of our functions, working in `zone` unless a call names another.
-pub fn scalar(name: &str, zone: Option<Tz>) -> Option<Arc<ScalarUDF>> {
+pub fn scalar(name: &str, zone: Option<Zone>) -> Option<Arc<ScalarUDF>> {
+    scalar_under(name, zone, crate::pushdown::zone_rules())
+}
+
+fn scalar_under(name: &str, zone: Option<Zone>, rules: baton_types::ZoneRules) -> Option<Arc<ScalarUDF>> {
     static BY_NAME: LazyLock<BTreeMap<&str, &Definition>> =
         LazyLock::new(|| definitions().flat_map(|it| it.names.split(' ').map(move |name| (name, it))).collect());
-    Some(Arc::new(Scalar::new(BY_NAME.get(name)?, zone).into()))
+    Some(Arc::new(Scalar::new(BY_NAME.get(name)?, zone, rules).into()))
 }
 
 /// Builds a call to one of our functions. The arguments must have exactly the types that it takes.
-pub fn call(name: &str, zone: Option<Tz>, arguments: Vec<Expr>) -> Expr {
+pub fn call(name: &str, zone: Option<Zone>, arguments: Vec<Expr>) -> Expr {
     scalar(name, zone).expect("the planner names only functions that exist").call(arguments)
 }
 

@@ -6,8 +6,7 @@ use crate::{
     error::{invalid, spend, too_large},
     values,
 };
-use baton_types::{ColumnType, Interval, Millis, Value};
-use chrono_tz::Tz;
+use baton_types::{ColumnType, Interval, Millis, Value, Zone, ZoneRules};
 use datafusion::{
     arrow::{
         array::{ArrayRef, AsArray, StringArray},
@@ -81,8 +80,10 @@ pub const fn define(
 
 /// One row's arguments.
 pub struct Call<'a> {
+    definition: &'static Definition,
     arguments: Vec<Argument<'a>>,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
+    rules: ZoneRules,
     /// What arguments were last parsed into, by place. Patterns and zones seldom change from row to row.
     parsed: RefCell<Vec<Parsed>>,
 }
@@ -180,14 +181,23 @@ impl Call<'_> {
     }
 
     /// The zone that this argument names, or else the query's.
-    pub fn zone(&self, place: usize) -> Result<Option<Tz>> {
+    pub fn zone(&self, place: usize) -> Result<Option<Zone>> {
         if self.optional_text(place).is_none() {
             return Ok(self.zone);
         }
-        Ok(*self.parsed(place, |name| calendar::parse_zone(name).map_err(crate::error::carry))?)
+        let zone = self.parsed(place, |name| {
+            let listed = baton_types::scan::Call::zone_place(self.definition.names);
+            assert_eq!(listed, Some(place), "a scan's call gets its rules by the arguments that are listed as zones");
+            Ok(calendar::parse_zone(name).map_err(crate::error::carry)?.map(|zone| zone.under(self.rules)))
+        });
+        Ok(*zone?)
     }
 
-    pub fn query_zone(&self) -> Option<Tz> {
+    pub fn zone_rules(&self) -> ZoneRules {
+        self.rules
+    }
+
+    pub fn query_zone(&self) -> Option<Zone> {
         self.zone
     }
 
@@ -216,13 +226,15 @@ pub fn check_length(bytes: usize) -> Result<()> {
 #[derive(Clone)]
 pub struct Scalar {
     definition: &'static Definition,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
+    /// For the zones that arguments name.
+    rules: ZoneRules,
     signature: Signature,
 }
 
 impl Scalar {
-    pub fn new(definition: &'static Definition, zone: Option<Tz>) -> Self {
-        Self { definition, zone, signature: Signature::user_defined(Volatility::Immutable) }
+    pub fn new(definition: &'static Definition, zone: Option<Zone>, rules: ZoneRules) -> Self {
+        Self { definition, zone, rules, signature: Signature::user_defined(Volatility::Immutable) }
     }
 
     pub fn of(call: &ScalarFunction) -> Option<&Self> {
@@ -233,7 +245,7 @@ impl Scalar {
         (function.inner().as_ref() as &dyn Any).downcast_ref()
     }
 
-    pub fn zone(&self) -> Option<Tz> {
+    pub fn zone(&self) -> Option<Zone> {
         self.zone
     }
 
@@ -242,7 +254,14 @@ impl Scalar {
     }
 
     pub fn with<'a>(&self, arguments: &'a [Value]) -> Call<'a> {
-        Call { arguments: arguments.iter().map(Argument::from).collect(), zone: self.zone, parsed: RefCell::default() }
+        let Self { definition, zone, rules, .. } = *self;
+        Call {
+            definition,
+            arguments: arguments.iter().map(Argument::from).collect(),
+            zone,
+            rules,
+            parsed: RefCell::default(),
+        }
     }
 
     /// Computes the function for one row, and charges the work budget for it.

@@ -19,7 +19,7 @@ use datafusion::{
     },
     error::Result,
 };
-use std::sync::Arc;
+use std::{rc::Rc, sync::Arc};
 
 /// The functions that parse a string as a time. They differ in what they do with a fraction of a millisecond.
 pub const ROUND_DOWN: &str = "to_timestamp";
@@ -77,16 +77,17 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
     define("time_parse", &[Text, Text, Text], 1..=3, Timestamp, |c| {
         let time = match c.optional_text(1) {
-            Some(_) => c.parsed(1, pattern)?.read(c.text(0), c.zone(2)?),
+            Some(_) => pattern(c)?.read(c.text(0), c.zone(2)?),
             None => calendar::parse_time(c.text(0), c.zone(2)?),
         };
         Ok(time.map_or(Value::Null, Value::Long))
     }),
     define("time_format", &[Timestamp, Text, Text], 1..=3, Text, |c| {
-        let time = calendar::local(c.time(0)?, c.zone(2)?)?;
+        let zone = c.zone(2)?;
+        let time = calendar::local(c.time(0)?, zone)?;
         check_length(c.text(1).len() * 8)?;
         Ok(Value::String(match c.optional_text(1) {
-            Some(_) => c.parsed(1, pattern)?.write(time),
+            Some(_) => pattern(c)?.write(time, zone.unwrap_or_default()),
             None => time.to_rfc3339_opts(SecondsFormat::Millis, false),
         }))
     }),
@@ -127,8 +128,8 @@ fn written_day(call: &Call, is_chosen: fn(&OffsetDay) -> bool) -> Value {
     Value::String(written.map_or_else(|| call.text(0).into(), |it| it.day.to_string()))
 }
 
-fn pattern(text: &str) -> Result<Pattern> {
-    Pattern::parse(text).map_err(carry)
+fn pattern(call: &Call) -> Result<Rc<Pattern>> {
+    call.parsed(1, |text| Ok(Pattern::parse(text).map_err(carry)?.under(call.zone_rules())))
 }
 
 /// Whether `name` is one of this module's functions. No other function depends on the query's time zone.
@@ -174,7 +175,7 @@ fn difference(call: &Call) -> Result<Value> {
     Ok(Value::Long(whole / unit.months))
 }
 
-type Field = fn(&chrono::DateTime<chrono_tz::Tz>) -> i64;
+type Field = fn(&chrono::DateTime<chrono::FixedOffset>) -> i64;
 
 pub fn is_field(name: &str) -> bool {
     field(name).is_ok()

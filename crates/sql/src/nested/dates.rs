@@ -7,9 +7,8 @@ use crate::{
     functions::{self, NAMED},
     origins::{self, Origin, Scope},
 };
-use baton_types::ColumnType;
+use baton_types::{ColumnType, Zone};
 use chrono::NaiveDate;
-use chrono_tz::Tz;
 use datafusion::{
     common::{Column, DFSchema},
     logical_expr::{
@@ -25,12 +24,12 @@ const PICKING: [&str; 7] = ["min", "max", "first_value", "last_value", "nth_valu
 pub const DATE_LABEL: &str = "DATE";
 
 /// The text of the day that `time` is on.
-pub fn day_text(time: Expr, zone: Option<Tz>) -> Expr {
+pub fn day_text(time: Expr, zone: Option<Zone>) -> Expr {
     functions::call("time_format", zone, vec![time, lit("yyyy-MM-dd")])
 }
 
 /// Converts a day's midnight in the zone `from` to the same day's midnight in the zone `to`.
-pub fn move_midnight(midnight: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
+pub fn move_midnight(midnight: Expr, from: Option<Zone>, to: Option<Zone>) -> Expr {
     let written = day_text(midnight, from);
     let moved = functions::call("time_parse", to, vec![written.clone()]);
     if !to.is_some_and(functions::calendar::has_skipped_a_day) {

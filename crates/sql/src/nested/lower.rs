@@ -18,11 +18,10 @@ use crate::{
     summary::Kept,
 };
 use baton_types::{
-    ColumnType,
+    ColumnType, Zone,
     functions::{DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_NUMBER, through_doubles},
     json,
 };
-use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef, Schema},
     common::{
@@ -56,7 +55,7 @@ const OPAQUE_FUNCTIONS: [&str; 13] = [
 ];
 
 /// Gives the plan in the stored types alone, and the type as which each column of its result is shown.
-pub fn lower(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
+pub fn lower(plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
     let shown = |(place, field): (usize, &FieldRef)| match shown_kind(field.data_type()) {
         ColumnType::Timestamp if dates::is_date(&plan, place) => ColumnType::Date,
         kind => kind,
@@ -78,7 +77,7 @@ pub fn lower(plan: LogicalPlan, zone: Option<Tz>, dialect: Dialect) -> Result<(L
     Ok((plan, kinds))
 }
 
-fn needs_lowering(plan: &LogicalPlan, zone: Option<Tz>) -> Result<bool> {
+fn needs_lowering(plan: &LogicalPlan, zone: Option<Zone>) -> Result<bool> {
     let is_typed = |term: &Expr| match term {
         Expr::ScalarFunction(call) => Ok(TypedFunction::of(call).is_some()),
         _ => Ok(false),
@@ -102,8 +101,8 @@ fn needs_lowering(plan: &LogicalPlan, zone: Option<Tz>) -> Result<bool> {
 fn move_dates(
     plan: LogicalPlan,
     is_date: impl Fn(usize) -> bool,
-    from: Option<Tz>,
-    to: Option<Tz>,
+    from: Option<Zone>,
+    to: Option<Zone>,
 ) -> Result<LogicalPlan> {
     let schema = plan.schema().clone();
     if from == to || !(0..schema.fields().len()).any(&is_date) {
@@ -200,7 +199,7 @@ fn lowered_schema(schema: &DFSchema) -> Result<DFSchemaRef> {
 }
 
 /// Updates a node's schema to the lowered types. This runs after the node's inputs are lowered.
-fn lower_schema(mut node: LogicalPlan, zone: Option<Tz>) -> Result<Transformed<LogicalPlan>> {
+fn lower_schema(mut node: LogicalPlan, zone: Option<Zone>) -> Result<Transformed<LogicalPlan>> {
     match &mut node {
         LogicalPlan::Values(values) => values.schema = lowered_schema(&values.schema)?,
         LogicalPlan::EmptyRelation(empty) => empty.schema = lowered_schema(&empty.schema)?,

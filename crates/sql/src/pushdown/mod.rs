@@ -11,7 +11,7 @@ mod upgrade;
 
 pub use aggregate::grouping;
 pub use translate::Translator;
-pub use upgrade::FormatGuard;
+pub use upgrade::{FormatGuard, zone_rules};
 
 use crate::{
     catalog::{PlanSource, SourceKind},

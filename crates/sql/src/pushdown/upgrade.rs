@@ -1,7 +1,7 @@
 //! Limits pushdown during a rolling upgrade. What the previous release cannot compute is not pushed down, and the
 //! broker computes it above the scan.
 
-use baton_types::Format;
+use baton_types::{Format, ZoneRules};
 use serde::Serialize;
 use std::cell::Cell;
 
@@ -24,6 +24,11 @@ impl Drop for FormatGuard {
     fn drop(&mut self) {
         TARGET.set(self.0);
     }
+}
+
+/// The rules of time zones in the plan that this thread is making.
+pub fn zone_rules() -> ZoneRules {
+    ZoneRules::of(TARGET.get())
 }
 
 /// Whether the format that this thread is planning for can express `part_of_scan`.

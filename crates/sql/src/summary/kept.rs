@@ -109,7 +109,7 @@ pub fn with_calls(summary: &Summary) -> (Summary, Vec<Kept>) {
         let (function, inputs) = Kept::new(value);
         let (name, arguments) = (function.name.clone(), inputs.into_iter().map(scan::Expr::Column).collect());
         functions.borrow_mut().push(function);
-        scan::Expr::Call(Box::new(Call { name, arguments, kind: value.kind(), zone: None, can_fail: false }))
+        scan::Expr::Call(Box::new(Call::new(name, arguments, value.kind(), false)))
     };
     let condition = |filter: &Filter| {
         let holds = |it: &Filter| Filter::In(value(&scan::Expr::condition(it.clone())), vec![Value::Boolean(true)]);

@@ -17,3 +17,4 @@ mod shares;
 mod subqueries;
 mod summaries;
 mod type_pairs;
+mod zones;

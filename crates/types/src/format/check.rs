@@ -299,8 +299,7 @@ mod tests {
 
     #[test]
     fn a_function_is_known_by_name() {
-        let call =
-            Call { name: "lower".into(), arguments: vec![], kind: ColumnType::String, zone: None, can_fail: false };
+        let call = Call::new("lower", vec![], ColumnType::String, false);
         let nested = Expr::ToDouble(Box::new(Expr::Call(Box::new(call))));
         assert_eq!(check_without(&[], &nested), Ok(()));
         assert_eq!(check_without(&["function lower"], &nested), Err("the function lower".into()));

@@ -69,6 +69,11 @@ thread_local! {
     static CURRENT: Cell<Format> = const { Cell::new(Format::NEWEST) };
 }
 
+/// The format of the value that this thread is encoding, decoding or checking.
+pub(crate) fn current() -> Format {
+    CURRENT.get()
+}
+
 /// Runs `work` with [`CURRENT`] set to `format`.
 fn within<T>(format: Format, work: impl FnOnce() -> T) -> T {
     struct Restore(Format);

@@ -85,13 +85,7 @@ fn converted(value: Expr, wider: ColumnType) -> Expr {
     match wider.stored() {
         kind if kind == value.kind() => value,
         ColumnType::Double => Expr::ToDouble(Box::new(value)),
-        kind => Expr::Call(Box::new(Call {
-            name: Call::CAST.into(),
-            arguments: vec![value],
-            kind,
-            zone: None,
-            can_fail: false,
-        })),
+        kind => Expr::Call(Box::new(Call::new(Call::CAST, vec![value], kind, false))),
     }
 }
 
@@ -312,8 +306,7 @@ impl Columns {
         let owner = self.owner_of(&old.name).filter(|_| matches!(old.kind, ColumnType::Long | ColumnType::Double))?;
         let mut newest = Expr::Column(owner.stored_columns().swap_remove(0));
         if owner.kind != ColumnType::Double {
-            let (name, kind) = (Call::TRY_CAST.into(), ColumnType::Double);
-            newest = Expr::Call(Box::new(Call { name, arguments: vec![newest], kind, zone: None, can_fail: false }));
+            newest = Expr::Call(Box::new(Call::new(Call::TRY_CAST, vec![newest], ColumnType::Double, false)));
         }
         let double = |value: &Value, plus: f64| match value {
             Value::Long(number) => Value::Double(*number as f64 + plus),

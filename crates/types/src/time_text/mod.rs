@@ -6,11 +6,10 @@ mod pattern;
 pub use pattern::Pattern;
 
 use crate::{
-    Millis,
-    time::{DAY, HOUR, MINUTE, SECOND},
+    Millis, Zone,
+    time::{HOUR, MINUTE, SECOND},
 };
-use chrono::{NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, TimeZone, Weekday};
-use chrono_tz::Tz;
+use chrono::{NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, Weekday};
 use cursor::Cursor;
 
 /// How far a clock is ahead of UTC, from a text such as `Z` or `+05:30`.
@@ -22,12 +21,12 @@ pub fn read_offset(text: &str) -> Option<Millis> {
 /// Takes ISO 8601, with a space or a `T`, and cut short anywhere after the year. `zone` counts unless it has an offset.
 ///
 /// As in Druid, a field after the year may lack its leading zero, and the last field of the time may have a fraction.
-pub fn parse_time(text: &str, zone: Option<Tz>) -> Option<Millis> {
+pub fn parse_time(text: &str, zone: Option<Zone>) -> Option<Millis> {
     read_time(text, zone).map(|(time, _)| time)
 }
 
 /// As [`parse_time`], but also says whether a fraction of a millisecond was dropped.
-pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
+pub fn read_time(text: &str, zone: Option<Zone>) -> Option<(Millis, bool)> {
     let mut text = Cursor(text.trim());
     let midnight = read_date(&mut text)?.and_time(NaiveTime::MIN);
     let (millis, inexact) = if text.word("T") || text.word(" ") { read_time_of_day(&mut text)? } else { (0, false) };
@@ -50,7 +49,7 @@ pub struct OffsetDay {
 }
 
 /// The day that is written, if the text's offset moves it in `zone`: to another day, or away from midnight.
-pub fn day_with_foreign_offset(text: &str, zone: Option<Tz>) -> Option<OffsetDay> {
+pub fn day_with_foreign_offset(text: &str, zone: Option<Zone>) -> Option<OffsetDay> {
     let mut rest = Cursor(text.trim());
     let day = read_date(&mut rest)?;
     let has_clock = (rest.word("T") || rest.word(" ")) && rest.0.starts_with(|it: char| it.is_ascii_digit());
@@ -116,8 +115,7 @@ fn read_time_of_day(text: &mut Cursor) -> Option<(Millis, bool)> {
 }
 
 /// When the clock first shows `wall`. A time that the clock skipped is read with the offset from before the skip.
-pub fn instant(wall: NaiveDateTime, zone: Option<Tz>) -> Option<Millis> {
-    let Some(zone) = zone else { return Some(wall.and_utc().timestamp_millis()) };
-    let first = |wall: NaiveDateTime| zone.from_local_datetime(&wall).earliest().map(|it| it.timestamp_millis());
-    first(wall).or_else(|| Some(first(wall.checked_sub_days(chrono::Days::new(1))?)? + DAY))
+pub fn instant(wall: NaiveDateTime, zone: Option<Zone>) -> Option<Millis> {
+    let wall = wall.and_utc().timestamp_millis();
+    Some(zone.map_or(wall, |zone| zone.instant(wall)))
 }

@@ -2,11 +2,10 @@
 
 use super::{cursor::Cursor, instant, week_date};
 use crate::{
-    Millis, QueryError,
+    Millis, QueryError, Zone, ZoneRules,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
-use chrono::{DateTime, Datelike, NaiveDate, Timelike};
-use chrono_tz::Tz;
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, Timelike};
 
 /// A year of two digits is one of the hundred that start here. Joda's hundred move with the clock; a query's must not.
 const FIRST_TWO_DIGIT_YEAR: i32 = 1950;
@@ -36,18 +35,18 @@ const WEEKDAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Frid
 const SHORT_NAME: usize = 3;
 
 /// The abbreviations that Joda reads, each with the zone that Joda takes it for, and the hours by which it is ahead of UTC.
-const ABBREVIATIONS: [(&str, Tz, i64); 11] = [
-    ("UTC", Tz::UTC, 0),
-    ("UT", Tz::UTC, 0),
-    ("GMT", Tz::UTC, 0),
-    ("EST", Tz::America__New_York, -5),
-    ("EDT", Tz::America__New_York, -4),
-    ("CST", Tz::America__Chicago, -6),
-    ("CDT", Tz::America__Chicago, -5),
-    ("MST", Tz::America__Denver, -7),
-    ("MDT", Tz::America__Denver, -6),
-    ("PST", Tz::America__Los_Angeles, -8),
-    ("PDT", Tz::America__Los_Angeles, -7),
+const ABBREVIATIONS: [(&str, &str, i64); 11] = [
+    ("UTC", "UTC", 0),
+    ("UT", "UTC", 0),
+    ("GMT", "UTC", 0),
+    ("EST", "America/New_York", -5),
+    ("EDT", "America/New_York", -4),
+    ("CST", "America/Chicago", -6),
+    ("CDT", "America/Chicago", -5),
+    ("MST", "America/Denver", -7),
+    ("MDT", "America/Denver", -6),
+    ("PST", "America/Los_Angeles", -8),
+    ("PDT", "America/Los_Angeles", -7),
 ];
 
 /// A field of a time that a pattern's letters can stand for.
@@ -122,7 +121,7 @@ impl Field {
         !matches!(self, MonthName | WeekdayName | HalfDay | Offset | ZoneName | ZoneAbbreviation)
     }
 
-    fn write(self, count: usize, time: &DateTime<Tz>) -> String {
+    fn write(self, count: usize, time: &DateTime<FixedOffset>, zone: Zone) -> String {
         let number = |number: u32| {
             let digits = number.to_string();
             "0".repeat(count.saturating_sub(digits.len())) + &digits
@@ -152,8 +151,8 @@ impl Field {
                 millis.chars().chain(std::iter::repeat('0')).take(count).collect()
             }
             Self::Offset => time.format(if count == 1 { "%z" } else { "%:z" }).to_string(),
-            Self::ZoneName => time.timezone().name().to_owned(),
-            Self::ZoneAbbreviation => time.format("%Z").to_string(),
+            Self::ZoneName => zone.name().to_owned(),
+            Self::ZoneAbbreviation => zone.abbreviation(time.timestamp_millis()),
         }
     }
 }
@@ -165,7 +164,10 @@ enum Part {
 }
 
 /// A parsed pattern, which can both write and read times.
-pub struct Pattern(Vec<Part>);
+pub struct Pattern {
+    parts: Vec<Part>,
+    rules: ZoneRules,
+}
 
 impl Pattern {
     pub fn parse(text: &str) -> Result<Self, QueryError> {
@@ -188,21 +190,32 @@ impl Pattern {
                 parts.push(Part::Field(field, count));
             }
         }
-        Ok(Self(parts))
+        Ok(Self { parts, rules: ZoneRules::NEWEST })
+    }
+
+    /// The same pattern, reading the zones that texts name by other rules than the newest.
+    pub fn under(self, rules: ZoneRules) -> Self {
+        Self { rules, ..self }
     }
 
     /// The shortest unit that it shows, a day at most.
     pub fn finest(&self) -> Millis {
         let unit = |part: &Part| if let Part::Field(field, _) = part { field.unit() } else { DAY };
-        self.0.iter().map(unit).min().unwrap_or(DAY)
+        self.parts.iter().map(unit).min().unwrap_or(DAY)
     }
 
-    pub fn write(&self, time: DateTime<Tz>) -> String {
+    /// Whether a text in this pattern has a zone's name or abbreviation.
+    pub fn names_a_zone(&self) -> bool {
+        self.parts.iter().any(|part| matches!(part, Part::Field(Field::ZoneName | Field::ZoneAbbreviation, _)))
+    }
+
+    /// Writes `time`, which is [local](Zone::local) to `zone`.
+    pub fn write(&self, time: DateTime<FixedOffset>, zone: Zone) -> String {
         let mut text = String::new();
-        for part in &self.0 {
+        for part in &self.parts {
             match part {
                 Part::Literal(literal) => text += literal,
-                Part::Field(field, count) => text += &field.write(*count, &time),
+                Part::Field(field, count) => text += &field.write(*count, &time, zone),
             }
         }
         text
@@ -210,7 +223,7 @@ impl Pattern {
 
     /// Reads a time that is written in this pattern. `zone` counts unless the text has a zone or an offset of its own.
     /// As in Joda, an abbreviation stands for a zone and not an offset, so `PST` in July is summer time.
-    pub fn read(&self, text: &str, zone: Option<Tz>) -> Option<Millis> {
+    pub fn read(&self, text: &str, zone: Option<Zone>) -> Option<Millis> {
         self.fields(text, zone)?.time()
     }
 
@@ -226,14 +239,15 @@ impl Pattern {
         Fields { offset: fields.offset.or(fields.abbreviated_offset), ..fields }.time()
     }
 
-    fn fields(&self, text: &str, zone: Option<Tz>) -> Option<Fields> {
+    fn fields(&self, text: &str, zone: Option<Zone>) -> Option<Fields> {
         let mut text = Cursor(text);
-        let mut fields = Fields { zone, ..Fields::default() };
-        for (place, part) in self.0.iter().enumerate() {
+        let mut fields = Fields { zone, rules: self.rules, ..Fields::default() };
+        for (place, part) in self.parts.iter().enumerate() {
             match part {
                 Part::Literal(literal) => text.word(literal).then_some(())?,
                 Part::Field(field, count) => {
-                    let abuts_number = matches!(self.0.get(place + 1), Some(Part::Field(next, _)) if next.is_number());
+                    let abuts_number =
+                        matches!(self.parts.get(place + 1), Some(Part::Field(next, _)) if next.is_number());
                     fields.read(*field, *count, abuts_number, &mut text)?;
                 }
             }
@@ -263,7 +277,9 @@ struct Fields {
     millis: u32,
     offset: Option<Millis>,
     abbreviated_offset: Option<Millis>,
-    zone: Option<Tz>,
+    zone: Option<Zone>,
+    /// For a zone that the text names.
+    rules: ZoneRules,
 }
 
 impl Fields {
@@ -292,10 +308,10 @@ impl Fields {
             Field::Second => self.second = text.number(count.max(2))?,
             Field::Fraction => self.millis = text.fraction(count, SECOND)?.0 as u32,
             Field::Offset => self.offset = Some(text.offset()?),
-            Field::ZoneName => self.zone = Some(read_zone_name(text)?),
+            Field::ZoneName => self.zone = Some(read_zone_name(text, self.rules)?),
             Field::ZoneAbbreviation => {
                 let (_, zone, hours) = ABBREVIATIONS.into_iter().find(|(name, ..)| text.word(name))?;
-                (self.zone, self.abbreviated_offset) = (Some(zone), Some(hours * HOUR));
+                (self.zone, self.abbreviated_offset) = (Zone::named_under(zone, self.rules), Some(hours * HOUR));
             }
         }
         Some(())
@@ -351,7 +367,7 @@ fn read_name(text: &mut Cursor, names: &[&str]) -> Option<u32> {
 }
 
 /// Takes the longest name of a zone that the text starts with.
-fn read_zone_name(text: &mut Cursor) -> Option<Tz> {
-    let zone: Tz = (1..=MAX_ZONE_NAME_BYTES).rev().find_map(|length| text.0.get(..length)?.parse().ok())?;
+fn read_zone_name(text: &mut Cursor, rules: ZoneRules) -> Option<Zone> {
+    let zone = (1..=MAX_ZONE_NAME_BYTES).rev().find_map(|length| Zone::named_under(text.0.get(..length)?, rules))?;
     text.word(zone.name()).then_some(zone)
 }
