@@ -23,6 +23,7 @@ paths:
                 query: {type: string}
                 parameters: {type: array, items: {}}
                 allow_partial: {type: boolean, default: false}
+                max_lag_ms: {type: integer, minimum: 0, description: An answer that is further behind its log is a 503 stale}
                 timeout_ms: {type: integer, default: 30000}
                 cache: {type: boolean, default: true}
                 summaries: {type: boolean, default: true}
@@ -176,6 +177,7 @@ paths:
                 properties:
                   version: *integer
                   filled: {type: [string, "null"]}
+                  expired_before: {type: [string, "null"]}
                   bars:
                     type: array
                     items:
@@ -245,7 +247,9 @@ paths:
                     type: object
                     properties:
                       records: *integer
+                      all: {type: boolean}
                       stored_rows: *integer
+                      too_old: *integer
                       filtered: *integer
                       rejected: *integer
                       reasons: {type: array, items: {type: object, properties: {reason: *string, records: *integer}}}
@@ -457,7 +461,7 @@ components:
         properties: {name: *string, type: {enum: [timestamp, string, long, double, boolean]}}
     Answer:
       type: object
-      required: [columns, rows, exact, complete, missing, as_of, stats, query_id]
+      required: [columns, rows, exact, complete, missing, stale, as_of, stats, query_id]
       properties:
         columns: {$ref: "#/components/schemas/Columns"}
         rows: {type: array, items: {type: array, items: {}}}
@@ -488,12 +492,19 @@ components:
             unseen: {description: The bounds for any group that the samples missed, type: [array, "null"], items: *ends}
             certain_rows: {description: So many of a top-N's first rows are in the true one, type: [integer, "null"]}
         missing: {$ref: "#/components/schemas/Missing"}
+        stale:
+          type: array
+          items:
+            type: object
+            required: [table, fresh_to, lag_ms, reason]
+            properties: {table: *string, fresh_to: *string, lag_ms: {type: [integer, "null"]}, reason: *string}
         as_of:
           type: object
           required: [version, now, offsets]
           properties:
             version: *integer
             now: *string
+            expired_before: {type: object, additionalProperties: *string}
             offsets: {type: object, additionalProperties: {type: object, additionalProperties: *integer}}
         stats:
           description: All are null if a row filter applied

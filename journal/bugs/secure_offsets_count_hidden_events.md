@@ -1,19 +1,15 @@
-# Offsets count hidden events (open)
+# Offsets counted hidden events
 
 **How it showed.** Two tables that differ only in hidden events gave a user with a row filter other `as_of.offsets`.
 
 **Found by** the checks and reviews of the first fixes; which of them was not recorded.
 
-**Cause.** All tenants of a table share its log.
+**Cause.** All tenants of a table share its log. Any number that lies beyond each counted event also counts the hidden ones before it.
 
-**Why it stays.** Withholding the offsets from such users was built, and undone, since it broke more than it hid. They alone tell which
-events an answer counts (promise A1), and they are how a tenant's reader waits for what its writer has appended. `promise_under_faults.py`
-could no longer judge these answers.
+**Fix.** Such a user gets no entry for the table in `as_of.offsets`, and a 403 from `/offsets`. This had been built once and undone, because
+a tenant's reader could then not wait for what its writer had appended, and `promise_under_faults.py` could not judge its answers.
+A reader now sends `max_lag_ms: 0` ([freshness](../freshness.md)), and the judge takes each version's offsets from an admin who polls.
 
-No other number will do. It must be one of the log's own (A15), lie beyond each event that the answer counts, and never be behind
-that of an earlier answer (A2), so it counts the hidden events before it. A tenant's writer is told as much with each append.
-Only a log for each tenant closes this, which is a table for each.
+**Test.** The script, and `commands/secured.rs`.
 
-**Test.** The script, which is expected to fail. `commands/secured.rs` checks that such a user is told the offsets.
-
-**Cost.** None.
+**Cost.** A program that read the offsets under a row filter must change.

@@ -181,7 +181,7 @@ impl Caller {
         Ok(grant.filter(|grant| grant.allows(right)).ok_or_else(refusal)?.rows.as_ref().map(|(_, filter)| filter))
     }
 
-    /// Whether the caller has any right on `table`, and so may know the table's definition and offsets.
+    /// Whether the caller has any right on `table`, and so may know the table's definition.
     pub fn knows(&self, table: &str) -> bool {
         [Right::Read, Right::Write].into_iter().any(|right| self.rows(table, right).is_ok())
     }

@@ -23,7 +23,7 @@ pub enum Frame {
     Rows(RecordBatch),
     /// `{"progress": 0.4}`. It also tells the client that the broker is alive.
     Progress(Value),
-    /// `{"rows": N, "version": N}`
+    /// `{"rows": N, "version": N, "stale": [...]}`
     End(Value),
     /// `{"code": "...", "message": "..."}`
     Error(Value),

@@ -9,7 +9,7 @@ use crate::{
     view::RestrictedSnapshot,
 };
 use arrow_array::RecordBatch;
-use baton_broker::{Answer, Broker, Lease, QueryOptions};
+use baton_broker::{Answer, AsOf, Broker, Lease, QueryOptions, Stale};
 use baton_catalog::Catalog;
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
@@ -173,16 +173,16 @@ impl Service {
         self.run(query, |snapshot| self.engine.run(query.text, parameters, query.sql_options(), snapshot)).await
     }
 
-    /// Streams the result of a query that has a lease into `to`. After an error, the batches already sent must be
-    /// discarded.
+    /// Streams the result of a query that has a lease into `to`, and returns the stale tables that it read. After an error,
+    /// the batches already sent must be discarded.
     pub async fn stream_sql(
         &self,
         query: &Query<'_>,
         parameters: &[Parameter],
         to: Sender<RecordBatch>,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Vec<Stale>, ApiError> {
         let stream = |snapshot| self.engine.stream(query.text, parameters, query.sql_options(), snapshot, &to);
-        self.run(query, stream).await.map(drop)
+        self.run(query, stream).await.map(|answer| answer.stale)
     }
 
     /// Runs `work` on a snapshot that shows only what the caller may read, and records the query in the registry, the
@@ -201,13 +201,13 @@ impl Service {
         // Rights come from the pinned version. In a newer one, a table's name may stand for another table.
         let identify = |catalog| self.authenticator.identify(query.by, catalog);
         let filtered = Arc::new(AtomicBool::new(false));
+        let filtered_caller = parking_lot::Mutex::new(None);
         let work = |pinned, catalog| match identify(catalog) {
-            Ok(caller) => Either::Left(work(Arc::new(RestrictedSnapshot {
-                pinned,
-                caller,
-                registry: self.registry.clone(),
-                filtered: filtered.clone(),
-            }))),
+            Ok(caller) => {
+                *filtered_caller.lock() = caller.has_row_filter().then(|| caller.clone());
+                let (registry, filtered) = (self.registry.clone(), filtered.clone());
+                Either::Left(work(Arc::new(RestrictedSnapshot { pinned, caller, registry, filtered })))
+            }
             Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
         };
         let mut span = Span::of_query(CLIENT_SPAN.try_with(|span| *span).ok().flatten(), id);
@@ -229,6 +229,11 @@ impl Service {
             && filtered.load(Ordering::Relaxed)
         {
             answer.stats = None;
+        }
+        if let Ok(Answer { as_of: AsOf { catalog, tables, filtered_tables, .. }, .. }) = &mut answer
+            && let Some(caller) = filtered_caller.into_inner()
+        {
+            filtered_tables.extend(tables.iter().filter(|id| !caller.reads_whole(&catalog.tables[*id].spec.name)));
         }
         entry.outcome =
             answer.as_ref().map(|answer| answer.stats.map(|stats| stats.rows_read)).map_err(|error| error.code);

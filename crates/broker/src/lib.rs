@@ -9,6 +9,7 @@ mod busy;
 mod corrections;
 mod exchange;
 mod former_rows;
+mod freshness;
 mod gather;
 mod lease;
 mod memory;
@@ -35,6 +36,7 @@ use arrow_array::{cast::AsArray, types::Int64Type};
 pub use replay::StagedReplay;
 
 use baton_catalog::{Catalog, Node, Op, Receipt, Refusal, Replica, RequestKey, Role, ScanPlan, Table, TableOp};
+use baton_log::Log;
 use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
@@ -45,8 +47,8 @@ use baton_types::{
     scan::{Filter, Scan},
 };
 use baton_wire::{
-    Call, CallError, GetStatus, GetUsage, Handler, Leader, Origin, Ping, Propose, Report, Request, Span, Status,
-    TraceContext, Transport, TransportExt, answer,
+    Call, CallError, GetStatus, GetUsage, Handler, Leader, ListAppended, Origin, Ping, Propose, Report, Request, Span,
+    Status, TraceContext, Transport, TransportExt, answer,
 };
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
@@ -59,6 +61,7 @@ use {gather::Reader, peers::Peers, pinned::Pinned, reuse::WindowCache, strategy:
 pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use busy::BusyConfig;
 pub use exchange::Partitioning;
+pub use freshness::{STALE_AFTER, Stale, StaleReason};
 pub use lease::Lease;
 pub use quota::Quota;
 pub use reuse::BackgroundRefresh;
@@ -134,6 +137,8 @@ pub struct QueryOptions {
     // journal/bugs/broker_partial_answer_of_many_scans.md covers how such a query is run.
     /// Whether the answer may leave out intervals that cannot be read, instead of failing.
     pub allow_partial: bool,
+    /// The query fails if a table that it reads may lack records that were logged longer than this before it arrived.
+    pub max_lag: Option<Duration>,
     /// Whether cached partials may be used.
     pub cache: bool,
     /// Whether summaries and second copies may be read in place of raw rows.
@@ -168,6 +173,7 @@ impl QueryOptions {
             id,
             timeout: Duration::from_secs(30),
             allow_partial: false,
+            max_lag: None,
             cache: true,
             summaries: true,
             is_probe: false,
@@ -193,6 +199,8 @@ pub struct Answer<T> {
     pub value: T,
     /// Empty unless a partial answer was allowed. `value` is the complete answer with exactly these intervals taken out.
     pub missing: Vec<Missing>,
+    /// The tables that it read, and that may lack records which were logged over [`STALE_AFTER`] before it was asked for.
+    pub stale: Vec<Stale>,
     pub as_of: AsOf,
     /// `None` once they have been withheld from a user who may not see every row.
     pub stats: Option<Stats>,
@@ -205,6 +213,8 @@ pub struct AsOf {
     /// The pinned version. The answer counts each of `tables` up to the `saved` offsets that it has here.
     pub catalog: Arc<Catalog>,
     pub tables: Vec<TableId>,
+    /// Those of `tables` whose offsets the user may not know, since they count events that a row filter hides.
+    pub filtered_tables: Vec<TableId>,
 }
 
 /// How long a query waits for the catalog, for example during an election.
@@ -238,6 +248,7 @@ pub struct Broker {
     deep: Arc<dyn Store>,
     peers: Peers,
     busy: busy::BusyTables,
+    freshness: freshness::Freshness,
     /// Scans the mirrors of tails.
     pool: Arc<Pool>,
     windows: WindowCache,
@@ -270,6 +281,7 @@ impl Broker {
         transport: Arc<dyn Transport>,
         replica: Arc<Replica>,
         deep: Arc<dyn Store>,
+        log: Arc<dyn Log>,
         pool: Arc<Pool>,
     ) -> Arc<Self> {
         let name = config.node.name.clone();
@@ -291,6 +303,7 @@ impl Broker {
             erased_rows: corrections::ErasedRowsCache::new(),
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
+            freshness: freshness::Freshness::default(),
             node_bytes: config.node_bytes as usize,
             round_rows: config.round_rows,
             sieves: config.sieves,
@@ -310,6 +323,7 @@ impl Broker {
             pool,
         });
         broker.env.start(busy::keep_reviewing(broker.clone()));
+        broker.env.start(freshness::keep_watching(broker.clone(), log));
         broker.env.start(quota::keep_collecting(broker.clone()));
         broker.env.start(reuse::refresh_in_background(broker.clone()));
         broker.env.start(reuse::keep_prefetching(broker.clone()));
@@ -333,6 +347,11 @@ impl Broker {
             let reply = self.transport.call(&node.address, call.clone(), OTHER_BROKER_TIMEOUT);
             async move { (node.name.as_str(), reply.await) }
         })
+    }
+
+    /// Must be called before an append to `table` is sent to the built-in log. See [`ListAppended`].
+    pub fn note_append(&self, table: TableId) {
+        self.freshness.note_append(table);
     }
 
     pub fn deep(&self) -> &dyn Store {
@@ -402,7 +421,7 @@ impl Broker {
         let longest = if is_long { QueryOptions::LONGEST_LEASED } else { QueryOptions::LONGEST };
         let arrived = Instant::now();
         let deadline = arrived + options.timeout.min(longest);
-        let catalog = match lease {
+        let mut catalog = match lease {
             Some(lease) => lease.catalog.clone(),
             None => {
                 let span = Span::step(options.trace, "pin version");
@@ -418,26 +437,40 @@ impl Broker {
         let account = quota.map(|quota| quota.account);
         let options = QueryOptions { is_long, account, allow_partial: options.allow_partial && !is_long, ..options };
         let run = async {
-            let now = lease.and_then(|lease| lease.began_at).unwrap_or_else(|| self.env.now());
+            let began_at = lease.and_then(|lease| lease.began_at);
+            let now = began_at.unwrap_or_else(|| self.env.now());
+            // A query that was taken over had arrived at another broker.
+            let age = began_at.map_or(0, |began_at| (self.env.now() - began_at).max(0));
+            let check = Arc::new(freshness::Check::new(arrived - Duration::from_millis(age as u64), &options));
             let mut missing: Vec<Missing> = Vec::new();
-            let pilots = pinned::Pilots::default();
+            let mut pilots = pinned::Pilots::default();
             loop {
                 let without: Intervals = missing.iter().map(|missing| missing.interval).collect();
                 let is_new = |gap: &Missing| !Intervals::from(gap.interval).subtract(&without).is_empty();
-                let pinned = Arc::new(Pinned::new(
-                    self.clone(),
-                    catalog.clone(),
+                let pinned = Arc::new(Pinned {
+                    broker: self.clone(),
+                    catalog: catalog.clone(),
                     now,
                     options,
-                    without.clone(),
-                    lease.cloned(),
-                    pilots.clone(),
-                ));
-                match query(pinned.clone(), catalog.clone()).await {
+                    without: without.clone(),
+                    lease: lease.cloned(),
+                    pilots: pilots.clone(),
+                    freshness: check.clone(),
+                    named: Default::default(),
+                    finished: Default::default(),
+                    system_memory: Default::default(),
+                });
+                let outcome = query(pinned.clone(), catalog.clone()).await;
+                let Some(stale) = check.end_run() else {
+                    (catalog, missing, pilots) = (self.newest(), Vec::new(), pinned::Pilots::default());
+                    continue;
+                };
+                match outcome {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);
                         let (tables, stats) = pinned.outcome();
-                        return Ok(Answer { value, missing, as_of: AsOf { now, catalog, tables }, stats: Some(stats) });
+                        let as_of = AsOf { now, catalog, tables, filtered_tables: Vec::new() };
+                        return Ok(Answer { value, missing, stale, as_of, stats: Some(stats) });
                     }
                     // A run ends at the first scan that lacks time. Each further run leaves out more, until the deadline.
                     Err(QueryError::Missing(more) | QueryError::RowsGone(more))
@@ -629,6 +662,7 @@ impl Handler for Broker {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::Ping(Ping) => answer::<Ping>(()),
+            Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appended()),
             Request::GetUsage(request) => answer::<GetUsage>(self.quotas.usage(&request)),
             other => Err(other.misdirected()),
         }

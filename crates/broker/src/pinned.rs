@@ -3,6 +3,7 @@
 use crate::{
     Broker, Lease, QueryOptions, Stats,
     exchange::GroupBy,
+    freshness,
     gather::Reader,
     rounds::{Rounds, with_retries},
     rows_gone, system,
@@ -44,45 +45,23 @@ pub(crate) type Pilots = Arc<Mutex<Vec<(TableScan, Vec<i64>)>>>;
 
 /// The [`Snapshot`] that one run of a query reads.
 pub(crate) struct Pinned {
-    broker: Arc<Broker>,
-    catalog: Arc<Catalog>,
-    now: Millis,
-    options: QueryOptions,
+    pub broker: Arc<Broker>,
+    pub catalog: Arc<Catalog>,
+    pub now: Millis,
+    pub options: QueryOptions,
     /// The time that a partial answer leaves out, of every table.
-    without: Intervals,
-    lease: Option<Arc<Lease>>,
-    pilots: Pilots,
+    pub without: Intervals,
+    pub lease: Option<Arc<Lease>>,
+    pub pilots: Pilots,
+    pub freshness: Arc<freshness::Check>,
     /// The tables that the query has looked up.
-    named: Mutex<Vec<TableId>>,
-    finished: Mutex<Vec<(TableScan, Trace)>>,
+    pub named: Mutex<Vec<TableId>>,
+    pub finished: Mutex<Vec<(TableScan, Trace)>>,
     /// The memory of the system tables that were read, which is held until the query ends.
-    system_memory: Mutex<Vec<in_flight::Reservation>>,
+    pub system_memory: Mutex<Vec<in_flight::Reservation>>,
 }
 
 impl Pinned {
-    pub fn new(
-        broker: Arc<Broker>,
-        catalog: Arc<Catalog>,
-        now: Millis,
-        options: QueryOptions,
-        without: Intervals,
-        lease: Option<Arc<Lease>>,
-        pilots: Pilots,
-    ) -> Self {
-        Self {
-            broker,
-            catalog,
-            now,
-            options,
-            without,
-            lease,
-            pilots,
-            named: Mutex::default(),
-            finished: Mutex::default(),
-            system_memory: Mutex::default(),
-        }
-    }
-
     /// The tables that the query named, and what it read.
     pub fn outcome(&self) -> (Vec<TableId>, Stats) {
         (self.named.lock().clone(), Stats::of(self.finished.lock().iter().map(|(_, trace)| trace)))
@@ -96,6 +75,12 @@ impl Pinned {
             named.push(table.id);
         }
         Some(table)
+    }
+
+    /// Checks how fresh the table is that `scan` is about to read.
+    async fn check_freshness(&self, scan: &TableScan) -> Result<(), QueryError> {
+        let Some(table) = self.catalog.table(&scan.table) else { return Ok(()) };
+        self.freshness.admit(&self.broker, &self.catalog, table).await
     }
 
     /// A reader for the scan, and the intervals to read. Those that a partial answer leaves out are not among them.
@@ -227,6 +212,7 @@ impl Snapshot for Pinned {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
+        self.check_freshness(scan).await?;
         if let Some(lease) = &self.lease {
             return Box::pin(self.scan_in_rounds(scan, lease)).await;
         }
@@ -274,6 +260,7 @@ impl Snapshot for Pinned {
     }
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
+        self.check_freshness(scan).await?;
         let (reader, intervals) = self.reader(scan)?;
         if let Some(lease) = self.lease.as_ref().filter(|_| scan.is_plain_rows()) {
             let mut rounds = Rounds::new(&reader, &intervals, self.options, lease);

@@ -147,13 +147,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         () = machine::stop_requested()? => Err(anyhow::anyhow!("interrupted")),
     };
     bar.finish_and_clear();
-    let (rows, version) = received.with_context(|| format!("{} was not written", args.file.display()))?;
+    let (rows, end) = received.with_context(|| format!("{} was not written", args.file.display()))?;
     if let Some(replaced) = target.metadata().ok().or(replaced) {
         inherit_access(partial.as_file(), &replaced)?;
     }
     partial.as_file().sync_all()?;
     partial.persist(&target).with_context(|| format!("cannot write {}", args.file.display()))?;
-    terminal::note(&format!("exported {} as of version {version}", terminal::count(rows, "row")));
+    terminal::note(&format!("exported {} as of version {}", terminal::count(rows, "row"), end["version"]));
+    crate::sql::stale_notes(&end).for_each(|note| terminal::note(&note));
     Ok(())
 }
 
@@ -166,14 +167,14 @@ fn inherit_access(file: &File, replaced: &Metadata) -> io::Result<()> {
     file.set_permissions(Permissions::from_mode(replaced.mode() & 0o777 & !withheld))
 }
 
-/// Writes the whole result to `file`. Returns its rows, and the version that they are from.
+/// Writes the whole result to `file`. Returns its rows, and what its last frame says.
 async fn receive(
     client: &Client,
     query: &str,
     format: Format,
     file: &File,
     bar: &ProgressBar,
-) -> anyhow::Result<(u64, u64)> {
+) -> anyhow::Result<(u64, serde_json::Value)> {
     let request = client.request(reqwest::Method::POST, &["export"]).json(&json!({"query": query}));
     let request = request.timeout(baton_broker::QueryOptions::LONGEST_LEASED + SILENCE_TIMEOUT);
     let silent = || "the broker has stopped answering";
@@ -201,7 +202,7 @@ async fn receive(
             Some(Frame::End(end)) => {
                 ensure!(end["rows"] == rows, "the broker sent {} rows, but {rows} arrived", end["rows"]);
                 writer.context("the broker sent no columns")?.finish()?;
-                return Ok((rows, end["version"].as_u64().unwrap_or(0)));
+                return Ok((rows, end));
             }
         }
     }

@@ -31,6 +31,9 @@ pub struct Args {
     /// Answer without the intervals that are unavailable, and name them, instead of failing
     #[arg(long)]
     allow_partial: bool,
+    /// Fail if a table may lack events that were logged longer ago than this
+    #[arg(long, value_name = "DURATION")]
+    max_lag: Option<Span>,
     /// [default: 30s, or 24h with --async]
     #[arg(long, value_name = "DURATION")]
     timeout: Option<Span>,
@@ -147,7 +150,7 @@ fn split(text: &str) -> (Vec<&str>, Option<&str>) {
 }
 
 async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
-    let body = json!({
+    let mut body = json!({
         "query": query,
         "allow_partial": args.allow_partial,
         "timeout_ms": args.timeout.map(|timeout| timeout.0),
@@ -156,6 +159,9 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
         "cache": !args.no_cache,
         "summaries": !args.no_summaries,
     });
+    if let Some(Span(millis)) = args.max_lag {
+        body["max_lag_ms"] = millis.into();
+    }
     let started = Instant::now();
     // A query changes nothing, so its outcome is never in doubt.
     let answer = if args.is_async {
@@ -179,16 +185,26 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
             (terminal::table(&names, &rows), Some(footer))
         }
     };
-    // Even if only some rows could be written, the marks of an estimate or a partial answer must come with them.
+    // Even if only some rows could be written, the marks of an estimate, a partial or a stale answer must come with them.
     let written = terminal::write(&text);
     footer.iter().for_each(|footer| terminal::note(footer));
     let gaps = items(&answer["missing"]).map(|gap| {
         let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&gap[field]));
         format!("PARTIAL: {from}/{to} is left out: {reason}")
     });
-    let marked = estimate::notes(&answer).into_iter().chain(gaps).try_for_each(|mark| writeln!(io::stderr(), "{mark}"));
+    let mut marks = estimate::notes(&answer).into_iter().chain(gaps).chain(stale_notes(&answer));
+    let marked = marks.try_for_each(|mark| writeln!(io::stderr(), "{mark}"));
     terminal::exit_unless_written(marked.and(written));
     Ok(())
+}
+
+/// A line for each table that a reply lists as stale.
+pub fn stale_notes(reply: &Value) -> impl Iterator<Item = String> {
+    items(&reply["stale"]).map(|stale| {
+        let [table, fresh_to, reason] = ["table", "fresh_to", "reason"].map(|field| terminal::cell(&stale[field]));
+        let which = if stale["lag_ms"].is_null() { "of any age".into() } else { format!("logged after {fresh_to}") };
+        format!("STALE: table {table} may lack events {which}: {reason}")
+    })
 }
 
 /// Starts an asynchronous query and polls it until it ends. Ctrl-C cancels it, and its result is removed once it has

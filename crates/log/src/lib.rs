@@ -8,7 +8,7 @@ pub mod divergence;
 mod kafka;
 mod logs;
 
-pub use builtin::node::LogNode;
+pub use builtin::{is_same_disk, node::LogNode};
 pub use logs::Logs;
 
 use async_trait::async_trait;
@@ -179,10 +179,9 @@ pub trait Log: Send + Sync + 'static {
     /// time on, it is the partition's end.
     async fn offsets_at(&self, stream: &Stream, start: Start) -> Result<Vec<Offset>, LogError>;
 
-    /// Where each of a Kafka topic's partitions ends, beyond any open transaction. A reader knows only of what it may read.
-    async fn written_ends(&self, stream: &Stream) -> Result<Vec<Offset>, LogError> {
-        self.offsets_at(stream, Start::Latest).await
-    }
+    /// A Kafka topic's identity, and where each of its partitions ends, beyond any open transaction. A reader knows only of
+    /// what it may read.
+    async fn written_ends(&self, stream: &Stream) -> Result<(LogIdentity, Vec<Offset>), LogError>;
 
     /// Up to `count` of a Kafka topic's latest records.
     async fn sample(&self, _stream: &Stream, _count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {

@@ -59,10 +59,10 @@ impl Log for Logs {
         }
     }
 
-    async fn written_ends(&self, stream: &Stream) -> Result<Vec<Offset>, LogError> {
+    async fn written_ends(&self, stream: &Stream) -> Result<(LogIdentity, Vec<Offset>), LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("a reader knows where the built-in log ends".into())),
-            Stream::Kafka(topic) => self.kafka.offsets_at(topic, Start::Latest, crate::kafka::UNCOMMITTED).await,
+            Stream::Kafka(topic) => self.kafka.written_ends(topic).await,
         }
     }
 

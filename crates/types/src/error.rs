@@ -45,6 +45,9 @@ pub enum QueryError {
     /// limit.
     #[error("{0}")]
     NotEstimable(String),
+    /// A table is further behind its log than the query allows.
+    #[error("{0}")]
+    Stale(String),
 }
 
 /// An interval of a table that a query could not read, and why.

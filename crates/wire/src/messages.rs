@@ -96,6 +96,8 @@ requests! {
     ListLog -> LogContents;
     // To servers and ingesters
     GetProgress -> baton_types::scan::Progress;
+    // To brokers
+    ListAppended -> Option<std::collections::BTreeSet<TableId>>;
 }
 
 impl Request {
@@ -401,6 +403,11 @@ pub struct JobStatus {
     pub ended: Option<Millis>,
     pub error: Option<String>,
 }
+
+/// Asks a broker for a set that has every table to which it has ever passed on an append, in this run or an earlier one.
+/// It may not know. While the built-in log is silent, this tells the tables that have only had loads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAppended;
 
 /// Tells a silent node from a busy one. A node replies at once, whatever else it is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -61,18 +61,20 @@ class Tenant:
 
     def ask(self, rng):
         sql, via, ends = rng.choice(QUERIES).format(t=self.table.name), rng.choice(PROTOCOLS), list(self.ends)
+        # The reader is told no offsets, so the admin asks for them first.
+        saved = definite(self.table.cluster, f"{self.table.path}/offsets")[1]["0"]["saved"]
         if (reply := answer_in_a_storm(self.reader.send(rng, via, sql))) is not None:
-            self.judge(sql, reply, ends)
+            self.judge(sql, reply, ends, saved)
 
-    def judge(self, sql, reply, ends):
+    def judge(self, sql, reply, ends, saved):
         require(isinstance(reply, list) or "rows" in reply, "honest-errors", f"{sql} got {reply}")
         rows = sorted([tenant, int(batch), int(count)] for tenant, batch, count in (reply if isinstance(reply, list) else reply["rows"]))
         require(all(row[0] == self.name for row in rows), "row-filter", f"{self.name} got {rows} for {sql}")
-        saved = 0 if isinstance(reply, list) else reply["as_of"]["offsets"].get(self.table.name, {}).get("0", 0)
         whole = [[self.name, batch, BATCH_ROWS] for batch in range(max(sum(end <= saved for end in ends), len(rows) - 1))]
         require(rows[:len(whole)] == whole, "append-once", f"{self.name}'s batches end at {ends}, and at offset {saved} it has {rows}")
         if isinstance(reply, dict):
             require(not any((reply["stats"] or {}).values()), "row-filter", f"{self.name} got the statistics {reply['stats']}")
+            require(not reply["as_of"]["offsets"], "row-filter", f"{self.name} got the offsets {reply['as_of']['offsets']}")
         self.counts["right answers under a row filter"] += 1
 
 
@@ -106,7 +108,7 @@ def tenants(nemesis):
         table.await_saved(max(tenant.ends[-1] for tenant in sharers))
         for tenant in sharers:
             for sql in (query.format(t=table.name) for query in QUERIES):
-                tenant.judge(sql, definite(table.cluster, "/v1/sql", dict(query=sql), headers=tenant.reader.headers)[1], tenant.ends)
+                tenant.judge(sql, definite(table.cluster, "/v1/sql", dict(query=sql), headers=tenant.reader.headers)[1], tenant.ends, tenant.ends[-1])
             tenant.writer.drop()
             tenant.reader.drop()
         lose_rights(rng, guest, counts)

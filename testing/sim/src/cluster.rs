@@ -106,6 +106,11 @@ impl Cluster {
         process.run(work(broker)).await
     }
 
+    /// The producers reach the log without a broker, so the brokers are told as if an append had passed them.
+    pub fn note_append(&self, table: baton_types::TableId) {
+        self.machines.iter().filter_map(|it| it.broker.lock().clone()).for_each(|broker| broker.note_append(table));
+    }
+
     pub fn log(&self, process: &Arc<Process>) -> Arc<dyn Log> {
         match self.scenario.kafka {
             true => Arc::new(KafkaClient { kafka: self.kafka.clone(), process: process.clone() }),
@@ -173,7 +178,8 @@ impl Cluster {
             }
             Role::Broker => {
                 let (config, replica) = (self.scenario.broker(dice, node, coordinators), self.replica(&process).await?);
-                let broker = Broker::start(env, config, transport, replica, deep, pool);
+                let broker = Broker::start(env, config, transport, replica, deep, self.log(&process), pool);
+                self.history.lock().broker_starts.push(self.world.elapsed());
                 machine.broker.lock().insert(broker).clone()
             }
         };

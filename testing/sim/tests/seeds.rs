@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 34] = [
+const MUST_HAPPEN: [&str; 36] = [
     "answers of long queries",
     "answers that used a cache",
     "answers that used a computed key",
@@ -35,7 +35,9 @@ const MUST_HAPPEN: [&str; 34] = [
     "ops: skips",
     "ops: stops",
     "partial answers",
+    "queries refused as stale",
     "readers overtaken by a trim",
+    "stale answers",
     "unknown outcomes",
     "unsynced changes lost",
     "zones cut off from deep storage",

@@ -78,7 +78,7 @@ async fn written_ends(
         let is_found = log_partitions(table).any(|it| it == of_topic(topic, 0));
         let ends = loop {
             match service.log.written_ends(&stream).await {
-                Ok(ends) => break ends,
+                Ok((_, ends)) => break ends,
                 // A topic that has never been found is probably misspelt, and must be easy to put right.
                 Err(_) if !is_found => break Vec::new(),
                 Err(LogError::Unavailable(_)) => sleep(POLL_INTERVAL).await,

@@ -16,6 +16,7 @@ use axum::{
     http::{HeaderName, HeaderValue},
     response::Response,
 };
+use baton_broker::{Answer, Stale};
 use baton_sql::{Parameter, Rows, parse_zone};
 use baton_types::{ColumnType, Value, Zone};
 use serde::Deserialize;
@@ -28,6 +29,8 @@ const QUERY_ID: HeaderName = HeaderName::from_static("x-druid-sql-query-id");
 const NATIVE_QUERY_ID: HeaderName = HeaderName::from_static("x-druid-query-id");
 /// The header that says whether an answer is exact, since Druid's reply bodies have no place for that.
 const EXACT: HeaderName = HeaderName::from_static("x-baton-exact");
+/// The header that has the list `stale` of `/v1/sql`, unless that is empty.
+const STALE: HeaderName = HeaderName::from_static("x-baton-stale");
 const HEADER_INCLUDED: HeaderName = HeaderName::from_static("x-druid-sql-header-included");
 
 /// The body of a Druid SQL request. Unknown fields are ignored, as in Druid, because some clients send them.
@@ -63,6 +66,8 @@ pub struct Context {
     use_cache: Option<Json>,
     use_summaries: Option<Json>,
     timeout: Option<Json>,
+    #[serde(alias = "max_lag_ms")]
+    max_lag_ms: Option<Json>,
     // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     estimate: Option<Json>,
     #[serde(alias = "estimate_rows")]
@@ -88,6 +93,7 @@ impl Context {
             Some(0) => Duration::MAX,
             given => given.map_or(query.options.timeout, Duration::from_millis),
         };
+        query.options.max_lag = setting("maxLagMs", &self.max_lag_ms)?.map(Duration::from_millis);
         query.estimate = setting("estimate", &self.estimate)?.unwrap_or(false);
         query.estimate_rows = setting("estimateRows", &self.estimate_rows)?;
         query.time_zone = self.sql_time_zone.as_deref().map(parse_zone).transpose()?.flatten();
@@ -249,11 +255,11 @@ async fn answer(asker: Result<QueryCaller, ApiError>, body: Body) -> Result<Resp
     let zone = service.by_present_rules(query.time_zone);
     let parameters = request.parameters.iter().flatten().enumerate();
     let parameters = parameters.map(|(i, typed)| parameter(i, typed, zone)).collect::<Result<Vec<_>, _>>()?;
-    let rows = service.sql(&query, &parameters).await?.value;
+    let Answer { value: rows, stale, .. } = service.sql(&query, &parameters).await?;
     let is_exact = rows.accuracy.estimate().is_none();
     let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
 
-    let mut response = with_headers(message::respond(format.content_type(), body), QUERY_ID, &query, is_exact);
+    let mut response = with_headers(message::respond(format.content_type(), body), QUERY_ID, &query, is_exact, &stale);
     if format.header {
         response.headers_mut().insert(HEADER_INCLUDED, HeaderValue::from_static("yes"));
     }
@@ -269,13 +275,23 @@ pub async fn native(asker: Result<QueryCaller, ApiError>, body: Body) -> Respons
         let context = Option::<Context>::deserialize(&request["context"]).map_err(|it| Code::BadRequest.because(it))?;
         let (context, mut query) = (context.unwrap_or_default(), Query::new(&credential, &text));
         context.apply(&mut query)?;
-        let (body, is_exact) = native::Request::read(request, held)?.answer(&service, &query).await?;
-        Ok(with_headers(message::respond("application/json", body), NATIVE_QUERY_ID, &query, is_exact))
+        let (body, is_exact, stale) = native::Request::read(request, held)?.answer(&service, &query).await?;
+        Ok(with_headers(message::respond("application/json", body), NATIVE_QUERY_ID, &query, is_exact, &stale))
     };
     answer.await.unwrap_or_else(failure)
 }
 
-fn with_headers(mut response: Response, id_header: HeaderName, query: &Query, is_exact: bool) -> Response {
+fn with_headers(
+    mut response: Response,
+    id_header: HeaderName,
+    query: &Query,
+    is_exact: bool,
+    stale: &[Stale],
+) -> Response {
+    if !stale.is_empty() {
+        let list = HeaderValue::try_from(message::stale(stale).to_string());
+        response.headers_mut().insert(STALE, list.expect("tables' names and the reasons are plain text"));
+    }
     response.headers_mut().insert(EXACT, HeaderValue::from_static(if is_exact { "true" } else { "false" }));
     let label = query.label.and_then(|label| HeaderValue::from_str(label).ok());
     response.headers_mut().insert(id_header, label.unwrap_or_else(|| query.options.id.0.into()));
@@ -295,7 +311,9 @@ pub fn failure(error: ApiError) -> Response {
         Code::Overloaded => ("Query capacity exceeded", "query.QueryCapacityExceededException", "CAPACITY_EXCEEDED"),
         Code::Deadline => ("Query timeout", "query.QueryTimeoutException", "TIMEOUT"),
         Code::Unauthenticated | Code::Forbidden => ("Unauthorized request", "query.QueryException", "FORBIDDEN"),
-        Code::MissingData | Code::Unavailable => ("Data unavailable", "query.QueryException", "RUNTIME_FAILURE"),
+        Code::MissingData | Code::Stale | Code::Unavailable => {
+            ("Data unavailable", "query.QueryException", "RUNTIME_FAILURE")
+        }
         Code::BadRequest | Code::RowsGone => ("Unknown exception", "query.BadQueryException", "INVALID_INPUT"),
         _ => ("Unknown exception", "query.QueryException", "UNCATEGORIZED"),
     };

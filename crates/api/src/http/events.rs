@@ -90,6 +90,7 @@ pub async fn append(
         )));
     }
     options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
+    by.service.broker.note_append(table.id);
     let offsets = by.service.log.append(table.id, Partition(partition), options, events).await?;
     Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())
 }

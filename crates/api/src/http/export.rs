@@ -51,7 +51,7 @@ pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
         };
         _ = to_handler.send(Ok(()));
         let last = match send_rows(&by, &request, &parameters, &lease, &to_client).await {
-            Ok(rows) => Frame::End(json!({"rows": rows, "version": lease.catalog.version.0})),
+            Ok(end) => end,
             Err(error) => Frame::Error(json!({"code": error.code.name(), "message": error.message})),
         };
         let end = async move { _ = send(&to_client, last).await };
@@ -64,14 +64,14 @@ pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
 
 type ToClient = mpsc::Sender<Result<Bytes, Infallible>>;
 
-/// Runs the query and sends its rows and progress as frames. Returns how many rows it sent.
+/// Runs the query and sends its rows and progress as frames. Returns the last frame.
 async fn send_rows(
     by: &Known,
     request: &Request<'_>,
     parameters: &[Parameter],
     lease: &Arc<Lease>,
     to_client: &ToClient,
-) -> Result<usize, ApiError> {
+) -> Result<Frame, ApiError> {
     let (batches, mut computed) = mpsc::channel(1);
     let query = request.long_query(&by.credential, lease.clone());
     let forward = async {
@@ -93,8 +93,8 @@ async fn send_rows(
             send(to_client, frame).await?;
         }
     };
-    let ((), rows) = try_join(by.service.stream_sql(&query, parameters, batches), forward).await?;
-    Ok(rows)
+    let (stale, rows) = try_join(by.service.stream_sql(&query, parameters, batches), forward).await?;
+    Ok(Frame::End(json!({"rows": rows, "version": lease.catalog.version.0, "stale": message::stale(&stale)})))
 }
 
 async fn send(to_client: &ToClient, frame: Frame) -> Result<(), ApiError> {

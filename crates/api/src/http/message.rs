@@ -9,6 +9,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
+use baton_broker::Stale;
 use baton_catalog::Table;
 use baton_types::{Budget, Interval, Millis, Missing, QueryError, Version, in_flight::Reservation, time};
 use bytes::Bytes;
@@ -285,6 +286,14 @@ pub fn interval(text: &str) -> Result<Interval, ApiError> {
 pub fn missing(missing: &[Missing]) -> Value {
     let one = |Missing { table, interval, reason }: &Missing| json!({"from": time::format(interval.from), "to": time::format(interval.to), "reason": reason, "table": table});
     missing.iter().map(one).collect()
+}
+
+pub fn stale(stale: &[Stale]) -> Value {
+    let one = |Stale { table, fresh_to, lag, reason }: &Stale| {
+        let lag_ms = lag.map(|lag| lag.as_millis() as u64);
+        json!({"table": table, "fresh_to": time::format(*fresh_to), "lag_ms": lag_ms, "reason": reason.to_string()})
+    };
+    stale.iter().map(one).collect()
 }
 
 pub fn respond(content_type: &'static str, body: bytes::Bytes) -> Response {

@@ -38,6 +38,7 @@ pub struct Request<'a> {
     #[serde(default)]
     allow_partial: bool,
     timeout_ms: Option<u64>,
+    max_lag_ms: Option<u64>,
     // Turning this off is explained at `no_cache` in crates/cli/src/sql.rs.
     cache: Option<bool>,
     // Turning this off is explained at `no_summaries` in crates/cli/src/sql.rs.
@@ -63,6 +64,7 @@ impl Request<'_> {
         (query.estimate, query.estimate_rows) = (self.estimate, self.estimate_rows);
         query.options.allow_partial = self.allow_partial;
         query.options.timeout = self.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
+        query.options.max_lag = self.max_lag_ms.map(Duration::from_millis);
         query.options.cache = self.cache.unwrap_or(true);
         query.options.summaries = self.summaries.unwrap_or(true);
         query
@@ -91,7 +93,7 @@ pub async fn query(QueryCaller { service, credential }: QueryCaller, body: Body)
 
 /// Encodes the JSON reply of `/v1/sql`.
 pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, ApiError> {
-    let Answer { value, missing, as_of, stats } = answer;
+    let Answer { value, missing, stale, as_of, stats } = answer;
     let body = encode::reply(value, move |rows, out| {
         out.extend_from_slice(br#"{"columns":["#);
         for field in rows.schema.fields() {
@@ -104,8 +106,8 @@ pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, Ap
         encode::rows(rows, &Layout { shape: Shape::Array, separator: b',', zone: None }, out)?;
         encode::close(b']', out);
         write_accuracy(rows, out)?;
-        let (complete, missing) = (missing.is_empty(), message::missing(&missing));
-        encode::formatted(format_args!(r#","complete":{complete},"missing":{missing},"as_of":"#), out);
+        let (complete, missing, stale) = (missing.is_empty(), message::missing(&missing), message::stale(&stale));
+        encode::formatted(format_args!(r#","complete":{complete},"missing":{missing},"stale":{stale},"as_of":"#), out);
         write_as_of(&as_of, out);
         write_stats(stats, out);
         encode::formatted(format_args!(r#","query_id":"{id}"}}"#), out);
@@ -178,11 +180,20 @@ fn write_stats(stats: Option<Stats>, out: &mut Vec<u8>) {
     }
 }
 
-fn write_as_of(AsOf { now, catalog, tables }: &AsOf, out: &mut Vec<u8>) {
+fn write_as_of(AsOf { now, catalog, tables, filtered_tables }: &AsOf, out: &mut Vec<u8>) {
     encode::formatted(format_args!(r#"{{"version":{},"now":"#, catalog.version), out);
     encode::json_time(*now, out);
+    let tables = || tables.iter().filter_map(|id| catalog.tables.get(id));
+    out.extend_from_slice(br#","expired_before":{"#);
+    for table in tables().filter(|table| table.retained() != Interval::ALL) {
+        encode::json_string(&table.spec.name, out);
+        out.push(b':');
+        encode::json_time(table.retained().from, out);
+        out.push(b',');
+    }
+    encode::close(b'}', out);
     out.extend_from_slice(br#","offsets":{"#);
-    for table in tables.iter().filter_map(|id| catalog.tables.get(id)) {
+    for table in tables().filter(|table| !filtered_tables.contains(&table.id)) {
         encode::json_string(&table.spec.name, out);
         out.extend_from_slice(b":{");
         for (partition, tail) in table.partitions() {

@@ -87,6 +87,9 @@ pub async fn update(
     Options(mode): Options<UpdateMode>,
     Json(spec): Json<TableSpec>,
 ) -> Reply {
+    if mode.dry_run {
+        revision.require(&access.table)?;
+    }
     // Without If-Match, the update still depends on the definition that the checks below have seen.
     let declared_at = revision.0.unwrap_or(access.table.declared_at);
     if table_file::connects_differently(&access.table.spec, &spec) {
@@ -96,7 +99,6 @@ pub async fn update(
     access.caller.catalog.check_update(&access.table, &spec).map_err(CallError::from)?;
     let lasting = LastingChanges::between(&access.table.spec, &spec);
     if mode.dry_run {
-        revision.require(&access.table)?;
         let now = SystemEnv.now();
         let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&spec, now));
         let mut reply = json!(lasting);
@@ -183,5 +185,8 @@ pub fn progress(tail: &Tail) -> Value {
 }
 
 pub async fn offsets(access: TableViewer) -> Reply {
+    if let Ok(Some(_)) = access.caller.rows(&access.table.spec.name, Right::Read) {
+        return Err(Code::Forbidden.because("a table's offsets count everybody's events, so a row filter hides them"));
+    }
     Ok(access.table.partitions().map(|(id, tail)| (id.to_string(), progress(tail))).collect::<Value>().into())
 }

@@ -215,7 +215,7 @@ impl Request {
         &self,
         service: &Service,
         query: &Query<'_>,
-    ) -> std::result::Result<(bytes::Bytes, bool), ApiError> {
+    ) -> std::result::Result<(bytes::Bytes, bool, Vec<baton_broker::Stale>), ApiError> {
         // The other query types list values or describe the table, so a sample would leave something out.
         let estimate = query.estimate && matches!(self.kind, Kind::Timeseries(_) | Kind::TopN(_) | Kind::GroupBy(_));
         let options = Options { time_zone: None, estimate, ..query.sql_options() };
@@ -233,7 +233,8 @@ impl Request {
             }
             Ok((translation, results, held))
         };
-        let (Translation { name_bytes, fills_gaps, reply, .. }, results, held) = service.run(query, work).await?.value;
+        let answer = service.run(query, work).await?;
+        let (Translation { name_bytes, fills_gaps, reply, .. }, results, held) = answer.value;
         let is_exact = results.iter().all(|rows| rows.accuracy.estimate().is_none());
         let expected = |rows: &Rows| encode::expected_bytes(rows) + rows.count() * name_bytes;
         // Even two rows can have any number of empty buckets between them, so such a reply is treated as large.
@@ -249,7 +250,7 @@ impl Request {
             serde_json::to_writer(&mut *out, &reply)
                 .map_err(|error| out.check().err().unwrap_or_else(|| Code::Overloaded.because(error)))
         };
-        Ok((encode::write_reply(expected_bytes, write).await?, is_exact))
+        Ok((encode::write_reply(expected_bytes, write).await?, is_exact, answer.stale))
     }
 }
 

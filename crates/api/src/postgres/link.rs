@@ -5,7 +5,8 @@ use crate::{ApiError, Code, Credential, Service, buffer, http::UploadShare};
 use baton_types::in_flight::{self, Reservation};
 use bytes::BytesMut;
 use pgwire::messages::{
-    DecodeContext, Message, PgWireFrontendMessage as Front, ProtocolVersion, response::ErrorResponse,
+    DecodeContext, Message, PgWireFrontendMessage as Front, ProtocolVersion,
+    response::{ErrorResponse, NoticeResponse},
     startup::ParameterStatus,
 };
 use std::{io, time::Duration};
@@ -236,7 +237,7 @@ impl Link {
             Code::Unauthenticated => "28P01",
             Code::Forbidden => "42501",
             Code::Overloaded => "53000",
-            Code::MissingData | Code::Unavailable => "58000",
+            Code::MissingData | Code::Stale | Code::Unavailable => "58000",
             _ => "XX000",
         };
         self.send_error(severity, state, &error.message, [])
@@ -255,6 +256,11 @@ impl Link {
             message,
             hint.map(|hint| (b'H', hint)).into_iter().chain([(b'R', "RevalidateCachedQuery")]),
         )
+    }
+
+    pub fn notice(&mut self, message: &str) -> io::Result<()> {
+        let fields = [(b'S', "NOTICE"), (b'V', "NOTICE"), (b'C', "01000"), (b'M', message)];
+        self.send(NoticeResponse::new(fields.map(|(tag, text)| (tag, text.to_owned())).into()))
     }
 
     fn send_error<'a>(

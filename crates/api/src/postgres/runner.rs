@@ -3,10 +3,11 @@
 use super::{
     arguments::{self, Argument, Expanded},
     commands::Sql,
+    link::Link,
     settings::Settings,
 };
 use crate::{ApiError, Caller, Code, Credential, Query, Service, buffer::off_network_thread};
-use baton_broker::Answer;
+use baton_broker::{Answer, Stale};
 use baton_pg_catalog::Type;
 use baton_sql::{
     Description, Parameter, Rows,
@@ -44,6 +45,8 @@ pub struct Runner {
     pub service: Arc<Service>,
     pub client: Client,
     pub settings: Settings,
+    /// The stale tables that the last query read, until the client has been told.
+    pub stale: Vec<Stale>,
 }
 
 /// Rewrites a query and its arguments into the form that the engine takes, and reserves memory for that copy.
@@ -65,6 +68,7 @@ impl Runner {
         let (Client { credential, label, .. }, settings) = (&self.client, &self.settings.current);
         let mut query = Query { label: Some(label), time_zone: settings.zone, ..Query::new(credential, sql) };
         query.estimate_rows = settings.estimate_rows;
+        query.options.max_lag = settings.max_lag;
         query.options.timeout = settings.timeout.unwrap_or(query.options.timeout);
         query
     }
@@ -124,9 +128,18 @@ impl Runner {
                 findings.changes.iter().try_for_each(|change| self.settings.change(change))?;
                 (rows, as_of)
             }
-            None => self.service.sql(&self.query(&text), &parameters).await.map(|it| (it.value, it.as_of))?,
+            None => {
+                let answer = self.service.sql(&self.query(&text), &parameters).await?;
+                self.stale = answer.stale;
+                (answer.value, answer.as_of)
+            }
         };
         Ok((rows, Rights(self.service.authenticator.identify(&self.client.credential, as_of.catalog)?.rights_tag())))
+    }
+
+    /// Sends a notice for each stale table that the last query read, once.
+    pub fn send_notices(&mut self, link: &mut Link) -> std::io::Result<()> {
+        self.stale.drain(..).try_for_each(|stale| link.notice(&format!("stale: {stale}")))
     }
 
     /// Changes with the definition of any table, once this broker has heard of that.
@@ -162,7 +175,7 @@ impl Runner {
         let question = Question { sql: text.into(), parameters: parameters.map(Vec::from), session };
         let ask = |snapshot| self.service.engine.ask_catalog(&question, snapshot);
         // Boxed, so that the future of every other query stays small.
-        let Answer { value, missing, as_of, stats } = Box::pin(self.service.run(&self.query(text), ask)).await?;
-        Ok(value.map(|value| Answer { value, missing, as_of, stats }))
+        let Answer { value, missing, stale, as_of, stats } = Box::pin(self.service.run(&self.query(text), ask)).await?;
+        Ok(value.map(|value| Answer { value, missing, stale, as_of, stats }))
     }
 }

@@ -166,6 +166,8 @@ impl Session {
                 _ if skipping => Ok(()),
                 message => self.handle(message, &mut link).await,
             };
+            // Those of a statement that has failed must not be taken for the next one's.
+            self.runner.stale.clear();
             match &outcome {
                 Err(Failure::Statement(error)) => link.fail(error, "ERROR")?,
                 Err(Failure::NoPortal(name)) => link.fail_for_lack_of_portal(name)?,
@@ -405,6 +407,7 @@ impl Session {
         let Some(schema) = schema else { return Ok(false) };
         portal.describe(&schema)?;
         link.send(values::describe(&schema, &portal.formats))?;
+        self.runner.send_notices(link)?;
         Ok(true)
     }
 
@@ -456,8 +459,11 @@ impl Session {
 
     async fn execute(&mut self, portal: &mut Portal, max_rows: usize, link: &mut Link) -> Result<(), Failure> {
         link.unless_disconnected(self.run(portal)).await??;
+        self.runner.send_notices(link)?;
         let Some(schema) = portal.schema().cloned() else {
-            return match self.perform(portal, link).await? {
+            let tag = self.perform(portal, link).await?;
+            self.runner.send_notices(link)?;
+            return match tag {
                 Some(tag) => Ok(link.send(CommandComplete::new(tag))?),
                 None => Ok(link.send(EmptyQueryResponse::new())?),
             };

@@ -52,6 +52,8 @@ pub struct Values {
     pub zone: Option<Zone>,
     /// The `statement_timeout`. `None` means the broker's default.
     pub timeout: Option<Duration>,
+    /// See [`baton_broker::QueryOptions::max_lag`].
+    pub max_lag: Option<Duration>,
     /// The row budget of queries with `ESTIMATE(...)`.
     pub estimate_rows: Option<NonZeroU64>,
     harmless: BTreeMap<&'static str, String>,
@@ -66,9 +68,14 @@ impl Values {
             "timezone" => self.zone = if is_default { defaults.zone } else { session_zone(value)? },
             "statement_timeout" if is_default => self.timeout = defaults.timeout,
             "statement_timeout" => {
-                let span = value.parse().map(Span).or_else(|_| value.replace("min", "m").parse());
-                let span = span.map_err(|why| Code::InvalidQuery.because(why))?;
+                let span = duration(value)?;
                 self.timeout = Some(if span.0 == 0 { Duration::MAX } else { span.duration() });
+            }
+            "max_lag" if is_default => self.max_lag = defaults.max_lag,
+            "max_lag" => {
+                let millis =
+                    duration(value)?.0.try_into().map_err(|_| Code::InvalidQuery.because("max_lag cannot be negative"));
+                self.max_lag = Some(Duration::from_millis(millis?));
             }
             "estimate_rows" if is_default => self.estimate_rows = defaults.estimate_rows,
             "estimate_rows" => {
@@ -82,8 +89,9 @@ impl Values {
             }
             _ if self.get(&name).is_ok_and(|fixed| is_default || plain(&fixed).starts_with(&plain(value))) => {}
             _ => {
-                return Err(Code::Unsupported
-                    .because(format!("{name} cannot be set; TimeZone, statement_timeout and estimate_rows can")));
+                return Err(Code::Unsupported.because(format!(
+                    "{name} cannot be set; TimeZone, statement_timeout, max_lag and estimate_rows can"
+                )));
             }
         }
         Ok(())
@@ -103,12 +111,22 @@ impl Values {
         let harmless = HARMLESS.map(|(name, default)| (name, self.harmless.get(name).map_or(default, String::as_str)));
         let timeout =
             self.timeout.map(|it| if it == Duration::MAX { "0".into() } else { format!("{}ms", it.as_millis()) });
-        let limits = [("statement_timeout", timeout), ("estimate_rows", self.estimate_rows.map(|it| it.to_string()))];
+        let limits = [
+            ("statement_timeout", timeout),
+            ("max_lag", self.max_lag.map(|it| format!("{}ms", it.as_millis()))),
+            ("estimate_rows", self.estimate_rows.map(|it| it.to_string())),
+        ];
         let owned = |(name, value): (&str, &str)| (name.to_owned(), value.to_owned());
         let mut all: Vec<_> = self.reported().chain(FIXED).map(owned).chain(harmless.map(owned)).collect();
         all.extend(limits.map(|(name, value)| (name.into(), value.unwrap_or_else(|| DEFAULT.into()))));
         all
     }
+}
+
+/// A number of milliseconds, or a duration with its unit.
+fn duration(value: &str) -> Result<Span, ApiError> {
+    let span = value.parse().map(Span).or_else(|_| value.replace("min", "m").parse());
+    span.map_err(|why| Code::InvalidQuery.because(why))
 }
 
 /// PostgreSQL takes `+02` for east of Greenwich, but `+02:00` for west, which few users expect. So the second is refused.

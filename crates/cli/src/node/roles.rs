@@ -118,13 +118,14 @@ pub async fn start(
             let config = plan.broker(baton_broker::Config::new(node, coordinators));
             let (replica, deep) = catalog(&env, args, admitted);
             let pool = Pool::new(threads, config.mirror_pool_bytes());
-            let broker = Broker::start(env, config, transport.clone(), replica, deep, pool.into());
+            let log = log();
+            let broker = Broker::start(env, config, transport.clone(), replica, deep, log.clone(), pool.into());
             baton_types::in_flight::set_limit(plan.in_flight_bytes());
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
             let workers = crate::sql_worker::config(plan.sql_worker_bytes())?;
             let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
             let authenticator = Authenticator::new(settings.security.admin_token()?.as_deref());
-            let service = Service::new(broker.clone(), engine, log(), authenticator);
+            let service = Service::new(broker.clone(), engine, log, authenticator);
             tokio::spawn(baton_api::http::keep_taking_over(service.clone()));
             Started { service: Some(service.clone()), ..started(service, |service| service.broker.is_ready()) }
         }

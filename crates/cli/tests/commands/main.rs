@@ -4,6 +4,7 @@ mod changes;
 mod console;
 mod documents;
 mod files;
+mod freshness;
 mod identity;
 mod infer;
 mod kafka;

@@ -263,8 +263,14 @@ fn replies_tell_nothing_of_hidden_rows_or_tables() {
     assert_eq!([&tenant, &it.admin].map(|token| estimate(token)), [true, false]);
     assert_eq!(ask("SELECT COUNT(*) FROM sys.queries WHERE rows_read > 0")["rows"], json!([[0]]));
     assert_eq!(ask("WITH u AS (SELECT 1) SELECT * FROM u")["as_of"]["offsets"], json!({}));
-    // Only offsets tell which events an answer counts.
-    assert_eq!(ask("SELECT COUNT(*) FROM t")["as_of"]["offsets"]["t"]["0"], 0);
+    // Offsets count everybody's events. A query names the table even if it scans nothing.
+    for sql in ["SELECT COUNT(*) FROM t", "SELECT * FROM t LIMIT 0", "EXPLAIN SELECT * FROM t"] {
+        assert_eq!(ask(sql)["as_of"]["offsets"], json!({}), "{sql}");
+    }
+    let kept = run(it.by(&tenant), &["sql", "--format", "json", "--async", "SELECT COUNT(*) FROM t"], "").unwrap();
+    assert_eq!(kept.parse::<Value>().unwrap()["as_of"]["offsets"], json!({}));
+    let bearer = format!("Bearer {tenant}");
+    assert_eq!(it.cluster.request("GET", "/v1/tables/t/offsets", &[("Authorization", &bearer)], b"").0, 403);
 
     let reader = it.user("reader", &["u", "read"]);
     it.rule(&["load", "u", &file(&it.cluster, "a.ndjson", events(0..3))]);

@@ -16,6 +16,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 const RUNS_KEPT: usize = 4096;
 /// The low bits of an identity, which tell runs apart. The bits above are the *lineage*, a random number for each disk.
 const RUN_BITS: u32 = 48;
+
+/// Whether two identities of the built-in log are of one disk, or of copies of it.
+pub fn is_same_disk(one: LogIdentity, other: LogIdentity) -> bool {
+    one.0 >> RUN_BITS == other.0 >> RUN_BITS
+}
 /// Each run's identity is the last one's plus a random number up to this, so that two starts from copies of one disk
 /// differ. A lineage has room for about two million runs.
 const MAX_RANDOM_STEP: u64 = 1 << 28;
@@ -249,7 +254,7 @@ impl Index {
 
     /// Why the offsets before `offset` may name other records here than they did in the log `run`, if they may.
     pub fn divergence(&self, partition: TablePartition, run: LogIdentity, offset: Offset) -> Option<&'static str> {
-        if run.0 >> RUN_BITS != self.run.0 >> RUN_BITS {
+        if !is_same_disk(run, self.run) {
             return Some("the built-in log has started over on an empty disk, or runs on another");
         }
         let end = self.partitions.get(&partition).map_or(Offset(0), |partition| partition.end_of(run));

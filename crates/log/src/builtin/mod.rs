@@ -13,3 +13,5 @@ mod format;
 mod index;
 pub mod node;
 mod receipts;
+
+pub use index::is_same_disk;

@@ -64,13 +64,17 @@ const PROBING_SETTINGS: &[(&str, &str)] = &[("fetch.wait.max.ms", "1"), ("fetch.
 pub struct Cluster {
     pub connector: Connector,
     pub describer: Describer,
-    /// The client that asks for offsets, and when it was made.
-    offsets_client: Mutex<Option<(Arc<Client>, Instant)>>,
+    /// The clients that ask for committed offsets, and for where partitions end beyond their open transactions.
+    offsets_client: KeptClient,
+    ends_client: KeptClient,
     shared: SharedClients,
     probing: SharedClients,
     /// Each broker's share of the waiting threads, by its id.
     threads: Mutex<BTreeMap<i32, Arc<Semaphore>>>,
 }
+
+/// A client that is made when it is first needed, and when that was.
+type KeptClient = Mutex<Option<(Arc<Client>, Instant)>>;
 
 /// Shared clients of one kind. One reads a partition at only one position, so there are several if a partition has several readers.
 type SharedClients = Mutex<Vec<Weak<SharedClient>>>;
@@ -145,6 +149,7 @@ impl Cluster {
             describer: Describer::start(connector.clone()),
             connector,
             offsets_client: Mutex::default(),
+            ends_client: Mutex::default(),
             shared: Mutex::default(),
             probing: Mutex::default(),
             threads: Mutex::default(),
@@ -203,46 +208,65 @@ impl Cluster {
         start: Start,
         settings: super::Settings,
     ) -> Result<Vec<Offset>, String> {
-        let client = self.connector.connect(settings)?;
-        let ask = |time: rdkafka::Offset| {
-            let mut list = TopicPartitionList::new();
-            list.add_partition_range(topic, 0, partitions as i32 - 1);
-            list.set_all_offsets(time).map_err(|error| error.to_string())?;
-            let time_limit = TIMEOUT.as_millis() as i32;
-            // SAFETY: the client and the list are alive. The answers replace the times in the list.
-            match unsafe { rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), time_limit) } {
-                RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR => {}
-                code => return Err(client::explain(&client, RDKafkaErrorCode::from(code))),
-            }
-            let offset = |found: &TopicPartitionListElem| {
-                found.error().map_err(|error| error.to_string())?;
-                Ok(found.offset().to_raw().and_then(|offset| offset.try_into().ok()).map(Offset))
-            };
-            list.elements().iter().map(offset).collect::<Result<Vec<_>, String>>()
-        };
-        // The ends are asked for first, so that a record which arrives between the two questions is not passed over.
-        let ends = ask(rdkafka::Offset::End)?;
-        let found = match start {
-            Start::Earliest => ask(rdkafka::Offset::Beginning)?,
-            Start::Latest => ends.clone(),
-            Start::At(time) => ask(rdkafka::Offset::Offset(time.max(0)))?,
-        };
-        let offsets = found.into_iter().zip(ends).map(|(found, end)| found.or(end));
-        offsets.collect::<Option<_>>().ok_or_else(|| "the partitions' offsets are not known yet".into())
+        offsets_at(&self.connector.connect(settings)?, topic, partitions, start)
+    }
+
+    /// See [`crate::Log::written_ends`].
+    pub fn written_ends(&self, topic: &str, partitions: u32) -> Result<Vec<Offset>, String> {
+        self.ask(&self.ends_client, super::UNCOMMITTED, |client| offsets_at(client, topic, partitions, Start::Latest))
     }
 
     /// The committed offsets that a partition holds.
     pub fn held(&self, topic: &str, partition: Partition) -> Result<Offsets, String> {
-        let client = match &mut *self.offsets_client.lock() {
+        self.ask(&self.offsets_client, &[], |client| held(client, topic, partition))
+    }
+
+    /// Asks a question through the `kept` client, which is made with these `settings` if there is none.
+    fn ask<T>(
+        &self,
+        kept: &KeptClient,
+        settings: super::Settings,
+        question: impl FnOnce(&Client) -> Result<T, String>,
+    ) -> Result<T, String> {
+        let client = match &mut *kept.lock() {
             Some((client, _)) => client.clone(),
-            none => none.insert((Arc::new(self.connector.connect(&[])?), Instant::now())).0.clone(),
+            none => none.insert((Arc::new(self.connector.connect(settings)?), Instant::now())).0.clone(),
         };
-        held(&client, topic, partition).inspect_err(|_| {
+        question(&client).inspect_err(|_| {
             // The client is replaced, since what it knows of the cluster may be out of date. A new one is kept, so that a dead
             // broker does not cost a client for each call.
-            self.offsets_client.lock().take_if(|(kept, made)| Arc::ptr_eq(kept, &client) && made.elapsed() > TIMEOUT);
+            kept.lock().take_if(|(kept, made)| Arc::ptr_eq(kept, &client) && made.elapsed() > TIMEOUT);
         })
     }
+}
+
+fn offsets_at(client: &Client, topic: &str, partitions: u32, start: Start) -> Result<Vec<Offset>, String> {
+    client::poll(client);
+    let ask = |time: rdkafka::Offset| {
+        let mut list = TopicPartitionList::new();
+        list.add_partition_range(topic, 0, partitions as i32 - 1);
+        list.set_all_offsets(time).map_err(|error| error.to_string())?;
+        let time_limit = TIMEOUT.as_millis() as i32;
+        // SAFETY: the client and the list are alive. The answers replace the times in the list.
+        match unsafe { rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), time_limit) } {
+            RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR => {}
+            code => return Err(client::explain(client, RDKafkaErrorCode::from(code))),
+        }
+        let offset = |found: &TopicPartitionListElem| {
+            found.error().map_err(|error| error.to_string())?;
+            Ok(found.offset().to_raw().and_then(|offset| offset.try_into().ok()).map(Offset))
+        };
+        list.elements().iter().map(offset).collect::<Result<Vec<_>, String>>()
+    };
+    // The ends are asked for first, so that a record which arrives between the two questions is not passed over.
+    let ends = ask(rdkafka::Offset::End)?;
+    let found = match start {
+        Start::Earliest => ask(rdkafka::Offset::Beginning)?,
+        Start::Latest => ends.clone(),
+        Start::At(time) => ask(rdkafka::Offset::Offset(time.max(0)))?,
+    };
+    let offsets = found.into_iter().zip(ends).map(|(found, end)| found.or(end));
+    offsets.collect::<Option<_>>().ok_or_else(|| "the partitions' offsets are not known yet".into())
 }
 
 /// The offsets that a partition holds, as far as `client` may read them.

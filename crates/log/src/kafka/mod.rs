@@ -107,6 +107,13 @@ impl Topics {
         cluster::run_blocking(ask).await
     }
 
+    pub async fn written_ends(&self, topic: &KafkaTopic) -> Result<(LogIdentity, Vec<Offset>), LogError> {
+        let (log, partitions) = self.describe(topic).await?;
+        let topic = self.get(topic);
+        let ask = move || topic.cluster.written_ends(&topic.name, partitions).map_err(|why| topic.unavailable(why));
+        Ok((log, cluster::run_blocking(ask).await?))
+    }
+
     pub async fn sample(
         &self,
         topic: &KafkaTopic,

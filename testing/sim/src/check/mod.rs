@@ -14,7 +14,7 @@ use crate::clients::{
     queries::{Lines, Shape},
     samples::Sample,
 };
-use baton_broker::QueryOptions;
+use baton_broker::{QueryOptions, Stale};
 use baton_catalog::Op;
 use baton_types::{Interval, Intervals, Offset, Partition, QueryError, Version, sample::Sampling};
 use std::{collections::BTreeMap, time::Duration};
@@ -43,6 +43,8 @@ pub struct History {
     pub divergences: BTreeMap<Partition, Vec<bool>>,
     /// The rows of each load, by its id less one.
     pub loads: Vec<Vec<Row>>,
+    /// When each run of a broker began.
+    pub broker_starts: Vec<Duration>,
     pub proposals: Vec<Proposal>,
     /// In the order of their answers.
     pub queries: Vec<Asked>,
@@ -60,6 +62,8 @@ pub struct Logged {
     pub previous: Option<usize>,
     /// Kafka has lost it with its tail. It may have been saved before.
     pub is_lost: bool,
+    /// It took the place of a lost tail, which only a reader of the log can notice.
+    pub reuses_offset: bool,
 }
 
 pub struct Asked {
@@ -79,6 +83,7 @@ pub struct Answered {
     pub version: Version,
     pub offsets: Vec<Offset>,
     pub missing: Intervals,
+    pub stale: Option<Stale>,
     /// The sample that it read in place of all rows.
     pub sampling: Option<Sampling>,
     /// The sample that a complete answer would have read, where the catalog alone tells.

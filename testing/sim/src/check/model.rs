@@ -40,6 +40,8 @@ pub struct Model {
     shifts: BTreeMap<Partition, BTreeMap<Version, i64>>,
     /// By partition and position in the history.
     pub times_saved: BTreeMap<(Partition, usize), u32>,
+    /// The version that first saved each of those.
+    pub first_saved: BTreeMap<(Partition, usize), Version>,
     /// The malformed events among those that were saved.
     pub rejected: u64,
     /// The records among those that were saved which gave no row.
@@ -110,6 +112,7 @@ impl Model {
                 let has_diverged = history.divergences.contains_key(&checkpoint.partition);
                 for index in read_by(checkpoint, log, has_diverged, in_log(new.start)..in_log(new.end)) {
                     *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
+                    self.first_saved.entry((checkpoint.partition, index)).or_insert(version);
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
                     let drawer = DrawGenerator::of_partition(TABLE, checkpoint.partition);

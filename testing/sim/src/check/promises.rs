@@ -1,7 +1,7 @@
 //! Holds the history against the promises. Promise 4 needs a node to be lost, and is in `settling`.
 
-use super::{Answered, Asked, History, Proposal, Violation, ensure, model::Model};
-use crate::{clients::samples::keeps, cluster::Cluster, world::ms};
+use super::{Answered, Asked, History, Logged, Proposal, Violation, ensure, model::Model};
+use crate::{clients::samples::keeps, cluster::Cluster, scenario::Fault, world::ms};
 use baton_catalog::{Catalog, Commit, Op, TableOp};
 use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError, Version};
 use std::{collections::BTreeMap, time::Duration};
@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 const EXACTLY_ONCE: &str = "promise 1: every saved event counts exactly once";
 const ONE_VERSION: &str = "promise 2: one version of each chunk";
 const FRESH: &str = "promise 3: events become visible";
+const STALE: &str = "promise 3: an answer says when it is stale";
 const HONEST: &str = "promise 5: never silently incomplete";
 const FORWARDS: &str = "promise 6: answers never go backwards";
 const ACCOUNTED: &str = "promise 7: every record is stored or counted";
@@ -19,6 +20,8 @@ const REQUESTS: &str = "a request is carried out at most once, and surely if ack
 
 /// This long after the last fault, answers are complete and have all that was logged before.
 pub const RECOVERY: Duration = ms(15_000);
+/// An answer that does not say that it is stale has all that was logged this long before it was asked for.
+const STALE_AFTER: Duration = ms(15_000);
 const VISIBLE_WHEN_HEALTHY: Duration = ms(2_500);
 /// Ingestion resumes within 5 s of a kill or a pause. An event may have just missed a checkpoint before that.
 const VISIBLE_ACROSS_A_FAULT: Duration = ms(6_000);
@@ -40,6 +43,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
             if let Ok(answered) = &asked.outcome {
                 goes_forwards(&history, asked, answered)?;
                 has_the_right_rows(&model, asked, answered)?;
+                is_as_fresh_as_it_says(cluster, &history, &model, asked, answered)?;
             }
             match (cluster.scenario.gentle, asked.at >= calm + RECOVERY) {
                 (_, true) if asked.at >= calm + RECOVERY + VISIBLE_WHEN_HEALTHY => {
@@ -96,6 +100,7 @@ fn is_honest(model: &Model, asked: &Asked) -> Result<(), Violation> {
                 if asked.options.allow_partial { rolled_up(model, asked.window) } else { may_be_gone(model, asked) };
             ensure!(gone.subtract(&excused).is_empty(), OUTLIVES, "the rows of {gone} are said to be gone");
         }
+        Err(Stale(_)) => ensure!(asked.options.max_lag.is_some(), STALE, "it was refused, though any lag would do"),
         Err(error) => ensure!(matches!(error, Unavailable(_) | Deadline | Overloaded(_)), HONEST, "{error:?}"),
     }
     Ok(())
@@ -115,7 +120,7 @@ fn goes_forwards(history: &History, asked: &Asked, answered: &Answered) -> Resul
 
 /// One comparison keeps three promises. What differs says which is broken.
 fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
-    let Answered { version, offsets, missing, sampling, sampling_if_complete, lines, explained } = answered;
+    let Answered { version, offsets, missing, sampling, sampling_if_complete, lines, explained, .. } = answered;
     let is_same_choice = sampling_if_complete.is_none() || sampling_if_complete == sampling;
     ensure!(is_same_choice, SAMPLED, "without {missing} it read {sampling:?}, and not {sampling_if_complete:?}");
     for (partition, offset) in (0..).map(Partition).zip(offsets) {
@@ -150,22 +155,64 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
     if matches!(asked.outcome, Err(QueryError::RowsGone(_))) && !asked.options.allow_partial {
         return Ok(());
     }
+    // A broker asks the log once a second, so it may take a table to be that much further behind than it is.
+    let seems_within = within + ms(1_000);
+    if matches!(asked.outcome, Err(QueryError::Stale(_))) && asked.options.max_lag < Some(seems_within) {
+        return Ok(());
+    }
     let answered = asked.outcome.as_ref().map_err(|error| Violation { checker: AVAILABLE, what: error.to_string() })?;
     let lacking = answered.missing.subtract(&may_be_gone(model, asked));
     ensure!(lacking.is_empty(), AVAILABLE, "it lacks {lacking}");
-    for (partition, log) in &history.log {
-        let read = answered.offsets.get(partition.0 as usize).copied().unwrap_or_default();
-        let read = Offset(read.0.saturating_sub_signed(model.shift(*partition, answered.version)));
-        if let Some(unseen) = log.iter().find(|logged| logged.offset >= read && !logged.is_lost) {
-            let (offset, at) = (unseen.offset, unseen.at);
-            ensure!(
-                at + within > asked.at,
-                FRESH,
-                "it lacks offset {offset} of partition {partition}, logged at {at:?}"
-            );
+    for (partition, _, Logged { offset, at, .. }) in beyond(history, model, answered) {
+        ensure!(*at + within > asked.at, FRESH, "it lacks offset {offset} of partition {partition}, logged at {at:?}");
+    }
+    // A broker that has just started cannot know how old the records are that it first finds unsaved.
+    let has_new_broker = history.broker_starts.iter().any(|at| (*at..*at + seems_within).contains(&asked.at));
+    let alarm = answered.stale.as_ref().filter(|stale| stale.lag.is_some() || !has_new_broker);
+    ensure!(alarm.is_none() || seems_within > STALE_AFTER, STALE, "a false alarm: {alarm:?}");
+    Ok(())
+}
+
+/// Under any faults, an answer counts what was logged before the time that it names, or else before its query's limit.
+fn is_as_fresh_as_it_says(
+    cluster: &Cluster,
+    history: &History,
+    model: &Model,
+    asked: &Asked,
+    answered: &Answered,
+) -> Result<(), Violation> {
+    let stale = answered.stale.as_ref();
+    let admitted = stale.map_or(STALE_AFTER, |stale| stale.lag.unwrap_or(Duration::MAX));
+    let lag = asked.options.max_lag.map_or(admitted, |most| most.min(admitted));
+    let has_true_clocks = !cluster.scenario.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump));
+    let fresh_to = stale.filter(|_| has_true_clocks).map(|stale| stale.fresh_to - cluster.world.origin);
+    for (partition, index, Logged { offset, at, reuses_offset, .. }) in beyond(history, model, answered) {
+        // A skip may go back to before records that count already.
+        let is_counted = model.first_saved.get(&(partition, index)).is_some_and(|it| *it <= answered.version);
+        if is_counted || *reuses_offset {
+            continue;
         }
+        ensure!(
+            asked.at.saturating_sub(*at) <= lag && fresh_to.is_none_or(|to| to < at.as_millis() as i64),
+            STALE,
+            "it lacks offset {offset} of partition {partition}, logged at {at:?}, and says {stale:?}"
+        );
     }
     Ok(())
+}
+
+/// The records that lie beyond an answer's offsets, each with its position in the history.
+fn beyond<'a>(
+    history: &'a History,
+    model: &Model,
+    answered: &Answered,
+) -> impl Iterator<Item = (Partition, usize, &'a Logged)> {
+    history.log.iter().flat_map(|(&partition, log)| {
+        let read = answered.offsets.get(partition.0 as usize).copied().unwrap_or_default();
+        let read = Offset(read.0.saturating_sub_signed(model.shift(partition, answered.version)));
+        let records = log.iter().enumerate().filter(move |(_, logged)| logged.offset >= read && !logged.is_lost);
+        records.map(move |(index, logged)| (partition, index, logged))
+    })
 }
 
 /// A skip passes over what retention has deleted, or goes back in a log that has diverged.

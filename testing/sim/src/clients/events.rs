@@ -110,7 +110,9 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
                 let (once, user) = (Some(("producer".into(), sequence)), Some("user".into()));
                 let options = baton_log::AppendOptions { once, user, saved, ..Default::default() };
                 let append = log.append(table.id, partition, options, records.clone());
-                match timeout(ms(2_000), append).await {
+                let appended = timeout(ms(2_000), append).await;
+                cluster.note_append(table.id);
+                match appended {
                     Ok(Ok(offsets)) => break (offsets.start.0..offsets.end.0).map(|at| (Offset(at), 0)).collect(),
                     _ => sleep(ms(200)).await,
                 }
@@ -120,7 +122,16 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
         let log = history.log.entry(partition).or_default();
         for ((offset, fingerprint), rows) in offsets.into_iter().zip(rows) {
             let previous = log.iter().rposition(|logged| !logged.is_lost);
-            log.push(Logged { offset, fingerprint, rows, at: world.elapsed(), previous, is_lost: false });
+            let reuses_offset = cluster.kafka.is_reused(partition, offset);
+            log.push(Logged {
+                offset,
+                fingerprint,
+                rows,
+                at: world.elapsed(),
+                previous,
+                is_lost: false,
+                reuses_offset,
+            });
         }
     }
 }

@@ -45,6 +45,8 @@ pub enum Shape {
 /// One query in so many is also asked as a long query. That waits for up to twice the longest grace period before it reads.
 const LONG_QUERY_EVERY: u64 = 24;
 const LONG_QUERY_MAX_WAIT_MS: u64 = 12_000;
+/// One query in so many is asked a second time, with a limit on its lag.
+const LIMITED_LAG_EVERY: u64 = 7;
 pub const SERIES_KEY: i64 = 1;
 const TOP: usize = 2;
 /// Of `ByKey`.
@@ -216,6 +218,11 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
             let options =
                 QueryOptions { timeout, allow_partial, cache, summaries, ..QueryOptions::new(QueryId(dice.word())) };
             world.start(ask(cluster.clone(), shape, sample.clone(), window.at(world.now()), options));
+            if options.id.0.is_multiple_of(LIMITED_LAG_EVERY) {
+                let (id, max_lag) = (QueryId(options.id.0 / 2), Some(ms(dice.one_of([0, 1_000, 4_000, 25_000]))));
+                let options = QueryOptions { id, max_lag, ..options };
+                world.start(ask(cluster.clone(), shape, sample.clone(), window.at(world.now()), options));
+            }
             if options.id.0.is_multiple_of(LONG_QUERY_EVERY) {
                 let (id, timeout) = (QueryId(!options.id.0), timeout + ms(LONG_QUERY_MAX_WAIT_MS));
                 let options = QueryOptions { id, timeout, is_long: true, allow_partial: false, ..options };
@@ -334,6 +341,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             version: answer.as_of.catalog.version,
             offsets: table.tails.iter().map(|tail| tail.saved).collect(),
             missing,
+            stale: answer.stale.into_iter().next().inspect(|_| world.count("stale answers")),
             sampling,
             sampling_if_complete: sample
                 .as_ref()
@@ -346,6 +354,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         Ok(answered) if answered.missing.is_empty() => "complete answers",
         Ok(_) => "partial answers",
         Err(QueryError::RowsGone(_)) => "queries whose rows were gone",
+        Err(QueryError::Stale(_)) => "queries refused as stale",
         Err(_) => "errors",
     });
     cluster.history.lock().queries.push(Asked { shape, sample, window, options, at, head, answers_before, outcome });

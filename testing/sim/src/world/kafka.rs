@@ -25,6 +25,8 @@ struct Lane {
     /// With the leader epoch and the timestamp of each.
     records: BTreeMap<Offset, (u32, Millis, Bytes)>,
     leader_epoch: u32,
+    /// The highest end that it has had when it lost its tail.
+    lost_end: Offset,
     /// Of the last record. Each is one later.
     timestamp: Millis,
 }
@@ -51,7 +53,13 @@ impl Kafka {
     pub const NAME: &str = "kafka";
 
     pub fn add_partition(&self, start: Offset) {
-        self.0.lock().push(Lane { kept: start..start, records: BTreeMap::new(), leader_epoch: 0, timestamp: 0 });
+        self.0.lock().push(Lane {
+            kept: start..start,
+            records: BTreeMap::new(),
+            leader_epoch: 0,
+            lost_end: start,
+            timestamp: 0,
+        });
     }
 
     /// By partition.
@@ -74,10 +82,16 @@ impl Kafka {
     /// Loses up to `offsets` of the newest, which later records get again. Returns the first of them.
     pub fn lose_tail(&self, partition: Partition, offsets: u64, starts_new_epoch: bool) -> Offset {
         let lane = &mut self.0.lock()[partition.0 as usize];
+        lane.lost_end = lane.lost_end.max(lane.kept.end);
         lane.kept.end = Offset(lane.kept.end.0.saturating_sub(offsets)).max(lane.kept.start);
         lane.records.split_off(&lane.kept.end);
         lane.leader_epoch += u32::from(starts_new_epoch);
         lane.kept.end
+    }
+
+    /// Whether an offset has been used before, by a tail that was lost.
+    pub fn is_reused(&self, partition: Partition, offset: Offset) -> bool {
+        self.0.lock().get(partition.0 as usize).is_some_and(|lane| offset < lane.lost_end)
     }
 
     pub fn forget(&self, partition: Partition) {
@@ -113,6 +127,13 @@ impl Log for KafkaClient {
     async fn offsets_at(&self, _: &Stream, start: Start) -> Result<Vec<Offset>, LogError> {
         assert_eq!(start, Start::Earliest, "the simulation's tables read their topic from its start");
         self.reach().await.map(|()| self.kafka.kept().iter().map(|kept| kept.start).collect())
+    }
+
+    async fn written_ends(&self, _: &Stream) -> Result<(LogIdentity, Vec<Offset>), LogError> {
+        self.reach().await?;
+        let ends = self.kafka.kept().iter().map(|kept| kept.end).collect();
+        // The reply can be late too.
+        self.reach().await.map(|()| (IDENTITY, ends))
     }
 
     fn reader(&self, _: &Stream, partition: Partition, from: Place) -> Box<dyn Reader> {

@@ -1,0 +1,229 @@
+//! How fresh an answer is: up to which moment its version counts every record of a table's logs.
+//!
+//! Each broker asks the logs themselves where they end (`watch`), and compares that with what the catalog has saved
+//! (`progress`). So it takes no node's word, needs no list of what can go wrong, and compares no clock with another.
+
+mod progress;
+mod watch;
+
+pub(crate) use watch::keep_watching;
+
+use crate::Broker;
+use baton_catalog::{Catalog, Table};
+use baton_types::{Millis, Partition, QueryError, TableId, time};
+use parking_lot::{Mutex, RwLock};
+use progress::{Doubt, Progress};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
+
+/// A table is stale if it may lack records that were logged longer than this before the query arrived.
+pub const STALE_AFTER: Duration = Duration::from_secs(15);
+/// A broker that has only just begun to watch a table cannot know how old its unsaved records are. Within this time a
+/// healthy table saves them, so queries wait for that rather than call it stale.
+const CATCH_UP_TIME: Duration = Duration::from_secs(3);
+/// A query spends at most this part of its timeout on that wait.
+const TIMEOUT_PARTS: u32 = 4;
+
+/// A table whose newest records an answer may lack. Nothing here tells how many they are, so any reader may see it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stale {
+    pub table: String,
+    /// Every record that was in the table's log then is counted. It is 0 if no such time is known.
+    pub fresh_to: Millis,
+    /// How long before the query's arrival that was, if it is known.
+    pub lag: Option<Duration>,
+    pub reason: StaleReason,
+}
+
+impl fmt::Display for Stale {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { table, reason, .. } = self;
+        match self.lag {
+            Some(_) => {
+                write!(out, "table {table} may lack events logged after {}: {reason}", time::format(self.fresh_to))
+            }
+            None => write!(out, "table {table} may lack events of any age: {reason}"),
+        }
+    }
+}
+
+/// Why a table is stale.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum StaleReason {
+    #[error("partition {0} is stopped")]
+    Stopped(Partition),
+    #[error("the log of partition {0} has been replaced, or has lost records")]
+    Replaced(Partition),
+    /// It names no partition, since that would tell a user with a row filter where others' events go.
+    #[error("ingestion is behind the log")]
+    Behind,
+    #[error("the broker cannot learn from Kafka where the topic ends")]
+    KafkaSilent,
+    #[error("the broker cannot reach the built-in log")]
+    LogSilent,
+    #[error("the log has not yet told the broker where it ends")]
+    Unknown,
+}
+
+/// What a broker knows of how fresh all tables are.
+#[derive(Default)]
+pub(crate) struct Freshness {
+    tables: RwLock<BTreeMap<TableId, Watched>>,
+    /// Notified when a query waits for a reading.
+    wanted: Notify,
+    /// Changes after each attempt at a reading.
+    has_read: tokio::sync::watch::Sender<()>,
+    /// The tables that this broker has passed an append on for, or has seen in the built-in log, and whether it has ever seen
+    /// that log. Until then it knows nothing of the appends of its earlier runs.
+    appended: Mutex<(BTreeSet<TableId>, bool)>,
+}
+
+struct Watched {
+    progress: Progress,
+    is_being_asked: bool,
+    /// When its logs are asked next. `None` is at once.
+    next_at: Option<Instant>,
+}
+
+impl Watched {
+    fn new(progress: Progress) -> Self {
+        Self { progress, is_being_asked: false, next_at: None }
+    }
+}
+
+impl Freshness {
+    pub fn note_append(&self, table: TableId) {
+        self.appended.lock().0.insert(table);
+    }
+
+    fn note_listed(&self, tables: impl Iterator<Item = TableId>) {
+        let (appended, has_listed) = &mut *self.appended.lock();
+        appended.extend(tables);
+        *has_listed = true;
+    }
+
+    /// See [`baton_wire::ListAppended`].
+    pub fn appended(&self) -> Option<BTreeSet<TableId>> {
+        let (appended, has_listed) = &*self.appended.lock();
+        has_listed.then(|| appended.clone())
+    }
+
+    fn progress<T>(&self, table: &Table, look: impl FnOnce(&Progress) -> T) -> Option<T> {
+        self.tables.read().get(&table.id).map(|it| &it.progress).filter(|it| it.is_of(&table.spec)).map(look)
+    }
+
+    fn reaches(&self, catalog: &Catalog, table: &Table, needed: Instant) -> Result<(), Doubt> {
+        self.progress(table, |progress| progress.reaches(catalog.version, table, needed)).unwrap_or(Err(Doubt::Unread))
+    }
+
+    fn ask_at_once(&self, table: TableId) {
+        if let Some(watched) = self.tables.write().get_mut(&table) {
+            watched.next_at = None;
+        }
+        self.wanted.notify_one();
+    }
+}
+
+/// One query's check of each table that it reads.
+pub(crate) struct Check {
+    arrived: Instant,
+    max_lag: Option<Duration>,
+    /// Until when it may wait to learn more.
+    give_up: Instant,
+    /// Whether the query can start again on a newer version, and whether it must.
+    may_restart: bool,
+    must_restart: AtomicBool,
+    stale: Mutex<Vec<Stale>>,
+}
+
+impl Check {
+    pub fn new(arrived: Instant, options: &crate::QueryOptions) -> Self {
+        Self {
+            arrived,
+            max_lag: options.max_lag,
+            give_up: Instant::now() + CATCH_UP_TIME.min(options.timeout / TIMEOUT_PARTS),
+            may_restart: !options.is_long,
+            must_restart: AtomicBool::new(false),
+            stale: Mutex::default(),
+        }
+    }
+
+    /// Notes `table` if it is stale in the `pinned` version. Fails if the query must not read it there.
+    pub async fn admit(&self, broker: &Broker, pinned: &Catalog, table: &Table) -> Result<(), QueryError> {
+        let needed = self.arrived - self.max_lag.map_or(STALE_AFTER, |lag| lag.min(STALE_AFTER));
+        if broker.freshness.reaches(pinned, table, needed).is_ok() {
+            return Ok(());
+        }
+        let Some(reason) = Box::pin(self.resolve(broker, pinned, table, needed)).await? else { return Ok(()) };
+        let fresh_to = broker.freshness.progress(table, |progress| progress.fresh_to(pinned.version)).flatten();
+        let lag = fresh_to.map(|at| self.arrived - at.instant);
+        let stale = Stale { table: table.spec.name.clone(), fresh_to: fresh_to.map_or(0, |at| at.wall), lag, reason };
+        if let Some(most) = self.max_lag.filter(|most| lag.is_none_or(|lag| lag > *most)) {
+            return Err(QueryError::Stale(format!("{stale}; the query allows a lag of {} ms", most.as_millis())));
+        }
+        let mut noted = self.stale.lock();
+        if noted.iter().all(|it| it.table != stale.table) {
+            noted.push(stale);
+        }
+        Ok(())
+    }
+
+    /// Waits while that may remove the doubt about a table, and returns the reason if it stays. Fails if a newer version
+    /// is fresh enough, on which the query must then start again.
+    async fn resolve(
+        &self,
+        broker: &Broker,
+        pinned: &Catalog,
+        table: &Table,
+        needed: Instant,
+    ) -> Result<Option<StaleReason>, QueryError> {
+        let freshness = &broker.freshness;
+        let (mut readings, mut versions) = (freshness.has_read.subscribe(), broker.replica.watch());
+        loop {
+            let Err(doubt) = freshness.reaches(pinned, table, needed) else { return Ok(None) };
+            let newest = broker.newest();
+            if self.may_restart
+                && newest.version > pinned.version
+                && newest.tables.get(&table.id).is_some_and(|now| freshness.reaches(&newest, now, needed).is_ok())
+            {
+                self.must_restart.store(true, Relaxed);
+                return Err(QueryError::Stale("a newer version is fresher".into()));
+            }
+            let (reason, until) = match doubt {
+                Doubt::Unread => {
+                    freshness.ask_at_once(table.id);
+                    (StaleReason::Unknown, self.give_up)
+                }
+                Doubt::Behind { since } if self.may_restart => {
+                    (StaleReason::Behind, self.give_up.min(since + CATCH_UP_TIME))
+                }
+                Doubt::Behind { .. } => return Ok(Some(StaleReason::Behind)),
+                Doubt::Fault(reason) => return Ok(Some(reason)),
+            };
+            if Instant::now() >= until {
+                return Ok(Some(reason));
+            }
+            tokio::select! {
+                biased;
+                _ = readings.changed() => {}
+                _ = versions.changed() => {}
+                () = sleep_until(until) => {}
+            }
+        }
+    }
+
+    /// Ends a run of the query. Returns the stale tables that it read, or `None` if it must start again on a newer version.
+    pub fn end_run(&self) -> Option<Vec<Stale>> {
+        let mut stale = std::mem::take(&mut *self.stale.lock());
+        stale.sort_by(|one, other| one.table.cmp(&other.table));
+        (!self.must_restart.swap(false, Relaxed)).then_some(stale)
+    }
+}
