@@ -8,6 +8,6 @@
 
 **Fix.** They win only if one stands in a name without quotes, as tabs do.
 
-**Test.** `testing/bugs/repro/input_semicolon_in_a_name_splits_comma_csv.py`.
+**Test.** `testing/bugs/cases/input_semicolon_in_a_name_splits_comma_csv.yaml`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A semicolon in a name that has any quote does not win the tie.
 
-**Test.** `testing/bugs/repro/input_semicolon_in_a_spaced_name_splits_comma_csv.py`.
+**Test.** `testing/bugs/cases/input_semicolon_in_a_spaced_name_splits_comma_csv.yaml`.
 
 **Cost.** None.

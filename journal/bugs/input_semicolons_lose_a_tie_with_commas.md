@@ -8,6 +8,6 @@
 
 **Fix.** Semicolons win that tie if the first record has as many of them.
 
-**Test.** `testing/bugs/repro/input_semicolons_lose_a_tie_with_commas.py`.
+**Test.** `testing/bugs/cases/input_semicolons_lose_a_tie_with_commas.yaml`.
 
 **Cost.** None.

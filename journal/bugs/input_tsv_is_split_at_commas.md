@@ -8,6 +8,6 @@
 
 **Fix.** Tabs win in a `.tsv` file, and a tie in any other unless they only align the names. Quoted tabs do not count. A tie of commas with semicolons or bars still goes to the comma.
 
-**Test.** `testing/bugs/repro/input_tsv_is_split_at_commas.py`.
+**Test.** `testing/bugs/cases/input_tsv_is_split_at_commas.yaml`.
 
 **Cost.** A file with commas whose unquoted names have tabs may now be split at those.

@@ -8,6 +8,6 @@
 
 **Fix.** The inner join gets a label of its own, and the names in its `ON` are resolved among its own columns.
 
-**Test.** `testing/bugs/repro/sql_ambiguous_name_in_aliased_join.py`, and `crates/sql/tests/sql/cases/subqueries.txt`.
+**Test.** `testing/bugs/cases/sql_ambiguous_name_in_aliased_join.yaml`, and `crates/sql/tests/sql/cases/subqueries.txt`.
 
 **Cost.** Such a query is refused.

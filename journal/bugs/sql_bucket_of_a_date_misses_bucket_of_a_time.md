@@ -8,7 +8,7 @@
 
 **Fix.** In a query that also puts times in buckets, a date's bucket starts where a time's does. Without an origin it is still chosen by the date's day.
 
-**Test.** `testing/bugs/repro/sql_bucket_of_a_date_misses_bucket_of_a_time.py`.
+**Test.** `testing/bugs/cases/sql_bucket_of_a_date_misses_bucket_of_a_time.yaml`.
 
 **Cost.** In such a query, the bucket's start is shown as that of a time is, which west of Greenwich is on the day before. With an origin, a date there counts
 as its midnight, as in PostgreSQL's `date_bin`, so a change of the clocks can move it to the bucket before. That is the open bug

@@ -10,6 +10,6 @@
 **Fix.** `sql/src/syntax.rs` lists the syntax that is allowed and refuses the rest by name. It takes the parser's nodes apart without `..`,
 so a new field does not compile until it is handled. An argument that a macro leaves out must be a constant.
 
-**Test.** `testing/bugs/repro/sql_filter_on_a_function_ignored.py` and `crates/sql/tests/sql/cases/syntax.txt`.
+**Test.** `testing/bugs/cases/sql_filter_on_a_function_ignored.yaml` and `crates/sql/tests/sql/cases/syntax.txt`.
 
 **Cost.** New refusals, which sql.md lists.

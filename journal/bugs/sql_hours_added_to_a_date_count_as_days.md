@@ -10,6 +10,6 @@ No release has it.
 **Fix.** `days_of` in `crates/sql/src/day_counts.rs` takes only the days that were written as such, or that lie between two dates. An interval from a column or a
 function goes by the calendar only if it is whole days.
 
-**Test.** `testing/bugs/repro/sql_hours_added_to_a_date_count_as_days.py`.
+**Test.** `testing/bugs/cases/sql_hours_added_to_a_date_count_as_days.yaml`.
 
 **Cost.** That last rule is a guess, and is wrong for times that are a multiple of 24 hours apart: see [sql_date_and_time_shift_apart](sql_date_and_time_shift_apart.md).

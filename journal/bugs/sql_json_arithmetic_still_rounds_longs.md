@@ -10,7 +10,7 @@ after `CASE`, `GREATEST`, `COALESCE`, `SUM` or a subquery, which 0.3.0 did not.
 **Fix.** `crates/sql/src/whole_numbers.rs` goes over the whole plan once its types are resolved, and follows each double that was read without a cast. The query
 fails if a whole number from 2^53 on is read into one, is computed from two, or meets one. A number with an exponent is a float, and passes.
 
-**Test.** `testing/bugs/repro/sql_json_arithmetic_still_rounds_longs.py`.
+**Test.** `testing/bugs/cases/sql_json_arithmetic_still_rounds_longs.yaml`.
 
 **Cost.** Such arithmetic parses the string, and is computed above the scan until an upgrade is finished. It can fail, so a new deletion, row filter or summary's
 condition needs `RETURNING DOUBLE` for it. A `SUM` of such results fails

@@ -8,6 +8,6 @@
 
 **Fix.** Every function that follows a path counts.
 
-**Test.** `testing/bugs/repro/sql_json_array_element_loses_its_fraction.py`.
+**Test.** `testing/bugs/cases/sql_json_array_element_loses_its_fraction.yaml`.
 
 **Cost.** Such a fraction is now an error.

@@ -9,6 +9,6 @@
 **Fix.** Arithmetic no longer has to follow a string back to know that it may be JSON: see [the general case](sql_string_beside_long_loses_its_fraction.md). The search for a
 string's origin, now `crates/sql/src/origins.rs`, follows the keys of a grouping set too, so that JSON's `true` is 1 there.
 
-**Test.** `testing/bugs/repro/sql_json_number_loses_fraction_after_rollup.py`.
+**Test.** `testing/bugs/cases/sql_json_number_loses_fraction_after_rollup.yaml`.
 
 **Cost.** Such a product fails on a fraction, as it does after a plain `GROUP BY`.

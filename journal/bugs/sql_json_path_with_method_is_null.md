@@ -9,7 +9,7 @@
 **Fix.** Stored expressions call the same functions, so only planning has changed. It refuses a path whose unquoted names look like other syntax,
 and plans a `TRY_CAST`.
 
-**Test.** `testing/bugs/repro/sql_json_path_with_method_is_null.py` and `crates/sql/tests/sql/cases/nested.txt`.
+**Test.** `testing/bugs/cases/sql_json_path_with_method_is_null.yaml` and `crates/sql/tests/sql/cases/nested.txt`.
 
 **Cost.** A name such as `a - b` needs brackets. A parameter inside a function of paths is part of the plan cache's key. A path that is computed is
 not checked, and still takes such syntax for names.

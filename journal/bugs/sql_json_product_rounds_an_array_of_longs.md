@@ -8,6 +8,6 @@
 
 **Fix.** It checks each element of such an array too, in the functions that join arrays and in `COALESCE`, `CASE` and `UNION`.
 
-**Test.** `testing/bugs/repro/sql_json_product_rounds_an_array_of_longs.py`.
+**Test.** `testing/bugs/cases/sql_json_product_rounds_an_array_of_longs.yaml`.
 
 **Cost.** Such a query fails on a long that large, and reads the array once more.

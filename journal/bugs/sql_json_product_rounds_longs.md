@@ -10,7 +10,7 @@ without truncation, and `MILLIS_TO_TIMESTAMP` refuses it.
 **Fix.** The product stays a double, since prices need that and the reference promises it. It passes through `exact_double`, which fails from 2^53 on. So does
 each further step of arithmetic with a long or a string, and that operand. To read the factor as a long was turned down: it would refuse `COALESCE(JSON_VALUE(j, '$.price'), 0) * n`.
 
-**Test.** `testing/bugs/repro/sql_json_product_rounds_longs.py`.
+**Test.** `testing/bugs/cases/sql_json_product_rounds_longs.yaml`.
 
 **Cost.** Such large products need `RETURNING`, though 0.3.0 answered them. A stored condition cannot have such a product, as in 0.3.0. Until an upgrade is finished, it is
 computed above the scan. The check has since become part of [a wider one](sql_json_arithmetic_still_rounds_longs.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A number is an error again, which says how to read it. Other text that is no time stays null.
 
-**Test.** `testing/bugs/repro/sql_json_time_in_millis_is_null.py` and `crates/sql/tests/sql/cases/nested.txt`.
+**Test.** `testing/bugs/cases/sql_json_time_in_millis_is_null.yaml` and `crates/sql/tests/sql/cases/nested.txt`.
 
 **Cost.** A string that spells a number is an error too. Scans have a new function, `json_time_text`.

@@ -11,6 +11,6 @@ string, and then did not compare them with the other argument's milliseconds.
 **Fix.** `crates/sql/src/conversions.rs` casts a string literal or parameter to the type of a time or a JSON value beside it, in
 `COALESCE` too.
 
-**Test.** `testing/bugs/repro/sql_least_drops_time_in_a_string.py`, and `time.txt` and `nested.txt` in `crates/sql/tests/sql/cases`.
+**Test.** `testing/bugs/cases/sql_least_drops_time_in_a_string.yaml`, and `time.txt` and `nested.txt` in `crates/sql/tests/sql/cases`.
 
 **Cost.** None.

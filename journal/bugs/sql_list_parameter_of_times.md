@@ -8,6 +8,6 @@
 
 **Fix.** Parameters are filled in first, so the form is an `IN`. A cast of a list to an array of times casts each element.
 
-**Test.** `testing/bugs/repro/sql_list_parameter_of_times.py` and `crates/sql/tests/sql/engine.rs`.
+**Test.** `testing/bugs/cases/sql_list_parameter_of_times.yaml` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** The other functions of arrays refuse to look for a time or a double among strings.

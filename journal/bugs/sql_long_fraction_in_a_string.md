@@ -11,7 +11,7 @@ longs.
 Beside the least and the greatest long, the longs on either side of the string decide. Stored conditions and summaries keep the released
 functions, and so their meaning.
 
-**Test.** `testing/bugs/repro/sql_long_fraction_in_a_string.py`, and `crates/sql/tests/sql/cases/comparisons.txt`.
+**Test.** `testing/bugs/cases/sql_long_fraction_in_a_string.yaml`, and `crates/sql/tests/sql/cases/comparisons.txt`.
 
 **Cost.** `s = 1` has another expression, so an earlier release's summary of it serves raw days only once the table file is written again.
 Until an upgrade is finished, scans [use the released functions where those are right](upgrade_unfinished_loses_fine_fractions.md), and a new deletion or row filter with such a comparison is refused.

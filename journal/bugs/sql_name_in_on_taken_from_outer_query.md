@@ -12,6 +12,6 @@ one is refused. Brackets with an alias are not entered, but may have no `USING`.
 
 See [sql_ambiguous_name_in_aliased_join](sql_ambiguous_name_in_aliased_join.md) for that.
 
-**Test.** `testing/bugs/repro/sql_name_in_on_taken_from_outer_query.py`.
+**Test.** `testing/bugs/cases/sql_name_in_on_taken_from_outer_query.yaml`.
 
 **Cost.** None measured.

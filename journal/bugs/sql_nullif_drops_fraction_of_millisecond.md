@@ -8,6 +8,6 @@
 
 **Fix.** `NULLIF` compares a written time as `=` does, whichever argument it is.
 
-**Test.** `testing/bugs/repro/sql_nullif_drops_fraction_of_millisecond.py` and `crates/sql/tests/sql/cases/comparisons.txt`.
+**Test.** `testing/bugs/cases/sql_nullif_drops_fraction_of_millisecond.yaml` and `crates/sql/tests/sql/cases/comparisons.txt`.
 
 **Cost.** None.

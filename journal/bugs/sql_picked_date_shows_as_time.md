@@ -9,6 +9,6 @@
 **Fix.** It follows those too, the outer row of a subquery, and whatever picks among dates and nulls, such as `CASE`, `COALESCE` and `LATEST_BY`.
 A pick between a date and a literal stays a time, since the literal need not be a midnight.
 
-**Test.** `testing/bugs/repro/sql_picked_date_shows_as_time.py` and `crates/sql/tests/sql/cases/nested.txt`.
+**Test.** `testing/bugs/cases/sql_picked_date_shows_as_time.yaml` and `crates/sql/tests/sql/cases/nested.txt`.
 
 **Cost.** Clients see another type for those columns.

@@ -8,6 +8,6 @@
 
 **Fix.** It follows the columns that the string is computed from, and no others. An outer column is still suspect.
 
-**Test.** `testing/bugs/repro/sql_plain_string_beside_json_query_is_refused.py`.
+**Test.** `testing/bugs/cases/sql_plain_string_beside_json_query_is_refused.yaml`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** `crates/sql/src/conversions.rs` reads such literals as numbers while the `CASE` is planned, if no other result is a string. DataFusion
 offers no such moment for a `UNION`, so that is refused.
 
-**Test.** `testing/bugs/repro/sql_quoted_number_makes_case_text.py` and `crates/sql/tests/sql/cases/nested.txt`.
+**Test.** `testing/bugs/cases/sql_quoted_number_makes_case_text.yaml` and `crates/sql/tests/sql/cases/nested.txt`.
 
 **Cost.** A parameter that is a result of a `CASE` is part of the plan cache's key. Stored expressions keep their meaning. An earlier release's
 summary of such a `CASE` holds text, so on rolled-up days an aggregate of it gets `rows_gone`. A computed string column with such a text needs a `CAST` at

@@ -12,6 +12,6 @@ choice. If all its values are such literals, a `CASE`, `COALESCE`, `NULLIF`, `GR
 numbers is refused once the query is planned. A branch of a `UNION` that has only nulls has no say in whether a column holds dates.
 The elements of an `ARRAY` follow the same rule, and the search goes through `UNNEST`.
 
-**Test.** `testing/bugs/repro/sql_quoted_number_still_makes_text.py`.
+**Test.** `testing/bugs/cases/sql_quoted_number_still_makes_text.yaml`.
 
 **Cost.** A column of `VALUES` or `WITH` that has only numbers in quotes needs a cast beside a number in a `CASE` or its like.

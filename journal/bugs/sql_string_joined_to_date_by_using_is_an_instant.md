@@ -9,6 +9,6 @@ the columns of a `UNION` meet in no expression. Of a tuple before `IN (SELECT ..
 
 **Fix.** In all these places, a string beside a date goes through `written_midnight`.
 
-**Test.** `testing/bugs/repro/sql_string_joined_to_date_by_using_is_an_instant.py`.
+**Test.** `testing/bugs/cases/sql_string_joined_to_date_by_using_is_an_instant.yaml`.
 
 **Cost.** Such a string is parsed twice.

@@ -10,6 +10,6 @@ no release had it.
 **Fix.** They are counted for a name that is a whole key of `ORDER BY`. Inside an expression, or in `QUALIFY`, the name is the merged
 column. A first version of this fix got that wrong, as did a selected `w.id` before it.
 
-**Test.** `testing/bugs/repro/sql_table_star_sorted_by_other_side.py`.
+**Test.** `testing/bugs/cases/sql_table_star_sorted_by_other_side.yaml`.
 
 **Cost.** None.

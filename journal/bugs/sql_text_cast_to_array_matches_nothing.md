@@ -8,6 +8,6 @@
 
 **Fix.** `crates/sql/src/nested/syntax.rs` leaves out the casts to text of such a string, or of a parameter, under a cast to an array. Stored conditions keep their meaning.
 
-**Test.** `testing/bugs/repro/sql_text_cast_to_array_matches_nothing.py`.
+**Test.** `testing/bugs/cases/sql_text_cast_to_array_matches_nothing.yaml`.
 
 **Cost.** None. A string from a column or a function is still an array of one, whatever it spells.

@@ -9,6 +9,6 @@ is 29 nanoseconds short of a third.
 
 **Fix.** As in PostgreSQL, a decimal fraction of a unit is rounded to microseconds. That holds for `'0.333333333333 days'` too.
 
-**Test.** `testing/bugs/repro/sql_third_of_a_day_falls_short.py` and `crates/sql/tests/sql/cases/durations.txt`.
+**Test.** `testing/bugs/cases/sql_third_of_a_day_falls_short.yaml` and `crates/sql/tests/sql/cases/durations.txt`.
 
 **Cost.** A decimal with too few digits, such as `'0.33333333' HOUR`, is still 12 microseconds short of 20 minutes, as in PostgreSQL.

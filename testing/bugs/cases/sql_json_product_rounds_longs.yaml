@@ -2,7 +2,7 @@
 #
 # Promise: README, never silently wrong. docs/reference/arrays-and-json.md: after `COALESCE`, "arithmetic with a long reads it as a long".
 # Cause: sql/src/conversions.rs reads such a factor as a double, to keep a fraction. It came with the fix of
-# sql_json_number_still_loses_its_fraction.py.
+# sql_json_number_still_loses_its_fraction.
 # Right: all digits, as with `RETURNING BIGINT` and as before that fix, or a refusal.
 
 - create: t

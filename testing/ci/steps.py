@@ -1,0 +1,50 @@
+"""All that CI checks. Each step has a name, its cores, the steps that it comes after, and a command for bash.
+
+Steps start in this order, so the longest come first. journal/ci.md has the times behind the order and the cores.
+"""
+
+from .schedule import Step
+
+RELEASE = "--locked --release --workspace"
+# The tests run again with debug assertions and overflow checks, but for the crates that would build DataFusion a second time.
+DEBUG_TESTS = "cargo test --locked --workspace --no-fail-fast --exclude=baton{,-api,-fuzz,-sql}"
+AUDIT = "testing/audit/run"
+BUGS = "scripts/python testing/bugs/run --fast --logs target/ci/bugs"
+BUILT = ["build", "python"]
+# The reproductions run without a network, so all that they need is fetched first.
+FETCHED = [*BUILT, "kafka", "last-release"]
+
+STEPS = [
+    # What ships is tested, because the optimiser has been wrong before (journal/bugs.md). `cargo run` is how the README starts it.
+    Step("build", 0, [], f"cargo build {RELEASE} --all-targets; cargo run --locked --release -- --version"),
+    Step("python", 0, [], "scripts/python --version"),
+    Step("kafka", 0, ["build"], 'coproc target/release/baton-testkit kafka; read -r <&"$COPROC"; kill $!; wait $!'),
+    Step("last-release", 8, [], "scripts/released-binary"),
+    # These need no release build, and use the time that it leaves idle.
+    Step("debug-build", 16, [], f"nice {DEBUG_TESTS} --no-run"),
+    Step("docs", 4, [], "scripts/build-docs"),
+    Step("console-lints", 2, [], "npm --prefix console ci --ignore-scripts --no-audit --no-fund; npm --prefix console run check"),
+    Step("rustfmt", 1, [], "cargo fmt --all --check"),
+    Step("features", 1, [], "scripts/check-features"),
+    Step("script-lints", 1, ["python"], "scripts/python testing/ci/lint.py"),
+    # These four fill 32 cores.
+    Step("debug-tests", 8, ["debug-build"], DEBUG_TESTS),
+    Step("tests", 8, ["build"], f"cargo test {RELEASE} --no-fail-fast"),
+    Step("bugs-timed", 8, FETCHED, f"{BUGS} --only fixed --timed --jobs $((($(nproc) + 3) / 4))"),
+    Step("bugs", 8, FETCHED, f"{BUGS} --only fixed --no-timed --jobs $(($(nproc) * 5 / 4))"),
+    # These take the cores that become free.
+    Step("audit-hostile", 8, BUILT, f"{AUDIT} --hostile --short --seed 1"),
+    Step("audit-upgrade", 4, [*BUILT, "last-release"], f'{AUDIT} --short --upgrade-from "$(scripts/released-binary)"'),
+    Step("audit-disks", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --disk-faults 7 --rot 2"),
+    Step("audit-episodes", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --relational 1 --prepared 1 --files 1 --replays 2 --users 1"),
+    Step("clippy", 4, ["build"], f"cargo clippy {RELEASE} --all-targets -- -D warnings"),
+    Step("miscompiled", 4, ["clippy"], "scripts/find-miscompiled"),  # The two would only wait for each other's lock.
+    Step("console", 4, ["kafka", "console-lints"], "npm --prefix console test"),
+    Step("audit-drills", 4, BUILT, f"{AUDIT} --drills --short"),
+    Step("audit-estimates", 4, BUILT, f"{AUDIT} --short --estimates"),
+    Step("queries", 2, BUILT, "scripts/python scripts/check-queries target/release/baton --families relational"),
+    Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
+    Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
+    Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka"),
+    Step("tutorial", 2, ["build"], "scripts/check-tutorial"),
+]
