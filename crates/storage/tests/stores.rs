@@ -89,6 +89,21 @@ async fn promises_of_s3(variables: Vec<(String, String)>) {
     assert!(refusal.to_string().contains("check that the bucket exists"));
 }
 
+#[tokio::test]
+async fn a_prefix_keeps_its_name_unless_a_cluster_lies_under_its_encoded_form() {
+    let s3 = S3::start(ConditionalPuts::Atomic);
+    let open = async |prefix| BucketStore::open(Provider::S3, S3::BUCKET, prefix, s3.variables()).await.unwrap();
+    let owner = format!("{}/1", baton_storage::OWNERS);
+    open("zürich~1").await.create(&owner, "new".into()).await.unwrap();
+    // A path within a store is percent-encoded, as prefixes were.
+    let root = open("").await;
+    assert!(matches!(root.get(&format!("zürich~1/{owner}")).await, Err(StoreError::NotFound(_))));
+    root.create(&format!("köln~1/{owner}"), "old".into()).await.unwrap();
+    assert_eq!(open("köln~1").await.get(&owner).await.unwrap(), "old");
+    let reopened = open("zürich~1").await;
+    assert_eq!(reopened.list_after(baton_storage::OWNERS, &owner.replace('1', "0")).await.unwrap(), [owner]);
+}
+
 /// For a real bucket or an emulator. docs/concepts/deep-storage.md has the commands.
 #[tokio::test]
 #[ignore = "it needs an empty place, named by BATON_TEST_STORE"]

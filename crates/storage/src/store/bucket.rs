@@ -3,9 +3,9 @@
 //! A file is one put, which all three take up to about 5 GiB; Baton's are far smaller.
 
 use super::CLOCK_FILE;
-use crate::{Store, StoreError};
+use crate::{OWNERS, Store, StoreError};
 use async_trait::async_trait;
-use baton_types::Millis;
+use baton_types::{FileId, Millis};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use object_store::{
@@ -109,9 +109,27 @@ impl BucketStore {
             StoreError::Failed(format!("cannot use {name}: {error}; check that the bucket exists, and {usual}"))
         };
         let bucket = provider.connect(bucket, &variables).map_err(unusable)?;
-        let objects = PrefixStore::new(bucket.clone() as Arc<dyn ObjectStore>, prefix);
-        objects.list_with_delimiter(Some(&"probe".into())).await.map_err(unusable)?;
-        Ok(Self { objects, bucket, prefix: prefix.into(), name })
+        let under = |prefix: Path| Self {
+            objects: PrefixStore::new(bucket.clone() as Arc<dyn ObjectStore>, prefix.clone()),
+            bucket: bucket.clone(),
+            prefix,
+            name: name.clone(),
+        };
+        let has_files = async |store: &Self, folder: &str| {
+            let listing = store.objects.list_with_delimiter(Some(&folder.into())).await;
+            listing.map(|it| !it.objects.is_empty()).map_err(unusable)
+        };
+        // Clusters that were founded before format 9 lie under the percent-encoded form of their prefix.
+        let encoded = under(prefix.into());
+        if encoded.prefix.as_ref() != prefix
+            && (has_files(&encoded, OWNERS).await? || has_files(&encoded, FileId::FOLDER).await?)
+        {
+            return Ok(encoded);
+        }
+        let store =
+            under(Path::parse(prefix).map_err(|error| StoreError::Failed(format!("cannot use {name}: {error}")))?);
+        has_files(&store, "probe").await?;
+        Ok(store)
     }
 
     fn failed(&self, verb: &str, path: &str, error: Error) -> StoreError {
