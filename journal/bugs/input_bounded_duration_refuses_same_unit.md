@@ -11,3 +11,5 @@
 **Test.** `testing/bugs/repro/input_bounded_duration_refuses_same_unit.py`.
 
 **Cost.** The first rows are read eleven times, and not six. Stored values that are mostly a bound or a placeholder tell no unit.
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

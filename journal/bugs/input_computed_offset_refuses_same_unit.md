@@ -11,3 +11,5 @@
 **Test.** The script.
 
 **Cost.** Separate loads can give such a column two units, as in 0.3.0. The files of one load must still agree.
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

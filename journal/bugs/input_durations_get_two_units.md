@@ -15,3 +15,5 @@ values far better than its own. That holds for `double` columns too. A remainder
 **Cost.** The first rows are read six times, and there is a small query for each such column. A difference of two times is refused in the same unit if its three
 quartiles are all 200 to 5,000 times the stored ones, or that much less, as in another unit. What sizes cannot tell stays open:
 [input_unlike_durations_get_two_units](input_unlike_durations_get_two_units.md).
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

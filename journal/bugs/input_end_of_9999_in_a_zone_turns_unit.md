@@ -11,3 +11,5 @@
 **Test.** The script.
 
 **Cost.** None.
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

@@ -1,4 +1,4 @@
-# A large id far down in a Parquet file without statistics is rounded (open)
+# A large id far down in a Parquet file without statistics is rounded
 
 **How it showed.** A load of two Parquet files into a new table rounded the id 2^60 + 1 of row 2,001, without a note.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Inference looks for large integers only in a file's first 1,000 rows and in its statistics of int64.
 
-**Why it stays.** No fix was tried. It was shown too late to make and check one.
+**Fix.** A load refuses any whole number that its `double` column would round, in every row ([loads](../loads.md)).
 
-**Test.** `testing/bugs/repro/input_inferred_double_rounds_far_large_id.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/input_inferred_double_rounds_far_large_id.py`, and `crates/import/tests/loads.rs`.
 
-**Cost.** None.
+**Cost.** One comparison for each integer that goes into a double.

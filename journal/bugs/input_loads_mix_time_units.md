@@ -13,3 +13,5 @@ to 2199 in another unit, and none is in its own. A unit in the catalog would not
 
 **Cost.** One small query for each such column, and a new refusal. Nothing is compared if the column has an `as`, or if that query fails, as it
 does for a user who may only write.
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

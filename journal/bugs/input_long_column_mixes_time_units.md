@@ -12,3 +12,5 @@ unit would have set new rows apart from those that are stored already, and from 
 **Test.** The script.
 
 **Cost.** A new refusal. Separate loads were not compared until the fix of [input_loads_mix_time_units](input_loads_mix_time_units.md).
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

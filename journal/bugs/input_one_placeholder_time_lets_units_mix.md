@@ -13,3 +13,5 @@ among the counts that do tell.
 **Test.** The script.
 
 **Cost.** A column whose sampled times all lie in 1962 to 1977 tells nothing, so its unit is not compared.
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

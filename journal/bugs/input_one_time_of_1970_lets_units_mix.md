@@ -14,3 +14,5 @@ A column that is computed from one time is compared by its results. A query for 
 **Test.** The script.
 
 **Cost.** More refusals. The first rows of a file are read once more. Nothing is compared for a user who cannot query the column, or for a duration.
+
+**Later.** [Declared units](../loads.md) replaced this fix, and `input_unlike_durations_get_two_units.py` has taken over the script's cases.

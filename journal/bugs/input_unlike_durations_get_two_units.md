@@ -1,4 +1,4 @@
-# Unlike durations of separate loads can get two units (open)
+# Unlike durations of separate loads can get two units
 
 **How it showed.** A column of `got - sent` took 900 ms from a Parquet file in milliseconds, and then 20 ms as 20,000 from one in microseconds.
 
@@ -6,9 +6,8 @@
 
 **Cause.** A column records no unit. That fix compares sizes, and 20,000 ms is as likely after 900 ms as 20 ms is.
 
-**Why it stays.** No rule on sizes can tell those apart. The catalog would have to record each load's units, and follow renames, replacements and
-rollbacks with them. That was not tried.
+**Fix.** No rule on sizes can tell those apart. A `long` column now declares its unit as a `format`, and a load converts to it or refuses ([loads](../loads.md)).
 
-**Test.** `testing/bugs/repro/input_unlike_durations_get_two_units.py`, which is expected to fail.
+**Test.** `testing/bugs/repro/input_unlike_durations_get_two_units.py`, and `crates/import/tests/loads.rs`.
 
-**Cost.** None.
+**Cost.** Tables that load Parquet's timestamps into a `long` need that format once.

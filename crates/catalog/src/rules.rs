@@ -30,6 +30,14 @@ pub(crate) fn invalid(error: SpecError) -> Refusal {
 /// Whether `op` may be added to a draft that has made `catalog` so far. `perform` refuses ops on what does not exist.
 pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
     catalog.format.check(op).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    if let Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) = op {
+        require!(
+            catalog.format >= Format::V0_4
+                || !spec.columns.mapped().any(|it| it.kind.is_number() && it.format.is_some()),
+            Invalid,
+            "a long or a double can have a format only after `baton upgrade finish`"
+        );
+    }
     match op {
         Op::FinishUpgrade(format) => {
             require!(

@@ -8,16 +8,11 @@ use anyhow::{Context, bail, ensure};
 use arrow_array::RecordBatch;
 use arrow_schema::{DataType, TimeUnit};
 use baton_api::export::{Frame, csv_lines, json_lines};
-use baton_import::input::{JSON_EXPORT_MARK, PARQUET_EXPORT_MARK};
 use baton_sql::with_arrow_types;
 use baton_types::TIME;
 use bytes::BytesMut;
 use indicatif::ProgressBar;
-use parquet::{
-    arrow::ArrowWriter,
-    basic::Compression,
-    file::{metadata::KeyValue, properties::WriterProperties},
-};
+use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 use serde_json::json;
 use std::{
     collections::BTreeSet,
@@ -63,7 +58,7 @@ impl Format {
 enum Writer<'a> {
     Parquet(Box<ArrowWriter<&'a File>>),
     Csv(&'a File),
-    Ndjson { file: &'a File, is_marked: bool },
+    Ndjson(&'a File),
 }
 
 impl<'a> Writer<'a> {
@@ -71,16 +66,14 @@ impl<'a> Writer<'a> {
     fn new(format: Format, mut file: &'a File, first: &RecordBatch) -> anyhow::Result<Self> {
         let names: Vec<_> = first.schema_ref().fields().iter().map(|field| field.name()).collect();
         ensure!(BTreeSet::from_iter(&names).len() == names.len(), "two columns have the same name; rename one with AS");
-        // A load could not tell it from events by its times: see `PARQUET_EXPORT_MARK`.
+        // A load takes CSV's `NaN` for the double only in an export. If the times do not show that, quotes around their name do.
         let schema = with_arrow_types(first)?.schema();
         let time = schema.field_with_name(TIME).map(|field| field.data_type());
         let is_marked = time.is_ok_and(|it| !matches!(it, DataType::Timestamp(TimeUnit::Millisecond, _)));
         Ok(match format {
             Format::Parquet => {
                 let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-                let mark = is_marked.then(|| vec![KeyValue::new(PARQUET_EXPORT_MARK.into(), None)]);
-                let properties = properties.set_key_value_metadata(mark).build();
-                Self::Parquet(Box::new(ArrowWriter::try_new(file, schema, Some(properties))?))
+                Self::Parquet(Box::new(ArrowWriter::try_new(file, schema, Some(properties.build()))?))
             }
             Format::Csv => {
                 let mut header = Vec::new();
@@ -95,7 +88,7 @@ impl<'a> Writer<'a> {
                 file.write_all(&header)?;
                 Self::Csv(file)
             }
-            Format::Ndjson => Self::Ndjson { file, is_marked },
+            Format::Ndjson => Self::Ndjson(file),
         })
     }
 
@@ -108,13 +101,7 @@ impl<'a> Writer<'a> {
                 }
             }
             Self::Csv(file) => file.write_all(&csv_lines(rows)?)?,
-            Self::Ndjson { file, is_marked: false } => file.write_all(&json_lines(rows)?)?,
-            Self::Ndjson { file, is_marked: true } => {
-                let lines = json_lines(rows)?;
-                let marked =
-                    lines.split_inclusive(|byte| *byte == b'\n').flat_map(|line| [JSON_EXPORT_MARK, &line[1..]]);
-                file.write_all(&marked.collect::<Vec<_>>().concat())?;
-            }
+            Self::Ndjson(file) => file.write_all(&json_lines(rows)?)?,
         }
         Ok(())
     }

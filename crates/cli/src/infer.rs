@@ -20,7 +20,7 @@ use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Parquet, JSON or CSV, here or at s3://, gs:// or az://
+    /// Files or folders of Parquet, JSON or CSV, here or at s3://, gs:// or az://
     #[arg(value_name = "FILE", required_unless_present = "kafka", conflicts_with = "kafka")]
     files: Vec<PathBuf>,
     /// The table's name [default: that of the first file, or of the topic]

@@ -2,14 +2,15 @@
 
 use crate::{
     MAX_RECORD_BYTES,
+    numbers::double_of_float,
     rejection::{Rejection, Result},
-    selection::Place,
+    selection::{FieldPlaces, Place},
     value::Value,
     writer::Writer,
 };
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Float64Array, Int64Array, LargeBinaryArray, LargeStringArray, RecordBatch,
-    StructArray, cast::AsArray,
+    StructArray, cast::AsArray, types::Float32Type,
 };
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{ArrowError, DataType};
@@ -20,7 +21,10 @@ use baton_types::convert::TimeUnit;
 pub const ROW_BYTES: usize = MAX_RECORD_BYTES;
 
 /// Reads one batch, which is held as a single struct column with a field for each of the batch's columns.
-pub struct BatchReader(Column);
+pub struct BatchReader {
+    root: Column,
+    places: FieldPlaces,
+}
 
 struct Column {
     /// The whole array, which is kept only to tell which values are null.
@@ -49,11 +53,11 @@ enum Values {
 
 impl BatchReader {
     pub fn new(batch: &RecordBatch) -> std::result::Result<Self, ArrowError> {
-        Column::new(&StructArray::from(batch.clone())).map(Self)
+        Column::new(&StructArray::from(batch.clone())).map(|root| Self { root, places: FieldPlaces::default() })
     }
 
-    pub fn row(&self, row: usize, to: &mut Writer) -> Result<()> {
-        self.0.read(row, to.selection.root(), to)
+    pub fn row(&mut self, row: usize, to: &mut Writer) -> Result<()> {
+        self.root.read(row, to.selection.root(), &mut self.places, to)
     }
 }
 
@@ -76,6 +80,7 @@ impl Column {
                 Values::Decimals(strings(array)?)
             }
             kind if kind.is_integer() => Values::Longs(longs()?),
+            Float32 => Values::Doubles(array.as_primitive::<Float32Type>().unary(double_of_float)),
             kind if kind.is_floating() => Values::Doubles(cast(array, &Float64)?.as_primitive().clone()),
             Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => {
                 Values::Bytes(cast(array, &LargeBinary)?.as_binary().clone())
@@ -105,7 +110,7 @@ impl Column {
         Ok(Self { array: array.slice(0, array.len()), values })
     }
 
-    fn read(&self, row: usize, place: Place, to: &mut Writer) -> Result<()> {
+    fn read(&self, row: usize, place: Place, places: &mut FieldPlaces, to: &mut Writer) -> Result<()> {
         if !place.is_wanted() {
             return Ok(());
         }
@@ -127,10 +132,13 @@ impl Column {
             Values::Dates(values) => Value::Date(values.value(row) as i32),
             Values::Struct(fields) => {
                 let open = to.open();
-                for (name, field) in fields {
+                // The address of its fields tells this struct from the batch's others.
+                let first =
+                    places.start(to.selection, place.node, fields.as_ptr().addr(), fields.iter().map(|it| &*it.0));
+                for (position, (name, field)) in (first..).zip(fields) {
                     to.name(place, name)?;
-                    let member = to.selection.member(place.node, name.as_bytes()).under(place);
-                    field.read(row, member, to).map_err(|rejection| rejection.within(name))?;
+                    let member = places.get(position).under(place);
+                    field.read(row, member, places, to).map_err(|rejection| rejection.within(name))?;
                 }
                 to.close_object(open, place);
                 return Ok(());
@@ -139,7 +147,7 @@ impl Column {
                 let (open, range) = (to.open(), starts[row]..starts[row + 1]);
                 for (index, item) in (0..).zip(range.clone()) {
                     to.count_values(1)?;
-                    items.read(item, to.selection.element(place, index), to)?;
+                    items.read(item, to.selection.element(place, index), places, to)?;
                 }
                 to.close_array(open, place, range.len() as u32);
                 return Ok(());
@@ -150,7 +158,7 @@ impl Column {
                     let key = to.copy(keys.value(entry).as_bytes())?;
                     let member = to.member(place, key);
                     to.begin_member(&mut open, member)?;
-                    values.read(entry, member, to)?;
+                    values.read(entry, member, places, to)?;
                 }
                 to.close_object(open, place);
                 return Ok(());

@@ -1,13 +1,14 @@
 //! Converts a record's values to the types of the columns that take them.
 
 use crate::{
+    numbers::{MAX_EXACT_WHOLE, is_rounded_as_double, needs_no_time_format},
     rejection::{Rejection, Result},
     value::{Text, Value, children, time_text, write_json},
 };
 use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_types::{
     ColumnType, Interval, Millis,
-    convert::{self, Expected},
+    convert::{self, Expected, TimeUnit},
     json,
     shaping::{Decoding, ValueFormat},
     time,
@@ -16,6 +17,8 @@ use std::borrow::Cow;
 
 /// The initial capacity of the buffer for a nested value's JSON, so that it rarely has to grow.
 const TYPICAL_JSON_BYTES: usize = 512;
+/// PostgreSQL's further words for false and for true.
+const BOOLEAN_WORDS: [[&str; 4]; 2] = [["f", "n", "no", "off"], ["t", "y", "yes", "on"]];
 
 /// A value of a column's stored type.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +58,9 @@ pub fn as_it_is(kind: ColumnType, value: Value) -> Option<Cell> {
         (Value::String(text), ColumnType::String) => Some(Cell::Text(text)),
         (Value::Long(long), ColumnType::Long) => Some(Cell::Long(long)),
         (Value::Long(time), ColumnType::Timestamp) if Interval::ALL.contains(time) => Some(Cell::Long(time)),
-        (Value::Long(long), ColumnType::Double) => Some(Cell::Double(long as f64)),
+        (Value::Long(long), ColumnType::Double) if long.unsigned_abs() <= MAX_EXACT_WHOLE => {
+            Some(Cell::Double(long as f64))
+        }
         (Value::Double(double), ColumnType::Double) => Some(Cell::Double(double)),
         (Value::Boolean(boolean), ColumnType::Boolean) => Some(Cell::Long(boolean.into())),
         (Value::Null, _) => Some(Cell::Null),
@@ -64,23 +69,29 @@ pub fn as_it_is(kind: ColumnType, value: Value) -> Option<Cell> {
 }
 
 impl Input {
-    /// Whether the numbers that it takes for milliseconds are noted, since they may be meant otherwise. A load can still
-    /// refuse them when it has seen all.
-    pub fn notes_numbers(&self) -> bool {
-        self.provenance == Provenance::Load && self.kind == ColumnType::Timestamp && self.format.is_none()
+    /// Whether [`as_it_is`] gives its cells. Otherwise a number's meaning as a time must be looked at.
+    pub fn takes_values_as_they_are(&self) -> bool {
+        self.kind != ColumnType::Timestamp || (self.format.is_none() && self.provenance != Provenance::Load)
     }
 
     /// Converts the value that starts at `tokens[0]` to the column's type. New texts are appended to `scratch`.
     pub fn convert(&self, tokens: &[Value], record: &[u8], scratch: &mut Vec<u8>) -> Result<Cell> {
-        let is_formatted_time = self.kind == ColumnType::Timestamp && self.format.is_some();
         if let Some(cell) =
-            as_it_is(self.kind, tokens[0]).filter(|cell| !is_formatted_time || matches!(cell, Cell::Null))
+            as_it_is(self.kind, tokens[0]).filter(|cell| self.takes_values_as_they_are() || matches!(cell, Cell::Null))
         {
             return Ok(cell);
         }
+        if self.provenance == Provenance::Load
+            && matches!(self.kind, ColumnType::Double | ColumnType::DoubleArray)
+            && tokens
+                .iter()
+                .any(|it| !matches!(it, Value::Double(_)) && is_rounded_as_double(&text_of(*it, record, scratch)))
+        {
+            return Err(Rejection::new("a double would round this whole number; make the column a long or a string"));
+        }
         if self.decoding >= Decoding::V0_3_1 {
             match self.kind {
-                ColumnType::Long if matches!(tokens[0], Value::FarTime(_)) => {
+                ColumnType::Long if matches!(tokens[0], Value::FarTime(_)) && self.unit().is_none() => {
                     return Err(Rejection::expected("a time from 1678 to 2261, whose nanoseconds fit a long"));
                 }
                 ColumnType::Long | ColumnType::Timestamp | ColumnType::Date => {}
@@ -103,12 +114,18 @@ impl Input {
         let text = || text_of(value, record, scratch);
         let cell = match (self.kind, value) {
             (ColumnType::String, _) => self.string(value, record, scratch).map(Cell::Text),
-            (ColumnType::Long, Value::Time(count, _) | Value::FarTime(count)) => Ok(Cell::Long(count)),
+            (ColumnType::Long, Value::Time(count, unit)) => self.count_of_time(count, unit).map(Cell::Long),
+            (ColumnType::Long, Value::FarTime(count)) => self.count_of_time(count, TimeUnit::Micro).map(Cell::Long),
+            (ColumnType::Long, Value::Date(days)) if self.unit().is_some() => {
+                self.count_of_time(Millis::from(days) * time::DAY, TimeUnit::Milli).map(Cell::Long)
+            }
             (ColumnType::Long, Value::Date(number) | Value::Symbol(_, number)) => Ok(Cell::Long(number.into())),
-            (ColumnType::Long, _) => convert::long(&text()).map(Cell::Long),
-            (ColumnType::Double, _) => self.double(&text()).map(Cell::Double),
+            (ColumnType::Long, _) => self.plain_number(value, text()).and_then(|it| convert::long(&it)).map(Cell::Long),
+            (ColumnType::Double, _) => {
+                self.plain_number(value, text()).and_then(|it| self.double(&it)).map(Cell::Double)
+            }
             (ColumnType::Boolean, Value::Long(bit @ (0 | 1))) => Ok(Cell::Long(bit)),
-            (ColumnType::Boolean, _) => convert::boolean(&text()).map(|boolean| Cell::Long(boolean.into())),
+            (ColumnType::Boolean, _) => self.boolean(&text()).map(|boolean| Cell::Long(boolean.into())),
             _ => self.time(value, text).and_then(|time| self.checked_time(time)).map(Cell::Long),
         };
         cell.map_err(Rejection::expected)
@@ -144,10 +161,48 @@ impl Input {
         Ok(())
     }
 
-    /// A load also takes the words with which an export writes the doubles that JSON has no numbers for.
+    fn unit(&self) -> Option<TimeUnit> {
+        if let Some(ValueFormat::Epoch(unit)) = self.format { Some(unit) } else { None }
+    }
+
+    /// What a long column stores of a time. Files of one table often differ in their units, so a load needs the column's.
+    fn count_of_time(&self, count: i64, unit: TimeUnit) -> std::result::Result<i64, Expected> {
+        let nanos = |unit: TimeUnit| i128::from(unit.millis(1_000_000));
+        match self.unit() {
+            Some(wanted) => (i128::from(count) * nanos(unit))
+                .div_euclid(nanos(wanted))
+                .try_into()
+                .map_err(|_| "a time whose count in the column's unit fits a long"),
+            None if self.provenance == Provenance::Load => Err(
+                "a number, not a time; make the column a timestamp, or give it the format epoch_s, epoch_ms, epoch_us or epoch_ns",
+            ),
+            None => Ok(count),
+        }
+    }
+
+    /// Applies a number's `format` to the text of a string. The record's own numbers have no separators.
+    fn plain_number<'a>(&self, value: Value, text: Cow<'a, str>) -> std::result::Result<Cow<'a, str>, Expected> {
+        match (&self.format, value) {
+            (Some(ValueFormat::Number(sign)), Value::String(_) | Value::Bytes(_)) => {
+                sign.plain(&text).map(Cow::Owned).ok_or("a number in the column's format")
+            }
+            _ => Ok(text),
+        }
+    }
+
+    /// A load also takes the words for the doubles that JSON has no numbers for, such as `inf` and `NaN`.
     fn double(&self, text: &str) -> std::result::Result<f64, Expected> {
-        convert::double(text).or_else(|expected| {
-            json::to_double(text).filter(|it| !it.is_finite() && self.provenance == Provenance::Load).ok_or(expected)
+        convert::double(text).or_else(|expected| match text.parse() {
+            Ok(word) if self.provenance == Provenance::Load && text.ends_with(char::is_alphabetic) => Ok(word),
+            _ if text.contains(',') => Err("a number without commas; give the column the format 1,234.5 or 1.234,5"),
+            _ => Err(expected),
+        })
+    }
+
+    fn boolean(&self, text: &str) -> std::result::Result<bool, Expected> {
+        convert::boolean(text).or_else(|expected| {
+            let found = BOOLEAN_WORDS.iter().position(|words| words.iter().any(|it| it.eq_ignore_ascii_case(text)));
+            found.filter(|_| self.decoding >= Decoding::V0_4).map(|bit| bit == 1).ok_or(expected)
         })
     }
 
@@ -176,13 +231,25 @@ impl Input {
         match (value.time(), &self.format, value) {
             (Some(time), ..) => Ok(time),
             (_, Some(ValueFormat::Epoch(unit)), Value::Long(count)) => Ok(unit.millis(count)),
-            (_, Some(ValueFormat::Epoch(unit)), _) => unit.read(&text()).ok_or("a number, as the column's format says"),
+            (_, Some(ValueFormat::Epoch(unit)), _) => {
+                let text = text();
+                let is_text = || self.decoding >= Decoding::V0_4 && convert::double(&text).is_err();
+                let as_text = || convert::time_of_text_by(self.decoding, &text).ok().filter(|_| is_text());
+                unit.read(&text).or_else(as_text).ok_or("a number, as the column's format says")
+            }
             (_, Some(ValueFormat::Pattern(pattern)), _) => {
                 let is_strict = self.decoding >= Decoding::V0_3_1;
                 let time = if is_strict { pattern.read_strictly(&text()) } else { pattern.read(&text(), None) };
                 time.ok_or("a time in the column's format")
             }
-            (_, _, Value::Long(_) | Value::Double(_) | Value::Decimal(_)) => convert::time_of_number(&text()),
+            (_, _, Value::Long(time)) if needs_no_time_format(time) => Ok(time),
+            (_, _, Value::Long(_) | Value::Double(_) | Value::Decimal(_)) => match convert::time_of_number(&text()) {
+                time if self.provenance != Provenance::Load || time.is_ok_and(needs_no_time_format) => time,
+                _ => Err(
+                    "the milliseconds of a time from 1990 to 2199; for another number, give the column a format such as \
+                          epoch_s, epoch_ms or yyyyMMdd, or write the time as in 2027-01-04T08:00:00Z",
+                ),
+            },
             _ => convert::time_of_text_by(self.decoding, &text()),
         }
     }
@@ -193,15 +260,6 @@ impl Input {
             time if self.kind == ColumnType::Date && !time::is_date(time) => Err("a date, without a time of day"),
             time => Ok(time),
         }
-    }
-}
-
-/// Whether `value` is that very number, and no time or text.
-pub fn is_number(value: Value, number: i64, record: &[u8], scratch: &[u8]) -> bool {
-    match value {
-        Value::Long(long) => long == number,
-        Value::Double(_) | Value::Decimal(_) => convert::long(&text_of(value, record, scratch)) == Ok(number),
-        _ => false,
     }
 }
 

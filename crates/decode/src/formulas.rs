@@ -7,7 +7,6 @@ use crate::{
     cell::{Cell, Input},
     rejection::{Rejection, Result},
     stage::Stage,
-    time_uses::TimeUse,
     value::{MOST_ALLOWANCE_BYTES, Text},
 };
 use arrow_array::{
@@ -116,43 +115,6 @@ impl Formulas {
     #[inline]
     pub fn stored_cells(&self, row: usize) -> impl Iterator<Item = (usize, Cell)> {
         self.formulas.iter().zip(&self.results).filter_map(move |(it, cells)| Some((it.target?.1?, cells[row])))
-    }
-
-    /// The row's computed times and dates that are stored.
-    pub fn stored_times(&self, row: usize) -> impl Iterator<Item = i64> {
-        self.formulas.iter().zip(&self.results).filter_map(move |(it, cells)| match (it.target?, cells[row]) {
-            ((_, Some(_)), Cell::Long(time)) if it.value.kind().stored() == ColumnType::Timestamp => Some(time),
-            _ => None,
-        })
-    }
-
-    /// The formulas of stored columns, and the `where`, that would go wrong if the input's times were in fact seconds. Those
-    /// that only pass such a time on are not among them, since [`Self::stored_times`] shows what they did.
-    pub fn relying_on(&self, input: usize) -> Vec<usize> {
-        let mut uses: Vec<TimeUse> = Vec::new();
-        for formula in &self.formulas {
-            let of_column = |name: &str| {
-                let operand = &formula.operands[Scan::result_position(name).expect("it is bound")];
-                let used = match operand.value {
-                    Located::Input(it) if it == input => TimeUse::Kept,
-                    Located::Input(_) => TimeUse::Unread,
-                    Located::Formula(earlier) => uses[earlier],
-                };
-                if operand.bucket.is_some() { used.derived() } else { used }
-            };
-            uses.push(TimeUse::of(&formula.value, &of_column));
-        }
-        let least = if uses.contains(&TimeUse::Converted) { TimeUse::Count } else { TimeUse::Tested };
-        let relies = |position: &usize| {
-            (least..TimeUse::Converted).contains(&uses[*position])
-                && self.formulas[*position].target.is_none_or(|(_, field)| field.is_some())
-        };
-        (0..uses.len()).filter(relies).collect()
-    }
-
-    /// Whether the formula gave the row a value. The `where` has done so for every row that is kept.
-    pub fn has_result(&self, formula: usize, row: usize) -> bool {
-        self.formulas[formula].target.is_none() || !matches!(self.results[formula][row], Cell::Null)
     }
 
     /// Computes the staged rows' columns, filters the rows, and rejects the records for which that fails. Once

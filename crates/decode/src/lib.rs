@@ -17,6 +17,7 @@ mod cell;
 mod formulas;
 mod json;
 mod key_values;
+mod numbers;
 mod protobuf;
 mod references;
 mod registry;
@@ -25,15 +26,15 @@ mod schema;
 mod selection;
 mod shaper;
 mod stage;
-mod time_uses;
 mod value;
 mod writer;
 
 pub use json::is_meant_as_json;
 pub use key_values::Wrapper;
+pub use numbers::{MAX_EXACT_WHOLE, double_of_float, needs_no_time_format};
 pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;
-pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema};
+pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema, without_schema_id};
 pub use shaper::{Numbering, Outcome, Record, Shaper, push_json};
 pub use value::most_memory;
 

@@ -102,6 +102,12 @@ pub fn schema_id(record: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(id))
 }
 
+/// JSON describes itself, so the id that Confluent's serialiser writes before it is of no use.
+#[inline]
+pub fn without_schema_id(record: &[u8]) -> &[u8] {
+    if schema_id(record).is_some() { &record[PREFIX_BYTES..] } else { record }
+}
+
 /// Chooses the decoder for a source: by each record's schema id if the source has a registry, by the table file's
 /// schema if there is one, and otherwise JSON.
 pub fn decoder(source: &Source, schemas: &Schemas, decoding: Decoding) -> Result<Box<dyn Decoder>, SpecError> {
@@ -109,7 +115,9 @@ pub fn decoder(source: &Source, schemas: &Schemas, decoding: Decoding) -> Result
         return Ok(Box::new(ByRegistry::new(source.format, schemas, decoding)));
     }
     let compile = || Some(Schema::parse(source.format, &SchemaText::of(source)?));
-    let Some(schema) = schemas.of_source.clone().or_else(compile) else { return Ok(Box::<JsonDecoder>::default()) };
+    let Some(schema) = schemas.of_source.clone().or_else(compile) else {
+        return Ok(Box::new(JsonDecoder::for_kafka(decoding)));
+    };
     Ok(match schema.map_err(|why| SpecError(format!("source.schema: {why}")))? {
         Schema::Avro(schema) => Box::new(AvroDecoder::new(schema)),
         Schema::Protobuf(schema) if schema.lacks_common_types => {

@@ -3,11 +3,11 @@
 use crate::cell::Input;
 use baton_types::{
     ColumnType,
-    shaping::{Decoding, PathStep},
+    shaping::{Decoding, FieldNames, Found, PathStep},
 };
 use hashbrown::HashMap;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId(u32);
 
 impl NodeId {
@@ -24,7 +24,7 @@ impl NodeId {
 /// A position in a record that some path leads to or through.
 #[derive(Default)]
 pub struct Node {
-    members: HashMap<Box<[u8]>, NodeId>,
+    members: FieldNames<NodeId>,
     elements: Vec<(u32, NodeId)>,
     /// The inputs that take the value here.
     pub inputs: Vec<usize>,
@@ -38,7 +38,7 @@ pub struct Node {
     /// The node's position on the path of `explode`, if it lies on that path. Each element of an array here is then
     /// read as if it were the node's value.
     pub explode_depth: Option<usize>,
-    /// The input here, if there is just one and it has no `format`.
+    /// The input here, if there is just one and it takes values as they are.
     only_input: Option<(u16, ColumnType)>,
     pub is_key_value_list: bool,
 }
@@ -70,13 +70,21 @@ pub struct Place {
     pub explodes: bool,
     /// A second value here need not overwrite all that the first gave, so that has to be withdrawn.
     pub withdraws: bool,
+    /// The member is not wanted by its own name, but may stand in for one that is: see [`FieldNames`].
+    pub may_stand_in: bool,
     /// Set if all that a value here needs is to become a cell of this input, which is the usual case.
     pub only_input: Option<(u16, ColumnType)>,
 }
 
 impl Place {
-    pub const UNWANTED: Self =
-        Self { node: NodeId::NONE, keeps_all: false, explodes: false, withdraws: false, only_input: None };
+    pub const UNWANTED: Self = Self {
+        node: NodeId::NONE,
+        keeps_all: false,
+        explodes: false,
+        withdraws: false,
+        may_stand_in: false,
+        only_input: None,
+    };
     pub const ALL: Self = Self { keeps_all: true, ..Self::UNWANTED };
 
     #[inline(always)]
@@ -117,10 +125,10 @@ impl Selection {
 
     /// The child of `parent` that `step` leads to, which is added if it is new.
     fn child(&mut self, parent: NodeId, step: &PathStep) -> NodeId {
-        let new = NodeId(self.nodes.len() as u32);
+        let (new, decoding) = (NodeId(self.nodes.len() as u32), self.decoding);
         let parent = self.node_mut(parent);
         let child = match step {
-            PathStep::Member(name) => *parent.members.entry(name.as_bytes().into()).or_insert(new),
+            PathStep::Member(name) => parent.members.add(name, new, decoding),
             PathStep::Element(index) => parent.element(*index).unwrap_or_else(|| {
                 parent.elements.push((*index, new));
                 new
@@ -143,7 +151,7 @@ impl Selection {
         node.inputs.push(input);
         node.is_whole |= column.kind.is_nested();
         node.only_input = u16::try_from(input).ok().zip(Some(column.kind));
-        node.only_input.take_if(|_| node.inputs.len() > 1 || column.format.is_some() || column.notes_numbers());
+        node.only_input.take_if(|_| node.inputs.len() > 1 || !column.takes_values_as_they_are());
     }
 
     pub fn add_key_value_list(&mut self, path: &[PathStep]) {
@@ -181,6 +189,7 @@ impl Selection {
             keeps_all: node.is_whole,
             explodes,
             withdraws,
+            may_stand_in: false,
             only_input: node.only_input.filter(|_| !explodes),
         }
     }
@@ -189,11 +198,26 @@ impl Selection {
         self.place(NodeId::ROOT)
     }
 
-    /// The place of the member `name`. The caller must still apply [`Place::under`]; without that the result depends
-    /// only on the node and the name, so decoders can cache it.
+    /// The place of a map's entry, whose key must match exactly. The caller must still apply [`Place::under`] to this place
+    /// and to those of fields; without that they depend only on the node and the names, so decoders can cache them.
     #[inline]
-    pub fn member(&self, parent: NodeId, name: &[u8]) -> Place {
-        self.node(parent).members.get(name).map_or(Place::UNWANTED, |id| self.place(*id))
+    pub fn member(&self, parent: NodeId, key: &[u8]) -> Place {
+        self.node(parent).members.exactly(key).map_or(Place::UNWANTED, |id| self.place(id))
+    }
+
+    /// The place of a field in an object whose other fields are not known yet.
+    #[inline]
+    pub fn field(&self, parent: NodeId, name: &[u8], buffer: &mut Vec<u8>) -> Place {
+        match self.node(parent).members.find(name, buffer) {
+            Some(Found::Exactly(id)) => self.place(id),
+            found => Place { may_stand_in: found.is_some(), ..Place::UNWANTED },
+        }
+    }
+
+    /// The places of all of an object's fields.
+    pub fn fields<'a>(&self, parent: NodeId, names: impl Iterator<Item = &'a [u8]>) -> Vec<Place> {
+        let ids = self.node(parent).members.resolve(names);
+        ids.into_iter().map(|id| id.map_or(Place::UNWANTED, |id| self.place(id))).collect()
     }
 
     #[inline]
@@ -229,7 +253,7 @@ impl FieldPlaces {
     ) -> usize {
         *self.starts.entry((node, record)).or_insert_with(|| {
             let start = self.places.len();
-            self.places.extend(names.map(|name| selection.member(node, name.as_bytes())));
+            self.places.extend(selection.fields(node, names.map(str::as_bytes)));
             start
         })
     }

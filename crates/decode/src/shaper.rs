@@ -19,17 +19,12 @@ use baton_types::{
     Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
-    time::DAY,
-    time_numbers::TimeNumbers,
 };
-use std::collections::BTreeMap;
 
 /// Records are staged until they have this many rows, or bytes, and are then evaluated and stored together. More would not
 /// stay in the processor's cache.
 const BATCH_ROWS: usize = 128;
 const BATCH_BYTES: usize = 1 << 20;
-/// A computed time that is this near the number that was read may have been rounded or shifted, but not converted.
-const SAME_TIME_MILLIS: u64 = 366 * DAY as u64;
 
 /// One record to decode, with what is known of it besides its payload.
 #[derive(Clone, Copy)]
@@ -99,10 +94,6 @@ struct Table {
     accepted: RowBuffer,
     /// If not, all rows of a record have its offset.
     is_numbered: bool,
-    /// By input.
-    taken_for_millis: BTreeMap<usize, TimeNumbers>,
-    /// By input: see [`Formulas::relying_on`]. It is empty unless the input's numbers are noted.
-    relying_on: Vec<Vec<usize>>,
 }
 
 impl Shaper {
@@ -131,13 +122,6 @@ impl Shaper {
         self.table.stage.spares_other_rows = numbering == Numbering::ReadableElements;
         self.table.stage.is_lazy = numbering == Numbering::ReadableElements;
         self
-    }
-
-    /// The numbers of a load that were stored as milliseconds for lack of a `format`, since the last call. They come by the
-    /// path that has them.
-    pub fn taken_for_millis(&mut self) -> impl Iterator<Item = (&str, TimeNumbers)> {
-        let Table { inputs, taken_for_millis, .. } = &mut self.table;
-        std::mem::take(taken_for_millis).into_iter().map(|(input, numbers)| (&*inputs[input].label, numbers))
     }
 
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
@@ -187,7 +171,7 @@ impl Shaper {
         batch: &RecordBatch,
         mut report: impl FnMut(usize, Outcome),
     ) -> std::result::Result<(), arrow_schema::ArrowError> {
-        let reader = BatchReader::new(batch)?;
+        let mut reader = BatchReader::new(batch)?;
         let (records, mut decode) =
             (vec![Record::of(&[]); batch.num_rows()], |row, to: &mut Writer| reader.row(row, to));
         self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &|| false, &mut decode, &mut report);
@@ -244,11 +228,7 @@ impl Table {
         let fields = columns.iter().map(field_as_read).collect();
         let time = columns.iter().position(|it| it.name == TIME).ok_or(SpecError(format!("there is no {TIME}")))?;
         let (time, time_label) = (formulas.locate(time), inputs[time].label.clone());
-        let relying_on = |(position, input): (usize, &Input)| {
-            if input.notes_numbers() { formulas.relying_on(position) } else { Vec::new() }
-        };
         Ok(Self {
-            relying_on: inputs.iter().enumerate().map(relying_on).collect(),
             inputs,
             decoding,
             fields,
@@ -260,7 +240,6 @@ impl Table {
             stage: Stage::default(),
             accepted: RowBuffer::for_rows(rows),
             is_numbered: false,
-            taken_for_millis: BTreeMap::new(),
         })
     }
 
@@ -379,18 +358,6 @@ impl Table {
             }
             for (field, cell) in self.formulas.stored_cells(row) {
                 to.set(field, value_of(cell));
-            }
-            if !stage.plain_numbers.is_empty() {
-                for &(input, cell) in stage.cells_of(row) {
-                    if let Cell::Long(number) = cell
-                        && stage.plain_numbers.contains(&(input, number))
-                        && (self.fields[input].is_some()
-                            || self.relying_on[input].iter().any(|it| self.formulas.has_result(*it, row))
-                            || self.formulas.stored_times(row).any(|it| it.abs_diff(number) <= SAME_TIME_MILLIS))
-                    {
-                        self.taken_for_millis.entry(input).or_default().add(number);
-                    }
-                }
             }
             let element = (row - staged.start) as u64;
             to.end_row(Offset(record.offset.0 + if self.is_numbered { element } else { 0 }), element);

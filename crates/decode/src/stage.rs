@@ -30,8 +30,6 @@ pub struct Stage {
     pub tokens: Vec<Value>,
     /// The scopes of the record that is being read. Each scope comes after those inside it.
     pub scopes: Vec<Scope>,
-    /// The times that were written as plain numbers, each with its input: see [`crate::cell::Input::notes_numbers`].
-    pub plain_numbers: hashbrown::HashSet<(usize, i64)>,
     /// While a record is exploded: its cells as they were read, and those of the values around the current scope.
     unexploded: Vec<(usize, Cell)>,
     outer: Vec<(usize, Cell)>,
@@ -69,7 +67,6 @@ impl Stage {
         self.rows.clear();
         self.cells.clear();
         self.faults.clear();
-        self.plain_numbers.clear();
     }
 
     /// Ends the record whose cells start at `first_cell`, and which was read with this outcome.
@@ -77,7 +74,8 @@ impl Stage {
     pub fn end_record(&mut self, first_cell: usize, read: Result<()>, is_exploded: bool, mut allowance: Allowance) {
         let first_row = self.rows.len();
         let staged = read.and_then(|()| {
-            if is_exploded {
+            // A record of several objects has a scope for each.
+            if is_exploded || !self.scopes.is_empty() {
                 return self.explode(first_cell, &mut allowance);
             }
             self.end_row(first_cell);

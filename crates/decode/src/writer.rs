@@ -1,7 +1,7 @@
 //! What a decoder hands a record's values to. Each becomes a cell at once, for every column that takes it.
 
 use crate::{
-    cell::{Cell, Input, as_it_is, is_number},
+    cell::{Cell, Input, as_it_is},
     rejection::{Rejection, Result},
     selection::{NodeId, Place, Selection},
     stage::{Scope, Stage},
@@ -55,12 +55,6 @@ impl Writer<'_> {
         for &input in &self.selection.node(node).inputs {
             let tokens = if scalar.is_some() { scalar.as_slice() } else { &self.stage.tokens[token..] };
             let converted = self.inputs[input].convert(tokens, self.record, &mut self.stage.scratch);
-            if self.inputs[input].notes_numbers()
-                && let Ok(Cell::Long(time)) = converted
-                && is_number(tokens[0], time, self.record, &self.stage.scratch)
-            {
-                self.stage.plain_numbers.insert((input, time));
-            }
             self.add_cell(input, converted);
         }
     }
@@ -74,7 +68,7 @@ impl Writer<'_> {
     }
 
     #[inline(always)]
-    fn here(&self) -> Open {
+    pub fn here(&self) -> Open {
         Open { token: self.stage.tokens.len(), cell: self.stage.cells.len(), scope: self.stage.scopes.len(), seen: 0 }
     }
 
@@ -82,10 +76,19 @@ impl Writer<'_> {
     #[inline(always)]
     fn end_scope(&mut self, node: NodeId, start: Open) {
         if let Some(depth) = self.selection.node(node).explode_depth {
-            let inner_scopes = self.stage.scopes.len() - start.scope;
-            let is_row = depth + 1 == self.selection.exploded_depths();
-            self.stage.scopes.push(Scope { cells: start.cell..self.stage.cells.len(), inner_scopes, is_row });
+            self.add_scope(start, depth + 1 == self.selection.exploded_depths());
         }
+    }
+
+    #[inline(always)]
+    fn add_scope(&mut self, start: Open, is_row: bool) {
+        let inner_scopes = self.stage.scopes.len() - start.scope;
+        self.stage.scopes.push(Scope { cells: start.cell..self.stage.cells.len(), inner_scopes, is_row });
+    }
+
+    /// Ends one of several events in a record. Each gives the rows that it would give as a record of its own.
+    pub fn end_event(&mut self, start: Open) {
+        self.add_scope(start, self.selection.exploded_depths() == 0);
     }
 
     /// Charges the allowance for `count` values, which may take no bytes in the record.
@@ -116,14 +119,19 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Writes a member's name that comes from the record, and returns the member's place. A decoder calls this before
-    /// it writes the member's value.
+    /// As [`Self::name`], for a name that comes from the record.
     #[inline]
-    pub fn member(&mut self, object: Place, name: Text) -> Place {
+    pub fn name_in_record(&mut self, object: Place, name: Text) {
         if object.keeps_all {
             self.stage.tokens.push(Value::Name(name));
         }
-        self.selection.member(object.node, self.bytes(name)).under(object)
+    }
+
+    /// Writes the key of a map's entry, and returns the entry's place. A decoder calls this before it writes the value.
+    #[inline]
+    pub fn member(&mut self, object: Place, key: Text) -> Place {
+        self.name_in_record(object, key);
+        self.selection.member(object.node, self.bytes(key)).under(object)
     }
 
     /// Makes the last value count if `object` names a member twice. A decoder calls this before it writes the value.

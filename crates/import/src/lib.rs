@@ -5,8 +5,6 @@
 //!                       └─────► `baton load`
 //! ```
 
-pub mod doubts;
-pub mod durations;
 pub mod infer;
 pub mod input;
 pub mod sample;

@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::ensure;
 use arrow_array::RecordBatch;
-use baton_decode::{Outcome, Record, Rejection, Schemas, Shaper, records_as_json};
+use baton_decode::{Outcome, Record, Rejection, Schemas, Shaper, records_as_json, without_schema_id};
 use baton_scan::run_here;
 use baton_segment::{Rows, Split};
 use baton_types::{
@@ -15,7 +15,7 @@ use baton_types::{
     shaping::{Decoding, Envelope},
 };
 use bytes::Bytes;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 use std::{ops::ControlFlow, sync::Arc};
 
 /// How much of a text file is in a sample, after decompression.
@@ -98,8 +98,13 @@ impl Sample {
             Self::Topic { source, schemas, records } => {
                 ensure!(hints.fixed_time.is_none(), "a fixed time is for files; records can have Kafka's time");
                 let mut first_problem = None;
-                for event in records_as_json(source, schemas, records.iter().map(|(payload, _)| &payload[..]))? {
-                    let added = event.map_err(anyhow::Error::from).and_then(|it| Ok(profile.add_json(it.as_bytes())?));
+                let payloads =
+                    records.iter().map(|(it, _)| if source.format.is_json() { without_schema_id(it) } else { it });
+                for record in records_as_json(source, schemas, payloads)? {
+                    let added = record.map_err(anyhow::Error::from).and_then(|text| {
+                        let mut events = serde_json::Deserializer::from_str(&text).into_iter::<&RawValue>();
+                        Ok(events.try_for_each(|event| profile.add_json(event?.get().as_bytes()))?)
+                    });
                     first_problem = first_problem.or(added.err());
                 }
                 if let Some(problem) = first_problem.filter(|_| profile.records() == 0) {
@@ -139,14 +144,10 @@ impl Sample {
     /// Shows what the table would store. The records are shaped and written as in an ingester or a load, and are then
     /// read back by a scan.
     pub fn preview(&self, spec: &TableSpec) -> anyhow::Result<Preview> {
-        self.stored_rows(spec, Some(SHOWN_ROWS))
-    }
-
-    pub(crate) fn stored_rows(&self, spec: &TableSpec, limit: Option<u64>) -> anyhow::Result<Preview> {
         let (rows, tally) = self.shape(spec)?;
         let stored = |it: &Column| Expr::Column(Column { name: it.name.clone(), kind: it.kind.stored() });
         let output = Output::Rows(spec.columns.iter().map(stored).collect());
-        let top = limit.map(|_| Top { order: Vec::new(), limit });
+        let top = Some(Top { order: Vec::new(), limit: Some(SHOWN_ROWS) });
         let scan = Scan { filter: Filter::TRUE, output, top, sieve: None };
         let files = rows.write(&Split::default())?.into_iter().map(|file| baton_scan::Input::whole(file, 0));
         let (partial, _) = run_here(&scan, &files.collect::<Vec<_>>(), Default::default())?;
@@ -158,7 +159,7 @@ impl Sample {
         let (mut rows, mut tally) = (Rows::new(spec), Tally::default());
         match self {
             Self::File { input, .. } if input.format() == Format::Parquet => {
-                let batch = input.first_rows(TRIED_RECORDS)?;
+                let batch = input.with_folder_columns(input.first_rows(TRIED_RECORDS)?)?;
                 Shaper::for_loads(spec, &rows)?.push_batch(&mut rows, &batch, |_, outcome| _ = tally.add(outcome))?;
             }
             Self::File { input, is_whole, nulls } => {

@@ -6,11 +6,11 @@ use arrow_schema::{DataType, Field};
 use baton_decode::{Record, Shaper};
 use baton_import::{
     infer::{Hints, Profile, propose},
-    input::{Input, NullMarkers, Source},
+    input::{Binding, Input, NullMarkers, Source},
     sample::Sample,
 };
 use baton_segment::Rows;
-use baton_types::{TableSpec, time};
+use baton_types::{TableSpec, convert::LIKELY_TIMES, time};
 use serde_json::Value;
 use std::{io::Write, ops::ControlFlow, sync::Arc};
 
@@ -57,6 +57,17 @@ fn a_column_gets_the_narrowest_type_that_loses_nothing() {
         ("+4930123", "string"),
         ("true|FALSE", "boolean"),
         ("true|2", "string"),
+        ("t|f|", "boolean"),
+        ("f|f", "string"),
+        ("1.5|inf|-inf|Infinity", "double"),
+        ("1,249.50|99.99", "double 1,234.5"),
+        ("1,249|99|-1,000,000", "long 1,234.5"),
+        ("1.249,50|99,99", "double 1.234,5"),
+        ("1\u{a0}249,50|99,99", "double 1.234,5"),
+        ("1,249.50|1.249,50", "string"),
+        ("1,249|007", "string"),
+        ("1\u{a0}200|−3", "long 1,234.5"),
+        ("555 123 456", "string"),
         ("1799049600|1799049601", "long"),
         ("2027-01-04|NULL", "date"),
         ("2027-01-04|2027-01-04 00:00:00", "timestamp"),
@@ -177,10 +188,10 @@ fn exploded_elements_that_are_not_objects_are_kept() {
 }
 
 #[test]
-fn points_that_may_separate_thousands_stay_text() {
+fn points_that_may_separate_thousands_make_no_fractions() {
     for (delimiter, beside, cells, expected) in [
-        (';', "19,99|-|k.A.", "1.253|2.001|3.999", "string"),
-        (';', "+3,10 EUR|3,-|4", "1.253|2.001|3.999", "string"),
+        (';', "19,99|-|k.A.", "1.253|2.001|3.999", "long 1.234,5"),
+        (';', "+3,10 EUR|3,-|4", "1.253|2.001|3.999", "long 1.234,5"),
         (';', "19,99|2,50|3", "1.253|0.001|3.999", "double"),
         (';', "[1,2]|[3,4]|[5,6]", "1.253|2.001|3.999", "double"),
         (';', "a|b|c", "1.250|980|3.999", "string"),
@@ -366,26 +377,29 @@ fn text_for_json_or_an_array_is_read_alike_from_csv_and_parquet() {
     }
 }
 
+fn is_doubted(spec: &TableSpec, fields: &str) -> bool {
+    Binding::new(spec, fields.split(',').map(String::from)).doubt().is_some()
+}
+
 #[test]
 fn a_file_is_doubted_only_if_it_may_hold_rows_that_shaping_would_change() {
-    let (export, events) = ("__time,n\n1970-01-01T00:00:00.000Z,1\n", "__time,n\n0,1\n");
     let helper = r#"{"name": "h", "type": "long", "stored": false}"#;
     for (column, source, doubts) in [
         ("}".into(), r#""where": "n > 0""#, [false, false]),
         (r#", "from": "a.n"}"#.into(), "", [true, true]),
-        (r#", "from": "n.inner"}"#.into(), "", [true, false]),
-        (r#", "as": "n * 2"}"#.into(), "", [true, false]),
-        (format!(r#", "as": "h"}}, {helper}"#), "", [true, true]),
+        (r#", "from": "h"}"#.into(), "", [true, false]),
+        (r#", "from": "n.inner"}"#.into(), "", [true, true]),
+        (r#", "as": "n * 2"}"#.into(), "", [true, true]),
+        (r#", "format": "1.234,5"}"#.into(), "", [true, true]),
+        (format!(r#", "as": "h"}}, {helper}"#), "", [true, false]),
         (format!("}}, {helper}"), r#""where": "h > 0""#, [true, false]),
-        ("}".into(), r#""explode": "n""#, [true, false]),
+        ("}".into(), r#""explode": "n""#, [true, true]),
     ] {
         let columns = format!(r#"{{"name": "__time", "type": "timestamp"}}, {{"name": "n", "type": "long"{column}"#);
-        let spec = format!(r#"{{"name": "t", "columns": [{columns}], "source": {{{source}}}}}"#);
-        let is_doubted = |text: &'static str| {
-            let input = Input::open("a.csv".into(), Source::memory(text.into()), None).unwrap();
-            input.fields().unwrap().doubt(&TableSpec::from_json(&spec).unwrap()).is_some()
-        };
-        assert_eq!([export, events].map(is_doubted), doubts, "{spec}");
+        let text = format!(r#"{{"name": "t", "columns": [{columns}], "source": {{{source}}}}}"#);
+        let spec = TableSpec::from_json(&text).unwrap();
+        assert_eq!(["__time,n", "__time,n,h"].map(|fields| is_doubted(&spec, fields)), doubts, "{text}");
+        assert_eq!(is_doubted(&spec, "__TIME,N,note"), doubts[0], "{text}");
     }
 }
 
@@ -395,11 +409,9 @@ fn an_export_is_doubted_after_one_of_its_columns_was_dropped_or_renamed() {
         let columns = r#"{"name": "__time", "type": "timestamp"}, {"name": "n", "type": "long", "as": "n * 2"}"#;
         TableSpec::from_json(&format!(r#"{{"name": "t", "columns": [{columns}{other}]}}"#)).unwrap()
     };
-    let export = Source::memory("__time,n,a\n1970-01-01T00:00:00.000Z,2,1\n".into());
-    let fields = Input::open("a.csv".into(), export, None).unwrap().fields().unwrap();
     let exported = table(r#", {"name": "a", "type": "long"}"#);
     for other in ["", r#", {"name": "b", "type": "long", "was": "a"}"#] {
-        assert!(fields.doubt(&table(other).succeeding(Some(&exported)).unwrap()).is_some(), "{other}");
+        assert!(is_doubted(&table(other).succeeding(Some(&exported)).unwrap(), "__time,n,a"), "{other}");
     }
 }
 
@@ -433,17 +445,17 @@ fn is_refused_for_numbers(name: &str, text: &str, format: &str) -> bool {
     let (input, spec) =
         (Input::open(name.into(), Source::memory(text.to_owned().into()), None), TableSpec::from_json(&spec).unwrap());
     let mut rows = Rows::new(&spec);
-    let mut shaper = Shaper::for_loads(&spec, &rows).unwrap();
+    let (mut shaper, mut is_refused) = (Shaper::for_loads(&spec, &rows).unwrap(), false);
     let read = input.unwrap().read_events(0..u64::MAX, &spec, &NullMarkers::new(&[]), &mut |event| {
-        shaper.push(&mut rows, Record::of(event));
+        is_refused |= shaper.push(&mut rows, Record::of(event)).into_result().is_err();
         Ok(ControlFlow::Continue(()))
     });
     read.unwrap();
-    shaper.taken_for_millis().any(|(_, numbers)| numbers.doubt_of_millis().is_some())
+    is_refused
 }
 
 #[test]
-fn numbers_that_look_like_epoch_seconds_need_a_format() {
+fn numbers_that_are_no_likely_milliseconds_need_a_format() {
     for (name, text, format, is_doubted) in [
         ("a.csv", "__time\n1704067200\n1704067201\n", "", true),
         ("a.ndjson", "{\"__time\": 1704067200}\n", "", true),
@@ -456,19 +468,23 @@ fn numbers_that_look_like_epoch_seconds_need_a_format() {
         ("a.ndjson", "{\"__time\": \"20240305080001\"}\n", "", false),
         ("a.csv", "__time\n0\n1704067200\n", "", true),
         ("a.csv", "__time\n0\n1728000000\n", "", true),
-        ("a.csv", "__time\n864000000\n1728000000\n", "", false),
+        ("a.csv", "__time\n864000000\n1728000000\n", "", true),
         ("a.csv", "__time\n2764800001\n8294400001\n", "", true),
-        ("a.csv", "__time\n2764800001\n8294400001\n9294400001\n", "", false),
+        ("a.csv", "__time\n2764800001\n8294400001\n9294400001\n", "", true),
         ("a.csv", "__time\n1704067201\n17096256011\n17096256011\n", "", true),
         ("a.csv", "__time\n-5000\n12345\n1704067201\n1704067202\n1709625600000\n", "", true),
         ("a.csv", "__time\n100000000000\n202403050815\n202403050816\n1709625600000\n", "", true),
         ("a.csv", "__time\n12345\n1704067201\n1709625600000\n", "", true),
-        ("a.csv", "__time\n-5000\n12345\n1704067201\n1709625600000\n", "", false),
+        ("a.csv", "__time\n-5000\n12345\n1704067201\n1709625600000\n", "", true),
+        ("a.csv", "__time\n45356\n", "", true),
+        ("a.csv", "__time\n45000\n", "", true),
+        ("a.csv", "__time\n2024\n", "", true),
+        ("a.csv", "__time\n-5000\n2024-03-05\n", r#", "format": "epoch_ms""#, false),
         ("a.csv", "__time\n500000000.0\n", "", true),
         ("a.csv", "__time\n1704067200.5\n", "", false),
         ("a.csv", "__time\n-2208988800000\n1704067200\n1709625600000\n", "", true),
         ("a.csv", "__time\n-600000000000\n1704067200\n1709625600000\n", "", true),
-        ("a.csv", "__time\n-600000000000\n-500000000000\n1704067200\n1709625600000\n", "", false),
+        ("a.csv", "__time\n-600000000000\n-500000000000\n1704067200\n1709625600000\n", "", true),
         ("a.csv", "__time\n1970-01-20T00:00:00Z\n", "", false),
     ] {
         assert_eq!(is_refused_for_numbers(name, text, format), is_doubted, "{text}");
@@ -570,7 +586,9 @@ fn a_column_without_a_format_takes_no_other_number_for_milliseconds() {
     let all: Vec<_> = [1985, 2024].into_iter().flat_map(spellings).collect();
     for ((first, usual), (second, strays)) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
         let cells: Vec<_> = usual.iter().cycle().take(1_100).chain(&strays[..1]).map(|it| &*it.0).collect();
-        let is_misread = [first, second].iter().any(|it| !["iso", "ms", "us", "ns"].contains(it));
+        let is_plain =
+            |name: &str, time| name == "iso" || (["ms", "us", "ns"].contains(&name) && LIKELY_TIMES.contains(time));
+        let is_misread = !is_plain(first, &usual[0].1) || !is_plain(second, &strays[0].1);
         let is_refused = is_refused_for_numbers("a.csv", &format!("__time\n0\n{}\n", cells.join("\n")), "");
         assert_eq!(is_refused, is_misread, "{first} and {second}");
     }

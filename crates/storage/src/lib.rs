@@ -1,6 +1,7 @@
 //! Deep storage, local disks and the commit sequence: everything that outlives a process.
 
 mod identity;
+pub mod lake;
 mod location;
 mod sequence;
 mod store;

@@ -138,7 +138,7 @@ impl Source {
         if self.format.is_json() {
             require!(
                 self.registry.is_none() && self.schema.is_none(),
-                r#"source: a registry or a schema needs "format": "avro" or "protobuf""#
+                r#"source: a registry or a schema needs "format": "avro" or "protobuf"; JSON is read without its schema"#
             );
         } else {
             require!(self.kafka.is_some(), "source.format: the built-in log takes only JSON; read from Kafka");

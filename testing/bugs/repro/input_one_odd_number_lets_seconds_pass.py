@@ -4,7 +4,7 @@
 Promise: README, never silently wrong; table-file.md: a load is refused if a column's numbers look like epoch seconds.
 Cause: `TimeNumbers::are_early_millis` in types/src/time_numbers.rs lets one number that is milliseconds of before 1978 speak for all others, in
 all files. Seconds with a digit too many, or of after 2199, are such a number. The earlier check refused each of these loads.
-Right: a refusal, as in the control, or the seconds' true times. Seconds that the table converts or drops are no reason to refuse.
+Right: a refusal, as in the control, or the seconds' true times. With the format epoch_ms, all are milliseconds.
 """
 from _input import *
 
@@ -15,8 +15,8 @@ BIRTHS = [(365 * years + 100) * DAY for years in range(3, 40)]
 def main():
     with Cluster("--servers", "1", "--ingesters", "1", *SMALL) as c:
 
-        def misread(table, *files):
-            c.create(table, {"at": "timestamp"}, replicas=1)
+        def misread(table, *files, **options):
+            c.create(table, {"at": {"type": "timestamp", **options}}, replicas=1)
             text = lambda cells: "__time,at\n" + "".join(f"2024-03-05T08:00:00Z,{cell}\n" for cell in cells)
             c.cli("load", table, *(c.file(f"{n}.csv", text(cells)) for n, cells in enumerate(files)), check=False)
             return count(c, table, "\"at\" BETWEEN TIMESTAMP '1970-01-20' AND TIMESTAMP '1970-01-21'")
@@ -29,16 +29,16 @@ def main():
         mixes = {"late": [[0] * 1000 + SECONDS + [17096256011] * 4000], "first": [SECONDS + many], "other": [many, [0] * 1000 + SECONDS], "even": [[1728000000, 1731600000]]}
         for table, files in mixes.items():
             promised((wrong := misread(table, *files)) == 0 == count(c, table), f"in {table}, {wrong} epoch seconds were stored in January 1970")
-        promised(misread("births", many + SECONDS[:9]) == 9, "dates of birth were refused for a few in January 1970")
+        promised(misread("births", many + SECONDS[:9], format="epoch_ms") == 9, "dates of birth were refused for a few in January 1970")
 
-        # Only what is stored counts.
+        millis = {"type": "timestamp", "format": "epoch_ms"}
         rows = [{"__time": "2024-03-05T08:00:00Z", "at": cell, "n": 1} for cell in [1709625601000] + SECONDS]
         path = c.file("rows.ndjson", "".join(json.dumps(row) + "\n" for row in rows))
-        computed = lambda sql: {"at": {"type": "timestamp", "as": sql}, "n": "long"}
+        computed = lambda sql, **options: {"at": {"type": "timestamp", "as": sql, **options}, "n": "long"}
         converted = """CASE WHEN "at" < TIMESTAMP '1971-01-01' THEN MILLIS_TO_TIMESTAMP(TIMESTAMP_TO_MILLIS("at") * 1000) ELSE "at" END"""
-        c.create("converted", computed(converted), replicas=1)
+        c.create("converted", computed(converted, **millis), replicas=1)
         c.create("rounded", computed("""DATE_TRUNC('day', "at")"""), replicas=1)
-        c.create("dropped", {"at": "timestamp", "n": "long"}, replicas=1, source={"where": """"at" > TIMESTAMP '2000-01-01'"""})
+        c.create("dropped", {"at": millis, "n": "long"}, replicas=1, source={"where": """"at" > TIMESTAMP '2000-01-01'"""})
         for table, stored in ("converted", len(rows)), ("rounded", 0), ("dropped", 1):
             said = c.cli("load", table, path, "--holds", "events", check=False).stderr
             promised(count(c, table) == stored == count(c, table, "EXTRACT(YEAR FROM \"at\") = 2024"), f"{table} has {count(c, table)} rows after {said}")

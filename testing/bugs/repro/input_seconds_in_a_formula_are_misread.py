@@ -53,7 +53,8 @@ def main():
             "present": {"made": {"type": "boolean", "as": "sold IS NOT NULL"}},
         }
         for name, columns in right.items():
-            promised(loaded(f"right_{name}", columns), f"seconds were refused for {columns}")
+            millis = {"sold": {"type": "timestamp", "format": "epoch_ms", "stored": False}}
+            promised(loaded(f"right_{name}", millis | columns), f"seconds were refused for {columns}")
 
 
 run(main)

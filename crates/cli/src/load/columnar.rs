@@ -5,18 +5,18 @@
 use super::{gather::Gatherer, plan::Slice};
 use anyhow::{Context, ensure};
 use arrow_array::{
-    Array, ArrayRef, RecordBatch, TimestampMillisecondArray,
+    Array, ArrayRef, Int64Array, RecordBatch, TimestampMillisecondArray,
     cast::AsArray,
-    types::{Int64Type, TimestampMillisecondType},
+    types::{Float32Type, Float64Type, Int64Type, TimestampMillisecondType},
 };
 use arrow_cast::cast;
 use arrow_schema::{DataType, Schema, TimeUnit};
-use baton_import::input::{Input, field_of, time_field};
+use baton_decode::{MAX_EXACT_WHOLE, double_of_float, needs_no_time_format};
+use baton_import::input::{Binding, Input, field_of};
 use baton_types::{
     Column, ColumnType, Interval, Level, TIME, TableSpec, convert,
     shaping::{DeclaredColumn, Origin},
     time,
-    time_numbers::TimeNumbers,
 };
 use parquet::arrow::{
     ProjectionMask,
@@ -34,11 +34,10 @@ const BATCH_BYTES: usize = 16 << 20;
 /// Row groups are gathered into slices of about this many rows, so that a footer is not read again for each.
 const SLICE_ROWS: u64 = 500_000;
 
-/// Reads a Parquet file's footer, and returns the file's slices.
-pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<Vec<Slice>> {
+/// Reads a Parquet file's footer, and returns the file's slices. `time` names its column of event times.
+pub fn survey(file: &Input, input: usize, time: &str) -> anyhow::Result<Vec<Slice>> {
     let footer = file.parquet_footer()?;
     let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
-    let time = &time_field(spec).unwrap_or_default();
     let starts = statistics::StatisticsConverter::try_new(time, schema, footer.parquet_schema());
     let starts = starts.and_then(|starts| starts.row_group_mins(groups)).ok().and_then(|starts| times(&starts).ok());
     let mut slices: Vec<Slice> = Vec::new();
@@ -58,7 +57,7 @@ pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<Ve
 
 /// Pairs each stored column that the file fills with the file's name for it, if all can be converted a whole column at
 /// a time. Otherwise this returns `None`, and each row is shaped as a record, which is slower.
-fn direct_columns(spec: &TableSpec, schema: &Schema) -> Option<Vec<(Column, String)>> {
+fn direct_columns(spec: &TableSpec, fields: &Binding, schema: &Schema) -> Option<Vec<(Column, String)>> {
     let is_only_renamed = |it: &DeclaredColumn| {
         let is_top_level = matches!(spec.origin_of(it), Ok(Origin::Value(path)) if path.len() == 1);
         is_top_level && it.stored && it.format.is_none() && it.sql.is_none()
@@ -68,10 +67,11 @@ fn direct_columns(spec: &TableSpec, schema: &Schema) -> Option<Vec<(Column, Stri
     }
     let mut direct = Vec::new();
     for column in spec.columns.queryable() {
-        let field = field_of(spec, column)?;
-        if let Ok(found) = schema.field_with_name(&field) {
+        if let Some(field) = fields.in_file(&field_of(spec, column)?) {
+            // A field that the schema lacks is a folder's.
+            let found = schema.field_with_name(field).map_or(&DataType::Utf8, |it| it.data_type());
             let stored = Column { name: column.stored_name().into(), kind: column.kind };
-            direct.push(converts(found.data_type(), column.kind).then_some((stored, field))?);
+            direct.push(converts(found, column.kind).then_some((stored, field.into()))?);
         }
     }
     Some(direct)
@@ -92,7 +92,7 @@ fn converts(found: &DataType, kind: ColumnType) -> bool {
         }
         (DataType::Null, _) | (DataType::Decimal128(_, 0), ColumnType::Long) => true,
         (_, ColumnType::String | ColumnType::Timestamp | ColumnType::Date) => found.is_string(),
-        (_, ColumnType::Long) => found.is_integer(),
+        (_, ColumnType::Long) => found.is_integer() || *found == DataType::Utf8,
         // A cast rounds a longer decimal twice.
         (DataType::Decimal128(..=15, 0..), ColumnType::Double) => true,
         (_, ColumnType::Double) => found.is_integer() || found.is_floating(),
@@ -103,7 +103,11 @@ fn converts(found: &DataType, kind: ColumnType) -> bool {
 
 pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<()> {
     let (mut footer, spec) = (file.parquet_footer()?, into.spec().clone());
-    let direct = direct_columns(&spec, footer.schema());
+    let binding = Binding::new(
+        &spec,
+        footer.schema().fields().iter().map(|it| it.name()).chain(file.folder_fields.keys()).cloned(),
+    );
+    let direct = direct_columns(&spec, &binding, footer.schema());
     let groups = slice.range.start as usize..slice.range.end as usize;
     // Strings are read as views into their pages, without a copy. Dictionary-encoded columns are read as dictionaries,
     // so that each distinct value is looked up only once.
@@ -123,7 +127,7 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), ArrowReaderOptions::new().with_schema(viewed))?;
 
     let fields = footer.schema().fields().iter().enumerate();
-    let wanted = fields.filter(|(_, field)| spec.reads_field(field.name())).map(|(i, _)| i);
+    let wanted = fields.filter(|(_, field)| binding.reads(field.name())).map(|(i, _)| i);
     let wanted = ProjectionMask::roots(footer.parquet_schema(), wanted);
     let earlier = footer.metadata().row_groups().iter().take(groups.start);
     let first: u64 = earlier.map(|group| group.num_rows() as u64).sum();
@@ -136,11 +140,7 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     let mut row = first;
     for batch in reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
-        for (_, field) in direct.iter().flatten().filter(|(column, _)| column.kind == ColumnType::Timestamp) {
-            if let Some(numbers) = batch.column_by_name(field).and_then(plain_numbers) {
-                into.context.note_millis(&file.name, field, &numbers);
-            }
-        }
+        let batch = file.with_folder_columns(batch)?;
         match direct.as_ref().and_then(|direct| convert_all(&batch, direct)) {
             Some(converted) => into.push_batch(&converted)?,
             None => into.push_records(&batch, row)?,
@@ -155,15 +155,6 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
         slice.rows
     );
     Ok(())
-}
-
-/// `None` unless the array has integers.
-fn plain_numbers(array: &ArrayRef) -> Option<TimeNumbers> {
-    let values = array.as_any_dictionary_opt().map_or(array, |it| it.values());
-    let longs = values.data_type().is_integer().then(|| cast(array, &DataType::Int64).ok())??;
-    let mut numbers = TimeNumbers::default();
-    longs.as_primitive::<Int64Type>().iter().flatten().for_each(|number| numbers.add(number));
-    Some(numbers)
 }
 
 fn coded_strings() -> DataType {
@@ -188,14 +179,28 @@ fn convert_all(batch: &RecordBatch, columns: &[(Column, String)]) -> Option<Reco
 }
 
 fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Option<ArrayRef> {
+    let found = array.as_any_dictionary_opt().map_or(array, |it| it.values()).data_type();
     let converted: ArrayRef = match kind {
         ColumnType::Timestamp | ColumnType::Date => {
             let times = times(array).ok()?;
-            let fits = |time| Interval::ALL.contains(time) && (kind != ColumnType::Date || time::is_date(time));
+            let are_numbers = found.is_integer();
+            let is_in_range =
+                |time| if are_numbers { needs_no_time_format(time) } else { Interval::ALL.contains(time) };
+            let fits = |time| is_in_range(time) && (kind != ColumnType::Date || time::is_date(time));
             times.iter().all(|time| time.map_or(name != TIME, fits)).then(|| Arc::new(times))?
         }
         ColumnType::String if *array.data_type() == coded_strings() => return Some(array.clone()),
         ColumnType::String => cast(array, &DataType::Utf8View).ok()?,
+        ColumnType::Long if found.is_string() => {
+            let texts = cast(array, &DataType::Utf8View).ok()?;
+            Arc::new(Int64Array::from_iter(texts.as_string_view().iter().map(|text| convert::long(text?).ok())))
+        }
+        ColumnType::Double if *found == DataType::Float32 => {
+            Arc::new(cast(array, found).ok()?.as_primitive::<Float32Type>().unary::<_, Float64Type>(double_of_float))
+        }
+        ColumnType::Double if found.is_integer() => cast(array, &DataType::Float64).ok().filter(|doubles| {
+            doubles.as_primitive::<Float64Type>().iter().flatten().all(|it| it.abs() < MAX_EXACT_WHOLE as f64)
+        })?,
         _ => cast(array, &kind.arrow()).ok()?,
     };
     (converted.logical_null_count() == array.logical_null_count()).then_some(converted)

@@ -1,18 +1,14 @@
 //! Buffers one load worker's rows, writes them as segments, and uploads those.
 
-use super::{input::Holds, plan::LoadPlan};
-use anyhow::{bail, ensure};
+use super::plan::LoadPlan;
+use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_decode::{Outcome, Record, Shaper};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{FileLimits, Interval, Level, TableSpec, time_numbers::TimeNumbers};
-use parking_lot::Mutex;
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
+use baton_types::{FileLimits, Interval, Level, TableSpec};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 /// Segments up to this size are uploaded concurrently, since most of their upload time is spent waiting for commits.
@@ -34,36 +30,9 @@ pub struct LoadContext {
     pub abandoned: AtomicBool,
     /// The number of records that gave no row.
     pub filtered: AtomicU64,
-    /// By file and field: the numbers that a column without a `format` has taken for milliseconds.
-    pub taken_for_millis: Mutex<BTreeMap<(String, String), TimeNumbers>>,
 }
 
 impl LoadContext {
-    pub fn note_millis(&self, file: &str, field: &str, numbers: &TimeNumbers) {
-        self.taken_for_millis.lock().entry((file.into(), field.into())).or_default().merge(numbers);
-    }
-
-    /// Fails if some number of the load was taken for milliseconds, and looks like another time. No file speaks for another.
-    pub fn require_true_millis(&self, holds: Option<Holds>) -> anyhow::Result<()> {
-        for ((file, field), numbers) in self.taken_for_millis.lock().iter() {
-            if let Some(format) = numbers.doubt_of_millis().map(|look| look.format()) {
-                let advice = match holds {
-                    Some(Holds::Rows) => {
-                        "rows are read without formats, so write them as in 2027-01-04T08:00:00Z".into()
-                    }
-                    _ => format!(
-                        "write all alike, and give their column the format {format} or epoch_ms in the table file"
-                    ),
-                };
-                bail!(
-                    "{file}: times in {field:?} look like {format}, but would be taken for milliseconds since 1970; \
-                     {advice}"
-                );
-            }
-        }
-        Ok(())
-    }
-
     /// Counts a record that was filtered out. A rejected record is an error, which fails the load.
     fn count(&self, outcome: Outcome) -> anyhow::Result<()> {
         if outcome == Outcome::Filtered {
@@ -82,7 +51,7 @@ pub fn by_month() -> Split {
 
 /// One worker's buffer of rows that have not been written yet.
 pub struct Gatherer<'a> {
-    pub context: &'a LoadContext,
+    context: &'a LoadContext,
     rows: Rows,
     shaper: Shaper,
     /// How many rows there were when their memory was last measured.
@@ -120,11 +89,6 @@ impl<'a> Gatherer<'a> {
     pub fn push_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
         self.shaper.flush(&mut self.rows);
         Ok(self.rows.push_batch(batch)?)
-    }
-
-    /// To be called after each slice, with the name of its file.
-    pub fn end_slice(&mut self, file: &str) {
-        self.shaper.taken_for_millis().for_each(|(field, numbers)| self.context.note_millis(file, field, &numbers));
     }
 
     pub fn write_if_full(&mut self) -> anyhow::Result<()> {

@@ -3,10 +3,7 @@
 use super::{columnar, gather::Gatherer, plan::Slice};
 use crate::machine;
 use anyhow::Context;
-use baton_import::{
-    doubts,
-    input::{self, Format, Input, NullMarkers, Quoting, field_of, time_field},
-};
+use baton_import::input::{self, Binding, Format, Input, NullMarkers, Quoting, time_field};
 use baton_types::TableSpec;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{ops::ControlFlow, path::PathBuf};
@@ -68,40 +65,24 @@ pub fn survey(
     position: usize,
     spec: &TableSpec,
     holds: Option<Holds>,
-    nulls: &NullMarkers,
 ) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
-    let slices = match input.format() {
-        Format::Parquet => columnar::survey(input, position, spec)?,
-        _ => text_slices(input, position, spec),
-    };
-    let fields = input.fields()?;
-    if let Some(doubt) = holds.is_none().then(|| doubts::of_rows(input, &fields, spec, nulls)).flatten() {
+    let fields = Binding::new(spec, input.fields()?);
+    if let Some(doubt) = fields.doubt().filter(|_| holds.is_none()) {
         anyhow::bail!(
             "{doubt}; add --holds rows to store its columns as they are, or --holds events to shape it by the table file"
         );
     }
-    // A table's own rows are read without its formats, so no format could settle that.
-    if let Some((column, format)) =
-        (holds != Some(Holds::Rows)).then(|| doubts::of_first_numbers(input, spec, nulls)).flatten()
-    {
-        anyhow::bail!(
-            "its times for {column:?} look like {format}, but would be taken for milliseconds since 1970; give that \
-             column the format {format} or epoch_ms in the table file"
-        );
+    let time = time_field(spec);
+    let time_in_file = time.as_ref().and_then(|time| fields.in_file(time));
+    match (input.format(), time.filter(|_| time_in_file.is_none())) {
+        (Format::Ndjson, _) => Ok((text_slices(input, position, spec), Vec::new())),
+        (Format::Csv, Some(time)) => anyhow::bail!("line 1 must name the columns, {time} among them"),
+        (Format::Csv, None) => Ok((text_slices(input, position, spec), fields.notes())),
+        (Format::Parquet, Some(time)) => anyhow::bail!("it has no column {time}; give the event time that name"),
+        (Format::Parquet, None) => {
+            Ok((columnar::survey(input, position, time_in_file.unwrap_or_default())?, fields.notes()))
+        }
     }
-    if input.format() == Format::Ndjson {
-        return Ok((slices, Vec::new()));
-    }
-    let fields = fields.names;
-    if let Some(time) = time_field(spec).filter(|time| !fields.contains(time)) {
-        anyhow::ensure!(input.format() == Format::Parquet, "line 1 must name the columns, {time} among them");
-        anyhow::bail!("it has no column {time}; give the event time that name");
-    }
-    let ignored = fields.iter().filter(|field| !spec.reads_field(field));
-    let ignored = ignored.map(|field| format!("the table has no column {field:?}, so it is left out"));
-    let absent = spec.columns.queryable().filter_map(|column| field_of(spec, column)).filter(|it| !fields.contains(it));
-    let absent = absent.map(|field| format!("a file has no column {field:?}, so it is null there"));
-    Ok((slices, ignored.chain(absent).collect()))
 }
 
 fn text_slices(input: &Input, position: usize, spec: &TableSpec) -> Vec<Slice> {

@@ -9,7 +9,6 @@ mod create;
 mod gather;
 pub mod input;
 mod plan;
-mod units;
 
 use crate::{
     client::{CHANGE_RETRY_TIMEOUT, Client, Connection, Failure, LOOK_FIRST},
@@ -48,7 +47,7 @@ const CONCURRENT_UPLOADS: usize = 16;
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
-    /// Parquet, JSON or CSV, here or at s3://, gs:// or az://; text may be compressed. Give them in order of time
+    /// Files or folders of Parquet, JSON or CSV, here or at s3://, gs:// or az://; text may be compressed. Give them in order of time
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     // This switch is explained at `Begin::replace` in crates/api/src/http/loads.rs.
@@ -62,7 +61,7 @@ pub struct Args {
     /// The time that was sampled, which has all the rows
     #[arg(long, value_name = "FROM/TO", requires = "sampled_one_in")]
     sampled_time: Option<String>,
-    /// What the files hold [default: events, but a file that may hold rows is refused if that would change them]
+    /// What the files hold [default: events, but a file with the fields of an export is refused if the table would change it]
     #[arg(long, value_enum)]
     holds: Option<Holds>,
     #[command(flatten)]
@@ -132,7 +131,6 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
     let spec = Arc::new(with_stored_formulas(&client, spec).await.map_err(nothing_loaded)?);
     let (slices, nulls) = survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
-    units::require_same(&client, &inputs, &spec, &nulls, args.replace.as_deref()).await?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
     let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}")?;
@@ -163,12 +161,10 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
         upload,
         abandoned: false.into(),
         filtered: 0.into(),
-        taken_for_millis: Default::default(),
     });
     let mut interrupted = std::pin::pin!(interrupted);
     let checked = async {
         build(&context, inputs, nulls, &bar).await?;
-        context.require_true_millis(args.holds)?;
         load.check_definition(&declared).await
     };
     let built = tokio::select! {
@@ -245,8 +241,8 @@ async fn survey(
     mut nulls: NullMarkers,
 ) -> anyhow::Result<(Vec<plan::Slice>, NullMarkers)> {
     let one = |(position, input): (usize, &Input)| {
-        let (input, spec, nulls) = (input.clone(), spec.clone(), nulls.clone());
-        input::blocking(move || input::survey(&input, position, &spec, holds, &nulls).context(input.name))
+        let (input, spec) = (input.clone(), spec.clone());
+        input::blocking(move || input::survey(&input, position, &spec, holds).context(input.name))
     };
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
@@ -272,7 +268,6 @@ async fn build(
                 for slice in run {
                     let input = &inputs[slice.input];
                     input::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;
-                    gatherer.end_slice(&input.name);
                     bar.inc(slice.bytes);
                 }
                 gatherer.write()?;

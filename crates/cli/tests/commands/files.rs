@@ -47,6 +47,26 @@ fn every_format_gives_the_same_rows() {
     );
 }
 
+/// These files take the shortcut that converts whole columns, which `crates/import` does not test.
+#[test]
+fn plain_parquet_in_hives_folders_is_converted_as_records_are() {
+    let cluster = cluster(&[]);
+    let longs = |long: i64| Arc::new(Int64Array::from(vec![long])) as ArrayRef;
+    std::fs::create_dir_all(cluster.dir().join("lake/s=a%2Fb/n=07")).unwrap();
+    let price = parquet(vec![("__TIME", longs(0)), (" X", Arc::new(Float32Array::from(vec![19.99])))]);
+    file(&cluster, "lake/s=a%2Fb/n=07/0.parquet", price);
+    file(&cluster, "lake/_SUCCESS", "done");
+    baton(&cluster, &["load", "t", cluster.dir().join("lake").to_str().unwrap()]);
+    for (columns, told) in [
+        (vec![("__time", longs(45_356))], "from 1990 to 2199"),
+        (vec![("__time", longs(0)), ("x", longs((1 << 53) + 1))], "would round"),
+        (vec![("__time", longs(0)), ("n", Arc::new(TimestampMicrosecondArray::from(vec![1])))], "epoch_us"),
+    ] {
+        refused(cluster.command(), &["load", "t", &file(&cluster, "a.parquet", parquet(columns))], &["row 1", told]);
+    }
+    assert_eq!(rows(cluster.command(), "SELECT s, n, x >= 19.99 FROM t"), json!([["a/b", 7, true]]));
+}
+
 #[test]
 fn files_fill_columns_that_have_been_renamed_widened_or_added_again() {
     let (cluster, mut spec) = (cluster(&[]), table("t"));
@@ -73,7 +93,8 @@ fn files_fill_columns_that_have_been_renamed_widened_or_added_again() {
 #[test]
 fn a_file_that_is_cut_into_slices_and_written_in_parts_keeps_each_line_once() {
     let cluster = cluster(&[]);
-    let line = |n: u64| format!("{{\"__time\": {n}, \"n\": {n}, \"ignored\": \"{:1$}\"}}\n", "", n as usize % 997);
+    let line =
+        |n: u64| format!("{{\"__time\": 1700000{n:06}, \"n\": {n}, \"ignored\": \"{:1$}\"}}\n", "", n as usize % 997);
     let text: String = (0..140_000).map(line).collect();
     baton(&cluster, &["load", "t", "--memory", "4MiB", &file(&cluster, "big.ndjson", &text)]);
     assert_eq!(rows(cluster.command(), "SELECT COUNT(*), COUNT(DISTINCT n) FROM t"), json!([[140_000, 140_000]]));

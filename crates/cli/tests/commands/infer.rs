@@ -66,9 +66,17 @@ fn files_are_read_from_a_bucket_by_key_folder_or_wildcard() {
         ("trips/2.parquet", trips(2)),
         ("trips/_SUCCESS", "done".into()),
         ("f.csv.gz", gzip(FLIGHTS)),
+        ("hive/city=K%C3%B6ln/1.parquet", trips(1)),
+        ("delta/city=Bonn/1.parquet", trips(1)),
+        ("delta/_delta_log/0.json", "{}".into()),
+        ("iceberg/data/1.parquet", trips(1)),
+        ("iceberg/metadata/v1.metadata.json", "{}".into()),
     ];
-    fs::create_dir(dir.path().join("baton/trips")).unwrap();
-    objects.iter().for_each(|(key, bytes)| fs::write(dir.path().join("baton").join(key), bytes).unwrap());
+    for (key, bytes) in objects {
+        let path = dir.path().join("baton").join(key);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
     let load = |table: &str, key: &str| {
         let mut command = cluster.command();
         command.envs(s3.variables());
@@ -81,6 +89,11 @@ fn files_are_read_from_a_bucket_by_key_folder_or_wildcard() {
     assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(fare) FROM trips"), json!([[3, 37.5]]));
     assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(delay) FROM flights"), json!([[2, 2]]));
     assert!(load("trips", "absent").unwrap_err().1.contains("s3://baton/absent"));
+    load("hive", "hive/").unwrap();
+    assert_eq!(rows(cluster.command(), "SELECT city FROM hive"), json!([["Köln"]]));
+    for key in ["delta/", "delta/city=Bonn/", "delta/*/*.parquet", "iceberg/", "iceberg/data/1.parquet"] {
+        assert!(load("trips", key).unwrap_err().1.contains("deleted and replaced rows"), "{key}");
+    }
 }
 
 #[test]
@@ -103,6 +116,8 @@ fn a_topic_gives_a_table_that_reads_it() {
     let request = br#"{"site": {"domain": "a"}, "imp": [{"bid": 1}, {"bid": 0.5}]}"#;
     let flags = ["--kafka", &kafka.address(), "--explode", "imp"];
     create("bids", &[request, b"junk"], &flags, "__time timestamp, site_domain string, imp_bid double");
+    create("lines", &[b"\0\0\0\0\xc8{\"n\": 1}\n{\"n\": 2.5}\n"], &flags[..2], "__time timestamp, n double");
+    wait_for_rows("SELECT COUNT(*), SUM(n) FROM lines", json!([[2, 3.5]]));
     wait_for_rows("SELECT site_domain, SUM(imp_bid) FROM bids GROUP BY 1", json!([["a", 1.5]]));
 
     let time = json!({"type": "long", "logicalType": "timestamp-millis"});

@@ -96,7 +96,9 @@ fn an_export_has_every_row_once_in_each_format() {
 
 #[test]
 fn an_export_is_not_limited_by_a_brokers_memory() {
-    let wide = |n: u64| format!("{}\n", json!({"__time": n, "n": n, "s": format!("{n:0200}")}));
+    let wide = |n: u64| {
+        format!("{}\n", json!({"__time": baton_types::time::format(n as i64), "n": n, "s": format!("{n:0200}")}))
+    };
     let cluster = loaded(&["--merge-memory", "8MiB"], (0..100_000).map(wide).collect());
     refused(cluster.command(), &["sql", "SELECT n, s FROM t"], &["baton export"]);
     for sql in ["SELECT n, s FROM t", "SELECT n, MAX(s) AS s FROM t GROUP BY 1"] {

@@ -71,7 +71,8 @@ fn rows(command: Command, sql: &str) -> Value {
 }
 
 fn events(numbers: std::ops::Range<u64>) -> String {
-    numbers.map(|n| format!("{}\n", json!({"__time": n, "s": format!("k{}", n % 3), "n": n}))).collect()
+    let time = |n| baton_types::time::format(n as i64);
+    numbers.map(|n| format!("{}\n", json!({"__time": time(n), "s": format!("k{}", n % 3), "n": n}))).collect()
 }
 
 fn wait_for_count(command: impl Fn() -> Command, count: u64) {

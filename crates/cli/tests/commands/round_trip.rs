@@ -112,73 +112,30 @@ fn an_export_keeps_the_mode_of_the_file_that_it_replaces_and_the_link_to_it() {
 }
 
 #[test]
-fn a_file_with_the_fields_of_rows_is_loaded_unasked_only_if_it_has_events_or_that_makes_no_difference() {
+fn a_file_with_the_fields_of_rows_is_shaped_only_on_its_owners_word() {
     let cluster = Cluster::start(BATON, &[]);
     let cases = [
-        (json!({"type": "long", "as": "x * 1000"}), json!(7), Some(json!(7000))),
-        (json!({"type": "long", "as": "CASE WHEN x > 0 THEN 60 * x END"}), json!(7), Some(json!(420))),
-        (json!({"type": "string", "as": "'id-' || x"}), json!("a"), Some(json!("id-a"))),
-        (json!({"type": "string", "as": "SPLIT_PART(x, '@', 2)"}), json!("a@b"), Some(json!("b"))),
-        (json!({"type": "string", "from": "x.inner"}), json!({"inner": "a"}), Some(json!("a"))),
-        (json!({"type": "long", "from": "x.inner"}), json!({"inner": 1}), Some(json!(1))),
-        (json!({"type": "string", "as": "LOWER(TRIM(x))"}), json!("a"), None),
-        (json!({"type": "long", "as": "COALESCE(x, 0)"}), json!(1), None),
-        (json!({"type": "string", "as": "NULLIF(x, '')"}), json!("a"), None),
-        (json!({"type": "double", "as": "ROUND(x, 2)"}), json!(1.5), None),
+        (json!({"type": "long", "as": "x * 1000"}), json!(7), json!(7000)),
+        (json!({"type": "long", "as": "x + 1"}), json!(7), json!(8)),
+        (json!({"type": "string", "as": "LOWER(TRIM(x))"}), json!("A"), json!("a")),
+        (json!({"type": "string", "from": "x.inner"}), json!({"inner": "a"}), json!("a")),
     ];
     for (number, (mut column, event, row)) in cases.into_iter().enumerate() {
         let name = format!("t{number}");
         column["name"] = "x".into();
         let table = json!({"name": name, "columns": [{"name": "__time", "type": "timestamp"}, column]});
         run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
-        let with = |value: &Value| file(&cluster, "a.ndjson", json!({"__time": 5, "x": value}).to_string());
-        baton(&cluster, &["load", &name, &with(&event)]);
-        if let Some(row) = &row {
-            refused(cluster.command(), &["load", &name, &with(row)], &["--holds rows"]);
+        for (value, holds) in [(&event, "events"), (&row, "rows")] {
+            let path = file(&cluster, "a.ndjson", json!({"__time": 5, "x": value, "note": 1}).to_string());
+            refused(cluster.command(), &["load", &name, &path], &["--holds rows"]);
+            baton(&cluster, &["load", &name, &path, "--holds", holds]);
         }
-        assert_eq!(
-            rows(cluster.command(), &format!("SELECT x FROM {name}")),
-            json!([[row.unwrap_or(event)]]),
-            "{table}"
-        );
+        assert_eq!(rows(cluster.command(), &format!("SELECT x FROM {name}")), json!([[row], [row]]), "{table}");
     }
 }
 
 #[test]
-fn where_no_value_tells_rows_from_events_a_file_has_events_if_its_times_are_numbers() {
-    let cluster = Cluster::start(BATON, &[]);
-    let cases = [
-        (json!({"type": "long", "as": "x + 1"}), "7", json!(8)),
-        (json!({"type": "double", "as": "x / 100"}), "250", json!(2.5)),
-        (json!({"type": "string", "as": "SUBSTRING(x, 2)"}), "abc", json!("bc")),
-    ];
-    for (number, (mut column, event, row)) in cases.into_iter().enumerate() {
-        let name = format!("t{number}");
-        column["name"] = "x".into();
-        let table = json!({"name": name, "columns": [{"name": "__time", "type": "timestamp"}, column]});
-        run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
-        let at = |time: &str| file(&cluster, "a.csv", format!("__time,x\n{time},{event}\n"));
-        refused(cluster.command(), &["load", &name, &at("2024-01-01 00:00:00+00")], &["--holds rows"]);
-        baton(&cluster, &["load", &name, &at("1704067200123")]);
-        assert_eq!(rows(cluster.command(), &format!("SELECT x FROM {name}")), json!([[row]]), "{table}");
-    }
-}
-
-#[test]
-fn an_export_with_an_added_column_is_told_from_events_by_its_values_and_times() {
-    let cluster = Cluster::start(BATON, &[]);
-    let columns = json!([{"name": "__time", "type": "timestamp"}, {"name": "x", "type": "long", "as": "x * 1000"}]);
-    run(cluster.command(), &["table", "create", "-"], &json!({"name": "t", "columns": columns}).to_string()).unwrap();
-    let with = |record: &str| file(&cluster, "a.csv", format!("__time,x,note\n{record},a\n"));
-    refused(cluster.command(), &["load", "t", &with("2024-01-01T00:00:00.000Z,7000")], &["--holds rows"]);
-    for event in ["2024-01-01T00:00:00.000Z,7", "1704067200000,7000"] {
-        baton(&cluster, &["load", "t", &with(event)]);
-    }
-    assert_eq!(rows(cluster.command(), "SELECT SUM(x) FROM t"), json!([[7_007_000]]));
-}
-
-#[test]
-fn an_export_with_an_added_column_is_refused_if_no_value_tells_it_from_events() {
+fn an_export_with_an_added_column_is_refused() {
     let cluster = Cluster::start(BATON, &[]);
     let long = |name: &str, sql: &str| json!({"name": name, "type": "long", "as": sql});
     let time = json!({"name": "__time", "type": "timestamp"});
@@ -191,7 +148,10 @@ fn an_export_with_an_added_column_is_refused_if_no_value_tells_it_from_events() 
         let name = format!("t{number}");
         table["name"] = name.clone().into();
         run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
-        baton(&cluster, &["load", &name, &file(&cluster, "events.csv", "__time,x,y,z\n5,1,7,1\n")]);
+        baton(
+            &cluster,
+            &["load", &name, &file(&cluster, "events.csv", "__time,x,y,z\n5,1,7,1\n"), "--holds", "events"],
+        );
         for ending in ["parquet", "csv", "ndjson"] {
             let path = file(&cluster, &format!("rows.{ending}"), "");
             baton(&cluster, &["export", &format!("SELECT *, 'checked' AS note FROM {name}"), &path]);

@@ -8,7 +8,7 @@ const SQL: &str = "SELECT __time, s, n, x, b FROM t ORDER BY 1";
 fn loaded(flags: &[&str]) -> Cluster {
     let cluster = cluster(flags);
     let text = r#"{"__time": 0, "s": "a,\\", "n": 9007199254740993, "x": 1, "b": true}
-                  {"__time": 1001}"#;
+                  {"__time": "1970-01-01T00:00:01.001Z"}"#;
     baton(&cluster, &["load", "t", &file(&cluster, "a.ndjson", text)]);
     cluster
 }

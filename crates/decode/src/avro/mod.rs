@@ -9,6 +9,7 @@ use crate::{
     Decoder,
     binary::{Reader, utf8},
     cell::hex,
+    numbers::float_value,
     rejection::{Rejection, Result},
     selection::{FieldPlaces, Place},
     value::{Text, Value},
@@ -84,7 +85,7 @@ impl Walk<'_, '_> {
             Type::Record(fields) => return self.record(id, fields, place, deeper(depth)?),
             Type::Array(items) => return self.array(*items, place, deeper(depth)?),
             Type::Map(values) => return self.map(*values, place, deeper(depth)?),
-            Type::Float => Value::Double(f32::from_le_bytes(self.from.array()?).into()),
+            Type::Float => float_value(f32::from_le_bytes(self.from.array()?), self.to.selection.decoding),
             Type::MendedDate if self.to.selection.decoding < Decoding::V0_3_1 => Value::Long(self.from.zigzag()?),
             Type::Date | Type::MendedDate => {
                 Value::Date(self.from.zigzag()?.try_into().map_err(|_| Rejection::expected("a date"))?)

@@ -1,6 +1,7 @@
 //! JSON's tokens, read from a record that is known to be UTF-8.
 
 use crate::value::Text;
+use baton_types::shaping::Decoding;
 
 /// A word with 1 in each byte. Multiplying it by a byte repeats that byte, to test eight bytes at once.
 const ONES: u64 = u64::from_le_bytes([1; 8]);
@@ -84,8 +85,8 @@ impl Cursor<'_> {
     }
 
     #[inline(always)]
-    pub fn key(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
-        let key = self.string(unescaped)?;
+    pub fn key(&mut self, unescaped: &mut Vec<u8>, decoding: Decoding) -> Step<Text> {
+        let key = self.string(unescaped, decoding)?;
         self.expect(b':').map(|()| key)
     }
 
@@ -158,42 +159,51 @@ impl Cursor<'_> {
     }
 
     #[inline(always)]
-    pub fn string(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
+    pub fn string(&mut self, unescaped: &mut Vec<u8>, decoding: Decoding) -> Step<Text> {
         self.expect(b'"')?;
         let start = self.at;
         self.skip_plain();
         if self.byte() != b'"' {
-            return self.on_copy(|it| it.escaped_string(start, unescaped));
+            return self.on_copy(|it| it.escaped_string(start, unescaped, decoding));
         }
         self.at += 1;
         Ok(Text::in_record(start..self.at - 1))
     }
 
     #[cold]
-    fn escaped_string(&mut self, mut plain: usize, unescaped: &mut Vec<u8>) -> Step<Text> {
+    fn escaped_string(&mut self, mut plain: usize, unescaped: &mut Vec<u8>, decoding: Decoding) -> Step<Text> {
         let start = unescaped.len();
         loop {
             unescaped.extend_from_slice(&self.record[plain..self.at]);
             if self.literal(b"\"").is_ok() {
                 return Ok(Text::since(start, unescaped));
             }
-            unescaped.extend_from_slice(self.escape()?.encode_utf8(&mut [0; 4]).as_bytes());
+            // JavaScript cuts strings between the halves of a surrogate pair.
+            let replacement = (decoding >= Decoding::V0_4).then_some(char::REPLACEMENT_CHARACTER);
+            let letter = self.escape()?.or(replacement).ok_or(Fault::Malformed)?;
+            unescaped.extend_from_slice(letter.encode_utf8(&mut [0; 4]).as_bytes());
             plain = self.at;
             self.skip_plain();
         }
     }
 
-    fn escape(&mut self) -> Step<char> {
+    /// `None` for half a surrogate pair.
+    fn escape(&mut self) -> Step<Option<char>> {
         self.literal(b"\\")?;
         if let Some(i) = b"\"\\/bfnrt".iter().position(|&letter| letter == self.byte()) {
             self.at += 1;
-            return Ok(b"\"\\/\x08\x0c\n\r\t"[i].into());
+            return Ok(Some(b"\"\\/\x08\x0c\n\r\t"[i].into()));
         }
-        let mut units = [self.code_unit(b"u")?, 0];
-        if (0xd800..0xdc00).contains(&units[0]) {
-            units[1] = self.code_unit(b"\\u")?;
+        let first = self.code_unit(b"u")?;
+        let mut after_pair = *self;
+        if (0xd800..0xdc00).contains(&first)
+            && let Ok(second) = after_pair.code_unit(b"\\u")
+            && let Some(Ok(letter)) = char::decode_utf16([first, second]).next()
+        {
+            self.at = after_pair.at;
+            return Ok(Some(letter));
         }
-        char::decode_utf16(units).next().and_then(Result::ok).ok_or(Fault::Malformed)
+        Ok(char::from_u32(first.into()))
     }
 
     fn code_unit(&mut self, prefix: &[u8]) -> Step<u16> {

@@ -5,12 +5,16 @@ mod cursor;
 use crate::{
     Decoder,
     rejection::{Rejection, Result},
+    schema::without_schema_id,
     selection::Place,
     value::{Text, Value},
     writer::{Writer, deeper, too_deep},
 };
 use baton_segment::Head;
-use baton_types::{ColumnType, TableSpec, shaping::MAX_NESTING};
+use baton_types::{
+    ColumnType, TableSpec,
+    shaping::{Decoding, MAX_NESTING},
+};
 use cursor::{Cursor, Fault, Step};
 
 #[derive(Default)]
@@ -18,6 +22,9 @@ pub struct JsonDecoder {
     /// A cache of the members of earlier records, by an object's node and then by a member's position in the object.
     /// Producers rarely change the order of members, so names are rarely parsed or looked up.
     leads: Vec<Vec<Lead>>,
+    folded_name: Vec<u8>,
+    /// Whether a record may start with a schema's id, and hold several events.
+    takes_batches: bool,
 }
 
 /// The bytes that led up to a member's value in an earlier record, such as `,"name":`, and the place that they name.
@@ -30,18 +37,30 @@ struct Lead {
 
 impl Decoder for JsonDecoder {
     fn decode(&mut self, start: usize, to: &mut Writer) -> Result<()> {
-        let (mut cursor, root) = (Cursor { record: to.record, at: start }, to.selection.root());
-        if !to.record.is_ascii()
-            && let Err(error) = str::from_utf8(to.record)
+        let text = if self.takes_batches { without_schema_id(&to.record[start..]) } else { &to.record[start..] };
+        let mut cursor = Cursor { record: to.record, at: to.record.len() - text.len() };
+        if !text.is_ascii()
+            && let Err(error) = str::from_utf8(text)
         {
-            return Err(Rejection::new(format_args!("invalid UTF-8 at byte {}", error.valid_up_to())));
+            return Err(Rejection::new(format_args!("invalid UTF-8 at byte {}", cursor.at + error.valid_up_to())));
         }
-        match cursor.peek() {
-            b'{' => self.object(&mut cursor, to, root, 0)?,
-            b'[' if root.explodes => self.array(&mut cursor, to, root, 0)?,
-            _ => return Err(Rejection::expected("a JSON object")),
+        let (root, mut is_batch) = (to.selection.root(), false);
+        loop {
+            let event = to.here();
+            match cursor.peek() {
+                b'{' => self.object(&mut cursor, to, root, 0)?,
+                b'[' if root.explodes => self.array(&mut cursor, to, root, 0)?,
+                _ => return Err(Rejection::expected("a JSON object")),
+            }
+            let has_more = matches!(cursor.peek(), b'{' | b'[') && self.takes_batches;
+            is_batch |= has_more;
+            if is_batch {
+                to.end_event(event);
+            }
+            if !has_more {
+                return expect_end(cursor);
+            }
         }
-        expect_end(cursor)
     }
 }
 
@@ -105,12 +124,18 @@ fn rejection(fault: Fault, at: usize) -> Rejection {
 }
 
 impl JsonDecoder {
+    pub fn for_kafka(decoding: Decoding) -> Self {
+        Self { takes_batches: decoding >= Decoding::V0_4, ..Self::default() }
+    }
+
     #[inline(always)]
     fn value(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
         // Each arm hands its own value on, so that the compiler knows its type there.
         let read = match cursor.peek() {
             _ if !place.is_wanted() => cursor.on_copy(|it| it.skip(MAX_NESTING + 1 - depth)),
-            b'"' => cursor.string(&mut to.stage.scratch).map(|text| to.scalar(place, Value::String(text))),
+            b'"' => cursor
+                .string(&mut to.stage.scratch, to.selection.decoding)
+                .map(|text| to.scalar(place, Value::String(text))),
             b'-' | b'0'..=b'9' => {
                 let start = cursor.at;
                 cursor.number().map(|whole| match whole {
@@ -155,6 +180,7 @@ impl JsonDecoder {
         }
         // An object that is wanted whole needs its names, so it has no use for leads.
         let mut leads = if place.keeps_all { Vec::new() } else { std::mem::take(&mut self.leads[place.node.index()]) };
+        let (object_start, mut has_stand_ins) = (cursor.at, false);
         for position in 0.. {
             let (start, rest) = (cursor.at, &cursor.record[cursor.at..]);
             let known = leads.get(position).filter(|it| (1..=rest.len()).contains(&it.len));
@@ -163,21 +189,48 @@ impl JsonDecoder {
                     cursor.at += known.len;
                     known.place
                 }
-                None => match learn(cursor, to, place, &mut leads, position) {
-                    Ok(Some(member)) => member,
+                None => match learn(cursor, to, place, &mut leads, position, &mut self.folded_name) {
+                    Ok(Some(member)) => {
+                        has_stand_ins |= member.may_stand_in;
+                        member
+                    }
                     Ok(None) => break,
                     Err(fault) => return Err(rejection(fault, cursor.at)),
                 },
             };
             to.begin_member(&mut open, member)?;
             if let Err(rejection) = self.value(cursor, to, member, depth) {
-                return Err(with_name(rejection, Cursor { at: start, ..*cursor }, position, &mut to.stage.scratch));
+                return Err(with_name(rejection, Cursor { at: start, ..*cursor }, position, to));
             }
         }
         if !place.keeps_all {
             self.leads[place.node.index()] = leads;
         }
+        if has_stand_ins {
+            self.stand_ins(Cursor { at: object_start, ..*cursor }, to, place, depth)?;
+        }
         to.close_object(open, place);
+        Ok(())
+    }
+
+    /// Reads an object again, for the members that are spelled otherwise than the table names them. Whether they count
+    /// depends on all of the object's names.
+    #[cold]
+    fn stand_ins(&mut self, mut cursor: Cursor, to: &mut Writer, object: Place, depth: usize) -> Result<()> {
+        let mut members = Vec::new();
+        while let Some(name) = name(&mut cursor, members.len(), to).map_err(|fault| rejection(fault, cursor.at))? {
+            members.push((name, cursor));
+            cursor.skip(MAX_NESTING).map_err(|fault| rejection(fault, cursor.at))?;
+        }
+        let places = to.selection.fields(object.node, members.iter().map(|(name, _)| to.bytes(*name)));
+        let tokens = to.stage.tokens.len();
+        for ((name, mut value), place) in members.into_iter().zip(places) {
+            if place.is_wanted() && !to.selection.member(object.node, to.bytes(name)).is_wanted() {
+                self.value(&mut value, to, place, depth)?;
+            }
+        }
+        // An object that is wanted whole has all its tokens from the first reading.
+        to.stage.tokens.truncate(tokens);
         Ok(())
     }
 }
@@ -191,11 +244,14 @@ fn learn(
     object: Place,
     leads: &mut Vec<Lead>,
     position: usize,
+    buffer: &mut Vec<u8>,
 ) -> Step<Option<Place>> {
     let start = cursor.at;
-    let Some(name) = name(cursor, position, &mut to.stage.scratch)? else { return Ok(None) };
-    let place = to.member(object, name);
-    let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES).unwrap_or(0);
+    let Some(name) = name(cursor, position, to)? else { return Ok(None) };
+    to.name_in_record(object, name);
+    let place = to.selection.field(object.node, to.bytes(name), buffer).under(object);
+    // A member that may stand in is not cached, so that the cached ones need no check for it.
+    let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES && !place.may_stand_in).unwrap_or(0);
     let lead = Lead { bytes: Head::of(&cursor.record[start..], len), len, place };
     match leads.get_mut(position) {
         Some(old) => *old = lead,
@@ -206,22 +262,22 @@ fn learn(
 
 /// Reads from an object's start, or a value's end, up to the next value.
 #[inline(always)]
-fn name(cursor: &mut Cursor, position: usize, scratch: &mut Vec<u8>) -> Step<Option<Text>> {
+fn name(cursor: &mut Cursor, position: usize, to: &mut Writer) -> Step<Option<Text>> {
     let more = if position == 0 {
         cursor.expect(b'{')?;
         !cursor.take(b'}')
     } else {
         cursor.more(b'}')?
     };
-    more.then(|| cursor.key(scratch)).transpose()
+    more.then(|| cursor.key(&mut to.stage.scratch, to.selection.decoding)).transpose()
 }
 
 /// Adds to a rejection the name of the member whose value was refused. The name is parsed here, since a member that
 /// matched its [`Lead`] was passed without parsing.
 #[cold]
-fn with_name(rejection: Rejection, mut cursor: Cursor, position: usize, scratch: &mut Vec<u8>) -> Rejection {
-    match name(&mut cursor, position, scratch) {
-        Ok(Some(name)) => rejection.within(name.as_str(cursor.record, scratch)),
+fn with_name(rejection: Rejection, mut cursor: Cursor, position: usize, to: &mut Writer) -> Rejection {
+    match name(&mut cursor, position, to) {
+        Ok(Some(name)) => rejection.within(name.as_str(cursor.record, &to.stage.scratch)),
         _ => rejection,
     }
 }

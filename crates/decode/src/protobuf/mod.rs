@@ -11,6 +11,7 @@ pub use schema::{MessageId, OtherName, ProtobufSchema, imports_of};
 use crate::{
     Decoder,
     binary::{Reader, unzigzag, utf8},
+    numbers::float_value,
     rejection::{Rejection, Result},
     selection::{FieldPlaces, Place},
     value::{Text, Value},
@@ -423,7 +424,7 @@ impl Walk<'_, '_> {
             Type::Sint32 => Value::Long(unzigzag((bits as u32).into())),
             Type::Sint64 => Value::Long(unzigzag(bits)),
             Type::Bool => Value::Boolean(bits != 0),
-            Type::Float => Value::Double(f32::from_bits(bits as u32).into()),
+            Type::Float => float_value(f32::from_bits(bits as u32), self.to.selection.decoding),
             Type::Double => Value::Double(f64::from_bits(bits)),
             Type::Enum(id) => {
                 let (symbols, number) = (&self.schema.enums[id], bits as i32);

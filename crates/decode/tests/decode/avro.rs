@@ -31,7 +31,7 @@ fn tree(random: &mut StdRng, depth: u32) -> (Avro, Value) {
         1 => (Avro::Boolean(long < 0), json!(long < 0)),
         2 => (Avro::Int(long as i32), json!(long as i32)),
         3 => (Avro::Long(long), json!(long)),
-        4 => (Avro::Float(long as f32), json!(f64::from(long as f32))),
+        4 => (Avro::Float(long as f32), json!((long as f32).to_string().parse::<f64>().unwrap())),
         5 => (Avro::Double(long as f64 / 7.0), json!(long as f64 / 7.0)),
         6 => (Avro::String(format!("é\"{long}")), json!(format!("é\"{long}"))),
         _ => (Avro::Enum(1, "BLUE".into()), json!("BLUE")),

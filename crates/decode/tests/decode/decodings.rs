@@ -2,11 +2,18 @@
 
 use crate::*;
 use baton_decode::SchemaText;
-use baton_types::{RecordFormat, shaping::Decoding};
+use baton_types::{
+    RecordFormat,
+    shaping::{Decoding, Envelope},
+};
 
 /// The rows without their times, or why there are none, by the older decoding and by the newer.
 fn by_each(spec: &TableSpec, schemas: &Schemas, record: Record) -> [String; 2] {
-    [Decoding::V0_3, Decoding::V0_3_1].map(|decoding| {
+    by([Decoding::V0_3, Decoding::V0_3_1], spec, schemas, record)
+}
+
+fn by(decodings: [Decoding; 2], spec: &TableSpec, schemas: &Schemas, record: Record) -> [String; 2] {
+    decodings.map(|decoding| {
         let (rows, outcomes) = shape_records(&TableSpec { decoding, ..spec.clone() }, schemas, &[record]);
         let text = |it: &Value| it.as_str().map_or_else(|| it.to_string(), String::from);
         let values: Vec<_> = rows.as_array().unwrap().iter().map(|row| text(&row[1])).collect();
@@ -104,4 +111,77 @@ fn only_the_newer_decoding_takes_a_scale_from_connects_parameters() {
     let schema = json!({"type": "record", "name": "R", "fields": fields}).to_string();
     let spec = table(&["v string"], json!({"kafka": "k:1", "format": "avro", "schema": schema}));
     assert_eq!(by_each(&spec, &Schemas::default(), Record::of(&[0, 2, 125])), ["125", "1.25"]);
+}
+
+fn newest_table(columns: &[&str], source: Value) -> TableSpec {
+    TableSpec { decoding: Decoding::NEWEST, ..table(columns, source) }
+}
+
+fn before_and_since_0_4(column: &str, source: Value, record: &[u8]) -> [String; 2] {
+    by([Decoding::V0_3_1, Decoding::V0_4], &table(&[column], source), &Schemas::default(), Record::of(record))
+}
+
+#[test]
+fn a_field_may_be_spelled_otherwise_unless_the_very_name_is_there() {
+    for (column, fields, expected) in [
+        ("user_id long", r#"" User ID": 1"#, ["null", "1"]),
+        ("größe long", r#""GRÖßE\u00a0": 1"#, ["null", "1"]),
+        ("id long", r#""_id": 1"#, ["null", "null"]),
+        ("e long", r#""E": "x", "e": 2"#, ["2", "2"]),
+        ("e long", r#""e": null, "E": 1"#, ["null", "null"]),
+        ("v long from=a.b", r#""A": {"c": [], "B": 1}"#, ["null", "1"]),
+        ("v json", r#""V": {"B": 1}"#, ["null", r#"{"B":1}"#]),
+    ] {
+        let record = format!(r#"{{"t": 0, {fields}}}"#);
+        assert_eq!(before_and_since_0_4(column, json!({}), record.as_bytes()), expected, "{fields}");
+    }
+    let spec = newest_table(&["e long", "E long", "a long[]", "all json from=$"], json!({}));
+    let row = json!([0, null, 1, "[2]", r#"{"A":[2],"E":1,"T":0}"#]);
+    assert_eq!(shape(&spec, &[r#"{"T": 0, "E": 1, "A": [2]}"#; 2]).0, json!([row, row]));
+    let exploded = newest_table(&["v long from=a.b"], json!({"explode": "a"}));
+    let rows = shape(&exploded, &[r#"{"A": [{"B": 1}, {"b": 2}], "t": 0}"#, r#"{"A": [{"B": 3}], "t": 1}"#]).0;
+    assert_eq!(rows, json!([[0, 1], [0, 2], [1, 3]]));
+}
+
+#[test]
+fn a_schemas_float_keeps_its_digits_and_its_name_may_be_spelled_otherwise() {
+    let fields = json!([{"name": "t", "type": "long"}, {"name": "unitPrice", "type": "float"}]);
+    let avro = json!({"type": "record", "name": "R", "fields": fields}).to_string();
+    let protobuf = "syntax = 'proto3'; message M { int64 t = 1; float unitPrice = 2; }";
+    for (format, schema, first_byte) in [("avro", &*avro, 0), ("protobuf", protobuf, 0x15)] {
+        let source = json!({"kafka": "k:1", "format": format, "schema": schema});
+        let record = [&[first_byte][..], &19.99_f32.to_le_bytes()].concat();
+        assert_eq!(before_and_since_0_4("unitPrice double", source.clone(), &record), ["19.989999771118164", "19.99"]);
+        assert_eq!(before_and_since_0_4("unit_price double", source, &record), ["null", "19.99"]);
+    }
+}
+
+#[test]
+fn ordinary_records_that_were_rejected_are_read() {
+    for (column, record, expected) in [
+        ("v string", &br#"{"t": 0, "v": "a\ud83d"}"#[..], "a\u{fffd}"),
+        ("v string", br#"{"t": 0, "v": "\ude00\ud83d\ud83d\ude00\ud83d\u0041"}"#, "\u{fffd}\u{fffd}😀\u{fffd}A"),
+        ("v json", br#"{"t": 0, "v": {"\ud83d": 1}}"#, "{\"\u{fffd}\":1}"),
+        ("v boolean", br#"{"t": 0, "v": "f"}"#, "false"),
+        ("v timestamp format=epoch_s", br#"{"t": 0, "v": "1970-01-01T00:00:01Z"}"#, "1000"),
+        ("v long", b"\0\0\0\x01\xff{\"t\": 0, \"v\": 1}", "1"),
+        ("v long", b"{\"t\": 0, \"v\": 1}\r\n{\"t\": 1}\n{\"t\": 2, \"v\": 3}\n", "1 null 3"),
+        ("v long", br#"{"t": 0, "v": 1} {"t": 1, "v": "x"}"#, "rejected"),
+        ("v long", br#"{"t": 0, "v": 1} {"t": 1"#, "rejected"),
+        ("v long", br#"{"t": 0, "v": 1} {"v": 2}"#, "rejected"),
+    ] {
+        let got = before_and_since_0_4(column, json!({"kafka": "k:1"}), record);
+        assert_eq!(got, ["rejected", expected], "{}", record.escape_ascii());
+    }
+}
+
+#[test]
+fn each_event_of_a_record_is_exploded_apart_and_has_its_envelope() {
+    let spec =
+        newest_table(&["a long", "n long", "key string from=$kafka.key"], json!({"kafka": "k:1", "explode": "a"}));
+    let envelope = Envelope { key: Some(b"k".into()), ..Envelope::default() };
+    let events = br#"{"t": 0, "a": [1, 2], "n": 7} {"t": 1, "a": [], "n": 8} {"t": 2, "a": [3]}"#;
+    let (rows, _) =
+        shape_records(&spec, &Schemas::default(), &[Record { envelope: Some(&envelope), ..Record::of(events) }]);
+    assert_eq!(rows, json!([[0, 1, 7, "k"], [0, 2, 7, "k"], [2, 3, null, "k"]]));
 }

@@ -3,6 +3,7 @@
 mod points;
 mod profile;
 mod propose;
+mod time_numbers;
 mod times;
 
 pub use profile::Profile;
@@ -12,7 +13,7 @@ pub use propose::{Hints, InferError, Proposal, propose};
 use crate::input::{Input, Layout, NullMarkers};
 use anyhow::Context;
 use arrow_array::RecordBatch;
-use parquet::{arrow::arrow_reader::ParquetRecordBatchReaderBuilder, file::statistics::Statistics};
+use parquet::{arrow::arrow_reader::ParquetRecordBatchReaderBuilder, basic::SortOrder, file::statistics::Statistics};
 use std::ops::{ControlFlow, Range};
 
 /// Parquet declares its types. So many of a file's first rows are read, to see which strings and numbers are times.
@@ -21,18 +22,9 @@ const PARQUET_ROWS: usize = 1_000;
 impl Input {
     /// Adds the records of one of its [ranges](Self::ranges). After an error, the profile has those before the bad one.
     pub fn add_to(&self, profile: &mut Profile, range: Range<u64>, nulls: &NullMarkers) -> anyhow::Result<()> {
-        match &self.layout {
-            Layout::Parquet => {
-                profile.add_batch(&self.first_rows(PARQUET_ROWS)?)?;
-                for column in self.parquet_footer()?.metadata().row_groups().iter().flat_map(|it| it.columns()) {
-                    if let Some(Statistics::Int64(statistics)) = column.statistics() {
-                        for bound in [statistics.min_opt(), statistics.max_opt()].into_iter().flatten() {
-                            profile.add_bound(column.column_path().parts(), *bound);
-                        }
-                    }
-                }
-                Ok(())
-            }
+        let earlier = profile.records();
+        let read = match &self.layout {
+            Layout::Parquet => self.add_parquet_to(profile),
             Layout::JsonLines | Layout::JsonObjects => self.read_json(range, &mut |record| {
                 profile.add_json(record)?;
                 Ok(ControlFlow::Continue(()))
@@ -40,13 +32,31 @@ impl Input {
             Layout::Csv(csv) => self.with_text(|text| {
                 csv.read(text, None, |record| {
                     let cells = record.iter().map(|cell| Some(cell.text).filter(|cell| !nulls.is_null(cell)));
-                    if !record.is_blank() {
+                    if !record.is_empty() {
                         profile.add_cells(csv.names.iter().map(String::as_str).zip(cells), csv.delimiter);
                     }
                     Ok(ControlFlow::Continue(()))
                 })
             }),
+        };
+        for (name, value) in &self.folder_fields {
+            profile.add_repeated(name, value.as_deref(), profile.records() - earlier);
         }
+        read
+    }
+
+    fn add_parquet_to(&self, profile: &mut Profile) -> anyhow::Result<()> {
+        profile.add_batch(&self.first_rows(PARQUET_ROWS)?)?;
+        for column in self.parquet_footer()?.metadata().row_groups().iter().flat_map(|it| it.columns()) {
+            if let Some(Statistics::Int64(statistics)) = column.statistics() {
+                let is_unsigned = column.column_descr().sort_order() == SortOrder::UNSIGNED;
+                for &bits in [statistics.min_opt(), statistics.max_opt()].into_iter().flatten() {
+                    let bound = if is_unsigned { bits.cast_unsigned().into() } else { bits.into() };
+                    profile.add_bound(column.column_path().parts(), bound);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Reads the first `rows` rows of a Parquet file.

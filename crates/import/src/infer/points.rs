@@ -1,8 +1,25 @@
-//! Whether the point in a cell of CSV such as `1.250` may separate thousands.
+//! Which of the point and the comma is the decimal sign in cells such as `1.250` and `1,249.50`.
+
+use super::profile::Scalar;
+use baton_types::{ColumnType, number_text::DecimalSign};
+
+/// What the values of a column are if they have a certain decimal sign.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Reading {
+    #[default]
+    Whole,
+    Fractions,
+    Text,
+}
 
 /// How the cells of one column write numbers.
 #[derive(Clone, Copy, Default)]
 pub struct Spelling {
+    /// By [`DecimalSign`].
+    readings: [Reading; 2],
+    /// How many have digits, and otherwise only separators, symbols and a unit, as in `$1,249.50` or `12 kg`.
+    amounts: u64,
+    has_spaces: bool,
     /// How many are numbers if the point separates thousands, as in `1.299,00`.
     comma_numbers: u64,
     /// How many of those have a comma that cannot separate thousands.
@@ -21,10 +38,23 @@ pub enum Evidence {
     None,
     Weak,
     Strong,
+    /// Semicolons separate its cells too, as European spreadsheets write them.
+    Certain,
 }
 
 impl Spelling {
     pub fn add(&mut self, text: &str) {
+        for (reading, sign) in self.readings.iter_mut().zip(DecimalSign::ALL).filter(|it| *it.0 != Reading::Text) {
+            let is_plain = are_digits(text);
+            let scalar = if is_plain { Some(Scalar::of(text)) } else { sign.plain(text).map(|it| Scalar::of(&it)) };
+            *reading = (*reading).max(match scalar {
+                Some(Scalar::Integer) => Reading::Whole,
+                Some(Scalar::Fraction) => Reading::Fractions,
+                _ => Reading::Text,
+            });
+        }
+        self.has_spaces = self.has_spaces || text.contains(' ');
+        self.amounts += u64::from(is_amount(text));
         match as_comma_number(text) {
             Some(has_decimal_comma) => {
                 self.comma_numbers += 1;
@@ -37,6 +67,9 @@ impl Spelling {
     }
 
     pub fn merge(&mut self, other: &Self) {
+        self.readings = [0, 1].map(|sign| self.readings[sign].max(other.readings[sign]));
+        self.has_spaces |= other.has_spaces;
+        self.amounts += other.amounts;
         self.comma_numbers += other.comma_numbers;
         self.decimal_commas += other.decimal_commas;
         self.misfits += other.misfits;
@@ -48,13 +81,36 @@ impl Spelling {
     pub fn evidence(&self, cells: u64, delimiter: u8) -> Evidence {
         let has_decimal_commas = self.decimal_commas > 0 && self.comma_numbers >= self.misfits;
         // Unless semicolons separate the cells, a few such as "3,17" are likelier to be lists or names.
-        if has_decimal_commas && (delimiter == b';' || self.decimal_commas * 2 >= cells) {
+        if has_decimal_commas && delimiter == b';' {
+            Evidence::Certain
+        } else if has_decimal_commas && self.decimal_commas * 2 >= cells {
             Evidence::Strong
         } else if has_decimal_commas || delimiter == b';' {
             Evidence::Weak
         } else {
             Evidence::None
         }
+    }
+
+    /// The type and the decimal sign of a column that needs a `format` to be read as numbers. `None` if its values are no
+    /// numbers, or if they could have either sign and their file does not tell which.
+    pub fn formatted(&self, evidence: Evidence) -> Option<(ColumnType, DecimalSign)> {
+        use Reading::{Fractions, Text, Whole};
+        let sign = match (self.readings, evidence) {
+            // Digits in groups that only plain spaces separate are as likely to be telephone numbers.
+            ([Whole, Whole], _) if self.has_spaces => return None,
+            ([Text, Whole | Fractions], Evidence::Strong) | ([_, Whole | Fractions], Evidence::Certain) => {
+                DecimalSign::Comma
+            }
+            ([Whole | Fractions, Text] | [Whole, Whole], _) | ([Whole, _], Evidence::None) => DecimalSign::Point,
+            _ => return None,
+        };
+        Some((if self.readings[sign as usize] == Whole { ColumnType::Long } else { ColumnType::Double }, sign))
+    }
+
+    /// Whether most of so many `values` look like amounts.
+    pub fn are_mostly_amounts(&self, values: u64) -> bool {
+        self.amounts > 0 && self.amounts * 2 >= values
     }
 
     /// Whether the points of a column of so many `values` may separate thousands.
@@ -66,6 +122,12 @@ impl Spelling {
 
 fn are_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn is_amount(text: &str) -> bool {
+    let before_unit = text.trim_end_matches(char::is_alphabetic).strip_suffix(char::is_whitespace);
+    let number = before_unit.unwrap_or(text).trim_matches(|it: char| !it.is_alphanumeric());
+    !number.is_empty() && number.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’".contains(it))
 }
 
 fn can_start_groups(text: &str) -> bool {

@@ -7,7 +7,7 @@ use super::{
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
-use baton_decode::Wrapper;
+use baton_decode::{MAX_EXACT_WHOLE, Wrapper};
 use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
 use serde::de::{self, Deserializer};
@@ -20,13 +20,13 @@ const MAX_DEPTH: usize = 10;
 const MAX_FIELDS: usize = 20_000;
 /// An inner object with more names than this is a map, whose names are data. They are not kept track of.
 const MAX_INNER_MEMBERS: usize = 100;
-/// A double holds every whole number up to here.
-const LARGEST_EXACT_DOUBLE: u64 = 1 << 53;
 
 /// What a scalar's text could be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scalar {
     Boolean,
+    /// PostgreSQL's `t` or `f`. One of them alone is as likely to be a code.
+    Letter(bool),
     Integer,
     /// An integer that a double would round.
     LargeInteger,
@@ -35,14 +35,16 @@ pub enum Scalar {
 }
 
 impl Scalar {
-    fn of(text: &str) -> Self {
+    pub fn of(text: &str) -> Self {
         let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
         match digits {
             _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => Self::Boolean,
+            _ if text == "t" || text == "f" => Self::Letter(text == "t"),
+            b"inf" | b"Inf" | b"Infinity" => Self::Fraction,
             // A leading zero or plus makes it a code, such as a postal one or a telephone number.
             [b'0', b'0'..=b'9', ..] | [b'+', ..] | [] => Self::Text,
             _ if digits.iter().all(u8::is_ascii_digit) => match text.parse::<i64>() {
-                Ok(number) if number.unsigned_abs() <= LARGEST_EXACT_DOUBLE => Self::Integer,
+                Ok(number) if number.unsigned_abs() <= MAX_EXACT_WHOLE => Self::Integer,
                 Ok(_) => Self::LargeInteger,
                 Err(_) => Self::Text,
             },
@@ -180,15 +182,20 @@ impl Profile {
         }
     }
 
+    /// Adds a field that has one value in the last so many `records`, as a folder's has. It is typed as a cell of CSV is.
+    pub(super) fn add_repeated(&mut self, name: &str, text: Option<&str>, records: u64) {
+        if let (Some(field), Some(text)) = (self.root.member(name, 0, 0, &mut self.fields), text) {
+            (0..records).for_each(|_| field.add_scalar(text, true));
+        }
+    }
+
     pub fn add_batch(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
         self.root.add_array(&(Arc::new(StructArray::from(batch.clone())) as ArrayRef), 0, &mut self.fields)
     }
 
     /// Adds a number that Parquet's statistics give as the least or the greatest of the column at `path`.
-    pub(super) fn add_bound(&mut self, path: &[String], bound: i64) {
-        if bound.unsigned_abs() > LARGEST_EXACT_DOUBLE {
-            self.root.note_large_integers(path);
-        }
+    pub(super) fn add_bound(&mut self, path: &[String], bound: i128) {
+        self.root.add_bound(path, Scalar::of(&bound.to_string()));
     }
 
     /// Fields keep the order in which they were first seen, so `later` is to be of later records.
@@ -233,10 +240,10 @@ impl Field {
             self.kinds.insert(Scalar::of(text));
         }
         self.times.add(text);
+        self.spelling.add(text);
     }
 
     fn add_cell(&mut self, text: &str) {
-        self.spelling.add(text);
         self.cells += 1;
         self.add_scalar(text, true);
     }
@@ -303,13 +310,21 @@ impl Field {
     }
 
     /// `path` is Parquet's, which also has names for the levels of a list.
-    fn note_large_integers(&mut self, path: &[String]) {
-        self.has_large_integers |= self.declared.iter().any(|it| declared_type(it) == ColumnType::Long);
-        if let Some(elements) = &mut self.elements {
-            elements.note_large_integers(path);
-        } else if let Some(at) = path.iter().position(|name| self.members.contains_key(name)) {
-            self.members[&path[at]].note_large_integers(&path[at + 1..]);
+    fn add_bound(&mut self, path: &[String], bound: Scalar) {
+        if self.declared.iter().any(|it| declared_type(it) == ColumnType::Long) {
+            self.add_declared_integer(bound);
         }
+        if let Some(elements) = &mut self.elements {
+            elements.add_bound(path, bound);
+        } else if let Some(at) = path.iter().position(|name| self.members.contains_key(name)) {
+            self.members[&path[at]].add_bound(&path[at + 1..], bound);
+        }
+    }
+
+    /// Notes one of Parquet's integers. One that a long cannot hold makes the field a string.
+    fn add_declared_integer(&mut self, integer: Scalar) {
+        self.has_large_integers |= integer != Scalar::Integer;
+        self.kinds.extend((integer == Scalar::Text).then_some(integer));
     }
 
     fn declare(&mut self, kind: &DataType) {
@@ -349,7 +364,7 @@ impl Field {
                     for text in texts.as_string_view().iter().flatten() {
                         self.times.add(text);
                         match declared_type(kind) {
-                            ColumnType::Long => self.has_large_integers |= Scalar::of(text) != Scalar::Integer,
+                            ColumnType::Long => self.add_declared_integer(Scalar::of(text)),
                             ColumnType::Double => {
                                 self.has_fractions |= !text.parse().is_ok_and(|it: f64| it.fract() == 0.0)
                             }
@@ -394,7 +409,8 @@ impl Field {
     pub fn scalar_type(&self) -> ColumnType {
         let seen = self.kinds.iter().map(|kind| match kind {
             _ if !self.is_unquoted => ColumnType::String,
-            Scalar::Boolean => ColumnType::Boolean,
+            Scalar::Letter(it) if !self.kinds.contains(&Scalar::Letter(!it)) => ColumnType::String,
+            Scalar::Boolean | Scalar::Letter(_) => ColumnType::Boolean,
             Scalar::Integer | Scalar::LargeInteger => ColumnType::Long,
             Scalar::Fraction => ColumnType::Double,
             Scalar::Text => ColumnType::String,

@@ -49,7 +49,9 @@ pub enum InferError {
     Empty,
     #[error("the records have too many different fields; write a table file with those that you need")]
     TooManyFields,
-    #[error("no field holds times, and each row needs one; name one of {0} as the time column, or give a fixed time")]
+    #[error(
+        "no field holds times, and each row needs one; name one of {0} as the time column, or give a fixed time. A spreadsheet must be saved with its dates as text, and its header in line 1"
+    )]
     NoTime(String),
     #[error("the time column {0:?} is not among the fields, which are {1}")]
     NoSuchField(String, String),
@@ -120,8 +122,9 @@ impl Leaf<'_> {
     /// The `format` with which it becomes the event time. A guess holds only if it misreads none of the values.
     fn guess_time_format(&self) -> Result<Option<&'static str>, InferError> {
         let (Field { times, is_quoted, is_unquoted, .. }, path) = (self.field, self.path());
-        // Milliseconds need no format, and without one the column also takes times as text.
-        let name = |format: &&'static TimeFormat| format.name().filter(|name| *name != "epoch_ms");
+        // Without a format, the column takes likely times in milliseconds and in the smaller units.
+        let name =
+            |format: &&'static TimeFormat| format.name().filter(|name| *name != "epoch_ms" || times.needs_format);
         let (formats, kind) = (self.time_formats(FEWEST_TIMES_SHARE), self.field.scalar_type());
         let guesses: Vec<_> = match &formats[..] {
             [a, b] => {
@@ -132,7 +135,7 @@ impl Leaf<'_> {
             // Placeholders fit no format, but every unit reads them.
             _ if kind.is_number() => {
                 let units = times.best().into_iter().filter(|it| matches!(it, TimeFormat::Epoch(_)));
-                [None].into_iter().chain(units.map(|it| name(&it))).collect()
+                units.map(|it| name(&it)).chain([None]).collect()
             }
             _ => vec![None],
         };
@@ -399,9 +402,14 @@ impl<'a> Proposer<'a> {
         if field.scalars == 0 && field.declared.is_empty() {
             self.notes.push(format!("{path} is always null, so its type is a guess."));
         }
-        if kind == ColumnType::Double && field.spelling.may_group_by_points(field.scalars, self.decimal_commas) {
-            self.notes.push(format!("{path} stays text, since its points may separate thousands."));
-            return (ColumnType::String, None);
+        let may_group =
+            kind == ColumnType::Double && field.spelling.may_group_by_points(field.scalars, self.decimal_commas);
+        // A producer that quotes all of a field's values means them as text.
+        let may_be_numbers =
+            (may_group || kind == ColumnType::String) && field.is_unquoted && field.declared.is_empty();
+        if may_be_numbers && let Some((kind, sign)) = field.spelling.formatted(self.decimal_commas) {
+            self.notes.push(format!("{path} is read as numbers that are written like {}.", sign.format()));
+            return (kind, Some(sign.format()));
         }
         let is_long_decimal = |kind: &DataType| match kind {
             DataType::Decimal64(digits, _) | DataType::Decimal128(digits, _) | DataType::Decimal256(digits, _) => {
@@ -421,6 +429,13 @@ impl<'a> Proposer<'a> {
             [format, _] if !format.is_numeric() => {
                 self.notes.push(format!("{path} stays text, since its dates do not tell the day from the month."));
                 (kind, None)
+            }
+            _ if may_be_numbers && field.spelling.are_mostly_amounts(field.scalars) => {
+                self.notes.push(format!(
+                    "{path} stays text and will sort as text, since its values are not all clearly numbers. If they are \
+                     amounts, make it a double with the format 1,234.5 or 1.234,5, and name any placeholder with --null."
+                ));
+                (ColumnType::String, None)
             }
             _ => (kind, None),
         }

@@ -1,10 +1,11 @@
 //! Which ways of writing a time a field's values fit.
 
+use super::time_numbers::{Look, TimeNumbers};
+use baton_decode::needs_no_time_format;
 use baton_types::{
     Millis,
     convert::{self, LIKELY_TIMES, PLAUSIBLE_TIMES, TimeUnit},
     time,
-    time_numbers::{Look, TimeNumbers},
     time_text::Pattern,
 };
 use std::sync::LazyLock;
@@ -81,6 +82,8 @@ pub struct TimeFits {
     best_fits: u64,
     /// Some value has a time of day, so the field does not hold dates.
     pub has_clock: bool,
+    /// Some value is a number that a load refuses for a column without a `format`.
+    pub needs_format: bool,
     numbers: TimeNumbers,
 }
 
@@ -88,6 +91,7 @@ impl TimeFits {
     pub fn add(&mut self, text: &str) {
         if let Some(number) = TimeUnit::Milli.read(text) {
             self.numbers.add(number);
+            self.needs_format = self.needs_format || !convert::time_of_number(text).is_ok_and(needs_no_time_format);
         }
         let is_hopeless = |fits: u64| self.values - fits > fits + GIVE_UP_AFTER_MISSES;
         if !is_hopeless(self.best_fits) {
@@ -113,6 +117,7 @@ impl TimeFits {
         self.values += other.values;
         self.best_fits = self.fits.iter().copied().max().unwrap_or(0);
         self.has_clock |= other.has_clock;
+        self.needs_format |= other.needs_format;
         self.numbers.merge(&other.numbers);
     }
 

@@ -37,8 +37,9 @@ impl Cells {
         self.ends.len()
     }
 
-    pub fn is_blank(&self) -> bool {
-        self.ends == [(0, false)]
+    /// Whether its cells have only white space, as in a blank line or a spreadsheet's empty row.
+    pub fn is_empty(&self) -> bool {
+        self.text.trim_start().is_empty()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Cell<'_>> {
@@ -140,11 +141,11 @@ impl<'a> Splitter<'a> {
         Self { text, delimiter, quoting, time_place: None, lines: 0, raw: Vec::new() }
     }
 
-    /// Reads the first record that is not blank. Quotes count there in any case.
+    /// Reads the first record that is not empty. Quotes count there in any case.
     pub fn header(&mut self) -> anyhow::Result<Cells> {
         let (quoting, mut header) = (self.quoting, Cells::default());
         self.quoting.take_if(|it| *it == Quoting::Off);
-        while self.next(&mut header)?.is_some() && header.is_blank() {}
+        while self.next(&mut header)?.is_some() && header.is_empty() {}
         self.quoting = quoting;
         Ok(header)
     }

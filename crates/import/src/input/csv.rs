@@ -3,14 +3,16 @@
 use super::{
     Input, Layout, OnRecord,
     cells::{Cell, Cells, Quoting, Splitter},
-    fields::{is_exported_time, time_field},
+    fields::{Binding, path_of, time_field},
 };
 use crate::infer::is_named_like_a_time;
 use anyhow::{Context, bail, ensure};
 use baton_decode::is_meant_as_json;
 use baton_types::{
     ColumnType, TIME, TableSpec,
-    shaping::{DeclaredColumn, Origin, PathStep, parse_path},
+    convert::time_of_text,
+    shaping::{DeclaredColumn, PathStep, ValueFormat, parse_path},
+    time,
 };
 use serde_json::value::RawValue;
 use std::{collections::BTreeSet, io::BufRead, ops::ControlFlow};
@@ -114,7 +116,7 @@ impl Csv {
         Ok(Self { delimiter, quoting: None, names, is_like_an_export, quotes_all_text })
     }
 
-    /// Reads the records after the header. A blank line is one only in a file of one column, where it is a null.
+    /// Reads the records after the header. An empty one counts only if it has as many cells as the header.
     /// Without a table, the time is taken to be in the first column that is named like one.
     pub fn read(
         &self,
@@ -124,15 +126,20 @@ impl Csv {
     ) -> anyhow::Result<()> {
         let (mut splitter, mut record) = (Splitter::new(text, self.delimiter, self.quoting), Cells::default());
         splitter.header()?;
-        let time = spec.map_or(Some(TIME.into()), time_field);
-        let guess = || self.names.iter().position(|name| spec.is_none() && is_named_like_a_time(name));
-        splitter.time_place = self.names.iter().position(|name| Some(name) == time.as_ref()).or_else(guess);
+        let first = |is_it: fn(&str) -> bool| self.names.iter().position(|name| is_it(name));
+        splitter.time_place = match spec {
+            Some(spec) => time_field(spec).and_then(|time| self.binding(spec).position(&time)),
+            None => first(|name| name == TIME).or_else(|| first(is_named_like_a_time)),
+        };
         while let Some(line) = splitter.next(&mut record)? {
             let (cells, names) = (record.len(), self.names.len());
-            if record.is_blank() && names > 1 {
+            if cells != names && record.is_empty() {
                 continue;
             }
-            ensure!(cells == names, "line {line}: the header has {names} cells, and this record has {cells}");
+            ensure!(
+                cells == names,
+                "line {line}: the header has {names} cells, and this record has {cells}; remove any title or footer"
+            );
             if each(&record).with_context(|| format!("line {line}"))?.is_break() {
                 break;
             }
@@ -140,24 +147,25 @@ impl Csv {
         Ok(())
     }
 
+    fn binding<'a>(&self, spec: &'a TableSpec) -> Binding<'a> {
+        Binding::new(spec, self.names.iter().cloned())
+    }
+
     /// Returns what the table does with each of the file's columns.
     fn uses(&self, spec: &TableSpec) -> Vec<Use> {
-        let mut uses = vec![Use::Ignored; self.names.len()];
+        let (mut uses, binding) = (vec![Use::Ignored; self.names.len()], self.binding(spec));
         let mut add = |path: &[PathStep], of_whole: Use| {
-            for (used, name) in uses.iter_mut().zip(&self.names) {
-                *used = (*used).max(match path {
-                    [PathStep::Member(field), ..] if field != name => Use::Ignored,
-                    [PathStep::Member(_)] => of_whole,
-                    [PathStep::Member(_), ..] => Use::Nested,
-                    _ => Use::Text,
-                });
-            }
+            let (places, new) = match path {
+                [PathStep::Member(field), inner @ ..] => (
+                    binding.position(field).map_or(0..0, |it| it..it + 1),
+                    if inner.is_empty() { of_whole } else { Use::Nested },
+                ),
+                _ => (0..uses.len(), Use::Text),
+            };
+            uses[places].iter_mut().for_each(|used| *used = new.max(*used));
         };
-        for column in spec.columns.declared() {
-            match spec.origin_of(column) {
-                Ok(Origin::Value(path)) => add(&path, Use::of(column.kind)),
-                _ => add(&[PathStep::Member(column.name.clone())], Use::of(column.kind)),
-            }
+        for column in spec.columns.declared().iter().filter(|column| spec.reads_input_of(column)) {
+            add(&path_of(spec, column), Use::of(column.kind));
         }
         let arrays = spec.source.explode.iter().chain(&spec.source.key_value_lists);
         arrays.filter_map(|path| parse_path(path).ok()).for_each(|path| add(&path, Use::Nested));
@@ -171,16 +179,20 @@ impl Csv {
 
     /// Whether a string column takes each of the file's columns as it is, to store it or for its `as`.
     fn taken_as_strings(&self, spec: &TableSpec) -> Vec<bool> {
-        let strings = spec.columns.declared().iter().filter(|column| column.kind == ColumnType::String);
-        let field = |column: &DeclaredColumn| match spec.origin_of(column).ok()? {
-            Origin::Value(path) => match &path[..] {
-                [PathStep::Member(field)] => Some(field.clone()),
-                _ => None,
-            },
-            Origin::Envelope(_) => Some(column.name.clone()),
-        };
-        let fields: Vec<_> = strings.filter(|column| spec.reads_input_of(column)).filter_map(field).collect();
-        self.names.iter().map(|name| fields.contains(name)).collect()
+        self.taken_by(spec, |column| column.kind == ColumnType::String)
+    }
+
+    /// Whether one of the columns that are `chosen` takes each of the file's columns whole.
+    fn taken_by(&self, spec: &TableSpec, chosen: impl Fn(&DeclaredColumn) -> bool) -> Vec<bool> {
+        let (mut taken, binding) = (vec![false; self.names.len()], self.binding(spec));
+        for column in spec.columns.declared().iter().filter(|it| chosen(it) && spec.reads_input_of(it)) {
+            if let [PathStep::Member(field)] = &path_of(spec, column)[..]
+                && let Some(place) = binding.position(field)
+            {
+                taken[place] = true;
+            }
+        }
+        taken
     }
 
     pub fn read_events(
@@ -193,15 +205,20 @@ impl Csv {
         let (uses, mut event) = (self.uses(spec), Vec::new());
         let keys: Vec<_> = self.names.iter().map(|name| serde_json::json!(name).to_string() + ":").collect();
         let is_string = self.taken_as_strings(spec);
-        let skips_blank_lines = spec.columns.find(TIME).is_some_and(|time| time.sql.is_none());
+        // Such a cell stays a string, since `1.250` as a number of JSON would be a fraction.
+        let has_separators = self.taken_by(spec, |it| matches!(it.value_format(), Ok(Some(ValueFormat::Number(_)))));
+        // An empty row has no time, so it is a row of nulls only in a table whose time is fixed.
+        let has_fixed_time =
+            spec.formulas.iter().any(|it| it.column.as_deref() == Some(TIME) && it.operands().is_empty());
         self.read(text, Some(spec), |record| {
-            if skips_blank_lines && record.is_blank() {
+            if !has_fixed_time && record.is_empty() {
                 return Ok(ControlFlow::Continue(()));
             }
             event.clear();
             event.push(b'{');
-            for (((used, key), (name, is_string)), cell) in uses.iter().zip(&keys).zip(self.names.iter().zip(&is_string)).zip(record.iter()) {
-                if *is_string && *used >= Use::Nested {
+            for (place, cell) in record.iter().enumerate() {
+                let (used, key, name) = (&uses[place], &keys[place], &self.names[place]);
+                if is_string[place] && *used >= Use::Nested {
                     let as_text = Some(cell.text).filter(|_| !nulls.is_null_as_text(cell, self.quotes_all_text));
                     let as_nested = Some(cell.text.trim()).filter(|_| !nulls.is_null(cell.text));
                     ensure!(
@@ -224,7 +241,7 @@ impl Csv {
                 if *used >= Use::Nested && is_meant_as_json(text, *used == Use::Json) {
                     serde_json::from_str::<&RawValue>(text).with_context(|| format!("{name}: expected JSON"))?;
                     event.extend_from_slice(text.as_bytes());
-                } else if *used != Use::Text && is_number(text) {
+                } else if *used != Use::Text && !has_separators[place] && is_number(text) {
                     event.extend_from_slice(text.as_bytes());
                 } else {
                     serde_json::to_writer(&mut event, text)?;
@@ -252,6 +269,10 @@ fn quotes_all_text(mut record: Cells, splitter: &mut Splitter) -> bool {
         }
     }
     has_quotes
+}
+
+fn is_exported_time(text: &str) -> bool {
+    time_of_text(text).is_ok_and(|at| time::format(at) == text)
 }
 
 /// Whether a cell is a number as JSON writes them.

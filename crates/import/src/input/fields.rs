@@ -1,157 +1,175 @@
-//! Whether a file holds events, which the table shapes, or rows that a table has shaped already.
+//! Which of a file's fields a table reads, and whether their names leave open that it holds rows which are shaped already.
 //!
 //! Shaping a table's own rows once more would spoil them: a renamed column would be null, and a computed one computed
 //! twice. Neither can rows be taken for shaped unasked, since an `as` may be there to mask a value. So in doubt a load asks.
 
 use super::{Input, Layout};
 use anyhow::ensure;
-use arrow_schema::{DataType, TimeUnit};
 use baton_types::{
     TIME, TableSpec,
-    convert::time_of_text,
-    shaping::{DeclaredColumn, Origin, PathStep},
-    time,
+    number_text::DecimalSign,
+    shaping::{DeclaredColumn, Decoding, FieldNames, Origin, PathStep, fold_name},
 };
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 use serde_json::value::RawValue;
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+};
 
 /// JSON has no header, so the names are gathered from this many of its first records.
 const SEARCHED_RECORDS: usize = 1_000;
 
-/// An export is told from events by how its times are written. One whose `__time` is no timestamp has a mark instead, which
-/// means nothing to other readers. In Parquet it is this key of the metadata. In CSV, that name is in quotes.
-pub const PARQUET_EXPORT_MARK: &str = "baton.export";
-/// In JSON, each record starts so.
-pub const JSON_EXPORT_MARK: &[u8] = b"{\t";
-
-/// The top-level fields of a file.
-pub struct Fields {
-    pub names: IndexSet<String>,
-    /// Its times are written just as `baton export` writes them, or it has an export's mark.
-    pub(crate) is_like_an_export: bool,
-}
-
-pub(super) fn is_exported_time(text: &str) -> bool {
-    time_of_text(text).is_ok_and(|at| time::format(at) == text)
-}
-
 impl Input {
-    pub fn fields(&self) -> anyhow::Result<Fields> {
-        Ok(match &self.layout {
+    /// The names of its top-level fields, and of those that its folders give.
+    pub fn fields(&self) -> anyhow::Result<IndexSet<String>> {
+        let mut names = IndexSet::new();
+        match &self.layout {
             Layout::Parquet => {
-                let footer = self.parquet_footer()?;
-                let (schema, writer) = (footer.schema(), footer.metadata().file_metadata().created_by());
-                let time = schema.field_with_name(TIME).map(|field| field.data_type());
-                let mut keys = footer.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-                let is_like_an_export = keys.any(|it| it.key == PARQUET_EXPORT_MARK)
-                    || (writer.is_some_and(|it| it.starts_with("parquet-rs"))
-                        && matches!(time, Ok(DataType::Timestamp(TimeUnit::Millisecond, _))));
-                let mut names = IndexSet::new();
-                for field in schema.fields() {
+                for field in self.parquet_footer()?.schema().fields() {
                     ensure!(names.insert(field.name().clone()), "it has two columns {:?}; rename one", field.name());
                 }
-                Fields { names, is_like_an_export }
             }
-            Layout::Csv(csv) => {
-                Fields { names: csv.names.iter().cloned().collect(), is_like_an_export: csv.is_like_an_export }
+            Layout::Csv(csv) => names.extend(csv.names.iter().cloned()),
+            Layout::JsonLines | Layout::JsonObjects => {
+                let mut records = 0;
+                // A damaged file is reported when it is read in earnest.
+                _ = self.read_json(0..u64::MAX, &mut |record| {
+                    names.extend(serde_json::from_slice::<BTreeMap<String, &RawValue>>(record)?.into_keys());
+                    records += 1;
+                    Ok(if records < SEARCHED_RECORDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+                });
             }
-            Layout::JsonLines | Layout::JsonObjects => self.json_fields(),
-        })
-    }
-
-    fn json_fields(&self) -> Fields {
-        let (mut fields, mut records) = (Fields { names: IndexSet::new(), is_like_an_export: true }, 0);
-        // A damaged file is reported when it is read in earnest.
-        _ = self.read_json(0..u64::MAX, &mut |record| {
-            let members: BTreeMap<String, &RawValue> = serde_json::from_slice(record)?;
-            let time = members.get(TIME).map(|time| time.get().trim_matches('"'));
-            // An export has no white space, and has every column in every record.
-            fields.is_like_an_export &= record.starts_with(JSON_EXPORT_MARK)
-                || (time.is_some_and(is_exported_time)
-                    && memchr::memmem::find(record, format!("\"{TIME}\":\"").as_bytes()).is_some()
-                    && (records == 0 || members.len() == fields.names.len()));
-            fields.names.extend(members.into_keys());
-            records += 1;
-            Ok(if records < SEARCHED_RECORDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-        });
-        fields.is_like_an_export &= records > 0;
-        fields
+        }
+        names.extend(self.folder_fields.keys().cloned());
+        Ok(names)
     }
 }
 
-/// The top-level field of a file that a column is read from. `None` if it is computed, or takes the whole record.
+pub(super) fn folded(name: &str) -> Vec<u8> {
+    let mut folded = Vec::new();
+    fold_name(name.as_bytes(), &mut folded);
+    folded
+}
+
+/// Where a file has a column's value. What Kafka keeps beside a record is in the field with the column's name.
+pub(super) fn path_of(spec: &TableSpec, column: &DeclaredColumn) -> Vec<PathStep> {
+    match spec.origin_of(column) {
+        Ok(Origin::Value(path)) => path,
+        _ => vec![PathStep::Member(column.name.clone())],
+    }
+}
+
+fn first_name(path: Vec<PathStep>) -> Option<String> {
+    if let PathStep::Member(field) = path.into_iter().next()? { Some(field) } else { None }
+}
+
+/// The table's name for the top-level field that a column is read from. `None` if it is computed, or takes the whole record.
 pub fn field_of(spec: &TableSpec, column: &DeclaredColumn) -> Option<String> {
-    match spec.origin_of(column).ok().filter(|_| column.sql.is_none())? {
-        Origin::Envelope(_) => Some(column.name.clone()),
-        Origin::Value(path) => match path.into_iter().next()? {
-            PathStep::Member(field) => Some(field),
-            PathStep::Element(_) => None,
-        },
-    }
+    first_name(path_of(spec, column)).filter(|_| column.sql.is_none())
 }
 
-/// The top-level field of a file that the time is read from, if there is one.
+/// The table's name for the top-level field that the time is read from, if there is one.
 pub fn time_field(spec: &TableSpec) -> Option<String> {
     field_of(spec, spec.columns.find(TIME)?)
 }
 
-/// An export may be older than a rename or a drop. A stored column has the name that its column had first.
-fn is_or_was_column(spec: &TableSpec, name: &str) -> bool {
-    let mut names = spec.columns.queryable().flat_map(|it| [&it.name].into_iter().chain(&it.was));
-    names.any(|it| it == name) || spec.columns.iter().any(|stored| stored.name == name)
+/// The names that a column may have in an export, which may be older than a rename. A stored column has the first of them.
+fn names_of(column: &DeclaredColumn) -> impl Iterator<Item = &String> {
+    [&column.name].into_iter().chain(&column.was).chain(column.stored_as.iter().map(|it| &it.name))
 }
 
-/// Whether a column is read from anywhere else than the field of its name.
-pub(crate) fn is_moved(spec: &TableSpec, column: &DeclaredColumn) -> bool {
-    matches!(spec.origin_of(column), Ok(Origin::Value(it)) if it != [PathStep::Member(column.name.clone())])
+/// A file's top-level fields, as a table sees them.
+pub struct Binding<'a> {
+    spec: &'a TableSpec,
+    /// By the file's name for a field: the table's name for it, if the table names it.
+    fields: IndexMap<String, Option<String>>,
+    reads_whole_records: bool,
 }
 
-impl Fields {
-    /// Whether the file has each column that the table computes or moves, and no other field that the table reads.
-    /// An export may have left out some of those columns.
-    pub(crate) fn are_those_of_rows(&self, spec: &TableSpec) -> bool {
-        let mut shaped = spec.columns.queryable().filter(|column| column.sql.is_some() || is_moved(spec, column));
-        let is_read =
-            |name: &String| spec.columns.declared().iter().any(|it| field_of(spec, it).as_ref() == Some(name));
-        !self.further(spec).any(is_read) && (self.is_like_an_export || shaped.all(|it| self.names.contains(&it.name)))
+impl<'a> Binding<'a> {
+    pub fn new(spec: &'a TableSpec, fields: impl IntoIterator<Item = String>) -> Self {
+        let read = spec.columns.declared().iter().filter(|column| spec.reads_input_of(column));
+        let paths: Vec<_> = read.map(|it| path_of(spec, it)).chain(spec.exploded_path().ok().flatten()).collect();
+        let reads_whole_records = paths.iter().any(Vec::is_empty);
+        let (wanted, mut names) = (Vec::from_iter(paths.into_iter().filter_map(first_name)), FieldNames::default());
+        for name in &wanted {
+            names.add(name, name, Decoding::NEWEST);
+        }
+        let fields = Vec::from_iter(fields);
+        let found = names.resolve(fields.iter().map(String::as_bytes));
+        Self {
+            spec,
+            fields: fields.into_iter().zip(found.into_iter().map(|it| it.cloned())).collect(),
+            reads_whole_records,
+        }
     }
 
-    /// The fields that are no columns of the table.
-    pub(crate) fn further<'a>(&'a self, spec: &'a TableSpec) -> impl Iterator<Item = &'a String> {
-        self.names.iter().filter(|name| !is_or_was_column(spec, name))
+    /// The file's name for the field that the table calls `name`.
+    pub fn in_file(&self, name: &str) -> Option<&str> {
+        self.fields.get_index(self.position(name)?).map(|(field, _)| &**field)
     }
 
-    /// A reason to think that the file has the table's rows, if reading it as events would change them.
-    pub fn doubt(&self, spec: &TableSpec) -> Option<String> {
-        let is_export = self.is_like_an_export && self.further(spec).next().is_none();
-        // An export with added columns still has all of the table's, which the events of the next two cases seldom do.
-        let may_be_export = is_export
-            || (self.is_like_an_export
-                && spec.columns.queryable().all(|it| self.names.contains(&it.name))
-                && !self.further(spec).any(|name| spec.reads_field(name)));
-        if may_be_export && (spec.source.explode.is_some() || !spec.source.key_value_lists.is_empty()) {
-            return Some("it looks like an export, and the table would take its arrays apart again".into());
-        }
-        let lacking = |column: &DeclaredColumn| field_of(spec, column).filter(|field| !self.names.contains(field));
-        let lacking_helper = spec.columns.declared().iter().filter(|it| !it.stored).find_map(lacking);
-        if let Some(field) = lacking_helper.as_ref().filter(|_| may_be_export && spec.source.condition.is_some()) {
-            return Some(format!("it looks like an export, and lacks {field:?}, which the table's where may need"));
-        }
-        let doubt = |column: &DeclaredColumn| {
-            let DeclaredColumn { name, sql, .. } = column;
-            let lacked = if sql.is_some() { lacking_helper.clone() } else { lacking(column) };
-            let is_read = |other| field_of(spec, other).as_ref() == Some(name);
-            match lacked {
-                Some(field) if !spec.columns.declared().iter().any(is_read) => {
-                    Some(format!("it has {name:?}, but not {field:?}, which the table reads for that column"))
-                }
-                _ if is_export && (is_moved(spec, column) || sql.is_some()) => {
-                    Some(format!("it looks like an export, but the table would not store its {name:?} as it is"))
-                }
-                _ => None,
-            }
+    /// The position of the field that the table calls `name`.
+    pub(super) fn position(&self, name: &str) -> Option<usize> {
+        self.fields.values().position(|it| it.as_deref() == Some(name))
+    }
+
+    /// Whether the file's field of this name can matter to its rows.
+    pub fn reads(&self, field: &str) -> bool {
+        self.reads_whole_records || self.fields.get(field).is_some_and(Option::is_some)
+    }
+
+    /// What the owner of a file with a header should know about how its columns differ from the table's.
+    pub fn notes(&self) -> Vec<String> {
+        let of_field = |(field, name): (&String, &Option<String>)| match name {
+            Some(name) if name != field => Some(format!("the column {field:?} is read as {name:?}")),
+            _ => (!self.reads(field)).then(|| format!("the table has no column {field:?}, so it is left out")),
         };
-        spec.columns.queryable().filter(|column| self.names.contains(&column.name)).find_map(doubt)
+        let absent = self.spec.columns.queryable().filter_map(|column| self.lacked_by(column));
+        let absent = absent.map(|field| format!("a file has no column {field:?}, so it is null there"));
+        self.fields.iter().filter_map(of_field).chain(absent).collect()
+    }
+
+    fn lacked_by(&self, column: &DeclaredColumn) -> Option<String> {
+        field_of(self.spec, column).filter(|field| self.position(field).is_none())
+    }
+
+    /// Why a load must be told whether the file holds events or rows, if it must. Only the fields' names count.
+    pub fn doubt(&self) -> Option<String> {
+        let Self { spec, fields, .. } = self;
+        let mut helpers = spec.columns.declared().iter().filter(|it| !it.stored);
+        let lacked_helper = helpers.find_map(|it| self.lacked_by(it));
+        for column in spec.columns.queryable().filter(|it| fields.get(&it.name) == Some(&None)) {
+            if let Some(field) = if column.sql.is_some() { lacked_helper.clone() } else { self.lacked_by(column) } {
+                return Some(format!(
+                    "it has {:?}, but not {field:?}, which the table reads for that column",
+                    column.name
+                ));
+            }
+        }
+        let columns: BTreeSet<_> = spec.columns.queryable().flat_map(names_of).map(|name| folded(name)).collect();
+        let by_folded: BTreeMap<_, _> = fields.keys().map(|field| (folded(field), field)).collect();
+        let has = |name: &str| fields.get_key_value(name).map(|it| it.0).or(by_folded.get(&folded(name)).copied());
+        if has(TIME).is_none() || fields.iter().any(|(field, name)| name.is_some() && !columns.contains(&folded(field)))
+        {
+            return None;
+        }
+        let is_changed = |column: &&DeclaredColumn| {
+            let is_read_as_it_is = |field: &String| {
+                column.sql.is_none()
+                    && column.format.as_deref() != Some(DecimalSign::Comma.format())
+                    && fields[field].clone().is_some_and(|name| path_of(spec, column) == [PathStep::Member(name)])
+            };
+            !names_of(column).filter_map(|name| has(name)).all(is_read_as_it_is)
+        };
+        let change = if let Some(column) = spec.columns.queryable().find(is_changed) {
+            format!("would not store its {:?} as it is", column.name)
+        } else if spec.source.explode.is_some() || !spec.source.key_value_lists.is_empty() {
+            "would take its arrays apart again".into()
+        } else {
+            format!("has a where that may need {:?}", lacked_helper.filter(|_| spec.source.condition.is_some())?)
+        };
+        Some(format!("it has the fields of an export, and the table {change}"))
     }
 }

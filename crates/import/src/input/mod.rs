@@ -4,23 +4,24 @@ mod cells;
 mod compression;
 mod csv;
 mod fields;
+mod folders;
 mod int96;
 mod json;
 mod source;
 
 pub use self::csv::NullMarkers;
 pub use cells::Quoting;
-pub(crate) use fields::is_moved;
-pub use fields::{Fields, JSON_EXPORT_MARK, PARQUET_EXPORT_MARK, field_of, time_field};
+pub use fields::{Binding, field_of, time_field};
 pub use json::OnRecord;
 pub use source::Source;
 
 use self::csv::Csv;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use baton_decode::MAX_RECORD_BYTES;
 use baton_storage::ForeignObject;
 use baton_types::TableSpec;
 use compression::Compression;
+use indexmap::IndexMap;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use std::{
     io::{BufRead, Read},
@@ -61,18 +62,18 @@ pub struct Input {
     pub source: Source,
     compression: Compression,
     pub(crate) layout: Layout,
+    /// What folders such as `country=DE/` add to each record, unless the file has a column of that name. `None` is null.
+    pub folder_fields: IndexMap<String, Option<String>>,
 }
 
-/// The file at a path, or the objects at an address such as `s3://BUCKET/KEY`, with their names.
+/// The files at a path, or the objects at an address such as `s3://BUCKET/KEY`, with their names.
 pub async fn find(place: &Path) -> anyhow::Result<Vec<(String, Source)>> {
     let name = place.display().to_string();
     if name.contains("://") {
         let named = |object: ForeignObject| (object.address.clone(), Source::object(object, Handle::current()));
         return Ok(ForeignObject::find(&name).await?.into_iter().map(named).collect());
     }
-    let about = place.metadata().with_context(|| format!("{name}: cannot read it; check the path"))?;
-    ensure!(about.is_file(), "{name}: it is not a file; name the files themselves, such as DIR/*.parquet");
-    Ok(vec![(name, Source::file(place.into(), &about))])
+    folders::local_files(place).context(name)
 }
 
 /// The last ending of a file's name that is not that of a compression, in lower case.
@@ -121,7 +122,13 @@ impl Input {
                 Layout::Csv(compression.with_text(&source, 0, |text| Csv::of(start, ending(&name) == "tsv", text))?)
             }
         };
-        Ok(Self { name, source, compression, layout })
+        let mut folder_fields = folders::fields_of(&name)?;
+        let input = Self { name, source, compression, layout, folder_fields: IndexMap::new() };
+        if !folder_fields.is_empty() && input.format() != Format::Ndjson {
+            let own: Vec<_> = input.fields()?.iter().map(|name| fields::folded(name)).collect();
+            folder_fields.retain(|name, _| !own.contains(&fields::folded(name)));
+        }
+        Ok(Self { folder_fields, ..input })
     }
 
     /// Says how CSV is quoted. Without that, a record whose lines could each be a record too is refused.
@@ -179,6 +186,7 @@ impl Input {
         nulls: &NullMarkers,
         each: OnRecord,
     ) -> anyhow::Result<()> {
+        let each = &mut self.with_folder_members(each);
         match &self.layout {
             Layout::Csv(csv) => self.with_text(|text| csv.read_events(text, spec, nulls, each)),
             _ => self.read_json(range, each),

@@ -2,14 +2,17 @@
 
 mod columns;
 mod evolution;
+mod names;
 
 pub use columns::{Columns, DeclaredColumn};
 pub use evolution::LastingChanges;
+pub use names::{FieldNames, Found, fold_name};
 
 use crate::{
     Column, ColumnType, Format, Millis, SpecError, TIME, TableSpec, Value,
     convert::TimeUnit,
     json::{self, Step},
+    number_text::DecimalSign,
     scan::Expr,
     table::require,
     time_text::Pattern,
@@ -33,14 +36,24 @@ pub enum Decoding {
     /// A time that is easily misread is rejected, and patterns are read strictly. All of Avro's decimals are numbers, and
     /// Protobuf's extensions are read.
     V0_3_1,
+    /// A field may be spelled otherwise than its column: see [`fold_name`]. A 32-bit float is the double of its shortest
+    /// digits, half a surrogate pair is U+FFFD, and PostgreSQL's words are booleans. A column of epoch times also takes times
+    /// as text. Kafka's JSON may follow a schema's id, and be several objects.
+    V0_4,
 }
 
 impl Decoding {
-    pub const NEWEST: Self = Self::V0_3_1;
+    pub const NEWEST: Self = Self::V0_4;
 
     /// The newest that all nodes of a cluster with this format know.
     pub fn of(format: Format) -> Self {
-        if format >= Format::V0_3_1 { Self::V0_3_1 } else { Self::V0_3 }
+        if format >= Format::V0_4 {
+            Self::V0_4
+        } else if format >= Format::V0_3_1 {
+            Self::V0_3_1
+        } else {
+            Self::V0_3
+        }
     }
 }
 
@@ -160,17 +173,18 @@ impl Origin {
 pub enum ValueFormat {
     Epoch(TimeUnit),
     Pattern(Pattern),
+    Number(DecimalSign),
     Hex,
     Base64,
 }
 
 impl ValueFormat {
     fn parse(text: &str, kind: ColumnType) -> Result<Self, SpecError> {
+        let unit = TimeUnit::ALL.into_iter().find(|unit| unit.format() == text);
+        let sign = DecimalSign::ALL.into_iter().find(|sign| sign.format() == text);
         Ok(match (kind.stored(), text) {
-            (ColumnType::Timestamp, "epoch_s") => Self::Epoch(TimeUnit::Second),
-            (ColumnType::Timestamp, "epoch_ms") => Self::Epoch(TimeUnit::Milli),
-            (ColumnType::Timestamp, "epoch_us") => Self::Epoch(TimeUnit::Micro),
-            (ColumnType::Timestamp, "epoch_ns") => Self::Epoch(TimeUnit::Nano),
+            (ColumnType::Timestamp | ColumnType::Long, _) if let Some(unit) = unit => Self::Epoch(unit),
+            (ColumnType::Long | ColumnType::Double, _) if let Some(sign) = sign => Self::Number(sign),
             (ColumnType::Timestamp, _) => Self::Pattern(Pattern::parse(text).map_err(|error| {
                 SpecError(format!(
                     "{error}; use epoch_s, epoch_ms, epoch_us, epoch_ns or a pattern such as dd.MM.yyyy HH:mm"
@@ -180,7 +194,8 @@ impl ValueFormat {
             (_, "base64") if kind == ColumnType::String => Self::Base64,
             _ => {
                 return Err(SpecError(
-                    "only a timestamp or a date has one, or a string that takes bytes as hex or base64".into(),
+                    "a number may have 1,234.5 or 1.234,5, a long also epoch_s, epoch_ms, epoch_us or epoch_ns, and a string \
+                     hex or base64; otherwise only a timestamp or a date has one".into(),
                 ));
             }
         })
@@ -230,17 +245,6 @@ impl TableSpec {
             return Err(SpecError("leave out the positions in brackets, since every element gives rows".into()));
         }
         Ok(path)
-    }
-
-    /// Whether a loaded file's column of this name can matter to its rows.
-    pub fn reads_field(&self, field: &str) -> bool {
-        let leads_there = |path: &[PathStep]| path.first().is_none_or(|step| *step == PathStep::Member(field.into()));
-        let reads = |column: &DeclaredColumn| match self.origin_of(column) {
-            Ok(Origin::Value(path)) => leads_there(&path),
-            _ => column.name == field,
-        };
-        self.columns.declared().iter().any(reads)
-            || self.exploded_path().ok().flatten().is_some_and(|it| leads_there(&it))
     }
 
     pub fn reads_envelopes(&self) -> bool {

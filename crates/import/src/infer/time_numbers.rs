@@ -3,27 +3,20 @@
 //! Each number is judged by itself, and a placeholder speaks for nothing. One that looks otherwise than the column reads it
 //! passes only if more of the others show that it does so by chance.
 
-use crate::{
+use baton_types::{
     Interval, Millis,
     convert::{LIKELY_TIMES, PLAUSIBLE_TIMES, TimeUnit},
-    time::{DAY, HOUR},
+    time::DAY,
 };
 use chrono::{DateTime, Datelike, NaiveDate};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 /// Smaller numbers, such as 0 and -1, stand for no time in particular.
-pub const SMALLEST_TELLING: u64 = 1_000;
+const SMALLEST_TELLING: u64 = 1_000;
 /// The first number of nine digits. As seconds, it is in 1973.
 const SMALLEST_EPOCH_TIME: u64 = 100_000_000;
 /// The years 1 to 9999 in any zone.
 const WRITTEN_TIMES: Range<Millis> = Interval::ALL.from - DAY..Interval::ALL.to + DAY;
-/// The count of any time, even in the year 1 or 9999, is this near 1970 in a smaller unit than its own.
-pub const NEAR_1970: Millis = WRITTEN_TIMES.end / 1_000;
-/// How many different numbers a [`Tally`] tells apart.
-const MOST_DISTINCT: usize = 1_000;
 
 /// What a number looks like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,16 +54,12 @@ impl Look {
         })
     }
 
-    fn may_be_seconds(self) -> bool {
-        matches!(self, Self::Count(TimeUnit::Second) | Self::Far(TimeUnit::Second) | Self::Date("yyyyMMddHH"))
-    }
-
-    /// The `format` of a column for such numbers.
+    /// The `format` of a column for such numbers, or what they are if there is none.
     pub fn format(self) -> &'static str {
         match self {
             Self::Date(pattern) => pattern,
             Self::Count(unit) | Self::Far(unit) => unit.format(),
-            Self::Small => TimeUnit::Second.format(),
+            Self::Small => "counts of days, as spreadsheets keep dates",
         }
     }
 }
@@ -112,62 +101,27 @@ fn widen(spans: &mut BTreeMap<Look, Span>, look: Look, more: Span) {
     *span = Span(span.0.min(more.0), span.1.max(more.1), span.2 + more.2);
 }
 
-/// Counts numbers so that a placeholder which is repeated counts once.
-#[derive(Clone, Debug, Default)]
-struct Tally {
-    distinct: BTreeSet<i64>,
-    count: usize,
-}
-
-impl Tally {
-    fn add(&mut self, numbers: impl IntoIterator<Item = i64>, count: usize) {
-        if self.distinct.len() < MOST_DISTINCT {
-            self.distinct.extend(numbers);
-        }
-        self.count += count;
-    }
-
-    fn size(&self) -> usize {
-        if self.distinct.len() < MOST_DISTINCT { self.distinct.len() } else { self.count }
-    }
-}
-
 /// What the numbers of one column look like. Their order makes no difference.
 #[derive(Clone, Debug, Default)]
 pub struct TimeNumbers {
     all: BTreeMap<Look, Span>,
     /// Without those that may be placeholders.
     firm: BTreeMap<Look, Span>,
-    /// Those that look like seconds.
-    seconds: Tally,
-    /// Those that are before 1978 as milliseconds, and look neither like seconds nor like placeholders.
-    early: Tally,
-    /// Some that look like seconds are no whole hours as milliseconds.
-    has_uneven_seconds: bool,
 }
 
 impl TimeNumbers {
     pub fn add(&mut self, number: i64) {
         let Some(look) = Look::of(number) else { return };
         widen(&mut self.all, look, Span(number, number, 1));
-        self.has_uneven_seconds |= look.may_be_seconds() && number % HOUR != 0;
         let is_firm = !matches!(look, Look::Count(unit) if is_turn_of_year(unit.millis(number)));
         if is_firm {
             widen(&mut self.firm, look, Span(number, number, 1));
-        }
-        match look {
-            _ if look.may_be_seconds() => self.seconds.add([number], 1),
-            Look::Small | Look::Count(TimeUnit::Milli) if is_firm && number < NEAR_1970 => self.early.add([number], 1),
-            _ => {}
         }
     }
 
     pub fn merge(&mut self, other: &Self) {
         other.all.iter().for_each(|(look, span)| widen(&mut self.all, *look, *span));
         other.firm.iter().for_each(|(look, span)| widen(&mut self.firm, *look, *span));
-        self.seconds.add(other.seconds.distinct.iter().copied(), other.seconds.count);
-        self.early.add(other.early.distinct.iter().copied(), other.early.count);
-        self.has_uneven_seconds |= other.has_uneven_seconds;
     }
 
     /// Whether the numbers that look like `inner` lie among more that look like `outer`. In a series of such times,
@@ -175,23 +129,6 @@ impl TimeNumbers {
     fn surround(&self, outer: Look, inner: Look) -> bool {
         let spans = self.firm.get(&outer).zip(self.all.get(&inner));
         spans.is_some_and(|(outer, it)| outer.0 < it.0 && it.1 < outer.1 && it.2 < outer.2)
-    }
-
-    /// Whether those that look like seconds are milliseconds of about 1970: the column has milliseconds, and more of that time
-    /// which cannot be seconds. Or there are several, and each is a whole hour.
-    fn are_early_millis(&self) -> bool {
-        let are_several = |it: &Span| it.0 < it.1 || self.all.contains_key(&Look::Small);
-        (self.firm.contains_key(&Look::Count(TimeUnit::Milli)) && self.early.size() > self.seconds.size())
-            || (!self.has_uneven_seconds && self.all.get(&Look::Count(TimeUnit::Second)).is_some_and(are_several))
-    }
-
-    /// What some numbers look like that a column without a `format` has taken for milliseconds, if that is likely wrong.
-    pub fn doubt_of_millis(&self) -> Option<Look> {
-        self.all.keys().copied().find(|&look| match look {
-            _ if look.may_be_seconds() => !self.are_early_millis(),
-            Look::Date(_) => !self.surround(Look::Count(TimeUnit::Milli), look) && !self.surround(Look::Small, look),
-            Look::Count(_) | Look::Far(_) | Look::Small => false,
-        })
     }
 
     /// What some numbers look like that a guess of this `format` might store as other times.

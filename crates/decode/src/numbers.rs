@@ -1,0 +1,65 @@
+//! Numbers that could be taken for others.
+
+use crate::value::Value;
+use baton_types::{Millis, convert::LIKELY_TIMES, shaping::Decoding, time::SECOND};
+
+/// A double holds every whole number up to this size.
+pub const MAX_EXACT_WHOLE: u64 = 1 << 53;
+/// A float times one of these is exact as a double.
+const POWERS_OF_TEN: [f64; 13] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12];
+/// From here on, floats lie so far apart that their shortest digits may end before the decimal point.
+const SPARSE_FLOATS: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
+
+/// Whether a load may store this time for a bare number, in a column without a `format`. Any other time is as likely to
+/// come from seconds, from a date such as 20240305 or from a spreadsheet's count of days. Placeholders such as 0 and -1 pass.
+pub fn needs_no_time_format(time: Millis) -> bool {
+    LIKELY_TIMES.contains(&time) || (1 - SECOND..SECOND).contains(&time)
+}
+
+/// The double of the shortest digits that stand for this float, so that a float of 19.99 equals the literal 19.99.
+pub fn double_of_float(float: f32) -> f64 {
+    let size = float.abs();
+    let rounded = |power: f64| (f64::from(size) * power + 0.5) as i64 as f64 / power;
+    if size < SPARSE_FLOATS
+        && let Some(double) = POWERS_OF_TEN.into_iter().map(rounded).find(|double| *double as f32 == size)
+    {
+        return double.copysign(float.into());
+    }
+    format!("{float:e}").parse().expect("a float's text is a double's too")
+}
+
+pub(crate) fn float_value(float: f32, decoding: Decoding) -> Value {
+    Value::Double(if decoding >= Decoding::V0_4 { double_of_float(float) } else { float.into() })
+}
+
+/// Whether the text is a whole number that would come back from a double with other digits. Some writers pad a double's
+/// shortest digits with zeros, and others give all of its digits.
+pub(crate) fn is_rounded_as_double(text: &str) -> bool {
+    let digits = text.trim_start_matches(['-', '+', '0']);
+    digits.len() > f64::DIGITS as usize
+        && digits.bytes().all(|byte| byte.is_ascii_digit())
+        && digits.parse().is_ok_and(|double: f64| format!("{double}") != digits && format!("{double:.0}") != digits)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_float_becomes_the_double_that_it_was_written_as() {
+        for digits in (1..1_000_000).step_by(97) {
+            for exponent in [-30, -13, -9, -5, -2, 0, 1, 3, 20] {
+                let text = format!("-{digits}e{exponent}");
+                assert_eq!(double_of_float(text.parse().unwrap()), text.parse::<f64>().unwrap(), "{text}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_two_floats_become_one_double() {
+        for float in (0..=u32::MAX).step_by(8_191).map(f32::from_bits).chain([f32::INFINITY]) {
+            let back = double_of_float(float) as f32;
+            assert!(back.to_bits() == float.to_bits() || (back.is_nan() && float.is_nan()), "{float}");
+        }
+    }
+}

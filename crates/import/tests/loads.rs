@@ -1,0 +1,171 @@
+//! What a declared table stores of ordinary files, and which files are found in a folder.
+
+use arrow_array::*;
+use arrow_cast::display::array_value_to_string;
+use baton_import::{
+    infer::Hints,
+    input::{self, Input, NullMarkers, Source},
+    sample::Sample,
+};
+use baton_types::TableSpec;
+use serde_json::{Value, json};
+use std::{fs, path::Path, sync::Arc};
+
+fn sample(name: &str, bytes: impl Into<Vec<u8>>) -> Sample {
+    let input = Input::open(name.into(), Source::memory(bytes.into().into()), None).unwrap();
+    Sample::of_file(input, false, NullMarkers::new(&[])).unwrap()
+}
+
+fn parquet(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+    let times: ArrayRef = Arc::new(Int64Array::from(vec![0; columns[0].1.len()]));
+    let batch = RecordBatch::try_from_iter(columns.into_iter().chain([("__time", times)])).unwrap();
+    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+fn with_x(values: impl Array + 'static) -> Sample {
+    sample("a.parquet", parquet(vec![("x", Arc::new(values))]))
+}
+
+/// The values that a column, given as its name, type and format, stores of a file. Or else the first rejection.
+fn stored(file: &Sample, column: &str) -> String {
+    let column: Value = ["name", "type", "format"].into_iter().zip(column.split(' ')).collect();
+    let table = json!({"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, column]});
+    let preview = file.preview(&TableSpec::from_json(&table.to_string()).unwrap()).unwrap();
+    let values = (0..preview.rows.num_rows()).map(|row| array_value_to_string(preview.rows.column(1), row).unwrap());
+    preview.tally.rejections.first().map_or_else(|| Vec::from_iter(values).join("|"), ToString::to_string)
+}
+
+/// The types that are inferred for the columns beside the time.
+fn inferred(file: &Sample) -> String {
+    let table = file.propose("t", &Hints::default()).unwrap().table;
+    let types = table["columns"].as_array().unwrap()[1..].iter().map(|it| it["type"].as_str().unwrap());
+    Vec::from_iter(types).join(" ")
+}
+
+#[test]
+fn a_long_column_takes_times_only_in_its_own_unit() {
+    for file in [
+        with_x(TimestampMillisecondArray::from(vec![86_400_000])),
+        with_x(TimestampMicrosecondArray::from(vec![86_400_000_000])),
+        with_x(TimestampNanosecondArray::from(vec![86_400_000_000_999])),
+    ] {
+        assert!(stored(&file, "x long").contains("give it the format epoch_s"));
+        assert_eq!(["x long epoch_s", "x long epoch_us"].map(|it| stored(&file, it)), ["86400", "86400000000"]);
+    }
+    let date = with_x(Date32Array::from(vec![2_932_896]));
+    assert_eq!(["x long", "x long epoch_s"].map(|it| stored(&date, it)), ["2932896", "253402214400"]);
+    assert!(stored(&date, "x long epoch_ns").contains("fits a long"));
+    assert_eq!(stored(&with_x(Int64Array::from(vec![7])), "x long epoch_s"), "7");
+}
+
+#[test]
+fn a_double_column_rounds_no_whole_number() {
+    const ID: i64 = (1 << 60) + 1;
+    for file in [
+        with_x(Int64Array::from(vec![ID])),
+        with_x(UInt64Array::from(vec![u64::MAX])),
+        sample("a.csv", format!("__time,x\n0,-{ID}")),
+        sample("a.json", format!(r#"{{"__time": 0, "x": "{ID}"}}"#)),
+    ] {
+        assert!(["x double", "x double[]"].iter().all(|it| stored(&file, it).contains("would round")));
+    }
+    for of_a_double in ["1152921504606846976", "1152921504606847000", "1.152921504606846977e18"] {
+        assert_eq!(stored(&sample("a.csv", format!("__time,x\n0,{of_a_double}")), "x double"), "1.152921504606847e18");
+    }
+}
+
+#[test]
+fn a_float_keeps_its_digits() {
+    let file = with_x(Float32Array::from(vec![19.99]));
+    assert_eq!(["x double", "x string", "x json"].map(|it| stored(&file, it)), ["19.99"; 3]);
+}
+
+#[test]
+fn unsigned_ids_that_a_long_cannot_hold_become_strings() {
+    let file = with_x(UInt64Array::from(vec![u64::MAX]));
+    assert_eq!([inferred(&file), stored(&file, "x string")], ["string", "18446744073709551615"]);
+    assert_eq!(inferred(&with_x(UInt64Array::from_iter_values((0..2_000).chain([1 << 63])))), "string");
+    assert_eq!(inferred(&with_x(UInt64Array::from(vec![1 << 62]))), "long");
+}
+
+#[test]
+fn ordinary_exports_are_read() {
+    for (lines, column, expected) in [
+        (",\n0,1\n  \n , \n,,,\n\"\",\"\"", "x long", "1"),
+        ("0,inf\n1,-Inf\n2,+Infinity", "x double", "inf|-inf|inf"),
+        ("0,1e999", "x double", "x: expected a number within the range of a double"),
+        ("0,t\n1,f\n2,Yes", "x boolean", "true|false|true"),
+        ("0,\"1,249.50\"\n1,1.250", "x double 1,234.5", "1249.5|1.25"),
+        ("0,\"1.249,50\"\n1,1.250", "x double 1.234,5", "1249.5|1250.0"),
+        ("0,19.99", "x double 1.234,5", "x: expected a number in the column's format"),
+        ("0,\"19,99\"", "x long 1,234.5", "x: expected a number in the column's format"),
+    ] {
+        assert_eq!(stored(&sample("a.csv", format!(",\n__time,x\n{lines}\n")), column), expected, "{lines}");
+    }
+    assert_eq!(stored(&sample("a.json", r#"{"__time": 0, "x": 1.250}"#), "x double 1.234,5"), "1.25");
+}
+
+#[test]
+fn amounts_that_stay_text_get_a_note() {
+    for cells in ["$1,249.50|$3", "12%|3%", "12 kg|3 kg", "1.5|2|-", "1,999|250"] {
+        let lines: String = cells.split('|').map(|cell| format!("0;{cell}\n")).collect();
+        let notes = sample("a.csv", format!("__time;x\n{lines}")).propose("t", &Hints::default()).unwrap().notes;
+        assert!(notes.concat().starts_with("x stays text"), "{cells}: {notes:?}");
+    }
+}
+
+#[test]
+fn a_header_may_spell_a_name_otherwise() {
+    let numbers = |number| Arc::new(Int64Array::from(vec![number])) as ArrayRef;
+    for file in [
+        sample("a.csv", " __TIME , Order ID\n0,7"),
+        sample("a.csv", "__time,order_id,ORDER_ID\n0,7,8"),
+        sample("a.parquet", parquet(vec![("OrderId", numbers(7))])),
+        sample("a.parquet", parquet(vec![("order_id", numbers(7)), ("Order_Id", numbers(8))])),
+    ] {
+        assert_eq!(stored(&file, "order_id long"), "7");
+    }
+    assert_eq!(stored(&sample("a.csv", "__time,e,E\n0,,8"), "e long"), "");
+}
+
+#[test]
+fn hives_folders_give_fields() {
+    let folders = "lake/year=2024/city=K%C3%B6ln%2FBonn+/none=__HIVE_DEFAULT_PARTITION__/n=9";
+    for (name, bytes) in [
+        ("x=1.csv", "__time,n\n0,1".into()),
+        ("a.json", r#"{"__time": 0, "n": 1}"#.into()),
+        ("a.parquet", parquet(vec![("n", Arc::new(Int64Array::from(vec![1])))])),
+    ] {
+        let file = sample(&format!("{folders}/{name}"), bytes);
+        assert_eq!(inferred(&file), "long long string string");
+        let values = ["n long", "year long", "city string", "none string"].map(|it| stored(&file, it));
+        assert_eq!(values, ["1", "2024", "Köln/Bonn+", ""], "{name}");
+    }
+}
+
+async fn found(root: &Path, place: &str) -> String {
+    let names = |files: Vec<(String, _)>| Vec::from_iter(files.into_iter().map(|it| it.0)).join(" ");
+    let text = input::find(&root.join(place)).await.map_or_else(|error| format!("{error:#}"), names);
+    text.replace(&format!("{}/", root.display()), "")
+}
+
+#[tokio::test]
+async fn a_folder_gives_its_files_unless_a_log_says_which_count() {
+    let root = tempfile::tempdir().unwrap();
+    let files = "plain/d=2/a plain/d=1/b plain/_SUCCESS plain/_temporary/c plain/d=1/.b.crc plain/_e=1/a \
+        delta/d=1/a delta/_delta_log/0.json ice/data/d=1/a ice/metadata/v1.metadata.json own/data/a own/metadata/a.json";
+    for path in files.split(' ').map(|file| root.path().join(file)) {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "x").unwrap();
+    }
+    assert_eq!(found(root.path(), "plain/").await, "plain/_e=1/a plain/d=1/b plain/d=2/a");
+    assert_eq!(found(root.path(), "own/data").await, "own/data/a");
+    for (places, format) in [("delta delta/d=1 delta/d=1/a", "a Delta"), ("ice ice/data/ ice/data/d=1/a", "an Iceberg")]
+    {
+        for place in places.split(' ') {
+            assert!(found(root.path(), place).await.contains(&format!("belongs to {format} table")), "{place}");
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! How data lakes lay out their folders, in a bucket or in a directory.
+
+use std::collections::BTreeSet;
+
+/// Whether a folder's load leaves out a file or a folder of this name, as Spark does. It is a marker such as `_SUCCESS`.
+pub fn is_hidden(name: &str) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+}
+
+/// A format whose log says which files and rows of a table count. Its folder also has those that were deleted or replaced.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct TableFormat {
+    name: &'static str,
+    /// The folders of its rows and of its log, within that of the table.
+    data: &'static str,
+    log: &'static str,
+    /// What is in the name of some file of each log.
+    entry: &'static str,
+}
+
+const TABLE_FORMATS: [TableFormat; 3] = [
+    TableFormat { name: "a Delta", data: "", log: "_delta_log/", entry: ".json" },
+    TableFormat { name: "an Iceberg", data: "data/", log: "metadata/", entry: ".metadata.json" },
+    TableFormat { name: "a Hudi", data: "", log: ".hoodie/", entry: "hoodie.properties" },
+];
+
+/// A folder that would have the log of a table, if some files were that table's.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct PossibleLog {
+    /// It ends with a slash.
+    pub folder: String,
+    format: &'static TableFormat,
+}
+
+impl PossibleLog {
+    /// Those of the files with these paths, which start at the root of their bucket or file system.
+    pub fn of<'a>(files: impl Iterator<Item = &'a str>) -> BTreeSet<Self> {
+        let folders: BTreeSet<_> = files.map(|file| file.trim_end_matches(|it| it != '/')).collect();
+        let mut logs = BTreeSet::new();
+        for folder in folders {
+            for end in folder.match_indices('/').map(|(at, _)| at + 1).chain([0]) {
+                let (table, inner) = folder.split_at(end);
+                let formats = TABLE_FORMATS.iter().filter(|format| inner.starts_with(format.data));
+                logs.extend(formats.map(|format| Self { folder: format!("{table}{}", format.log), format }));
+            }
+        }
+        logs
+    }
+
+    /// Whether a file of this name in the folder shows that it is a log.
+    pub fn is_shown_by(&self, name: &str) -> bool {
+        name.contains(self.format.entry)
+    }
+
+    /// Why the files cannot be loaded, if it is a log.
+    pub fn refusal(&self) -> String {
+        format!(
+            "it belongs to {} table, whose files also hold deleted and replaced rows (its log is {}); have the engine \
+             that writes the table export it as plain Parquet, and load that",
+            self.format.name, self.folder
+        )
+    }
+}
