@@ -118,7 +118,7 @@ class Changer:
         file = cluster.dir / f"{self.table.name}.ndjson"
         file.write_bytes(b"\n".join(self.table.lines(rows) + [last_line] * bool(last_line)))
         binary = random.choice([cluster.options.baton] + [cluster.options.upgrade_from] * cluster.is_upgrading)
-        argv = [binary, "load", self.table.name, file, "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
+        argv = [binary, "load", self.table.name, file, "--holds", "events", "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
         try:
             ran = subprocess.run(argv + (["--replace", questions.interval(replace)] if replace else []),
                                  capture_output=True, text=True, timeout=timeout or self.table.load_timeout_seconds, env=cluster.env)

@@ -134,7 +134,7 @@ class SideTable:
         return ran
 
     def load(self, lines, url=None):
-        return self.load_file("ndjson", b"\n".join(lines), url=url)
+        return self.load_file("ndjson", b"\n".join(lines), "--holds", "events", url=url)
 
     def rows(self, sql, **how):
         status, reply = definite(self.cluster, "/v1/sql", dict(query=sql, **how))

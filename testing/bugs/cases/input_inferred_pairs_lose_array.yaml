@@ -15,6 +15,7 @@
     - create: declared<number>
       columns: {x: json}
       settings: {source: {key_value_lists: [x]}}
+      flags: [--holds, events]
       rows: [{__time: 1700000000000, x: [{key: a, value: <value>}]}]
     - right:
         SELECT x FROM t<number>: [[[{key: a, value: <value>}]]]

@@ -4,7 +4,7 @@
 # Cause: `delimiter` in crates/import/src/input/csv.rs goes by the header alone, and commas win a tie with semicolons.
 # Right: the names are stored as in the control, whose header has no comma, or the load is refused.
 
-- let: {cells: [["2024-03-01T00:00:00.000Z", tea, "1,5"], ["2024-03-01T00:00:00.000Z", milk, "2,25"]]}
+- let: {cells: [["2024-03-01T00:00:00.000Z", tea, 1.5], ["2024-03-01T00:00:00.000Z", milk, 2.25]]}
 - load: control
   files: {prices.csv: "name;price\ntea;1,5\nmilk;2,25\n"}
   flags: [--fixed-time, "2024-03-01T00:00:00Z"]

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from _sql import ask
-from harness import Cluster, need, promised, run, verdict
+from harness import Cluster, need, promised, run, verdict, with_plain_time
 from ruamel.yaml import YAML
 
 Names = Step = dict[str, Any]
@@ -51,7 +51,7 @@ def combinations(loops: Names) -> Iterator[Names]:
 
 def load(cluster: Cluster, step: Step, may_refuse: bool) -> bool:
     """Loads the step's rows or files, and returns whether they were taken."""
-    files = step.get("files") or {"rows.ndjson": "".join(json.dumps(row) + "\n" for row in step["rows"])}
+    files = step.get("files") or {"rows.ndjson": "".join(json.dumps(with_plain_time(row)) + "\n" for row in step["rows"])}
     paths = [cluster.file(name, text) for name, text in files.items()]
     table = step.get("create") or step["load"]
     return cluster.cli("load", table, *paths, *step.get("flags", []), check=not may_refuse).returncode == 0
