@@ -52,7 +52,8 @@ impl Broker {
         let catalog = self.head().await.ok()?;
         let table = catalog.tables.get(&table)?;
         let search = Search { broker: self, catalog: &catalog, table, interval, deadline };
-        let matches = match search.matching_minutes(filter).await {
+        let unpurged = Arc::new(table.with_unpurged_rows());
+        let matches = match (Search { table: &unpurged, ..search }).matching_minutes(filter).await {
             Ok(matches) => matches,
             Err(error) => {
                 tracing::warn!(table = %table.spec.name, %error, "a deletion has no probe, and will rewrite its whole interval");

@@ -2,7 +2,7 @@
 //!
 //! A person's rows are scattered over all of a table's time, so a few deletions would put nearly every bucket of its
 //! summaries out of date. A deletion that matches few rows therefore carries those rows in its tombstone, and says which
-//! summaries have them. They are subtracted once each: a probe sees no row that an earlier tombstone hides, and its rows are
+//! summaries have them. They are subtracted once each: a probe takes no row that an earlier tombstone hides, and its rows are
 //! discarded at the commit if a change since then may have touched one of them.
 //!
 //! The same rows bring a broker's cached partial past the deletion, which would otherwise have to be computed again.

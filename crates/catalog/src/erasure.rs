@@ -99,9 +99,17 @@ impl Reach {
 }
 
 impl Table {
-    /// The time in which a deletion can find rows, given the times of the `matches` that a query of this version sees.
-    /// It includes the time of rows that no query sees but that files still hold: replaced rows, which a rollback
-    /// brings back, and expired ones, which a longer retention may.
+    /// The table as a probe searches it: with the rows that are deleted for good, but that their files still hold. A deletion
+    /// must reach those too, or it would seem to be finished before they have been purged.
+    pub fn with_unpurged_rows(&self) -> Self {
+        let mut table = self.clone();
+        table.tombstones.retain(|tombstone| tombstone.is_restorable());
+        table
+    }
+
+    /// The time in which a deletion can find rows, given the times of the `matches` in [`Self::with_unpurged_rows`].
+    /// It includes the time of the other rows that files still hold: replaced rows, which a rollback brings back, and
+    /// expired ones, which a longer retention may.
     pub fn times_to_erase(&self, interval: Interval, matches: &Intervals) -> Intervals {
         let replaced =
             self.tombstones.iter().filter(|tombstone| tombstone.is_restorable()).map(|tombstone| tombstone.interval);

@@ -275,16 +275,36 @@ impl Table {
     }
 
     /// Whether [`crate::TableOp::Tidy`] would change anything.
-    pub fn is_untidy(&self) -> bool {
-        !self.dead_segments().is_empty() || self.tombstones.iter().any(|tombstone| self.is_obsolete(tombstone))
+    pub fn is_untidy(&self, format: Format) -> bool {
+        !self.dead_segments().is_empty() || self.finished_tombstones(format).next().is_some()
     }
 
     pub(crate) fn tidy(&mut self, step: &mut Step) -> Result<(), Refusal> {
         self.dead_segments().into_iter().try_for_each(|id| self.retire(id, step))?;
         self.relist_freed_days(step);
         self.tidy_sampled_time();
-        self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_obsolete(tombstone)).cloned().collect();
+        let finished: BTreeSet<_> = self.finished_tombstones(step.format).collect();
+        let unfinished = self.tombstones.iter().enumerate().filter(|(position, _)| !finished.contains(position));
+        self.tombstones = unfinished.map(|(_, tombstone)| tombstone.clone()).collect();
         Ok(())
+    }
+
+    /// The positions of the tombstones that can be removed. That tells an operator that no file has their rows any more.
+    ///
+    /// A summary or a sample can still have rows that an earlier tombstone has purged from the raw files, where no probe finds
+    /// them. So a deletion by a condition also waits until those have been renewed.
+    fn finished_tombstones(&self, format: Format) -> impl Iterator<Item = usize> {
+        let awaits_renewal = |tombstone: &Arc<Tombstone>| {
+            let near = || self.segments_near(tombstone).into_iter();
+            !tombstone.is_restorable()
+                && near().any(|segment| segment.is_derived() && tombstone.over(segment).is_some())
+        };
+        let first_awaiting = LazyCell::new(move || self.tombstones.iter().position(awaits_renewal));
+        (0..self.tombstones.len()).filter(move |&position| {
+            let tombstone = &self.tombstones[position];
+            let may_wait = format >= Format::V0_4 && !tombstone.filter.is_true();
+            self.is_obsolete(tombstone) && !(may_wait && first_awaiting.is_some_and(|first| first < position))
+        })
     }
 
     /// The tombstones that have no condition, and cannot be undone.
@@ -309,20 +329,25 @@ impl Table {
         near.filter(|segment| is_dead(segment)).map(|segment| segment.id()).collect()
     }
 
-    /// Whether the tombstone hides nothing any more and cannot be rolled back, so that it can be removed.
-    fn is_obsolete(&self, tombstone: &Tombstone) -> bool {
+    /// The segments in the time that the tombstone may reach.
+    fn segments_near(&self, tombstone: &Tombstone) -> Vec<&Arc<SegmentEntry>> {
         let window = if tombstone.reach.is_all_probed(&tombstone.fence) {
             tombstone.reach.times.hull()
         } else {
             tombstone.interval
         };
+        self.timeline.descendants(None, window)
+    }
+
+    /// Whether the tombstone hides nothing any more and cannot be rolled back.
+    fn is_obsolete(&self, tombstone: &Tombstone) -> bool {
         let spares_tail = |(partition, tail): (_, &Arc<Tail>)| {
             let fenced = tail.cut..fence_of(&tombstone.fence, partition);
             fenced.is_empty() || tombstone.over_stream(partition, &fenced, &tail.spans_in(&fenced)).is_none()
         };
         !tombstone.is_restorable()
             && self.partitions().all(spares_tail)
-            && self.timeline.descendants(None, window).iter().all(|segment| tombstone.over(segment).is_none())
+            && self.segments_near(tombstone).iter().all(|segment| tombstone.over(segment).is_none())
     }
 
     /// Whether a job that read the table at `read_at` must not merge this raw segment or leaf with others, because a

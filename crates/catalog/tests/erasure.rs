@@ -165,6 +165,29 @@ fn a_renewed_summary_is_corrected_for_just_the_deletions_that_its_job_did_not_se
 }
 
 #[test]
+fn a_deletion_stays_while_a_summary_has_rows_that_an_earlier_one_has_purged() {
+    let mut fixture = Fixture::new(&["user"], None);
+    fixture.change(fixture.summarise(RAW, 2)).unwrap();
+    fixture.change(fixture.delete(7, 0)).unwrap();
+    let outputs = vec![file(3, Content::Rows { rows: 999_999, key: None, layout: Default::default() })];
+    fixture
+        .change(TableOp::Compact { read_at: fixture.0.version, inputs: vec![id(RAW)], outputs, shards: false })
+        .unwrap();
+
+    // The second probe finds nothing, since only the summary still has the user.
+    let (read_at, times) = (fixture.0.version, Intervals::default());
+    let probe = Some(Probe { read_at, times, spared: Vec::new(), no_new_match_until: read_at, corrections: None });
+    fixture.change(TableOp::Delete { interval: Interval::ALL, filter: is("user", 7), probe }).unwrap();
+    fixture.change(TableOp::Tidy).unwrap();
+    assert_eq!(fixture.table().tombstones.len(), 2);
+    assert!(!fixture.table().is_untidy(fixture.0.format));
+
+    fixture.change(fixture.summarise(2, 4)).unwrap();
+    fixture.change(TableOp::Tidy).unwrap();
+    assert!(fixture.table().tombstones.is_empty());
+}
+
+#[test]
 fn raw_rows_that_a_forgetting_has_deleted_do_not_come_back_in_a_leaf() {
     let mut fixture = Fixture::new(&["user"], Some(Span(DAY)));
     fixture.tick_until_due();

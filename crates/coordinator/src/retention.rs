@@ -284,8 +284,8 @@ pub(crate) async fn expire(term: Arc<Term>) {
         let (mut changes, mut ticks) = (Vec::new(), Vec::new());
         for table in catalog.tables.values() {
             let timers = timers.entry(table.id).or_default();
-            let looked_at = table.clone();
-            let is_untidy = term.env.compute(move || looked_at.is_untidy()).await;
+            let (looked_at, format) = (table.clone(), catalog.format);
+            let is_untidy = term.env.compute(move || looked_at.is_untidy(format)).await;
             let now = Instant::now();
             let mut ops = timers.finalise(table, now, term.config.rollback_window);
             if is_untidy {

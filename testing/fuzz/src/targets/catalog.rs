@@ -146,7 +146,7 @@ fn query(catalog: &Catalog) {
             let tails = table.plan(&scan, &intervals, |_| true).tails;
             tails.iter().chain(&appended).flat_map(|piece| table.tail_files(piece)).for_each(drop);
         }
-        table.is_untidy();
+        table.is_untidy(catalog.format);
         table.timeline.iter().flat_map(|segment| table.timeline.ancestors(segment)).for_each(drop);
         table.tails.iter().for_each(|tail| _ = tail.our_offset(tail.log_offset(tail.saved)));
     }
