@@ -6,13 +6,14 @@
 use crate::{
     Server,
     job::{JobContext, failed},
+    sample::all_but,
     source::with_private_copy,
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{
-    Column, FileLimits, HiddenRows, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
+    Column, FileLimits, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
     scan::{Expr, Filter},
 };
 use baton_wire::{CallError, Cut};
@@ -70,12 +71,7 @@ impl Server {
         for shard in filters {
             let mut inputs = inputs.clone();
             if !shard.is_true() {
-                let others = HiddenRows {
-                    blank: Vec::new(),
-                    interval: Interval::ALL,
-                    below: None,
-                    filter: Filter::Not(Box::new(shard)).into(),
-                };
+                let others = all_but(&shard);
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }
             let selection = self.scan_step(run, selecting, &inputs, Selection::of).await?.map_err(failed)?;
@@ -221,6 +217,16 @@ fn shortened(value: Value) -> Value {
     }
 }
 
+/// The values of `key` in some of the input's rows, as far as they are needed to start a range of keys.
+pub(crate) fn keys_at(input: &Input, key: &Column, rows: impl Iterator<Item = usize>) -> Result<Vec<Value>, Error> {
+    let column = input.segment.sections()[input.section].column(&key.name)?;
+    Ok(rows.map(|row| column.and_then(|it| Some(shortened(it.value(it.get(row)?)))).unwrap_or(Value::Null)).collect())
+}
+
+pub(crate) fn keys_from(key: &Column, start: &Value) -> Filter {
+    Filter::Range(Expr::Column(key.clone()), Bound::Included(start.clone()), Bound::Unbounded)
+}
+
 /// Divides the values of `key` into ranges, as filters of which each row passes exactly one. Each range fills about
 /// nine tenths of a file. Nulls go into the first.
 fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, Error> {
@@ -229,17 +235,14 @@ fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, 
     let step = (file_rows as usize / SAMPLES_A_FILE).max(1);
     let mut sample = Vec::new();
     for input in inputs.iter().map(with_private_copy) {
-        let section = &input.segment.sections()[input.section];
-        let column = section.column(&key.name)?;
-        let value = |row| column.and_then(|it| Some(shortened(it.value(it.get(row)?)))).unwrap_or(Value::Null);
-        sample.extend((0..section.rows()).step_by(step).map(value));
+        let rows = input.segment.sections()[input.section].rows();
+        sample.extend(keys_at(&input, &key, (0..rows).step_by(step))?);
     }
     sample.sort();
     let share = (file_rows as usize * 9 / 10 / step).max(1);
     let mut starts: Vec<_> = sample.into_iter().step_by(share).skip(1).filter(|start| *start != Value::Null).collect();
     starts.dedup();
-    let from =
-        |start: &Value| Filter::Range(Expr::Column(key.clone()), Bound::Included(start.clone()), Bound::Unbounded);
+    let from = |start: &Value| keys_from(&key, start);
     let shard = |i: usize| {
         let below = starts.get(i).map(|next| Filter::Not(Box::new(from(next))));
         Filter::All(starts[..i].last().map(from).into_iter().chain(below).collect())

@@ -7,19 +7,27 @@
 
 use crate::{
     Server,
+    compact::{keys_at, keys_from},
     job::{BuildError, JobContext, failed, largest_bytes},
+    sample::all_but,
     source::with_private_copy,
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::Segment;
 use baton_types::{
-    Interval, Intervals, Level, Millis, QueryError, SegmentMeta,
-    scan::{Aggregate, Precision},
-    time::{DAY, HOUR, MINUTE},
+    Column, Interval, Intervals, Level, Millis, QueryError, SegmentMeta,
+    sample::draw_column,
+    scan::{Aggregate, Filter, Precision},
+    time::{DAY, HOUR},
 };
 use baton_wire::{CallError, Cut, LeafSource, SampleSource};
 use std::collections::BTreeSet;
+
+/// A day is halved at most this often, which is enough to come down to a single row.
+const MAX_HALVINGS: usize = 64;
+/// The key at which a part is halved is chosen from so many rows of each input.
+const SAMPLES_AN_INPUT: usize = 256;
 
 impl Server {
     /// Stores a leaf, and raw files with the rows that are not in it. Of raw rows, the leaf takes the first consecutive
@@ -49,10 +57,8 @@ impl Server {
             }
         } else {
             let (taken, leaf) = self.first_leaf_in(run, &days, summaries, spans).await?;
-            samples.iter_mut().for_each(|sample| sample.inputs = within(&sample.inputs, &taken));
-            if taken != days {
-                stay_raw.extend(within(pieces, &days.subtract(&taken)));
-            }
+            samples.iter_mut().for_each(|sample| sample.inputs = taken.of(&sample.inputs));
+            stay_raw.extend(taken.rest_of(pieces, &days));
             leaf
         };
         let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, &stay_raw, Cut::Time).await? };
@@ -93,9 +99,7 @@ impl Server {
         if spans.widen(&Level::Day.grain()).hull().length() <= DAY {
             return Ok(Intervals::default());
         }
-        let rows = inputs.iter().map(|input| input.segment.sections()[input.section].rows()).max().unwrap_or(0);
-        let memory = largest_bytes(inputs) + (rows * size_of::<u32>()) as u64;
-        self.scan_step(run, memory, inputs, days_with_rows).await?.map_err(failed)
+        self.scan_step(run, selecting_bytes(inputs), inputs, days_with_rows).await?.map_err(failed)
     }
 
     /// The first consecutive days whose leaf can be built, with that leaf. Days for which it fails are halved, so that one
@@ -106,18 +110,18 @@ impl Server {
         days: &Intervals,
         summaries: &[LeafSource],
         spans: &Intervals,
-    ) -> Result<(Intervals, Option<Segment>), CallError> {
+    ) -> Result<(Part, Option<Segment>), CallError> {
         let mut untried: Vec<_> = days.as_slice().iter().rev().copied().collect();
         loop {
             let next = untried.pop().expect("the last failure returns");
-            let built = match self.leaf_within(run, next, summaries, spans).await {
+            let built = match self.leaf_within(run, &next.into(), summaries, spans).await {
                 Err(BuildError::TooLarge(error)) if next.length() <= DAY && may_divide_days(run, summaries) => {
                     self.first_leaf_of_day(run, next, summaries, spans).await.and_then(|found| found.ok_or(error))
                 }
-                built => built.map(|leaf| (next, leaf)).map_err(CallError::from),
+                built => built.map(|leaf| (next.into(), leaf)).map_err(CallError::from),
             };
             match built {
-                Ok((taken, leaf)) => return Ok((taken.into(), leaf)),
+                Ok(found) => return Ok(found),
                 Err(busy @ CallError::Query(QueryError::Overloaded(_))) => return Err(busy),
                 Err(_) if next.length() > DAY => untried.extend(halves(next, DAY).into_iter().rev()),
                 Err(error) if untried.is_empty() => return Err(error),
@@ -127,17 +131,18 @@ impl Server {
     }
 
     /// The first part of a day that has rows and whose leaf fits the job's memory, as that of the whole day does not. `None`
-    /// if the first minute with rows is too much.
+    /// if no part is small enough.
     async fn first_leaf_of_day(
         &self,
         run: &JobContext,
-        mut too_large: Interval,
+        day: Interval,
         summaries: &[LeafSource],
         spans: &Intervals,
-    ) -> Result<Option<(Interval, Option<Segment>)>, CallError> {
-        while let Some(unit) = [HOUR, MINUTE].into_iter().find(|unit| too_large.length() > *unit) {
-            let [first, second] = halves(too_large, unit);
-            too_large = match self.leaf_within(run, first, summaries, spans).await {
+    ) -> Result<Option<(Part, Option<Segment>)>, CallError> {
+        let mut too_large = Part::from(spans.intersect(&day.into()).widen(&Level::Hour.grain()).hull());
+        for _ in 0..MAX_HALVINGS {
+            let Some([first, second]) = self.halve(run, &too_large, summaries).await? else { break };
+            too_large = match self.leaf_within(run, &first, summaries, spans).await {
                 Ok(None) => second,
                 Ok(leaf) => return Ok(Some((first, leaf))),
                 Err(BuildError::TooLarge(_)) => first,
@@ -147,24 +152,105 @@ impl Server {
         Ok(None)
     }
 
+    /// Divides a part between two hours, or else between two keys, so that each half has only some of the cells. The last
+    /// resort is to divide the cells' own rows, by their draws.
+    async fn halve(
+        &self,
+        run: &JobContext,
+        part: &Part,
+        summaries: &[LeafSource],
+    ) -> Result<Option<[Part; 2]>, CallError> {
+        if part.time.length() > HOUR {
+            return Ok(Some(halves(part.time, HOUR).map(Part::from)));
+        }
+        let mut columns = Vec::new();
+        for key in summaries.iter().filter(|it| has_quantiles(it)).flat_map(|it| it.summary.keys()) {
+            key.for_each_input(&mut |input| columns.extend(input.as_column().cloned()));
+        }
+        columns.push(draw_column());
+        let inputs = run.opened.inputs(&part.of(&summaries[0].inputs));
+        let find = move |inputs: &[Input]| upper_half(inputs, &columns);
+        let upper = self.scan_step(run, selecting_bytes(&inputs), &inputs, find).await?.map_err(failed)?;
+        let narrowed = |filter| Part { time: part.time, keys: [&part.keys[..], &[filter]].concat() };
+        Ok(upper.map(|upper| [Filter::Not(Box::new(upper.clone())), upper].map(narrowed)))
+    }
+
     async fn leaf_within(
         &self,
         run: &JobContext,
-        time: Interval,
+        part: &Part,
         summaries: &[LeafSource],
         spans: &Intervals,
     ) -> Result<Option<Segment>, BuildError> {
-        let time = Intervals::from(time);
-        let narrowed = |it: &LeafSource| LeafSource { summary: it.summary.clone(), inputs: within(&it.inputs, &time) };
+        let narrowed = |it: &LeafSource| LeafSource { summary: it.summary.clone(), inputs: part.of(&it.inputs) };
         let sources: Vec<_> = summaries.iter().map(narrowed).collect();
-        self.build_leaf(run, &sources, &spans.intersect(&time)).await
+        self.build_leaf(run, &sources, &spans.intersect(&part.time.into())).await
     }
+}
+
+/// The raw rows that one leaf is built from: those in `time` that pass all of `keys`.
+struct Part {
+    time: Interval,
+    keys: Vec<Filter>,
+}
+
+impl From<Interval> for Part {
+    fn from(time: Interval) -> Self {
+        Self { time, keys: Vec::new() }
+    }
+}
+
+impl Part {
+    fn of(&self, pieces: &[SegmentPiece]) -> Vec<SegmentPiece> {
+        let mut pieces = within(pieces, &self.time.into());
+        pieces.iter_mut().for_each(|piece| piece.hidden.extend(self.keys.iter().map(all_but)));
+        pieces
+    }
+
+    /// The pieces' rows in `days` that are not in [`Self::of`].
+    fn rest_of(&self, pieces: &[SegmentPiece], days: &Intervals) -> Vec<SegmentPiece> {
+        let other_time = days.subtract(&self.time.into());
+        let mut rest = if other_time.is_empty() { Vec::new() } else { within(pieces, &other_time) };
+        if !self.keys.is_empty() {
+            let other_keys = Filter::Not(Box::new(Filter::All(self.keys.clone())));
+            rest.extend(Self { time: self.time, keys: vec![other_keys] }.of(pieces));
+        }
+        rest
+    }
+}
+
+fn has_quantiles(source: &LeafSource) -> bool {
+    source.summary.aggregates().iter().any(Aggregate::is_quantile)
+}
+
+/// The memory for finding the visible rows of one input at a time.
+fn selecting_bytes(inputs: &[Input]) -> u64 {
+    let rows = inputs.iter().map(|input| input.segment.sections()[input.section].rows()).max().unwrap_or(0);
+    largest_bytes(inputs) + (rows * size_of::<u32>()) as u64
+}
+
+/// A condition that about half of the visible rows pass. It is on the first of the `columns` in which a sample of them differs.
+fn upper_half(inputs: &[Input], columns: &[Column]) -> Result<Option<Filter>, ScanError> {
+    let mut samples = vec![Vec::new(); columns.len()];
+    for input in inputs.iter().map(with_private_copy) {
+        let section = &input.segment.sections()[input.section];
+        let rows = visible_rows(&input)?.unwrap_or_else(|| (0..section.rows() as u32).collect());
+        let sampled = rows.iter().step_by(rows.len().div_ceil(SAMPLES_AN_INPUT).max(1)).map(|&row| row as usize);
+        for (column, sample) in columns.iter().zip(&mut samples) {
+            sample.extend(keys_at(&input, column, sampled.clone())?);
+        }
+    }
+    Ok(columns.iter().zip(samples).find_map(|(column, mut sample)| {
+        sample.sort();
+        // Memory goes by the number of cells, so a frequent key counts only once.
+        sample.dedup();
+        (sample.len() > 1).then(|| keys_from(column, &sample[sample.len() / 2]))
+    }))
 }
 
 /// Whether a day may be rolled up in parts. A fine sketch of quantiles can take more memory than the values that it counts.
 fn may_divide_days(run: &JobContext, summaries: &[LeafSource]) -> bool {
-    run.precision == Precision::Fine
-        && summaries.iter().flat_map(|it| it.summary.aggregates()).any(Aggregate::is_quantile)
+    run.precision == Precision::Fine && summaries.iter().any(has_quantiles)
 }
 
 /// Cuts an interval of two or more whole `unit`s between two of them.

@@ -47,7 +47,7 @@ impl Server {
 }
 
 /// Hides every row that does not pass `filter`.
-fn all_but(filter: &Filter) -> HiddenRows {
+pub(crate) fn all_but(filter: &Filter) -> HiddenRows {
     HiddenRows {
         interval: Interval::ALL,
         below: None,
