@@ -86,7 +86,7 @@ impl Leadership {
         term.spawn(garbage::sweep(collector.clone()));
         term.spawn(garbage::free_packs(collector));
         term.spawn(long_queries::end_lapsed(term.clone()));
-        term.spawn(long_queries::delete_forgotten_results(term.clone()));
+        term.spawn(long_queries::match_results(term.clone()));
         let this = Arc::new(Self { term, placer, loader, scheduler, caught_up, watchers: Watchers::default() });
         this.term.spawn(this.clone().start_placing(suspects));
         this

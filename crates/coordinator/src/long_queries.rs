@@ -58,14 +58,24 @@ pub(crate) async fn end_lapsed(term: Arc<Term>) {
     }
 }
 
-/// Deletes the results of forgotten queries from deep storage. What fails now is found again the next time.
-pub(crate) async fn delete_forgotten_results(term: Arc<Term>) {
+/// Deletes the results of forgotten queries from deep storage, and forgets the queries whose results are gone, as they are
+/// after a restore. What fails now is found again the next time.
+pub(crate) async fn match_results(term: Arc<Term>) {
     loop {
-        sleep(term.config.garbage_grace.max(CHECK_INTERVAL)).await;
-        let Ok(Ok(paths)) = timeout(STORE_TIMEOUT, term.deep.list(LongQuery::RESULTS_FOLDER)).await else { continue };
-        let catalog = term.catalog();
-        for path in paths.iter().filter(|path| catalog.is_forgotten_result(path)) {
-            _ = timeout(STORE_TIMEOUT, term.deep.delete(path)).await;
+        // A result is stored before its query is done, so the listing has those of this version.
+        let before_listing = term.catalog();
+        if let Ok(Ok(paths)) = timeout(STORE_TIMEOUT, term.deep.list(LongQuery::RESULTS_FOLDER)).await {
+            let lacks_result = |id, query: &LongQuery| matches!(&query.state, QueryState::Done(result) if paths.binary_search(&query.result_path(id, result)).is_err());
+            let lacking = before_listing.long_queries.iter().filter(|(id, query)| lacks_result(**id, query));
+            let ops: Vec<_> = lacking.map(|(id, _)| Op::Query(*id, QueryOp::Forget)).collect();
+            if !ops.is_empty() {
+                _ = term.committer.commit(ops).await;
+            }
+            let catalog = term.catalog();
+            for path in paths.iter().filter(|path| catalog.is_forgotten_result(path)) {
+                _ = timeout(STORE_TIMEOUT, term.deep.delete(path)).await;
+            }
         }
+        sleep(term.config.garbage_grace.max(CHECK_INTERVAL)).await;
     }
 }
