@@ -1,4 +1,4 @@
-# Quantiles of a narrow peak among spread values are far from their ranks (open)
+# Quantiles of a narrow peak among spread values are far from their ranks (a limit)
 
 **How it showed.** With 5% of the latitudes widely spread, the p25 and the median were one number, at the rank 0.78. Promise Q8 allows 0.8%.
 The answer is within 0.2% of the exact value.
@@ -24,5 +24,7 @@ That leaves three ways, and each breaks something else:
 - A sketch that splits its buckets by their counts, as Druid's does, bounds the rank. Its answer depends on the order of merges, which breaks promise A8.
 - Hashed counters for every fourth bit never forget a value. By a rough count they take 100 KB for each cell, and a dozen updates for each row.
 - A second pass over the raw rows of the one bucket cannot serve rolled-up days, which would then give another answer.
+
+**A second attempt** modelled seven other sketches, and [kept this one](../quantile-sketches.md). The case is stated as a limit, and Q8's rank is superseded by the bound on the value.
 
 **Test.** `testing/bugs/repro/sql_quantile_of_a_peak_is_far_from_its_rank.py`, which is expected to fail.

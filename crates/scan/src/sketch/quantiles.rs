@@ -588,6 +588,24 @@ mod tests {
         }
     }
 
+    /// Its rank has no bound: see journal/quantile-sketches.md.
+    #[test]
+    fn a_quantile_of_a_narrow_peak_among_spread_values_is_near_its_value() {
+        let random = &mut SmallRng::seed_from_u64(6);
+        for (peak, spread) in
+            [(48.84..48.88, -55.0..70.0), (1.8e12..1.800_004e12, 1.6e12..1.8e12), (-1.004..-1.0, -1e9..0.0)]
+        {
+            let draw = |n| random.random_range(if n % 20 == 0 { spread.clone() } else { peak.clone() });
+            let mut values: Vec<f64> = (0..100_000).map(draw).collect();
+            let sketch = sketch_of(&values, Fine);
+            values.sort_by(f64::total_cmp);
+            for millionths in (5_000..=1_000_000).step_by(5_000) {
+                let (answer, exact) = (sketch.estimate(millionths).unwrap(), values[millionths as usize / 10 - 1]);
+                assert!((answer / exact - 1.0).abs() < 0.002, "{answer} for {exact}");
+            }
+        }
+    }
+
     #[test]
     fn counts_beyond_a_counter_of_the_window_are_kept() {
         let random = &mut SmallRng::seed_from_u64(5);
