@@ -270,6 +270,7 @@ pub enum TableOp {
         input: FileId,
         outputs: Vec<SegmentMeta>,
     },
+    RecordRun(crate::NewRun),
 }
 
 /// Why an op changed nothing.

@@ -70,7 +70,9 @@ pub use sampling::Sampler;
 pub use snapshots::Snapshots;
 pub use source::{EarlierDefinition, LogPartition};
 pub use table::{Load, Table};
-pub use tail::{Checkpoint, Cutoff, FormerLog, LogIdentity, Merge, Rewrite, RowDigest, Skip, Stop, Tail, TailEntry};
+pub use tail::{
+    Checkpoint, Cutoff, FormerLog, LogIdentity, Merge, NewRun, Rewrite, RowDigest, Skip, Stop, Tail, TailEntry,
+};
 pub use timeline::{Holders, Origin, SegmentEntry, Timeline};
 pub use tombstone::{Cause, Tombstone};
 pub use user::{Grant, Right, User, UserLimits, UserOp};

@@ -265,6 +265,7 @@ impl Table {
             TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
+            TableOp::RecordRun(run) => self.record_run(run),
             TableOp::Identify { partitions, log } => self.identify(&partitions, log),
             TableOp::Stop { partition, epoch, saved, stop } => self.stop(partition, epoch, saved, stop),
             TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),

@@ -37,6 +37,7 @@ pub struct Tail {
     #[serde(with = "Since0_3")]
     pub source: Option<LogPartition>,
     /// The log that `saved` points into. It is recorded before the first event is read or appended: see [`Table::identify`].
+    /// Each run of the built-in log is recorded before it takes an append: see [`NewRun`].
     pub log: Option<LogIdentity>,
     /// Bookmarks of the records before `saved`. They tell whether that log still has what was read from it.
     pub bookmarks: Bookmarks,
@@ -81,6 +82,18 @@ impl PartialEq for Outline {
 /// Says which history an offset belongs to. Only the log can tell whether one continues another. Zero if unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogIdentity(pub u64);
+
+/// A run of the built-in log that has all that a partition has saved, and takes its appends once the catalog has recorded it.
+///
+/// The run may be on a copy of the log's disk. If another disk takes its place before the appends are read, the record is all that
+/// tells of them: that disk does not know the run, so the partition stops.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewRun {
+    pub partition: Partition,
+    /// The [`Tail::saved_in_log`] that the run goes on from.
+    pub saved: Option<(LogIdentity, Offset)>,
+    pub run: LogIdentity,
+}
 
 /// A checkpoint or a seal: all the valid events of some offsets. Without files, there were none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -252,6 +265,11 @@ impl Tail {
     /// Converts one of the log's offsets to ours.
     pub fn our_offset(&self, logs: Offset) -> Offset {
         Offset(logs.0.saturating_add_signed(self.shift))
+    }
+
+    /// How far the partition is saved, in the log's own offsets, and in which log.
+    pub fn saved_in_log(&self) -> Option<(LogIdentity, Offset)> {
+        self.log.map(|log| (log, self.log_offset(self.saved)))
     }
 
     /// The former log from which the event at our offset `ours` was read, unless that is the present log.
@@ -580,6 +598,21 @@ impl Table {
                 // Its leader may be reading whichever log it has found.
                 tail.epoch.0 = tail.epoch.0.saturating_add(1);
             }
+        }
+        Ok(())
+    }
+
+    /// Changes nothing if the partition has moved on since the run was compared with it, or takes no appends.
+    pub(crate) fn record_run(&mut self, NewRun { partition, saved, run }: NewRun) -> Result<(), Refusal> {
+        let tail = self.tail_mut(partition)?;
+        if tail.saved_in_log() == saved && !tail.has_stopped_for_divergence() {
+            tail.log = Some(run);
+            // A skip over a gap must not put an earlier run back.
+            if let Some(stop) = &mut tail.stop {
+                stop.log = run;
+            }
+            // Nor must a checkpoint that was read before, and the leader's reader must expect this run from now on.
+            tail.epoch.0 = tail.epoch.0.saturating_add(1);
         }
         Ok(())
     }

@@ -183,14 +183,17 @@ impl Rig {
     }
 
     async fn append(self: &Arc<Self>, times: impl IntoIterator<Item = i64>) {
-        let records = times.into_iter().map(|time| format!(r#"{{"__time": {time}}}"#).into()).collect();
-        self.logs().append(TABLE, PARTITION, Default::default(), records).await.unwrap();
+        let records = times.into_iter().map(|time| format!(r#"{{"__time": {time}}}"#).into()).collect::<Vec<_>>();
+        self.logs().append(TABLE, PARTITION, Default::default(), &records).await.unwrap();
     }
 
     /// In one append.
     async fn append_long(self: &Arc<Self>, events: usize, bytes: usize) {
         let event = |i| format!(r#"{{"__time": 0, "text": "{}"}}"#, format!("{i:010}").repeat(bytes / 10)).into();
-        self.logs().append(TABLE, PARTITION, Default::default(), (0..events).map(event).collect()).await.unwrap();
+        self.logs()
+            .append(TABLE, PARTITION, Default::default(), &(0..events).map(event).collect::<Vec<_>>())
+            .await
+            .unwrap();
     }
 
     async fn saved(&self, offset: u64) {
@@ -304,10 +307,11 @@ async fn without_deep_storage_it_gets_its_tail_from_the_log() {
 async fn without_deep_storage_it_gets_the_files_from_before_a_new_column_or_time_field_too() {
     let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
     *rig.tells_definitions.lock() = true;
-    let events = |count| (0..count).map(|i| format!(r#"{{"__time": {i}, "ts": 7, "n": {i}}}"#).into()).collect();
-    rig.logs().append(TABLE, PARTITION, Default::default(), events(100)).await.unwrap();
+    let events =
+        |count| (0..count).map(|i| format!(r#"{{"__time": {i}, "ts": 7, "n": {i}}}"#).into()).collect::<Vec<_>>();
+    rig.logs().append(TABLE, PARTITION, Default::default(), &events(100)).await.unwrap();
     until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
-    rig.logs().append(TABLE, PARTITION, Default::default(), events(50)).await.unwrap();
+    rig.logs().append(TABLE, PARTITION, Default::default(), &events(50)).await.unwrap();
     rig.saved(150).await;
     let changed = TABLE_FILE.replace("]}", r#", {"name": "n", "type": "long"}]}"#);
     let changed = changed.replace(r#""timestamp""#, r#""timestamp", "from": "ts""#);
@@ -320,9 +324,9 @@ async fn without_deep_storage_it_gets_the_files_from_before_a_new_column_or_time
 async fn lose_tail_and_change_table(change: impl FnOnce(&mut TableSpec)) -> Arc<Rig> {
     let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
     let events = |count| (0..count).map(|i| format!(r#"{{"__time": {i}, "text": "{}", "n": {i}}}"#, i % 7).into());
-    rig.logs().append(TABLE, PARTITION, Default::default(), events(100).collect()).await.unwrap();
+    rig.logs().append(TABLE, PARTITION, Default::default(), &events(100).collect::<Vec<_>>()).await.unwrap();
     until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
-    rig.logs().append(TABLE, PARTITION, Default::default(), events(50).collect()).await.unwrap();
+    rig.logs().append(TABLE, PARTITION, Default::default(), &events(50).collect::<Vec<_>>()).await.unwrap();
     rig.saved(150).await;
     let mut spec = TableSpec::clone(&rig.catalog.lock().tables[&TABLE].spec);
     change(&mut spec);
@@ -354,14 +358,15 @@ async fn a_tail_is_rebuilt_by_the_definitions_that_made_it() {
     let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
     *rig.tells_definitions.lock() = true;
     rig.commit(Op::FinishUpgrade(baton_types::Format::NEWEST)).unwrap();
-    let events =
-        || (0..20).map(|i| format!(r#"{{"__time": {i}, "two": [1, 2], "three": [1, 2, 3]}}"#).into()).collect();
+    let events = || {
+        (0..20).map(|i| format!(r#"{{"__time": {i}, "two": [1, 2], "three": [1, 2, 3]}}"#).into()).collect::<Vec<_>>()
+    };
     // The seal has rows of the first four definitions, and a checkpoint after it those of the last.
     for (round, explode) in (1..).zip([None, Some("two"), Some("nothing"), Some("three"), Some("two")]) {
         let mut spec = TableSpec::clone(&rig.catalog.lock().tables[&TABLE].spec);
         spec.source.explode = explode.map(Into::into);
         rig.alter(TableOp::Update(spec.into()));
-        rig.logs().append(TABLE, PARTITION, Default::default(), events()).await.unwrap();
+        rig.logs().append(TABLE, PARTITION, Default::default(), &events()).await.unwrap();
         rig.saved(20 * round).await;
     }
     until(async || (rig.tail().sealed == Offset(80)).then_some(())).await;

@@ -44,7 +44,7 @@ async fn main() {
     tokio::spawn(serve(listener, node));
     let append = async |partition| {
         for batch in events.chunks(1_000) {
-            logs.append(TableId(0), Partition(partition), Default::default(), batch.to_vec()).await.unwrap();
+            logs.append(TableId(0), Partition(partition), Default::default(), batch).await.unwrap();
         }
     };
     measure("built-in append, both ends", join_all((0..PARTITIONS).map(append))).await;

@@ -12,7 +12,7 @@ pub use builtin::{is_same_disk, node::LogNode};
 pub use logs::Logs;
 
 use async_trait::async_trait;
-use baton_catalog::{Bookmark, Bookmarks, Digest, Landmarks, LogIdentity, LogPartition, Tail};
+use baton_catalog::{Bookmark, Bookmarks, Digest, Landmarks, LogIdentity, LogPartition, NewRun, Tail};
 use baton_types::{Credentials, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope};
 use baton_wire::{LogContents, ReleaseLogLater};
 use bytes::Bytes;
@@ -106,6 +106,8 @@ pub struct AppendOptions {
     pub own_producer: Option<String>,
     /// See [`baton_wire::AppendLog::saved`].
     pub saved: Option<(LogIdentity, Offset)>,
+    /// Whether it is an [`baton_wire::AppendInRun`].
+    pub in_saved_run: bool,
     /// See [`baton_wire::AppendLog::refusal`].
     pub refusal: Option<String>,
 }
@@ -125,6 +127,9 @@ pub enum LogError {
         /// Whether the cause is Kafka's retention.
         is_expired: bool,
     },
+    /// Nothing was appended. Commit this as a [`baton_catalog::TableOp::RecordRun`], and append again.
+    #[error("the built-in log has restarted")]
+    NewRun(NewRun),
     /// The call may succeed if it is repeated. For an append the outcome is unknown.
     #[error("{0}")]
     Unavailable(String),
@@ -221,7 +226,7 @@ pub trait Log: Send + Sync + 'static {
         table: TableId,
         partition: Partition,
         options: AppendOptions,
-        records: Vec<Bytes>,
+        records: &[Bytes],
     ) -> Result<Offsets, LogError>;
 
     /// Tells the built-in log that the records before `offset` are not needed any more, if it is the `expected` log. Kafka is

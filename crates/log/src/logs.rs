@@ -112,9 +112,9 @@ impl Log for Logs {
         table: TableId,
         partition: Partition,
         options: AppendOptions,
-        records: Vec<Bytes>,
+        records: &[Bytes],
     ) -> Result<Offsets, LogError> {
-        self.builtin.append(table, partition, options, &records).await
+        self.builtin.append(table, partition, options, records).await
     }
 
     async fn release(

@@ -32,6 +32,11 @@ pub struct AppendLog {
     pub refusal: Option<String>,
 }
 
+/// An append that only the run named in [`AppendLog::saved`] takes. A later run replies with what the catalog must record first.
+/// It needs format 9.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendInRun(pub AppendLog);
+
 /// Reads records from `from` on. The reply comes when there are any, or in about 100 ms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchLog {

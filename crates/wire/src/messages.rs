@@ -1,9 +1,9 @@
 //! Every request that one node can send to another.
 
 use crate::{
-    AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, CopyUnsaved, FetchLog, FetchRuns,
-    FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin,
-    Produced, Reduce, ReleaseLog, ReleaseLogLater, SharedFilters, Striping, Usage,
+    AppendInRun, AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, CopyUnsaved, FetchLog,
+    FetchRuns, FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListLog, ListQueries, ListedQuery, LogContents, LogReply,
+    Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater, SharedFilters, Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -98,6 +98,8 @@ requests! {
     GetProgress -> baton_types::scan::Progress;
     // To brokers
     ListAppended -> Option<std::collections::BTreeSet<TableId>>;
+    // To the built-in log
+    AppendInRun -> Result<Result<Offsets, String>, baton_catalog::NewRun>;
 }
 
 impl Request {

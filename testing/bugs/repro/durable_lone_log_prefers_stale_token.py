@@ -4,7 +4,8 @@
 Promise: docs/guides/operating.md, of --deep-storage, "The log node does not need it"; appends go on without a coordinator.
 Cause: `serve` in cli/src/node/lone_log.rs prefers `served-cluster` to the folder's identity, although a run with deep storage renews only
 the latter. So it goes by the token from before the takeover until a coordinator answers.
-Right: it takes appends, as in the control, whose log has not run without deep storage before.
+Right: it answers a broker, as in the control, whose log has not run without deep storage before. The broker sends the repeat of an append,
+which only the log can answer. New events need a coordinator after a restart of the log (journal/bugs/durable_quiet_partition_loses_unread_appends.md).
 """
 from _durable import *
 
@@ -15,7 +16,7 @@ def attempt(has_run_alone):
         (log,) = c.role("log")
         at = log["argv"].index("--deep-storage")
         with_storage, alone = log["argv"], log["argv"][:at] + log["argv"][at + 2:]
-        appends = lambda seconds=30: until(lambda: try_append(c, events(0, 10)), seconds)
+        appends = lambda: until(lambda: try_append(c, events(0, 10)), 30)
         for argv in (alone if has_run_alone else with_storage, with_storage):
             log["argv"] = argv
             c.restart(log)
@@ -24,15 +25,16 @@ def attempt(has_run_alone):
             sh(f"rm -r {c.dir}/backup")
         for node in c.role("coordinator"):
             c.signal(node, signal.SIGKILL)
-        need(appends(), "appends need a coordinator")
+        named = lambda: c.call("/v1/tables/t/events?partition=0&producer=p&sequence=1", json.dumps(events(0, 1)[0]).encode())
+        first = need(until(lambda: (reply := named())[0] == 200 and reply), "appends need a coordinator")
         log["argv"] = alone
         c.restart(log)
-        return appends(15)
+        return until(lambda: named() == first, 15)
 
 
 def main():
-    need(attempt(False), "the control's log takes no appends")
-    promised(attempt(True), "for 15 s after its restart, the log has taken no append")
+    need(attempt(False), "the control's log answers no append")
+    promised(attempt(True), "for 15 s after its restart, the log has answered no append")
 
 
 run(main)

@@ -10,10 +10,12 @@ mod cluster;
 mod deadly;
 mod faults;
 mod scenario;
+mod swapped_log;
 mod world;
 
 pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{FIRST_BUSY_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED};
+pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
 
 use check::{Violation, promises, settling};

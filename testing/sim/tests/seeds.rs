@@ -126,3 +126,11 @@ fn a_scan_that_has_killed_two_nodes_is_not_handed_to_a_third() {
         assert_eq!(baton_sim::nodes_killed_by_a_deadly_scan(seed), 2, "seed {seed}");
     }
 }
+
+#[test]
+fn a_partition_stops_if_a_swapped_disk_takes_its_acknowledged_appends_away() {
+    let lost_from = |first| (first..first + 15).map(baton_sim::appends_lost_with_the_logs_disk).sum::<usize>();
+    let threads: Vec<_> = (0..150).step_by(15).map(|first| std::thread::spawn(move || lost_from(first))).collect();
+    let lost: usize = threads.into_iter().map(|thread| thread.join().unwrap()).sum();
+    assert!(lost >= 100, "only {lost} appends were lost");
+}

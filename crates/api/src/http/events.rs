@@ -8,8 +8,9 @@ use super::{
 use crate::{ApiError, Code, Service};
 use axum::{body::Body, http::HeaderMap};
 use baton_catalog::{Op, RequestKey, Table, TableOp};
-use baton_log::AppendOptions;
-use baton_types::{Env, Partition, SystemEnv};
+use baton_log::{AppendOptions, LogError};
+use baton_types::{Env, Format, Offsets, Partition, SystemEnv};
+use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
@@ -20,6 +21,8 @@ const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_COPIES: u64 = 4;
 const MAX_EVENTS: usize = 500_000;
 const MAX_PRODUCER_BYTES: usize = 128;
+/// An append takes a second attempt after a restart of the log, and one more for each checkpoint that was then on its way.
+const MAX_ATTEMPTS: usize = 6;
 /// How long the creation or update of a table waits for the log, which it can do without.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -79,20 +82,40 @@ pub async fn append(
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
     }
     let (user, user_mark) = (Some(by.caller.name_in_log()), by.caller.mark_in_log());
-    let mut options = AppendOptions { once, user, user_mark, own_producer, saved: None, refusal };
-    let is_unidentified = options.refusal.is_none() && table.tails[partition as usize].is_unidentified();
-    let identified = if is_unidentified { identify(&by.service, &table).await? } else { table.clone() };
-    let tail = &identified.tails[partition as usize];
-    // The log's own check goes by the last checkpoint, and the partition's reader may have seen a later run of it.
-    if tail.has_stopped_for_divergence() {
-        return Err(Code::Unavailable.because(format!(
-            "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
-        )));
-    }
-    options.saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
-    by.service.broker.note_append(table.id);
-    let offsets = by.service.log.append(table.id, Partition(partition), options, events).await?;
+    // With a refusal, the log only answers repeats.
+    let in_saved_run = by.caller.catalog.format >= Format::V0_4 && refusal.is_none();
+    let options = AppendOptions { once, user, user_mark, own_producer, saved: None, in_saved_run, refusal };
+    let offsets = send(&by.service, table, Partition(partition), options, &events).await?;
     Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())
+}
+
+/// Sends the events to the log, once the catalog has recorded the run of the log that is to take them.
+async fn send(
+    service: &Service,
+    mut table: Arc<Table>,
+    partition: Partition,
+    options: AppendOptions,
+    events: &[Bytes],
+) -> Result<Offsets, ApiError> {
+    if options.refusal.is_none() && table.tails[partition.0 as usize].is_unidentified() {
+        table = identify(service, &table).await?;
+    }
+    for _ in 0..MAX_ATTEMPTS {
+        let tail = &table.tails[partition.0 as usize];
+        // The log's own check goes by the run that was recorded last, and the partition's reader may have seen a later one.
+        if tail.has_stopped_for_divergence() {
+            return Err(Code::Unavailable.because(format!(
+                "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
+            )));
+        }
+        let options = AppendOptions { saved: tail.saved_in_log(), ..options.clone() };
+        service.broker.note_append(table.id);
+        match service.log.append(table.id, partition, options, events).await {
+            Err(LogError::NewRun(run)) => table = commit(service, &table, TableOp::RecordRun(run)).await?,
+            appended => return Ok(appended?),
+        }
+    }
+    Err(Code::Unavailable.because("the built-in log has restarted, and nothing was appended; send the events again"))
 }
 
 /// A random one of the table's `count` partitions, and one that has not stopped if there is any.
@@ -120,7 +143,14 @@ async fn identify(service: &Service, table: &Arc<Table>) -> Result<Arc<Table>, A
         return Ok(table.clone());
     }
     let log = service.log.builtin_identity().await?;
-    service.broker.propose(Op::Table(table.id, TableOp::Identify { partitions, log })).await?;
+    commit(service, table, TableOp::Identify { partitions, log }).await
+}
+
+/// Returns the table as it is after the commit.
+async fn commit(service: &Service, table: &Table, op: TableOp) -> Result<Arc<Table>, ApiError> {
+    service.broker.propose(Op::Table(table.id, op)).await.map_err(|error| {
+        Code::Unavailable.because(format!("nothing was appended, since the log's start cannot be recorded: {error}"))
+    })?;
     let head = service.broker.head().await?;
     head.tables.get(&table.id).cloned().ok_or_else(|| Code::NotFound.because("the table has been dropped"))
 }

@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
 use baton_wire::{
-    AppendLog, Call, CallError, FetchLog, IdentifyLog, ListLog, LogContents, LogReply, ReleaseLog, ReleaseLogLater,
-    Transport, TransportExt,
+    AppendInRun, AppendLog, Call, CallError, FetchLog, IdentifyLog, ListLog, LogContents, LogReply, ReleaseLog,
+    ReleaseLogLater, Transport, TransportExt,
 };
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
@@ -42,7 +42,7 @@ impl Client {
         &self,
         table: TableId,
         partition: Partition,
-        AppendOptions { once, user, user_mark, own_producer, saved, refusal }: AppendOptions,
+        AppendOptions { once, user, user_mark, own_producer, saved, in_saved_run, refusal }: AppendOptions,
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         let records = format::pack(records);
@@ -53,8 +53,12 @@ impl Client {
             self.address()?,
             AppendLog { table, partition, once, records, user, user_mark, own_producer, saved, refusal },
         );
-        let reply = self.transport.call(address, append, APPEND_TIMEOUT).await;
-        reply.map_err(unavailable)?.map_err(LogError::Invalid)
+        let reply = if in_saved_run {
+            self.transport.call(address, AppendInRun(append), APPEND_TIMEOUT).await
+        } else {
+            self.transport.call(address, append, APPEND_TIMEOUT).await.map(Ok)
+        };
+        reply.map_err(unavailable)?.map_err(LogError::NewRun)?.map_err(LogError::Invalid)
     }
 
     pub async fn release(

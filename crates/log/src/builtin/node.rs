@@ -9,12 +9,12 @@ use super::{
 };
 use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
-use baton_catalog::Refusal;
+use baton_catalog::{NewRun, Refusal};
 use baton_storage::{Store, StoreError};
 use baton_types::{Budget, Env, EnvExt, Millis, Offsets};
 use baton_wire::{
-    ADMIN, AppendLog, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents, LogReply, Ping, ReleaseLog,
-    ReleaseLogLater, Request, answer,
+    ADMIN, AppendInRun, AppendLog, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents, LogReply, Ping,
+    ReleaseLog, ReleaseLogLater, Request, answer,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -114,28 +114,48 @@ impl LogNode {
         ))
     }
 
-    async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
-        let written = self.disk.write(group, batches).await;
+    fn note_failure(&self, written: Result<(), StoreError>) -> Result<(), StoreError> {
         *self.failure.lock() = written.clone().err().map(|error| (error, Instant::now()));
         written
     }
 
-    async fn append(
-        &self,
-        AppendLog { table, partition, once, records: batch, user, user_mark, own_producer, saved, refusal }: AppendLog,
-    ) -> AppendOutcome {
+    /// Fails unless this log has all that the append's partition has saved. The right disk may yet come back, and the events
+    /// would be left behind on this one.
+    fn require_same_history(&self, &AppendLog { table, partition, saved, .. }: &AppendLog) -> Result<(), CallError> {
+        match saved.and_then(|(log, saved)| self.disk.index.lock().divergence((table, partition), log, saved)) {
+            None => Ok(()),
+            Some(why) => Err(CallError::Failed(format!(
+                "{why}, so partition {partition} takes no appends; bring its disk back, or see `baton status` and run \
+                 `baton table skip`"
+            ))),
+        }
+    }
+
+    async fn append_in_run(&self, append: AppendLog) -> Result<Result<Result<Offsets, String>, NewRun>, CallError> {
+        let run = self.disk.index.lock().run;
+        if append.saved.is_some_and(|(log, _)| log == run) {
+            return self.append(append).await.map(Ok);
+        }
+        self.require_same_history(&append)?;
+        // A repeat stores nothing, so it is answered at once.
+        if append.once.is_some()
+            && let Ok(offsets) = self.append(AppendLog { refusal: Some(String::new()), ..append.clone() }).await?
+        {
+            return Ok(Ok(Ok(offsets)));
+        }
+        // A recorded run that a crash makes this disk forget would stop the partition. Any write makes it durable.
+        if self.disk.index.lock().durable_run() != run {
+            self.note_failure(self.disk.write_moved(Vec::new(), &[]).await).map_err(failed)?;
+        }
+        Ok(Err(NewRun { partition: append.partition, saved: append.saved, run }))
+    }
+
+    async fn append(&self, append: AppendLog) -> AppendOutcome {
+        self.require_same_history(&append)?;
+        let AppendLog { table, partition, once, records: batch, user, user_mark, own_producer, refusal, .. } = append;
         let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= MAX_APPEND_BYTES) else {
             return Ok(Err("the batch of events is malformed or too large".into()));
         };
-        if let Some(why) =
-            saved.and_then(|(log, saved)| self.disk.index.lock().divergence((table, partition), log, saved))
-        {
-            // The right disk may yet come back, and the events would be left behind on this one.
-            return Err(CallError::Failed(format!(
-                "{why}, so partition {partition} takes no appends; bring its disk back, or see `baton status` and run \
-                 `baton table skip`"
-            )));
-        }
         let _room = self.room.clone().try_acquire_many_owned((batch.len() + APPEND_OVERHEAD_BYTES) as u32);
         let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
         let partition = (table, partition);
@@ -169,8 +189,10 @@ impl LogNode {
                 let _writing = self.disk.writing.lock().await;
                 let appends = waiting.iter().map(|it| &it.append);
                 let (group, batches, outcomes) = plan(&self.disk.index.lock(), appends);
-                let written = if batches.is_empty() { Ok(()) } else { self.write(group, &batches).await };
-                match written {
+                if batches.is_empty() {
+                    break (outcomes, Ok(()));
+                }
+                match self.note_failure(self.disk.write(group, &batches).await) {
                     // An earlier group turns out to have been written, so this one needs other offsets.
                     Err(StoreError::Exists(_)) => {}
                     written => break (outcomes, written.map_err(failed)),
@@ -361,6 +383,7 @@ impl Handler for LogNode {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::AppendLog(append) => answer::<AppendLog>(self.append(append).await?),
+            Request::AppendInRun(AppendInRun(append)) => answer::<AppendInRun>(self.append_in_run(append).await?),
             Request::FetchLog(fetch) => answer::<FetchLog>(self.fetch(fetch).await?),
             Request::ReleaseLog(ReleaseLog { table, partition, before, expected }) => {
                 self.disk.index.lock().release((table, partition), before, expected);

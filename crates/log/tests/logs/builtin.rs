@@ -74,7 +74,7 @@ impl Builtin {
     }
 
     async fn append(&self, partition: u32, sequence: u64, records: Vec<Bytes>) -> Result<Offsets, LogError> {
-        self.logs.append(TABLE, Partition(partition), once_as(Some("user"), "producer", sequence), records).await
+        self.logs.append(TABLE, Partition(partition), once_as(Some("user"), "producer", sequence), &records).await
     }
 
     async fn files(&self, kind: &str) -> Vec<String> {
@@ -110,8 +110,7 @@ impl Subject for Builtin {
     async fn produce(&self, partition: u32, records: Vec<Bytes>) -> Records {
         let mut sent = Vec::new();
         for batch in records.chunks(1_000) {
-            let offsets =
-                self.logs.append(TABLE, Partition(partition), AppendOptions::default(), batch.to_vec()).await.unwrap();
+            let offsets = self.logs.append(TABLE, Partition(partition), AppendOptions::default(), batch).await.unwrap();
             sent.extend((offsets.start.0..offsets.end.0).map(Offset).zip(batch.to_vec()));
         }
         sent
@@ -316,7 +315,7 @@ async fn retry_through_crashes_and_disk_failures(user: Option<&str>) {
                 events(name * 10_000 + sequence..name * 10_000 + sequence + 2),
             );
             let offsets = loop {
-                match client.append(TABLE, Partition(0), once.clone(), records.clone()).await {
+                match client.append(TABLE, Partition(0), once.clone(), &records).await {
                     Ok(offsets) => break offsets,
                     Err(_) => sleep(Duration::from_millis(name + 1)).await,
                 }
@@ -431,7 +430,7 @@ async fn a_log_that_can_write_nothing_is_read_says_why_and_raises_no_false_alarm
 
 impl Builtin {
     async fn append_with(&self, options: AppendOptions, records: Vec<Bytes>) -> Result<Offsets, LogError> {
-        self.logs.append(TABLE, Partition(0), options, records).await
+        self.logs.append(TABLE, Partition(0), options, &records).await
     }
 
     async fn has_on_disk(&self, text: &str) -> bool {

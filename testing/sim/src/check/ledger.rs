@@ -164,6 +164,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Handoff { .. } => "ops: handoffs",
             TableOp::Assign { .. } => "ops: assignments",
             TableOp::Stop { .. } => "ops: stops",
+            TableOp::RecordRun(_) => "ops: runs of the log recorded",
             TableOp::Skip { .. } => "ops: skips",
             TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. } => "ops: table updates",
             TableOp::FinishLoad { .. } => "ops: loads and replacements",

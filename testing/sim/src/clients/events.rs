@@ -1,8 +1,10 @@
 //! The rows, and their producers.
 
 use crate::{check::Logged, cluster::Cluster, world::ms};
+use baton_catalog::{Op, TableOp};
+use baton_log::{AppendOptions, Log, LogError};
 use baton_types::{
-    Millis, Offset, Partition,
+    Millis, Offset, Offsets, Partition,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use bytes::Bytes;
@@ -57,6 +59,33 @@ impl Cluster {
         }
     }
 
+    /// One attempt to append to the built-in log, as the API makes it. `None` unless it was acknowledged.
+    pub async fn append(
+        &self,
+        log: &dyn Log,
+        partition: Partition,
+        sequence: u64,
+        records: &[Bytes],
+    ) -> Option<Offsets> {
+        let attempt = async {
+            loop {
+                let table = self.table();
+                let tail = Some(&table.tails[partition.0 as usize]).filter(|it| !it.has_stopped_for_divergence())?;
+                let (once, user, saved) =
+                    (Some(("producer".into(), sequence)), Some("user".into()), tail.saved_in_log());
+                let options = AppendOptions { once, user, saved, in_saved_run: true, ..Default::default() };
+                let op = match log.append(table.id, partition, options, records).await {
+                    Err(LogError::NewRun(run)) => Op::Table(table.id, TableOp::RecordRun(run)),
+                    appended => return appended.ok(),
+                };
+                self.on_broker(|broker| async move { broker.propose(op).await.ok() }).await??;
+            }
+        };
+        let appended = timeout(ms(2_000), attempt).await;
+        self.note_append(self.table().id);
+        appended.ok()?
+    }
+
     /// A record, and all its rows unless it is to be rejected. One that is exploded is rejected whole for one bad item.
     fn record(&self) -> (Bytes, Option<Vec<Row>>) {
         if !self.scenario.shaped {
@@ -104,17 +133,9 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
             records.into_iter().map(|record| cluster.kafka.append(partition, record, hole())).collect()
         } else {
             loop {
-                let table = cluster.table();
-                let tail = &table.tails[partition.0 as usize];
-                let saved = tail.log.map(|log| (log, tail.log_offset(tail.saved)));
-                let (once, user) = (Some(("producer".into(), sequence)), Some("user".into()));
-                let options = baton_log::AppendOptions { once, user, saved, ..Default::default() };
-                let append = log.append(table.id, partition, options, records.clone());
-                let appended = timeout(ms(2_000), append).await;
-                cluster.note_append(table.id);
-                match appended {
-                    Ok(Ok(offsets)) => break (offsets.start.0..offsets.end.0).map(|at| (Offset(at), 0)).collect(),
-                    _ => sleep(ms(200)).await,
+                match cluster.append(&*log, partition, sequence, &records).await {
+                    Some(offsets) => break (offsets.start.0..offsets.end.0).map(|at| (Offset(at), 0)).collect(),
+                    None => sleep(ms(200)).await,
                 }
             }
         };

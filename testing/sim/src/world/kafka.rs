@@ -141,7 +141,7 @@ impl Log for KafkaClient {
         Box::new(KafkaReader { client: self.clone(), partition, from: next, start, bookmarks })
     }
 
-    async fn append(&self, _: TableId, _: Partition, _: AppendOptions, _: Vec<Bytes>) -> Result<Offsets, LogError> {
+    async fn append(&self, _: TableId, _: Partition, _: AppendOptions, _: &[Bytes]) -> Result<Offsets, LogError> {
         Err(LogError::Invalid("this table reads from Kafka".into()))
     }
 
