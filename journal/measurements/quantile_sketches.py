@@ -4,6 +4,7 @@ It needs the packages numpy and datasketches, and takes a few minutes.
 """
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import datasketches
 import numpy as np
@@ -16,18 +17,18 @@ RANDOM = np.random.default_rng(1)
 
 
 def keys(values: Array) -> Array:
-    return np.abs(values).view(np.int64) * np.where(values < 0, -1, 1)
+    return np.asarray(np.abs(values).view(np.int64) * np.where(values < 0, -1, 1))
 
 
 def values_of(keys: Array) -> Array:
-    return np.abs(keys).view(np.float64) * np.where(keys < 0, -1, 1)
+    return np.asarray(np.abs(keys).view(np.float64) * np.where(keys < 0, -1, 1))
 
 
 def rounded(keys: Array, dropped: int) -> Array:
     """As `rounded` in crates/scan/src/sketch/quantiles.rs."""
     nearest = (np.abs(keys) + (1 << 45)) >> 46 << 46
     distance = np.abs(keys) - nearest
-    return np.sign(keys) * (nearest + np.sign(distance) * (np.abs(distance) >> dropped << dropped))
+    return np.asarray(np.sign(keys) * (nearest + np.sign(distance) * (np.abs(distance) >> dropped << dropped)))
 
 
 def varint_bytes(*lists: Array) -> int:
@@ -35,7 +36,7 @@ def varint_bytes(*lists: Array) -> int:
 
 
 def at_ranks(counts: Array) -> Array:
-    return np.searchsorted(np.cumsum(counts), np.ceil(FRACTIONS * counts.sum() - 1e-6))
+    return np.asarray(np.searchsorted(np.cumsum(counts), np.ceil(FRACTIONS * counts.sum() - 1e-6)))
 
 
 def buckets(values: Array) -> tuple[Array, Array, int, int]:
@@ -98,7 +99,7 @@ def q_digest(parts: list[Array]) -> tuple[Array, int]:
     return values_of(middles[order][at_ranks(counts[order])]), size
 
 
-def library(new: Callable, is_clamped: bool, parts: list[Array]) -> tuple[Array, int]:
+def library(new: Callable[[], Any], is_clamped: bool, parts: list[Array]) -> tuple[Array, int]:
     """A sketch of Apache DataSketches. If it `is_clamped`, today's sketch is kept too, and bounds the answer's value."""
     merged = new()
     for part in parts:
