@@ -2,7 +2,11 @@
 
 A text must give what it gives on raw rows now, or an error. If that is not the release's answer, the query that `rows_gone` quotes must give it.
 """
-from _upgrade import *
+import json
+
+from _life import QUICK, TODAY, update
+from _upgrade import OldCluster
+from harness import DAY, need, promised, until
 
 COLUMNS = {"n": "long", "s": "string", "d": "string", "path": "string", "nothing": "string", "day": "date", "t": "timestamp", "tags": "string[]", "j": "json", "k": "json"}
 ROWS = [
@@ -34,6 +38,7 @@ CASES = [  # A summary, and the query that it stands for.
     *[({"by": [it], "aggregates": ["COUNT(*)"]}, f"SELECT {it}, COUNT(*) FROM @ GROUP BY 1") for it in KEYS],
     *[({"aggregates": [it]}, f"SELECT COUNT(*), {it} FROM @") for it in TOTALS],
     *[({"aggregates": ["SUM(n)"], "where": it}, f"SELECT COUNT(*), SUM(n) FROM @ WHERE {it}") for it in CONDITIONS],
+    ({"aggregates": ["DS_HISTOGRAM(DS_QUANTILES_SKETCH(n), 8, 5)"]}, "SELECT COUNT(*) FILTER (WHERE n <= 8), COUNT(*) FILTER (WHERE n > 5) FROM @"),
 ]
 
 

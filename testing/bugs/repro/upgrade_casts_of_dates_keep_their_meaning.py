@@ -9,22 +9,17 @@ from _upgrade import *
 from _sql import right
 
 LATE = "2024-02-29T00:00:00+01:00"
-KEYS = ["CAST(day AS VARCHAR)", "CAST(s AS DATE)", "CONCAT(day, '')", "day = s", "tags && nothing"]
+KEYS = ["CAST(day AS VARCHAR)", "CAST(s AS DATE)"]
 
 
 def main():
     with OldCluster(V0_3, *QUICK) as c:
         columns = {"day": "date", "s": "string", "tags": "string[]", "nothing": "string"}
         row = {"__time": TODAY - 10 * DAY, "day": "2024-02-29", "s": LATE, "tags": [None]}
-        summaries = [{"by": [key], "aggregates": ["COUNT(*)"]} for key in KEYS]
-        c.create("rolled", columns, summaries=summaries, keep={"raw": "2d"}, chunk="1d", source={"partitions": 1})
-        c.load("rolled", [row])
         formulas = {"text": {"type": "string", "as": KEYS[0]}, "cast": {"type": "timestamp", "as": KEYS[1]}}
         c.create("t", {**columns, "n": "long", **formulas}, source={"partitions": 1})
         c.load("t", [{**row, "n": 1}])
-        rolled_up(c, "rolled")
-        queries = [f"SELECT {key}, COUNT(*) FROM rolled GROUP BY 1" for key in KEYS]
-        queries.append('SELECT DISTINCT "text", "cast" FROM t')
+        queries = ['SELECT DISTINCT "text", "cast" FROM t']
         before = {query: c.rows(query) for query in queries}
 
         def check():

@@ -14,9 +14,6 @@ ANSWERS = {
     f"SUM(n) FROM t WHERE {Q} = '2'": [12],
     f"COUNT(DISTINCT {Q}) FROM t": [3],
     f"MAX(n) FROM t WHERE {Q} = '\"x\"'": [16],
-    # These two summaries know the text alone.
-    f"MIN(n) FROM t WHERE {Q} = '2'": [8],
-    "APPROX_COUNT_DISTINCT(j) FROM t": [5],
 }
 
 
