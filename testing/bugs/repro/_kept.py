@@ -79,7 +79,7 @@ def check(release):
                     quoted = reason.partition("is read by: ")[2]
                     given = answer(quoted) if quoted else None
                     # A summary that groups JSON by its text still serves its own query, which now merges equal values.
-                    promised(given == before[name] or isinstance(own, list), f"{when}, {quoted or reason} gave {given}, where {query} gave {before[name]}")
+                    promised(given == before[name] or isinstance(own, list), f"{when}, {quoted or reason} gave {given}, where {query} gave {before[name]}, and now {own}")
 
         c.upgrade(finish=False)
         compare("during the upgrade")
