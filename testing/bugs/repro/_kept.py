@@ -20,9 +20,9 @@ KEYS = [
     "CAST(day AS VARCHAR)", "CAST(d AS DATE)", "TRY_CAST(d AS DATE)", "SUBSTRING(CAST(day AS VARCHAR), 1, 7)", "CONCAT(day, '')", "day = d",
     "day + INTERVAL '1' DAY", "DATE_TRUNC('month', day)", "CAST(t AS DATE)", "t - INTERVAL '5 hours 30 minutes'", "t + -INTERVAL '5 hours 30 minutes'",
     "DATE_BIN('3', t)", "TIME_BUCKET(3, t)", "t > LEAST('2024-01-01', TIMESTAMP '2025-01-01')", "TIME_FLOOR(t, 'P1D', NULL, 'Europe/Berlin')",
-    "tags && s", "tags && nothing", "ARRAY[n, '0']", "CAST(tags AS VARCHAR(1) ARRAY)", QUOTED, "'2.5' + n", "'1' || n + 1", "1 < n < 5",
+    "tags && s", "tags && nothing", "ARRAY[n, '0']", QUOTED, "'2.5' + n", "'1' || n + 1",
     "n + 2 /* a /* b */ -- */\n", "n + 2 -- a\r b\n", ODD, PART, "GREATEST(j, k)", "j < k", f"COALESCE({VALUE}, 0) * n", f"{VALUE} % 10", f"ROUND({PRICE})",
-    "JSON_QUERY_ARRAY(j, '$.a')", "JSON_OBJECT('n': n)", "PARSE_JSON(s)", "JSON_MERGE(j, JSON_OBJECT('n': n))", "ARRAY_CONTAINS(JSON_QUERY_ARRAY(k, '$'), 1)",
+    "JSON_QUERY_ARRAY(j, '$.a')", "JSON_OBJECT('n': n)", "PARSE_JSON(s)", "TRY_PARSE_JSON(path)", "JSON_MERGE(j, JSON_OBJECT('n': n))", "ARRAY_CONTAINS(JSON_QUERY_ARRAY(k, '$'), 1)",
 ]
 TOTALS = [
     "APPROX_COUNT_DISTINCT(SUBSTRING(path, 6, 2))", "COUNT(*) FILTER (WHERE SUBSTRING(path, 4, 1) = '1')", "MAX(k)", "APPROX_COUNT_DISTINCT(k)",
@@ -38,6 +38,9 @@ CASES = [  # A summary, and the query that it stands for.
     *[({"by": [it], "aggregates": ["COUNT(*)"]}, f"SELECT {it}, COUNT(*) FROM @ GROUP BY 1") for it in KEYS],
     *[({"aggregates": [it]}, f"SELECT COUNT(*), {it} FROM @") for it in TOTALS],
     *[({"aggregates": ["SUM(n)"], "where": it}, f"SELECT COUNT(*), SUM(n) FROM @ WHERE {it}") for it in CONDITIONS],
+    # These texts are refused now, and what was stored for them needs no other.
+    ({"by": ["CAST(tags AS VARCHAR(1) ARRAY)"], "aggregates": ["COUNT(*)"]}, "SELECT tags, COUNT(*) FROM @ GROUP BY 1"),
+    ({"by": ["1 < n < 5"], "aggregates": ["COUNT(*)"]}, "SELECT n, COUNT(*) FROM @ GROUP BY 1"),
     ({"aggregates": ["DS_HISTOGRAM(DS_QUANTILES_SKETCH(n), 8, 5)"]}, "SELECT COUNT(*) FILTER (WHERE n <= 8), COUNT(*) FILTER (WHERE n > 5) FROM @"),
 ]
 
@@ -76,10 +79,9 @@ def check(release):
                 promised(own in (right, "rows_gone"), f"{when}, {query} gave {own}, and {right} on raw rows")
                 if own != before[name] and isinstance(before[name], list):
                     reason = c.sql(f"SELECT * FROM {name}")[1]["missing"][0]["reason"]
-                    quoted = reason.partition("is read by: ")[2]
-                    given = answer(quoted) if quoted else None
+                    given = {it: answer(it) for it in reason.split("; one summary is read by: ")[1:]}
                     # A summary that groups JSON by its text still serves its own query, which now merges equal values.
-                    promised(given == before[name] or isinstance(own, list), f"{when}, {quoted or reason} gave {given}, where {query} gave {before[name]}, and now {own}")
+                    promised(before[name] in given.values() or isinstance(own, list), f"{when}, the quoted queries gave {given}, where {query} gave {before[name]}, and now {own}")
 
         c.upgrade(finish=False)
         compare("during the upgrade")

@@ -55,7 +55,7 @@ impl Engine {
         Ok((summaries != table.summaries).then(|| TableSpec { summaries, ..TableSpec::clone(table) }))
     }
 
-    /// Adds to each reason the queries that read those of its table's summaries which no ordinary text in its file reads.
+    /// Adds to each reason the queries that read its table's summaries of computed values.
     pub(crate) async fn quote_kept_summaries(
         &self,
         mut missing: Vec<Missing>,
@@ -73,18 +73,16 @@ impl Engine {
 impl Compiler<'_> {
     async fn quotations(&self) -> Result<Arc<str>, QueryError> {
         let (table, mut quoted) = (&*self.table, String::new());
-        let query = |text: &DeclaredSummary| query(text, &table.as_file(), |_, value| value).map_err(invalid);
         for stored in self.kept.iter().filter(|it| !it.is_copy()) {
             let declared =
                 table.summaries.iter().find(|it| it.definition(table).ok().flatten().as_ref() == Some(stored));
-            if let Some(text) = declared
-                && !query(text)?.to_lowercase().contains(kept::Kept::PREFIX)
-                && self.means(text, stored).await?
-            {
-                continue;
-            }
-            if let Some(text) = self.exact_text(stored).await?.filter(|it| needs_planner(it, table)) {
-                quoted += &format!("; a summary that is kept from earlier is read by: {}", query(&text)?);
+            let text = match declared {
+                Some(text) if self.means(text, stored).await? => Some(text.clone()),
+                _ => self.exact_text(stored).await?,
+            };
+            if let Some(text) = text.filter(|it| needs_planner(it, table)) {
+                let sql = query(&text, &table.as_file(), |_, value| value).map_err(invalid)?;
+                quoted += &format!("; one summary is read by: {sql}");
             }
         }
         Ok(quoted.into())

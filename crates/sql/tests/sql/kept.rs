@@ -84,10 +84,10 @@ async fn answer(fixture: &Arc<Fixture>, sql: &str, is_rolled_up: bool) -> Result
     Ok(rows)
 }
 
-/// The query that the error of a query for raw rows quotes.
+/// The last query that the error of a query for raw rows quotes.
 async fn quoted(fixture: &Arc<Fixture>) -> Option<String> {
     let Err(QueryError::RowsGone(missing)) = answer(fixture, "SELECT * FROM events", true).await else { panic!() };
-    Some(missing[0].reason.split_once("is read by: ")?.1.into())
+    Some(missing[0].reason.rsplit_once("is read by: ")?.1.into())
 }
 
 #[tokio::test]
@@ -126,7 +126,7 @@ async fn a_restated_file_keeps_the_summary_and_compiles_to_itself() {
         assert_eq!(spec.summaries.last().unwrap().compiled, before, "{}", case.2);
         *fixture.spec.lock() = spec.clone().into();
         assert_eq!(restated(&fixture).await, None, "{}", case.2);
-        assert!(quoted(&fixture).await.is_none_or(|it| Some(it) == sql), "{}", case.2);
+        assert_eq!(quoted(&fixture).await, sql);
 
         let file = TableSpec::from_json(&json!(spec.as_file()).to_string()).unwrap();
         let updated = ENGINE.compile_summaries_beside(file, fixture.kept_summaries("events")).await.unwrap();
