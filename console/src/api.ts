@@ -20,6 +20,9 @@ export type Value = string | number | boolean | null;
 export const isNested = ({ type }: Column) => type === "json" || type.endsWith("[]");
 export type Missing = { from: string; to: string; reason: string; table: string };
 
+/** A table that may lack the events logged after `fresh_to`. If `lag_ms` is null, it may lack any. */
+export type Stale = { table: string; fresh_to: string; lag_ms: number | null; reason: string };
+
 /** The lowest and the highest that an estimated cell's true value is likely to be. */
 export type Bounds = [low: number | string, high: number | string];
 
@@ -40,7 +43,13 @@ export type Answer = {
   estimate?: { unseen: (Bounds | null)[] | null; certain_rows: number | null };
   complete: boolean;
   missing: Missing[];
-  as_of: { version: number; now: string; offsets: Record<string, Record<string, number>> };
+  stale: Stale[];
+  as_of: {
+    version: number;
+    now: string;
+    expired_before: Record<string, string>;
+    offsets: Record<string, Record<string, number>>;
+  };
   /** All are null if a row filter applied. */
   stats: Record<"rows_read" | "pieces" | "nodes", number | null>;
 };

@@ -5,6 +5,8 @@ import {
   autocompletion,
   closeBrackets,
   closeCompletion,
+  moveCompletionSelection,
+  selectedCompletion,
   type CompletionSource,
 } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
@@ -43,13 +45,16 @@ const complete =
     const within = syntaxTree(context.state).resolveInner(context.pos, -1).name;
     if ((!word.text && !context.explicit) || /String|Comment|Quoted|Number/.test(within)) return null;
     const text = context.state.doc.toString();
+    const tables = relations().map((it) => ({ label: it.sql, detail: "table", boost: it.schema === "druid" ? 1 : -1 }));
+    // Columns stay on offer there, for EXTRACT(HOUR FROM __time).
+    if (/\b(FROM|JOIN)\s+$/i.test(text.slice(0, word.from))) tables.forEach((it) => (it.boost += 50));
     const named = relations().filter((it) => text.includes(it.name));
     const columns = (named.length ? named : relations().filter((it) => it.schema === "druid")).flatMap(
       (it) => it.columns,
     );
     const options = [
       ...columns.map(({ name, type }) => ({ label: identifier(name), detail: type, boost: 2 })),
-      ...relations().map((it) => ({ label: it.sql, detail: "table", boost: it.schema === "druid" ? 1 : -1 })),
+      ...tables,
       ...FUNCTIONS.map((label) => ({ label, detail: "function" })),
       ...KEYWORDS.map((label) => ({ label })),
     ];
@@ -105,11 +110,16 @@ export function createEditor(host: HTMLElement, { text, relations, onRun, onChan
     extensions: [
       SQLDialect.define({ keywords, builtin }).language,
       [syntaxHighlighting(colours), look, lineNumbers(), history(), bracketMatching(), closeBrackets(), typeOver],
-      autocompletion({ override: [complete(relations)], icons: false }),
+      // With an option chosen unasked, Enter would take it in place of starting a line.
+      autocompletion({ override: [complete(relations)], icons: false, selectOnOpen: false, interactionDelay: 0 }),
       keymap.of([
         { key: "Mod-Enter", run: (view) => (closeCompletion(view), onRun(), true) },
         // Only while something is offered. Otherwise Tab leaves the editor.
-        { key: "Tab", run: acceptCompletion },
+        {
+          key: "Tab",
+          run: (view) =>
+            (selectedCompletion(view.state) || moveCompletionSelection(true)(view)) && acceptCompletion(view),
+        },
         ...defaultKeymap,
         ...historyKeymap,
       ]),

@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import type { Answer, ApiError, Missing, Table } from "./api";
+import type { Answer, ApiError, Missing, Stale, Table } from "./api";
 import * as format from "./format";
 import { link, useAddress, useTables } from "./hooks";
 
@@ -88,11 +88,24 @@ export function Partial({ missing }: { missing: Missing[] }) {
   );
 }
 
-/** Whether an answer is partial, an estimate, both or neither. */
-export function Quality({ complete, exact }: Pick<Answer, "complete" | "exact">) {
+export function Staleness({ stale }: { stale: Stale[] }) {
+  return stale.map(({ table, fresh_to, lag_ms, reason }) => (
+    <div class="notice warn" role="alert">
+      <b>Stale.</b> <a href={link("timeline", { table })}>{table}</a> may lack events{" "}
+      {lag_ms === null ? "of any age" : `logged after ${format.time(fresh_to)}`}: {reason}.
+    </div>
+  ));
+}
+
+/** Whether an answer is complete, and whether it is an estimate. */
+export function Quality(props: Pick<Answer, "complete" | "exact" | "stale"> & { hasExpired?: boolean }) {
+  const { complete, exact, stale, hasExpired } = props;
   return (
     <span>
-      <Badge tone={complete ? "good" : "warn"}>{complete ? "Complete" : "Partial"}</Badge>
+      {complete && !stale.length && !hasExpired && <Badge tone="good">Complete</Badge>}
+      {!complete && <Badge tone="warn">Partial</Badge>}
+      {stale.length > 0 && <Badge tone="warn">Stale</Badge>}
+      {hasExpired && <Badge tone="warn">Expired rows left out</Badge>}
       {!exact && <Badge tone="warn">Estimate</Badge>}
     </span>
   );

@@ -68,6 +68,7 @@ export async function startCluster() {
       return (await fetch(`${url}/v1/${path}`, { ...request, headers: { Authorization: `Bearer ${token}` } })).json();
     },
     kill: (name) => process.kill(node(name).pid, "SIGKILL"),
+    signal: (name, signal) => process.kill(node(name).pid, signal),
     stop: async () => (up.kill(), await ended, rmSync(dir, { recursive: true, force: true, maxRetries: 5 })),
   };
 }

@@ -484,6 +484,231 @@ test("New table infers a table from a topic, or says why it cannot read it", asy
   await listed("site_domain", "recipes.example").waitFor();
 });
 
+const [HOUR, DAY] = [3_600_000, 86_400_000];
+const PAYMENTS = { __time: "timestamp", city: "string", amount: "long", paid: "long" };
+
+/** Runs `work` on a new table of payments, one for each hour of the last 30 days. It gets a way to change the table's file. */
+async function withPayments(name, work) {
+  await cluster.call("tables", { name, columns: Object.entries(PAYMENTS).map(([name, type]) => ({ name, type })) });
+  const rows = lines(720, (n) => ({ __time: Date.now() - n * HOUR, city: "Ulm", amount: 2, paid: 1 }));
+  cluster.run(["load", name, cluster.file("payments.ndjson", rows)]);
+  const update = async (changes) => {
+    const table = await cluster.call(`tables/${name}`);
+    cluster.run([
+      "table",
+      "update",
+      "--yes",
+      cluster.file("payments.json", JSON.stringify({ ...table, ...changes(table) })),
+    ]);
+  };
+  await open("cluster");
+  await page.reload();
+  await work(update).finally(() => cluster.run(["table", "drop", name, "--yes"]));
+}
+
+const renaming = (was, name) => (table) => ({
+  columns: table.columns.map((it) => (it.name === was ? { ...it, name, was } : it)),
+});
+const columnsOf = async (name) => (await cluster.call(`tables/${name}`)).columns.map((it) => it.name).join();
+const saveButton = () => page.getByRole("button", { name: "Save", exact: true });
+
+async function expire(name, update) {
+  await update(() => ({ retention: "20d" }));
+  await until(
+    "the expiry",
+    async () => (await cluster.call("sql", { query: `SELECT COUNT(*) FROM ${name}` })).rows[0][0] < 720,
+  );
+}
+
+test("Explore does not take expired time for time without events", () =>
+  withPayments("aged", async (update) => {
+    await expire("aged", update);
+    const week = [15, 8].map((days) => new Date(Date.now() - days * DAY).toISOString()).join("/");
+    await open(`explore?table=aged&range=${week}&compare=period`);
+    await see("168", card("Events").locator(".total"));
+    assert.equal(await page.locator(".change").count(), 0);
+    await see("have expired, so there is no whole period to compare with");
+    await open("explore?table=aged&range=30d");
+    await see("Expired rows left out", card("Events"));
+    await open("explore?table=aged&range=7d&compare=period");
+    await see("0%", card("Events"));
+    await see("Complete", card("Events"));
+  }));
+
+test("Timeline marks expired rows, and does not add up the rows that summaries stand for", () =>
+  withPayments("marked", async (update) => {
+    await expire("marked", update);
+    const withSummaries = async (route) => {
+      const json = await (await route.fetch()).json();
+      json.bars.push({ origin: "summary", interval: json.filled, files: 3, rows: 2_160, bytes: 1_024 });
+      await route.fulfill({ json });
+    };
+    await page.route("**/v1/tables/marked/timeline*", withSummaries);
+    await open("timeline?table=marked");
+    const lane = (name) => page.getByRole("group", { name });
+    const summaries = await button(/^3 files/, lane("Summaries"))
+      .first()
+      .getAttribute("title");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    assert.doesNotMatch(summaries, /rows/);
+    await button(/^Rows before .* have expired/, lane("Expired")).waitFor();
+    await button(/ rows?, .*expired/)
+      .first()
+      .waitFor();
+  }));
+
+test("Tuning counts no use of a sort key that no file has", () =>
+  withPayments("unsorted", async (update) => {
+    const ask = async (query) => (await cluster.call("sql", { query, cache: false })).rows;
+    await ask("SELECT SUM(amount) FROM unsorted WHERE city = 'Ulm'");
+    await until(
+      "the query log",
+      async () => (await ask("SELECT 1 FROM sys.query_log WHERE table_name = 'unsorted'")).length,
+    );
+    // Only servers can write files in the new order.
+    await whilePaused(["server-0", "server-1"], async () => {
+      await update(() => ({ sort_by: ["city"] }));
+      await open("tuning?table=unsorted");
+      const row = card("Choices").getByRole("row", { name: "sort key" });
+      assert.match(await row.innerText(), /\s0%\s+0\s*$/);
+    });
+  }));
+
+async function whilePaused(nodes, work) {
+  nodes.forEach((name) => cluster.signal(name, "SIGSTOP"));
+  await work().finally(() => nodes.forEach((name) => cluster.signal(name, "SIGCONT")));
+  await until("the nodes", async () => (await cluster.call("status")).nodes.every((it) => it.state === "up"));
+}
+
+test("Table saves no name but the one that is shown", () =>
+  withPayments("named", async () => {
+    await open("table?table=named");
+    const name = page.getByLabel("Name of paid");
+    await name.press("End");
+    for (const _ of "paid") await name.press("Backspace");
+    await name.blur();
+    assert.ok(await saveButton().isDisabled());
+    await see("A column needs a name");
+    await name.pressSequentially("amount");
+    await name.blur();
+    await see("There is a column amount already");
+    assert.ok(await saveButton().isDisabled());
+    await name.fill("amount_paid");
+    await saveButton().click();
+    await see("Saved.");
+    assert.equal(await columnsOf("named"), "__time,city,amount,amount_paid");
+  }));
+
+test("Table says that it has saved only if it has saved all that it shows, and keeps edits across pages", () =>
+  withPayments("kept", async () => {
+    await open("table?table=kept");
+    await button("Drop city").click();
+    const added = page.getByLabel("Name of a new column");
+    await added.fill("city");
+    await added.press("Enter");
+    assert.ok(await saveButton().isDisabled());
+    await see("Save the dropping of city before");
+    await added.fill("town");
+    await see("Add the column town");
+    assert.ok(await saveButton().isDisabled());
+
+    await open("cluster");
+    await card("Nodes").waitFor();
+    const wouldAsk = () => page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true })));
+    assert.ok(await wouldAsk());
+    await open("table?table=kept");
+    for (const name of ["Add", "Save", "Save all the same"]) await button(name).click();
+    await see("Saved.");
+    assert.deepEqual([await columnsOf("kept"), await wouldAsk()], ["__time,amount,paid,town", false]);
+  }));
+
+test("Table reports another's renaming as a conflict, and not as a dropped column", () =>
+  withPayments("shared", async (update) => {
+    await open("table?table=shared");
+    await page.getByLabel("Index city").check();
+    await update(renaming("amount", "price"));
+    await saveButton().click();
+    assert.doesNotMatch(await page.getByRole("alert").innerText(), /drops/);
+    await see("changed", page.locator(".notice.bad"));
+    await button("Discard changes").click();
+    await page.getByLabel("Name of price").waitFor();
+  }));
+
+test("Explore says what of an address a renaming has taken away", () =>
+  withPayments("linked", async (update) => {
+    await update(renaming("amount", "price"));
+    await open("explore?table=linked&measure=Sum+of+amount&measure=Sum+of+paid&split=amount");
+    await page.reload();
+    await page.getByRole("alert").or(card("Sum of paid")).waitFor();
+    assert.equal(await card("Sum of paid").count(), 0);
+    await see("This address shows Sum of amount and splits by amount, but");
+    await button("Go on without it").click();
+    await card("Sum of paid").waitFor();
+  }));
+
+test("New table's preview heeds the retention, and says that it has tried only the first records", async () => {
+  await open("new-table");
+  await button("File").click();
+  const file = cluster.file(
+    "old.ndjson",
+    lines(1_500, (n) => ({ at: "2020-01-01 10:00", n })),
+  );
+  await page.getByLabel("Parquet, JSON or CSV").setInputFiles(file);
+  const preview = card("3. The rows, as they would be stored");
+  await see("None rejected", preview);
+  assert.match(await preview.innerText(), /The first 1,000 records gave 1,000 rows/);
+  await page.getByLabel("Keep rows for").fill("30d");
+  await see("would not keep 1,000 rows of these, so loading the file would fail", preview);
+  assert.doesNotMatch(await preview.innerText(), /None rejected/);
+});
+
+test("in Query, Enter starts a line, and Tab after FROM completes a table", () =>
+  withPayments("cities", async () => {
+    await open("query");
+    await see("cities", page.getByRole("complementary"));
+    await type("SELECT city, COUNT(*) AS ");
+    for (const [word, key] of [
+      ["cnt", "Enter"],
+      ["FROM cit", "Tab"],
+    ]) {
+      await page.keyboard.insertText(word);
+      await page.getByRole("listbox").waitFor();
+      await page.keyboard.press(key);
+    }
+    assert.deepEqual(await page.locator(".cm-line").allTextContents(), ["SELECT city, COUNT(*) AS cnt", "FROM cities"]);
+  }));
+
+test("Share's addresses stay as they are while Explore refreshes", () =>
+  withPayments("live", async () => {
+    await open("explore?table=live&range=1h");
+    const times = card("Events").locator(".aside");
+    await times.waitFor();
+    await button("Share").click();
+    const held = page.getByLabel("This view, held");
+    const [address, shown] = [await held.inputValue(), await times.innerText()];
+    await until("a refresh", async () => (await times.innerText()) !== shown);
+    assert.equal(await held.inputValue(), address);
+  }));
+
+test("Explore and Query say that a table has stalled, until it has caught up", () =>
+  withPayments("stalled", async () => {
+    await whilePaused(["ingester-0", "ingester-1"], async () => {
+      cluster.run(
+        ["produce", "stalled"],
+        lines(1, () => ({ __time: Date.now() })),
+      );
+      await open("explore?table=stalled&range=1d&compare=period");
+      await see(/stalled may lack events logged after .*: ingestion is behind/, page.getByRole("alert"));
+      await see("Stale", card("Events"));
+      assert.equal(await page.locator(".change").or(page.getByText("Complete")).count(), 0);
+      await open("query");
+      await run("SELECT COUNT(*) FROM stalled");
+      await see("stalled may lack events", card("Answer"));
+    });
+    await open("explore?table=stalled&range=1d");
+    await see("Complete", card("Events"));
+  }));
+
 test("without servers, every page says what is missing and why", async () => {
   ["server-0", "server-1"].forEach(cluster.kill);
   const query = "SELECT COUNT(*) FROM t";

@@ -105,12 +105,20 @@ function predicate({ column, kind, values }: Filter) {
   return `(${name} IS ${hasNull ? "NOT NULL AND" : "NULL OR"} NOT (${matches}))`;
 }
 
+/** The time before which the rows of an answer's one table have expired. */
+const expiryOf = ({ as_of }: Answer) => Math.max(...Object.values(as_of.expired_before).map(Date.parse));
+/** The time after which an answer may lack events, because its table is stale. */
+const freshTo = ({ stale }: Answer) => Math.min(...stale.map((it) => Date.parse(it.fresh_to)));
+
 /** A measure's values over time, from the rows of a query whose first key is the bucket. */
 function seriesOf(answer: Answer, isOwn: (row: Value[]) => boolean, at: number, measure: Measure, buckets: Interval[]) {
   const found = new Map(answer.rows.flatMap((row, i) => (isOwn(row) ? [[Date.parse(row[0] as string), i]] : [])));
-  // A bucket that a sample has no row of need not be empty.
+  // A bucket that the answer has no row of need not be empty.
   const isUnknown = ({ from, to }: Interval) =>
-    !answer.exact || answer.missing.some((it) => Date.parse(it.from) < to && from < Date.parse(it.to));
+    !answer.exact ||
+    from < expiryOf(answer) ||
+    to > freshTo(answer) ||
+    answer.missing.some((it) => Date.parse(it.from) < to && from < Date.parse(it.to));
   const values = buckets.map((bucket) =>
     Number(answer.rows[found.get(bucket.from) ?? -1]?.[at] ?? (measure.adds && !isUnknown(bucket) ? 0 : NaN)),
   );
@@ -140,10 +148,14 @@ export async function ask(question: Question, window: Window, run: Run) {
     return answer;
   }
 
+  /** Whether an answer has all the rows that there have been in the window that it was asked about. */
+  const isWhole = (answer: Answer, earlier: number) =>
+    answer.complete && expiryOf(answer) <= window.from - earlier && freshTo(answer) >= window.to - earlier;
+
   /** The amounts of one row of `now`, which start at its column `first`, beside those of the row `then` of `before`. */
   const amountsOf = (now: Answer, row: number, first: number, of: Measure[], before?: Answer, then?: Value[]) =>
     of.map(({ adds }, i): Amount => {
-      const isComparable = before?.complete && now.complete && (then || before.exact);
+      const isComparable = before && isWhole(before, shift) && isWhole(now, 0) && (then || before.exact);
       return {
         value: now.rows[row][first + i],
         bounds: now.bounds?.[row][first + i],
@@ -229,5 +241,8 @@ export async function ask(question: Question, window: Window, run: Run) {
   const gaps = [...answers, window].flatMap((it) => it.missing ?? []);
   const missing = [...new Map(gaps.map((it) => [it.from + it.to, it])).values()];
   const estimate = answers.find((it) => !it.exact);
-  return { question, window, times, total, charts, groups, lists, missing, estimate };
+  const staleTables = answers.find((it) => it.stale.length)?.stale ?? [];
+  const expiry = Math.max(...answers.map(expiryOf));
+  const expiredBefore = expiry > window.from - shift ? expiry : undefined;
+  return { question, window, times, total, charts, groups, lists, missing, estimate, staleTables, expiredBefore };
 }

@@ -172,7 +172,17 @@ export function FilterChips({ view, change }: Controlling) {
 }
 
 /** The addresses are in fields, because a page that is served over plain HTTP may not write to the clipboard. */
-export function Share({ table, range, window }: { table: string; range: string; window?: Interval }) {
+type Sharing = { table: string; range: string; window?: Interval };
+
+export const Share = (props: Sharing) => (
+  <Menu label="Share" title="Share" opensLeft>
+    {() => <Addresses {...props} />}
+  </Menu>
+);
+
+function Addresses({ table, range, window: shown }: Sharing) {
+  // These stay the times that were shown when the menu opened, since a new text would lose its selection.
+  const [window] = useState(shown);
   const address = (label: string, range: string) => (
     <Field label={label}>
       <input
@@ -183,13 +193,9 @@ export function Share({ table, range, window }: { table: string; range: string; 
     </Field>
   );
   return (
-    <Menu label="Share" title="Share" opensLeft>
-      {() => (
-        <div class="stack addresses">
-          {address("This view", range)}
-          {window && !parseInterval(range) && address("This view, held at the times now shown", intervalText(window))}
-        </div>
-      )}
-    </Menu>
+    <div class="stack addresses">
+      {address("This view", range)}
+      {window && !parseInterval(range) && address("This view, held at the times now shown", intervalText(window))}
+    </div>
   );
 }

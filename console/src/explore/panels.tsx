@@ -37,11 +37,26 @@ const Figure = ({ of }: { of: Amount }) => (
 );
 
 export function Charts({ findings, stale, view, change }: Showing) {
-  const { question, window, times, total, charts, missing, estimate } = findings;
+  const {
+    question,
+    window,
+    times,
+    total,
+    charts,
+    missing,
+    estimate,
+    staleTables,
+    expiredBefore = -Infinity,
+  } = findings;
   const { measures, split, compare } = question;
   const about = [
     `${format.interval(window)}, per ${format.duration(window.step)}. Drag to zoom.`,
-    <Quality complete={!missing.length} exact={!estimate} />,
+    <Quality
+      complete={!missing.length}
+      exact={!estimate}
+      stale={staleTables}
+      hasExpired={expiredBefore > window.from}
+    />,
   ];
   const remove = (name: string) => (
     <button

@@ -50,6 +50,8 @@ export function measuresOf({ name, type }: Column): Measure[] {
   return type === "long" ? [...numeric, distinct] : type === "double" ? numeric : type === "string" ? [distinct] : [];
 }
 
+const offeredMeasures = ({ columns }: Table) => [EVENTS, ...columns.flatMap(measuresOf)];
+
 export const dimensionsOf = ({ columns }: Table) =>
   columns.filter((it) => ["string", "long", "double", "boolean", "date"].includes(it.type));
 
@@ -68,7 +70,7 @@ export const isSame = (a: Value, b: Value) => writeValue(a) === writeValue(b);
 export function readView(fields: URLSearchParams, table: Table): View {
   const dimensions = dimensionsOf(table);
   const isDimension = (name: string) => dimensions.some((it) => it.name === name);
-  const offered = [EVENTS, ...table.columns.flatMap(measuresOf)];
+  const offered = offeredMeasures(table);
   const measures = [...new Set(fields.getAll("measure"))].flatMap((name) => offered.filter((it) => it.name === name));
   const [range, split, compare] = ["range", "split", "compare"].map((name) => fields.get(name) ?? "");
   const filters = dimensions.flatMap((column) =>
@@ -88,14 +90,17 @@ export function readView(fields: URLSearchParams, table: Table): View {
   };
 }
 
-/** The fields of an address that filter by a column that the table does not offer, as after a rename. */
-export function unknownFilters(fields: URLSearchParams, table: Table) {
-  const names = dimensionsOf(table).map(({ name }) => name);
-  return [...new Set(fields.keys())].flatMap((field) => {
-    const kind = FILTER_KINDS.find((it) => field.startsWith(`${it}.`));
-    const column = field.slice(field.indexOf(".") + 1);
-    return kind && !names.includes(column) ? [{ field, column }] : [];
-  });
+/** The parts of an address that the table does not offer, as after a rename, each with what it `asks` in words. */
+export function unknownParts(fields: URLSearchParams, table: Table) {
+  const isDimension = (name: string) => dimensionsOf(table).some((it) => it.name === name);
+  const asking = (field: string, value: string) => {
+    if (field === "measure") return offeredMeasures(table).some((it) => it.name === value) ? "" : `shows ${value}`;
+    const isFilter = FILTER_KINDS.some((it) => field.startsWith(`${it}.`));
+    const verb = isFilter ? "filters by" : field === "split" ? "splits by" : field === "list" ? "lists" : "";
+    const column = isFilter ? field.slice(field.indexOf(".") + 1) : value;
+    return verb && (column || isFilter) && !isDimension(column) ? `${verb} ${column}` : "";
+  };
+  return [...fields].map(([field, value]) => ({ field, value, asks: asking(field, value) })).filter((it) => it.asks);
 }
 
 export const valuesOf = ({ filters }: View, column: string, kind: FilterKind) =>

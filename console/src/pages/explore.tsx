@@ -14,10 +14,11 @@ import {
   SplitPicker,
 } from "../explore/controls";
 import { Charts, SplitTable, TopList } from "../explore/panels";
-import { dimensionsOf, readView, setLists, unknownFilters } from "../explore/view";
+import { dimensionsOf, readView, setLists, unknownParts } from "../explore/view";
+import * as format from "../format";
 import { useAddress, useExact, useLoad } from "../hooks";
 import { Rejecting } from "../rejecting";
-import { Check, Estimated, OnTable, Partial, Problem } from "../ui";
+import { Check, Estimated, OnTable, Partial, Problem, Staleness } from "../ui";
 
 const REFRESH_INTERVAL_MS = 2_000;
 
@@ -27,24 +28,25 @@ export const Explore = () => (
   <OnTable>{(table, chooser) => <Opening key={table.name} {...{ table, chooser }} />}</OnTable>
 );
 
-/** Finds a range for an address that names none. It shows no numbers while a filter cannot be applied. */
+/** Finds a range for an address that names none. It shows no numbers while a part of the address cannot be applied. */
 function Opening({ table, chooser }: Props) {
   const { fields, change } = useAddress();
   const { range: given } = readView(fields, table);
   const found = useLoad(async (signal) => given ?? openingRange(table.name, signal), [!given]);
   const range = given ?? (found.error ? "1h" : found.value);
-  const unknown = unknownFilters(fields, table);
+  const unknown = unknownParts(fields, table);
   if (unknown.length) {
-    const columns = [...new Set(unknown.map((it) => it.column))].join(", ");
+    const asks = [...new Set(unknown.map((it) => it.asks))].join(" and ");
+    const known = (field: string) =>
+      fields.getAll(field).filter((value) => !unknown.some((it) => it.field === field && it.value === value));
     return (
       <div class="stack">
         <div class="toolbar">{chooser}</div>
         <div class="notice bad" role="alert">
           <span class="message">
-            This address filters by {columns}, but {table.name} has no such column to filter by. It may have been
-            renamed or dropped.
+            This address {asks}, but {table.name} has no such column. It may have been renamed, widened or dropped.
           </span>
-          <button onClick={() => change(Object.fromEntries(unknown.map((it) => [it.field, []])))}>
+          <button onClick={() => change(Object.fromEntries(unknown.map((it) => [it.field, known(it.field)])))}>
             Go on without it
           </button>
         </div>
@@ -99,6 +101,13 @@ function Dashboard({ table, chooser, range }: Props & { range: string }) {
       {findings && (
         <>
           <Partial missing={findings.missing} />
+          <Staleness stale={findings.staleTables} />
+          {findings.expiredBefore !== undefined && (
+            <div class="notice warn" role="alert">
+              The rows before {format.time(findings.expiredBefore)} have expired
+              {findings.question.compare ? ", so there is no whole period to compare with." : ", and are not counted."}
+            </div>
+          )}
           {findings.estimate && (
             <Estimated
               confidence={findings.estimate.confidence}

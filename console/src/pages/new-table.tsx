@@ -22,7 +22,8 @@ type Inferred = {
   notes: string[];
   columns: Column[];
   rows: Value[][];
-  tried: Record<"records" | "stored_rows" | "filtered" | "rejected", number> & {
+  tried: Record<"records" | "stored_rows" | "too_old" | "filtered" | "rejected", number> & {
+    all: boolean;
     reasons: { reason: string; records: number }[];
   };
 };
@@ -164,9 +165,11 @@ function Draft({ sampled, inferred }: Found) {
   const { busy, error, act } = useAction();
   const draft = parseTableFile(text);
   const edit = (changes: Partial<Table>) => setText(tableFileText({ ...draft!, ...changes }));
-  // Only these two decide what is stored, so typing a name sends no file again.
-  const shape = useSettled(JSON.stringify({ columns: draft?.columns, source: draft?.source }));
-  const isAsInferred = shape === JSON.stringify({ columns: inferred.table.columns, source: inferred.table.source });
+  // Only these decide what is stored, so typing a name sends no file again.
+  const shapeOf = ({ columns, source, retention, chunk }: Partial<Table> = {}) =>
+    JSON.stringify({ columns, source, retention, chunk });
+  const shape = useSettled(shapeOf(draft));
+  const isAsInferred = shape === shapeOf(inferred.table);
   const preview = useLoad(
     async (signal) =>
       isAsInferred
@@ -192,10 +195,10 @@ function Draft({ sampled, inferred }: Found) {
       <Card
         title="3. The rows, as they would be stored"
         stale={preview.stale}
-        aside={preview.value && <Tally {...preview.value.tried} />}
+        aside={preview.value && <Tally {...preview.value} isFile={!!sampled.file} />}
       >
         <Problem error={preview.error} />
-        {preview.value && <Rows {...preview.value} />}
+        {preview.value && <Rows {...preview.value} isFile={!!sampled.file} />}
       </Card>
       <Card title="4. Create the table">
         <form class="fields" onSubmit={act(() => change("POST", "tables", draft).then(() => setCreated(true)))}>
@@ -260,15 +263,20 @@ function Columns({ columns, onChange }: { columns: Table["columns"]; onChange: (
   );
 }
 
-const Tally = ({ records, stored_rows, filtered, rejected }: Inferred["tried"]) => (
+type Previewed = Inferred & { isFile: boolean };
+
+const Tally = ({ tried: { records, all, stored_rows, too_old, filtered, rejected }, isFile }: Previewed) => (
   <>
+    {!all && (isFile ? "The first " : "The latest ")}
     {format.count(records, "record")} gave {format.count(stored_rows, "row")}
     {filtered > 0 && `, and ${format.number(filtered)} gave none`}
-    <Badge tone={rejected ? "bad" : "good"}>{rejected ? format.number(rejected) : "None"} rejected</Badge>
+    {too_old > 0 && <Badge tone="bad">{format.number(too_old)} too old</Badge>}
+    {rejected > 0 && <Badge tone="bad">{format.number(rejected)} rejected</Badge>}
+    {!rejected && !too_old && <Badge tone="good">None rejected</Badge>}
   </>
 );
 
-function Rows({ columns, rows, tried }: Inferred) {
+function Rows({ columns, rows, tried, isFile }: Previewed) {
   const column = ({ name, type }: Column, i: number): GridColumn<Value[]> => [
     name,
     (row) => <Shown value={typeof row[i] === "string" ? format.shortened(row[i]) : row[i]} />,
@@ -276,6 +284,12 @@ function Rows({ columns, rows, tried }: Inferred) {
   ];
   return (
     <>
+      {tried.too_old > 0 && (
+        <div class="notice warn" role="alert">
+          The table would not keep {format.count(tried.too_old, "row")} of these
+          {isFile && ", so loading the file would fail"}. Lengthen or clear “Keep rows for”.
+        </div>
+      )}
       {tried.reasons.map(({ reason, records }) => (
         <div class="notice warn" role="alert">
           {format.count(records, "record")} would be rejected: <code>{reason}</code>

@@ -17,7 +17,7 @@ import { createEditor, identifier, markError, type Relation } from "../editor";
 import { download } from "../export";
 import * as format from "../format";
 import { useExact, useLoad } from "../hooks";
-import { Check, Empty, Estimated, Grid, Partial, Problem, Quality, Switch, type GridColumn } from "../ui";
+import { Check, Empty, Estimated, Grid, Partial, Problem, Quality, Staleness, Switch, type GridColumn } from "../ui";
 
 type Result = { text: string; answer: Answer; ms: number };
 const VIEWS = ["Table", "Chart", "Plan", "Offsets"] as const;
@@ -217,6 +217,7 @@ function Answered({ first, stale }: { first: Result; stale: boolean }) {
         </span>
       </p>
       <Partial missing={answer.missing} />
+      <Staleness stale={answer.stale} />
       {!answer.exact && (
         <Estimated
           confidence={answer.confidence}
@@ -316,7 +317,7 @@ function Offsets({ answer }: { answer: Answer }) {
   return (
     <Grid
       rows={rows}
-      empty="The query read no stream."
+      empty="The query read no stream, or a row filter hides its offsets."
       columns={[
         ["Table", (it) => it.table],
         ["Partition", (it) => it.partition, "number"],

@@ -1,12 +1,12 @@
 // Change a table's definition, replay its rejected events, or drop the table.
 
 import type { ComponentChildren } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { ApiError, call, change, readTable, type Table } from "../api";
 import * as format from "../format";
 import { link, useAction, useLoad } from "../hooks";
 import { Rejecting } from "../rejecting";
-import { Columns, type Editing } from "../table/columns";
+import { Columns, NOTHING_TYPED, unfinished, type Editing, type Typed } from "../table/columns";
 import { Rejected } from "../table/rejected";
 import { TableFile, parseTableFile, tableFileText } from "../table-file";
 import { Card, Field, OnTable, Problem, Select } from "../ui";
@@ -19,6 +19,10 @@ type Losses = {
   widened_columns?: string[];
 };
 
+/** The edits that have not been saved, by table, with what they began from. They are kept while other pages are shown. */
+const unsaved = new Map<string, { table: Table; revision: string; text: string; typed: Typed }>();
+addEventListener("beforeunload", (event) => unsaved.size > 0 && event.preventDefault());
+
 export const EditTable = () => (
   <OnTable>{(table, chooser) => <Latest key={table.name} name={table.name} chooser={chooser} />}</OnTable>
 );
@@ -26,8 +30,8 @@ export const EditTable = () => (
 /** Reads the table once, and again after each change from here, so that a refresh never takes an edit away. */
 function Latest({ name, chooser }: { name: string; chooser: ComponentChildren }) {
   const [reads, setReads] = useState({ count: 0, saved: false });
-  const { value, error } = useLoad((signal) => readTable(name, signal), [reads.count]);
-  const readAgain = (saved: boolean) => setReads({ count: reads.count + 1, saved });
+  const { value, error } = useLoad(async (signal) => unsaved.get(name) ?? readTable(name, signal), [reads.count]);
+  const readAgain = (saved: boolean) => (unsaved.delete(name), setReads({ count: reads.count + 1, saved }));
   return (
     <div class="stack narrow">
       <div class="toolbar">
@@ -68,7 +72,8 @@ type EditorProps = { table: Table; revision: string; wasSaved: boolean; onDone: 
 
 /** The text of the table file is the one draft. The forms read it and rewrite it. */
 function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
-  const [text, setText] = useState(tableFileText(table));
+  const [text, setText] = useState(unsaved.get(table.name)?.text ?? tableFileText(table));
+  const [typed, setTyped] = useState(unsaved.get(table.name)?.typed ?? NOTHING_TYPED);
   const [counted, setCounted] = useState<{ text: string; losses: Losses }>();
   const { busy, error, act } = useAction();
   const draft = parseTableFile(text);
@@ -77,25 +82,31 @@ function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
   const latest = useRef(text);
   const write = (text: string) => (setText((latest.current = text)), setCounted(undefined));
   const edit = (changes: Partial<Table>) => write(tableFileText({ ...draft!, ...changes }));
-  const isChanged = text !== tableFileText(table);
+  const obstacle = draft && unfinished(draft, table, typed);
+  const isChanged = text !== tableFileText(table) || !!obstacle;
+  useLayoutEffect(() => {
+    if (isChanged) unsaved.set(table.name, { table, revision, text, typed });
+    else unsaved.delete(table.name);
+  }, [text, typed]);
 
   const path = `tables/${table.name}`;
   // With the revision, the update is refused if somebody else has changed the table since it was read.
+  const ifUnchanged = { "If-Match": revision };
   const commit = async () => {
     // A confirmation would also remove a topic that has unread events, of which the dry run says nothing.
     const confirm = JSON.stringify(draft!.source) === JSON.stringify(table.source);
-    await change("PUT", `${path}?confirm=${confirm}`, draft, { "If-Match": revision });
+    await change("PUT", `${path}?confirm=${confirm}`, draft, ifUnchanged);
     onDone(true);
   };
   const save = act(async () => {
-    const found = await call<Losses>("PUT", `${path}?dry_run=true`, draft);
+    const found = await call<Losses>("PUT", `${path}?dry_run=true`, draft, undefined, ifUnchanged);
     if (latest.current !== text) throw new ApiError("conflict", "You edited the table meanwhile, so save it again.");
     if (warnings(found).length) setCounted({ text, losses: found });
     else await commit();
   });
   return (
     <>
-      {draft && <Columns draft={draft} table={table} edit={edit} />}
+      {draft && <Columns {...{ draft, table, edit, typed, setTyped }} />}
       <Card title="Settings">
         {draft && <Settings draft={draft} edit={edit} />}
         <TableFile text={text} onInput={write} />
@@ -107,19 +118,22 @@ function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
         )}
         <footer class="toolbar">
           {losses ? (
-            <button class="danger" disabled={busy} onClick={act(commit)}>
+            <button class="danger" disabled={busy || !!obstacle} onClick={act(commit)}>
               Save all the same
             </button>
           ) : (
-            <button class="primary" disabled={busy || !draft || !isChanged} onClick={save}>
+            <button class="primary" disabled={busy || !draft || !isChanged || !!obstacle} onClick={save}>
               Save
             </button>
           )}
-          <button disabled={!isChanged} onClick={() => (write(tableFileText(table)), onDone(false))}>
+          <button
+            disabled={!isChanged}
+            onClick={() => (write(tableFileText(table)), setTyped(NOTHING_TYPED), onDone(false))}
+          >
             Discard changes
           </button>
           <span class="muted" role="status">
-            {isChanged ? "There are changes to save." : wasSaved && "Saved."}
+            {obstacle ?? (isChanged ? "There are changes to save." : wasSaved && "Saved.")}
           </span>
         </footer>
       </Card>
@@ -175,6 +189,7 @@ function Drop({ name }: { name: string }) {
   const drop = act(async () => {
     // With the revision, a table that has taken this name since the count is not dropped.
     await change("DELETE", `tables/${name}`, undefined, { "If-Match": counted!.revision });
+    unsaved.delete(name);
     location.hash = link("cluster");
   });
   return (

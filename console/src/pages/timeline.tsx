@@ -19,7 +19,13 @@ import { Badge, Card, Empty, Gaps, Grid, OnTable, Pager, Problem, State, Switch 
 
 type Files = { origin: string; interval: string; rows: number; bytes: number };
 type Segment = Files & { segment: string; version: number; servers: string[]; overshadowed_by: number[] };
-type Picture = { filled: string | null; bars: (Files & { files: number })[]; total: number; segments: Segment[] };
+type Picture = {
+  filled: string | null;
+  expired_before: string | null;
+  bars: (Files & { files: number })[];
+  total: number;
+  segments: Segment[];
+};
 
 /** In the order of a row's life. */
 const LANES = [
@@ -31,6 +37,12 @@ const LANES = [
   ["shard", "Sharded", "split by the sort key"],
   ["summary", "Summaries", "pre-aggregated"],
 ];
+/** Whether rows of an interval have expired, in a word or two. They are stored for a while longer, but no query sees them. */
+function expiryNote(interval: string, expiredBefore: number) {
+  const { from, to } = parseInterval(interval) ?? { from: NaN, to: NaN };
+  return to <= expiredBefore ? "expired" : from < expiredBefore ? "partly expired" : undefined;
+}
+
 const RANGES = ["10m", "1h", "1d", "30d", "All"];
 const [PAGE, ROWS_A_LANE, MOST_CHUNK_LINES] = [25, 4, 80];
 
@@ -59,6 +71,7 @@ function TableTimeline({ table, chooser }: { table: Table; chooser: ComponentChi
   const status = useLoad((signal) => get<Status>("status", signal), [], 1_000);
   const reported = status.value?.tables.find((it) => it.name === table.name);
   const window = picture.value?.window;
+  const expiredBefore = Date.parse(picture.value?.expired_before ?? "");
   const chunk = parseDuration(table.chunk);
   const [checked, setChecked] = useState<Checked>();
 
@@ -85,7 +98,9 @@ function TableTimeline({ table, chooser }: { table: Table; chooser: ComponentChi
         {reported && (
           <span class="end muted">
             {format.count(reported.rows, "row")} in {format.count(reported.segments, "segment")},{" "}
-            {format.bytes(reported.bytes)}. Chunks of {format.duration(chunk)}.
+            {format.bytes(reported.bytes)}
+            {isFinite(expiredBefore) && ", counting any expired rows that are still stored"}. Chunks of{" "}
+            {format.duration(chunk)}.
           </span>
         )}
       </div>
@@ -99,7 +114,7 @@ function TableTimeline({ table, chooser }: { table: Table; chooser: ComponentChi
           {window ? (
             <>
               <Lanes
-                {...{ window, chunk, zoom }}
+                {...{ window, chunk, zoom, expiredBefore }}
                 bars={picture.value.bars}
                 masks={reported?.masks ?? []}
                 missing={checked?.missing ?? []}
@@ -122,7 +137,7 @@ function TableTimeline({ table, chooser }: { table: Table; chooser: ComponentChi
           stale={picture.stale}
           aside={`${format.number(picture.value.total)} in view, the latest first`}
         >
-          <Segments segments={picture.value.segments} status={status.value} />
+          <Segments segments={picture.value.segments} status={status.value} expiredBefore={expiredBefore} />
           <Pager page={page} size={PAGE} total={picture.value.total} onChange={(page) => change({ page: `${page}` })} />
         </Card>
       )}
@@ -130,17 +145,18 @@ function TableTimeline({ table, chooser }: { table: Table; chooser: ComponentChi
   );
 }
 
-type Bar = { interval: Interval; text: string; title: string };
+type Bar = { interval: Interval; text: string; title: string; hasExpired?: boolean };
 
 function Lanes(props: {
   window: Interval;
   chunk: number;
+  expiredBefore: number;
   bars: Picture["bars"];
   masks: Mask[];
   missing: Missing[];
   zoom: (to: Interval) => void;
 }) {
-  const { window, chunk, bars, masks, missing, zoom } = props;
+  const { window, chunk, expiredBefore, bars, masks, missing, zoom } = props;
   const length = window.to - window.from;
   const share = (time: number) => 100 * Math.min(Math.max((time - window.from) / length, 0), 1);
   const multiples = (step: number) => {
@@ -173,8 +189,9 @@ function Lanes(props: {
           {lines.map((time) => (
             <i style={{ left: `${share(time)}%` }} />
           ))}
-          {placed.map(({ interval, text, title, left, right, row }) => (
+          {placed.map(({ interval, text, title, hasExpired, left, right, row }) => (
             <button
+              class={hasExpired ? "expired" : undefined}
               title={`${title}\n${format.interval(interval)}`}
               aria-label={`${title}, ${format.interval(interval)}`}
               // The toolbar reaches every interval, without hundreds of stops.
@@ -199,11 +216,21 @@ function Lanes(props: {
   const files = (origin: string) =>
     bars
       .filter((bar) => bar.origin === origin)
-      .map(({ interval, files, rows, bytes }) => ({
-        interval: parseInterval(interval) ?? window,
-        text: `${files > 1 ? `${format.compact(files)} files, ` : ""}${format.compact(rows)} rows`,
-        title: `${format.count(files, "file")}, ${format.count(rows, "row")}, ${format.bytes(bytes)}`,
-      }));
+      .map(({ interval, files, rows, bytes }) => {
+        // Several files of summaries stand for the same rows, so those cannot be added up.
+        const [hasRows, note] = [origin !== "summary", expiryNote(interval, expiredBefore)];
+        const listed = (...parts: unknown[]) => parts.filter(Boolean).join(", ");
+        return {
+          interval: parseInterval(interval) ?? window,
+          text: listed(
+            (files > 1 || !hasRows) && format.count(files, "file"),
+            hasRows && `${format.compact(rows)} rows`,
+            note,
+          ),
+          title: listed(format.count(files, "file"), hasRows && format.count(rows, "row"), format.bytes(bytes), note),
+          hasExpired: note === "expired",
+        };
+      });
   const versions = masks.map(({ version, cause, interval, at, restorable }) => ({
     interval: parseInterval(interval) ?? window,
     text: `${cause}d in version ${version}`,
@@ -218,6 +245,14 @@ function Lanes(props: {
     <div class="lanes">
       {LANES.map(([origin, name, about]) => lane(origin, name, about, files(origin)))}
       {versions.length > 0 && lane("mask", "New versions", "replaced or deleted", versions)}
+      {expiredBefore > window.from &&
+        lane("expired", "Expired", "no query sees it", [
+          {
+            interval: { from: window.from, to: expiredBefore },
+            text: "expired",
+            title: `Rows before ${format.time(expiredBefore)} have expired`,
+          },
+        ])}
       {gaps.length > 0 && lane("gap", "Unavailable", "at the last check", gaps)}
       <div class="axis" aria-hidden>
         {multiples(step).map((time) => (
@@ -330,7 +365,23 @@ function Partitions({ status, partitions }: { status: Loaded<Status>; partitions
   );
 }
 
-function Segments({ segments, status }: { segments: Segment[]; status?: Status }) {
+function Segments({
+  segments,
+  status,
+  expiredBefore,
+}: {
+  segments: Segment[];
+  status?: Status;
+  expiredBefore: number;
+}) {
+  const rows = ({ origin, rows, interval }: Segment) => {
+    const note = expiryNote(interval, expiredBefore);
+    return [
+      note && <Badge tone="warn">{note}</Badge>,
+      origin === "summary" ? " stands for " : " ",
+      format.number(rows),
+    ];
+  };
   const server = (name: string) => {
     const state = status?.nodes.find((it) => it.name === name)?.state ?? "up";
     return <Badge tone={state === "up" ? "plain" : "bad"}>{state === "up" ? name : `${name}: ${state}`}</Badge>;
@@ -343,7 +394,7 @@ function Segments({ segments, status }: { segments: Segment[]; status?: Status }
         ["Interval", (it) => <span title={it.segment}>{format.interval(it.interval)}</span>],
         ["Origin", (it) => <span class={`key ${it.origin}`}>{it.origin}</span>],
         ["Version", (it) => it.version, "number"],
-        ["Rows", (it) => format.number(it.rows), "number"],
+        ["Rows", rows, "number"],
         ["Size", (it) => format.bytes(it.bytes), "number"],
         [
           "Servers",

@@ -1,6 +1,6 @@
 // Adds, renames, widens, drops and indexes the columns of a draft of a table file.
 
-import { useState } from "preact/hooks";
+import { useEffect } from "preact/hooks";
 import { COLUMN_TYPES, type ColumnType, type DeclaredColumn, type Table } from "../api";
 import { Badge, Card, Grid, Select } from "../ui";
 
@@ -33,18 +33,49 @@ function pairUp(draft: Table, table: Table): Row[] {
   return [...rows, ...dropped.map((saved) => ({ saved }))];
 }
 
-export function Columns({ draft, table, edit }: Editing & { table: Table }) {
+/** What has been typed and is not in the draft: names that do not fit, by their columns' names there, and a new column. */
+export type Typed = { unfit: Map<string, string>; added: DeclaredColumn };
+export const NOTHING_TYPED: Typed = { unfit: new Map(), added: { name: "", type: "string" } };
+
+/** Why a column cannot have a name, if it cannot. A new column would be taken for a dropped one of the same name. */
+function objection(name: string, rows: Row[], own?: Row) {
+  if (!name.trim()) return "A column needs a name.";
+  if (rows.some((it) => it.column?.name === name && it.column !== own?.column))
+    return `There is a column ${name} already.`;
+  if (!own?.saved && rows.some((it) => !it.column && it.saved!.name === name)) {
+    return `Save the dropping of ${name} before you add another column of that name.`;
+  }
+}
+
+/** Why the draft is not what the page shows, and so must not be saved, if it is not. */
+export function unfinished(draft: Table, table: Table, { unfit, added }: Typed) {
+  const rows = pairUp(draft, table);
+  const row = rows.find(({ column }) => column && unfit.has(column.name));
+  if (row) return objection(unfit.get(row.column!.name)!, rows, row);
+  if (added.name) return objection(added.name, rows) ?? `Add the column ${added.name}, or clear its name.`;
+}
+
+export function Columns(props: Editing & { table: Table; typed: Typed; setTyped: (typed: Typed) => void }) {
+  const { draft, table, edit, typed, setTyped } = props;
+  const rows = pairUp(draft, table);
+  const setUnfit = ({ name }: DeclaredColumn, text?: string) => {
+    const unfit = new Map([...typed.unfit].filter(([it]) => it !== name));
+    setTyped({ ...typed, unfit: text === undefined ? unfit : unfit.set(name, text) });
+  };
   /** Puts `next` in the place of a column, or removes it. `listedAs` takes its place among sort columns and indexes. */
   const replace = (column: DeclaredColumn, next?: DeclaredColumn, listedAs?: string) => {
     const list = (names?: string[]) => names?.flatMap((it) => (it === column.name ? (listedAs ?? []) : it));
     const columns = draft.columns.flatMap((it) => (it === column ? (next ?? []) : it));
+    if (next?.name !== column.name) setUnfit(column);
     edit({ columns, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
   };
   const name = (column: DeclaredColumn, saved?: DeclaredColumn) => (
     <Name
       label={`Name of ${(saved ?? column).name}`}
       value={column.name}
-      taken={draft.columns.map((it) => it.name)}
+      unfit={typed.unfit.get(column.name)}
+      setUnfit={(text) => setUnfit(column, text)}
+      objection={(name) => objection(name, rows, { column, saved })}
       onChange={(name) =>
         replace(column, { ...column, name, was: name === saved?.name ? saved.was : saved?.name }, name)
       }
@@ -85,7 +116,7 @@ export function Columns({ draft, table, edit }: Editing & { table: Table }) {
   return (
     <Card title="Columns" aside="The table goes on ingesting and answering while it changes.">
       <Grid
-        rows={pairUp(draft, table)}
+        rows={rows}
         size={100}
         empty="There are no columns."
         columns={[
@@ -101,28 +132,44 @@ export function Columns({ draft, table, edit }: Editing & { table: Table }) {
           ["", (row) => !isTime(row) && dropOrKeep(row), "number"],
         ]}
       />
-      <NewColumn onAdd={(column) => edit({ columns: [...draft.columns, column] })} />
+      <NewColumn
+        column={typed.added}
+        objection={typed.added.name && objection(typed.added.name, rows)}
+        setColumn={(added) => setTyped({ ...typed, added })}
+        onAdd={(column) => edit({ columns: [...draft.columns, column] })}
+      />
     </Card>
   );
 }
 
 /** A name that is empty or taken does not reach the draft, where two columns could then be confused. */
-function Name(props: { label: string; value: string; taken: string[]; onChange: (name: string) => void }) {
-  const { label, value, taken, onChange } = props;
-  const [unfit, setUnfit] = useState<string>();
+function Name(props: {
+  label: string;
+  value: string;
+  unfit?: string;
+  setUnfit: (name?: string) => void;
+  objection: (name: string) => string | undefined;
+  onChange: (name: string) => void;
+}) {
+  const { label, value, unfit, setUnfit, objection, onChange } = props;
   const type = (name: string) => {
-    const fits = name === value || (name !== "" && !taken.includes(name));
+    const fits = name === value || !objection(name);
     setUnfit(fits ? undefined : name);
     if (fits) onChange(name);
   };
+  const why = unfit === undefined ? undefined : objection(unfit);
+  // The name may become free, when the column that had it is renamed.
+  useEffect(() => void (unfit !== undefined && !why && type(unfit)), [why]);
   return (
-    <input
-      aria-label={label}
-      aria-invalid={unfit !== undefined}
-      value={unfit ?? value}
-      onInput={(event) => type(event.currentTarget.value)}
-      onBlur={() => setUnfit(undefined)}
-    />
+    <>
+      <input
+        aria-label={label}
+        aria-invalid={unfit !== undefined}
+        value={unfit ?? value}
+        onInput={(event) => type(event.currentTarget.value)}
+      />
+      {why && <p class="reason">{why}</p>}
+    </>
   );
 }
 
@@ -137,8 +184,13 @@ function Changes({ column, saved }: Row) {
   );
 }
 
-function NewColumn({ onAdd }: { onAdd: (column: DeclaredColumn) => void }) {
-  const [column, setColumn] = useState<DeclaredColumn>({ name: "", type: "string" });
+function NewColumn(
+  props: { column: DeclaredColumn; objection?: string } & Record<
+    "setColumn" | "onAdd",
+    (column: DeclaredColumn) => void
+  >,
+) {
+  const { column, objection, setColumn, onAdd } = props;
   const add = (event: Event) => {
     event.preventDefault();
     onAdd(column);
@@ -160,8 +212,10 @@ function NewColumn({ onAdd }: { onAdd: (column: DeclaredColumn) => void }) {
           options={COLUMN_TYPES}
           onChange={(type) => setColumn({ ...column, type })}
         />
-        <button>Add</button>
-        <span class="muted">It is null in the rows that are already stored.</span>
+        <button disabled={!!objection}>Add</button>
+        <span class={objection ? "reason" : "muted"}>
+          {objection || "It is null in the rows that are already stored."}
+        </span>
       </form>
     </footer>
   );

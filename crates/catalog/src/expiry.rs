@@ -86,6 +86,11 @@ impl Default for Expiry {
     }
 }
 
+/// Where the retained time starts in a table that is created at the time `now`.
+pub fn first_retained(spec: &TableSpec, now: Millis) -> Millis {
+    Rules { spec, closed_end: Interval::ALL.from, reached: None }.retained_from(now)
+}
+
 /// The settings from which a table's horizons are computed.
 #[derive(Clone, Copy)]
 struct Rules<'a> {

@@ -52,7 +52,7 @@ pub use codec::{Damaged, decode, encode};
 pub use commit::{Commit, Draft, Op, Refusal, TABLE_TURNS, TableOp};
 pub use corrections::Corrections;
 pub use erasure::{Probe, Reach};
-pub use expiry::{Expiry, Tick};
+pub use expiry::{Expiry, Tick, first_retained};
 pub use forget::{Forget, ForgetOutcome, Forgetting};
 pub use landmark::{Landmark, LandmarkChange, Landmarks};
 pub use leaves::has_buckets_made_of;

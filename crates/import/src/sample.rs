@@ -53,6 +53,8 @@ pub struct Tally {
     pub rows: usize,
     pub filtered: usize,
     pub rejections: Vec<Rejection>,
+    /// Whether they are known to be all the records that there are.
+    pub is_all: bool,
 }
 
 impl Tally {
@@ -144,10 +146,15 @@ impl Sample {
     /// Shows what the table would store. The records are shaped and written as in an ingester or a load, and are then
     /// read back by a scan.
     pub fn preview(&self, spec: &TableSpec) -> anyhow::Result<Preview> {
+        self.stored_rows(spec, Some(SHOWN_ROWS))
+    }
+
+    /// As [`Self::preview`], with this many of the rows, or all of them.
+    pub fn stored_rows(&self, spec: &TableSpec, limit: Option<u64>) -> anyhow::Result<Preview> {
         let (rows, tally) = self.shape(spec)?;
         let stored = |it: &Column| Expr::Column(Column { name: it.name.clone(), kind: it.kind.stored() });
         let output = Output::Rows(spec.columns.iter().map(stored).collect());
-        let top = Some(Top { order: Vec::new(), limit: Some(SHOWN_ROWS) });
+        let top = limit.map(|_| Top { order: Vec::new(), limit });
         let scan = Scan { filter: Filter::TRUE, output, top, sieve: None };
         let files = rows.write(&Split::default())?.into_iter().map(|file| baton_scan::Input::whole(file, 0));
         let (partial, _) = run_here(&scan, &files.collect::<Vec<_>>(), Default::default())?;
@@ -182,6 +189,8 @@ impl Sample {
                 }
             }
         }
+        let is_whole = matches!(self, Self::File { is_whole: true, .. });
+        tally.is_all = is_whole && tally.records < TRIED_RECORDS && rows.memory() < TRIED_BYTES;
         Ok((rows, tally))
     }
 }

@@ -131,7 +131,7 @@ fn sampled_times(table: &Table) -> Vec<Value> {
 }
 
 /// Formats the time before which rows have expired, gone cold or been rolled up, or gives `None` if none have.
-fn horizon(before: Millis) -> Option<String> {
+pub(super) fn horizon(before: Millis) -> Option<String> {
     (before > Interval::ALL.from).then(|| time::format(before))
 }
 

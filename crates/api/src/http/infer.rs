@@ -9,6 +9,7 @@ use crate::{
     ApiError, Code, Service,
     encode::{self, Layout, Shape},
 };
+use arrow_array::{cast::AsArray, types::TimestampMillisecondType};
 use axum::{body::Body, response::Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_import::{
@@ -17,7 +18,7 @@ use baton_import::{
     sample::{Preview, Sample, Tally},
 };
 use baton_sql::Rows;
-use baton_types::{ColumnType, EnvExt, QueryError, Source, SystemEnv, TableSpec};
+use baton_types::{ColumnType, Env, EnvExt, QueryError, Source, SystemEnv, TIME, TableSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, sync::Arc};
@@ -79,7 +80,7 @@ impl Question {
             }
             Self::Preview(spec) => {
                 let Preview { rows, tally } = sample.preview(spec)?;
-                (describe(&tally), Some(Rows::exact(rows.schema(), vec![rows])))
+                (describe(&tally, expired_rows(sample, spec)?), Some(Rows::exact(rows.schema(), vec![rows])))
             }
         })
     }
@@ -158,14 +159,23 @@ pub async fn infer(Admin(by): Admin, body: Body) -> Result<Response, ApiError> {
     Ok(message::respond("application/json", body.await?))
 }
 
-fn describe(Tally { records, rows, filtered, rejections }: &Tally) -> Value {
+/// How many of the rows that were tried are older than a new table's retention.
+fn expired_rows(sample: &Sample, spec: &TableSpec) -> anyhow::Result<usize> {
+    if spec.retention.is_none() {
+        return Ok(0);
+    }
+    let (rows, from) = (sample.stored_rows(spec, None)?.rows, baton_catalog::first_retained(spec, SystemEnv.now()));
+    Ok(rows[TIME].as_primitive::<TimestampMillisecondType>().values().iter().filter(|time| **time < from).count())
+}
+
+fn describe(Tally { records, rows, filtered, rejections, is_all }: &Tally, too_old: usize) -> Value {
     let mut counts = BTreeMap::<_, usize>::new();
     rejections.iter().for_each(|rejection| *counts.entry(rejection.to_string()).or_default() += 1);
     let mut counts = Vec::from_iter(counts);
     counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
     let reasons = counts.iter().take(SHOWN_REASONS).map(|(reason, count)| json!({"reason": reason, "records": count}));
     json!({
-        "records": records, "stored_rows": rows, "filtered": filtered, "rejected": rejections.len(),
-        "reasons": reasons.collect::<Value>(),
+        "records": records, "all": is_all, "stored_rows": rows - too_old, "too_old": too_old, "filtered": filtered,
+        "rejected": rejections.len(), "reasons": reasons.collect::<Value>(),
     })
 }

@@ -106,6 +106,7 @@ fn describe(catalog: &Catalog, table: &Table, window: Interval, page: usize) -> 
         "version": catalog.version,
         "filled": filled.map(|filled| filled.to_string()),
         "bars": bars.values().map(Bar::json).collect::<Value>(),
+        "expired_before": super::cluster::horizon(table.retained().from),
         "total": total,
         "segments": segments.iter().skip(page * PAGE).map(|(bar, segment)| describe_segment(catalog, table, bar, segment)).collect::<Value>(),
     })

@@ -182,9 +182,12 @@ fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
     let entries = || log.iter().filter(|entry| entry.table == table.id);
     let mut add_layout = |row: Row, layout: Layout| {
         let column = layout.seekable_columns().next().expect("it has a column");
+        let covered_rows = rows_laid_out(table, &layout);
+        let since = row.since.unwrap_or(Millis::MIN);
         let uses = entries()
+            .filter(|it| covered_rows > 0 && it.at >= since)
             .filter(|it| it.scan.filter.values_of(column).is_some() && it.cost.is_some_and(|it| it.raw_rows > 0));
-        rows.push(Row { covered_rows: Some(rows_laid_out(table, &layout)), ..row.used_by(uses) });
+        rows.push(Row { covered_rows: Some(covered_rows), ..row.used_by(uses) });
     };
     if let Some(definition) = joined(&physical.spec.sort_by) {
         let row =
