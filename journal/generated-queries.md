@@ -4,11 +4,12 @@
 cluster does with a scan. Each comparison with DuckDB had found wrong answers, but each was written for the occasion, and most were thrown away.
 
 **What there is.** `scripts/check-queries target/release/baton --queries N --seed S` starts a cluster, gives it and DuckDB the same rows, and asks both.
-It has four families of queries, which share the cluster's driver and the comparison. `scripts/test` asks 1,000 of each.
+It has five families of queries, which share the cluster's driver and the comparison. `scripts/test` asks 1,000 of each.
 
 | Family | Rows | Queries |
 |---|---|---|
 | `aggregates` | About 85,000 over 40 days, with nulls, bursts and changes of the clocks. They are loaded, summarised, added to late, erased, replaced and made cold | Windows, filters, buckets in four zones, top-N, grouping sets, joins, window functions and estimates |
+| `dates` | 40 near one of 21 changes of the clocks, each 30 times, made anew every 2,500 queries at most | Dates, times, intervals, zones and JSON together, in scans, from summaries and above scans |
 | `nested` | 11,300 with arrays and JSON | Their functions, and `UNNEST` |
 | `relational` | Five tables of up to 8, with the same columns, made anew every 2,000 queries | Joins of every kind, subqueries in every place, `WITH`, set operations, windows, grouping sets and date arithmetic |
 | `subqueries` | Four tables of up to 40 | `IN`, `EXISTS`, `ANY`, `ALL`, `INTERSECT` and `EXCEPT` |
@@ -33,6 +34,7 @@ were `--queries 32000` with the seeds 11 to 15, and the others `--queries 25000 
 | Family | Right | Wrong | Refused as `too_large` | As `not_estimable` |
 |---|---|---|---|---|
 | `aggregates` | 153,653 | 0 | 4,556 | 1,791 |
+| `dates` | 40 near one of 21 changes of the clocks, each 30 times, made anew every 2,500 queries at most | Dates, times, intervals, zones and JSON together, in scans, from summaries and above scans |
 | `nested` | 25,000 | 0 | 0 | 0 |
 | `subqueries` | 25,000 | 0 | 0 | 0 |
 

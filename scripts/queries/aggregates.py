@@ -8,9 +8,8 @@ An estimate must equal the weighted sums over the very rows that its reply says 
 import base64
 import datetime
 import itertools
-import re
 
-from .harness import Query, both, plain
+from .harness import Query, both, expand, plain
 
 # Thresholds so low that a hundred thousand rows are compacted, summarised, sampled, tuned and grouped in partitions.
 SETTINGS = """--threads 2 --file-rows 20000 --fan-in 3 --summary-rows 300 --seal-lag 1s --seal-rows 1000 --node-memory 1MiB
@@ -40,10 +39,8 @@ STREAMED_ROWS = [1_500, 300]
 EPOCH, MILLISECOND = datetime.datetime(1970, 1, 1), datetime.timedelta(milliseconds=1)
 UNITS_MS = [1, 1_000, 60_000, 3_600_000, 86_400_000]
 SIGNS = ["=", "<>", "<", "<=", ">", ">="]
-PART = re.compile(r"<([a-z][a-z ]*)>")
 
-# Each rule lists its forms. A form is SQL with `<rule>` for a part, or a pair of that and DuckDB's SQL with `{0}`, `{1}`
-# and so on for the same parts. All doubles are multiples of a quarter, so that sums are exact in any order.
+# For `expand`. All doubles are multiples of a quarter, so that sums are exact in any order.
 GRAMMAR = {
     "country": ["'DE'", "'US'", "'FR'", "''", "'日本'", "'nowhere'"],
     "device": ["'phone'", "'phone'", "'tv'", "'tablet'"],
@@ -238,15 +235,10 @@ def events(draw, ids, count, start=START, days=DAYS):
 class Queries:
     def __init__(self, draw, table):
         self.draw, self.table, self.asked = draw, table, []
+        self.grammar = GRAMMAR | {"window": self.window, "time": lambda: self.time(0, DAYS)}
 
-    def expand(self, rule, depth=0):
-        if rule in ("window", "time"):
-            return plain(self.window() if rule == "window" else self.time(0, DAYS))
-        # Each rule's first forms end soon.
-        form = self.draw.choice(GRAMMAR[rule] if depth < 5 else GRAMMAR[rule][:2])
-        ours, theirs = form if isinstance(form, tuple) else (form, None)
-        parts = [self.expand(name, depth + 1) for name in PART.findall(ours)]
-        return both(PART.sub("{}", ours), *parts, duckdb_form=theirs)
+    def expand(self, rule):
+        return expand(self.grammar, self.draw, rule, 5)
 
     def time(self, first_day, last_day):
         time = millis(START) + self.draw.randrange(first_day * 86_400_000, last_day * 86_400_000)

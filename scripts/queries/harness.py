@@ -8,6 +8,8 @@ import itertools
 import json
 import math
 import pathlib
+import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -25,6 +27,8 @@ EXPLAIN_EVERY = 10
 # The start of a line of EXPLAIN ANALYZE, and what it shows that the query used.
 MECHANISMS = {"summary": "a summary", "copy": "a second copy", "sample": "a sample", "cache": "the cache"}
 MECHANISMS |= {"sieve": "a sieve", "partitioned": "partitioned groups", "corrected": "a corrected summary"}
+# A part of a form in a grammar.
+PART = re.compile(r"<([a-z][a-z ]*)>")
 
 
 def wait_until(what, is_done):
@@ -85,6 +89,7 @@ class Table:
         self.cluster, self.oracle, self.name = cluster, oracle, f"t{next(cluster.table_numbers)}"
         columns = {"__time": "timestamp", **columns}
         self.spec = {"name": self.name, "columns": [{"name": name, "type": kind} for name, kind in columns.items()]}
+        self.spec["columns"][0]["format"] = "epoch_ms"
         self.spec |= settings
         cluster.run("table", "create", cluster.file("table.json", json.dumps(self.spec)))
         scalars = {name: kind.removesuffix("[]") for name, kind in columns.items()}
@@ -144,6 +149,20 @@ def both(form, *parts, duckdb_form=None):
 
 def plain(text):
     return (str(text), str(text))
+
+
+def expand(grammar: dict, draw: random.Random, rule: str, depth: int) -> tuple[str, str]:
+    """Draws a piece of SQL. A rule is a function that gives a text, or a list of forms, of which the first two end soon.
+
+    A form is SQL with `<rule>` for a part, or a pair of that and DuckDB's SQL with `{0}`, `{1}` and so on for the same parts.
+    """
+    forms = grammar[rule]
+    if callable(forms):
+        return plain(forms())
+    form = draw.choice(forms if depth > 0 else forms[:2])
+    ours, theirs = form if isinstance(form, tuple) else (form, None)
+    parts = [expand(grammar, draw, name, depth - 1) for name in PART.findall(ours)]
+    return both(PART.sub("{}", ours), *parts, duckdb_form=theirs)
 
 
 @dataclasses.dataclass
@@ -209,7 +228,11 @@ class Checker:
             return f"refused as {reply['code']}" if reply["code"] in query.refusals else "failed", reply["message"][:300]
         theirs = query.theirs(reply) if callable(query.theirs) else query.theirs
         arrange = list if query.is_ordered else sorted
-        given, expected = (arrange(map(comparable, it)) for it in (reply["rows"], self.oracle.execute(theirs).fetchall()))
+        try:
+            their_rows = self.oracle.execute(theirs).fetchall()
+        except duckdb.Error as error:
+            return "failed", f"DuckDB cannot answer: {error}\n  DuckDB was asked: {theirs}"
+        given, expected = (arrange(map(comparable, it)) for it in (reply["rows"], their_rows))
         if given == expected or is_close(given, expected):
             return "right", None
         first = next(pair for pair in itertools.zip_longest(given, expected) if not is_close(*pair))
