@@ -48,6 +48,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [runaway-queries](runaway-queries.md) | Stopping a query on a broker: budgets that operators check, against a process that can be killed |
 | [clients](clients.md) | Druid's native queries and PostgreSQL's protocol, and what a real Druid answered |
 | [pg-catalog](pg-catalog.md) | Answering PostgreSQL's tools: a crate for DataFusion against a translation for SQLite |
+| [time-zones](time-zones.md) | Newer rules of time zones, and what becomes of all that was stored under the old ones |
 | [druid-sql](druid-sql.md) | Druid's SQL reference function by function: what was followed, and what was not |
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [quantile-sketches](quantile-sketches.md) | A bound on the value against a bound on the rank: q-digest, KLL, t-digest and hashed samples |

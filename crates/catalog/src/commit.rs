@@ -473,6 +473,7 @@ impl Catalog {
                     }
                 }
                 self.format = self.format.max(format);
+                self.upgrade_row_filters();
                 let mut step =
                     Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
                 for (id, mut table) in self.tables.clone() {

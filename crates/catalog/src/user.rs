@@ -2,7 +2,7 @@
 //! broker.
 
 use crate::{Catalog, Refusal, commit::require};
-use baton_types::{Format, TableId, format::Since0_3_1, scan::Filter};
+use baton_types::{Format, TableId, ZoneRules, format::Since0_3_1, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZero, sync::Arc};
 
@@ -106,6 +106,16 @@ impl Catalog {
     /// The row filters that users have on a table.
     pub fn row_filters<'a>(&'a self, table: &'a str) -> impl Iterator<Item = &'a Filter> {
         self.users.values().filter_map(move |user| Some(&user.grant(table)?.rows.as_ref()?.1))
+    }
+
+    /// Has every row filter go by the rules of time zones that belong to the cluster's format.
+    pub(crate) fn upgrade_row_filters(&mut self) {
+        for (name, mut user) in self.users.clone() {
+            for (_, filter) in Arc::make_mut(&mut user).tables.values_mut().filter_map(|it| it.rows.as_mut()) {
+                *filter = filter.under(ZoneRules::of(self.format));
+            }
+            self.users.insert(name, user);
+        }
     }
 
     /// Ends every user's rights on a table that is being dropped.

@@ -209,7 +209,7 @@ impl Table {
                 kind: column.kind,
                 decoding,
                 provenance,
-                format: column.value_format()?,
+                format: column.value_format()?.map(|it| it.by(decoding)),
                 label: column.from.clone().unwrap_or_else(|| spec.field_of(&column.name).into()),
             });
             match origin {

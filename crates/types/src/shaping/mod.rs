@@ -9,7 +9,7 @@ pub use evolution::LastingChanges;
 pub use names::{FieldNames, Found, fold_name};
 
 use crate::{
-    Column, ColumnType, Format, Millis, SpecError, TIME, TableSpec, Value,
+    Column, ColumnType, Format, Millis, SpecError, TIME, TableSpec, Value, ZoneRules,
     convert::TimeUnit,
     json::{self, Step},
     number_text::DecimalSign,
@@ -179,6 +179,12 @@ pub enum ValueFormat {
 }
 
 impl ValueFormat {
+    /// The same format, with the rules of time zones that belong to `decoding`.
+    pub fn by(self, decoding: Decoding) -> Self {
+        let rules = if decoding >= Decoding::V0_4 { ZoneRules::V2026f } else { ZoneRules::V2025b };
+        if let Self::Pattern(pattern) = self { Self::Pattern(pattern.under(rules)) } else { self }
+    }
+
     fn parse(text: &str, kind: ColumnType) -> Result<Self, SpecError> {
         let unit = TimeUnit::ALL.into_iter().find(|unit| unit.format() == text);
         let sign = DecimalSign::ALL.into_iter().find(|sign| sign.format() == text);
