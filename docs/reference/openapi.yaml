@@ -528,6 +528,7 @@ components:
         message: *string
         explode: *string
         key_value_lists: {type: array, items: *string}
+        stray_schemas: {type: array, items: {type: integer}}
         where: *string
     Table:
       type: object

@@ -1,8 +1,9 @@
 //! Fetches schemas from a registry with Confluent's API. A schema should never change once it has an id. But a registry can
 //! be mended, restored or set up anew, so each answer is checked again whenever records need it.
 //!
-//! A record is rejected only on the registry's own word: it has no such schema, gives one that cannot be used, or refuses it
-//! while it gives others. Any other failure is an error, on which the partition waits, since the records are most likely sound.
+//! A record is rejected only on the registry's or the operator's word. The registry has no such schema, gives one that cannot be
+//! used, or refuses it while it gives others. Any other failure is an error, on which the partition waits, since the records are
+//! most likely sound. So is a 403: nothing tells a stray record from a sound one whose schema the credentials do not cover yet.
 
 use crate::{
     SchemaText, Schemas,
@@ -27,16 +28,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 16;
 /// An id that the registry does not know is asked for again after this long, since a replica may lag behind its leader.
 const REPLICA_LAG: Duration = Duration::from_secs(1);
-/// An id that the registry forbids is asked for once more after this long, since its permission may be on its way.
-const PERMISSION_LAG: Duration = Duration::from_secs(9);
-/// A forbidden id that more records name is a schema in use that the credentials do not cover, so its records wait.
-const MAX_STRAY_RECORDS: usize = 10;
-/// A registry numbers its schemas in order, from 1. So a forbidden id this near to one that the registry has given is most
-/// likely a schema in use too, however few records name it. The range is narrow, since stray records often name small ids.
-const NEAR_IDS: u32 = 50;
-/// So is one that several records name. Stray records can name such an id as well, and nothing else would get their
-/// partition past them. So a few records wait only until their id has been forbidden for this long.
-const FORBIDDEN_TIMEOUT: Duration = Duration::from_secs(300);
 /// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
 /// 404 lacks them.
 const NOT_FOUND_CODES: RangeInclusive<u32> = 40401..=40403;
@@ -72,8 +63,6 @@ pub struct RegistryError {
 pub struct Registry {
     /// Each schema, and when it was last given.
     cache: Mutex<BTreeMap<CacheKey, (Compiled, Instant)>>,
-    /// When each id that is likely in use was first forbidden.
-    forbidden_since: Mutex<BTreeMap<CacheKey, Instant>>,
     /// Held while a schema is compiled, which can take hundreds of megabytes. All partitions meet a new one together.
     compiling: tokio::sync::Mutex<()>,
 }
@@ -153,17 +142,21 @@ impl Registry {
         }
         let Some(url) = &source.registry else { return Ok(schemas) };
         let key = |id| CacheKey::Registered { url: url.clone(), credentials: source.credentials.clone(), id };
-        let mut uses = BTreeMap::<u32, usize>::new();
-        records.filter_map(schema_id).filter(|id| *id <= MAX_ID).for_each(|id| *uses.entry(id).or_default() += 1);
+        let named = records.filter_map(schema_id).filter(|id| *id <= MAX_ID);
+        let mut ids = BTreeSet::new();
+        ids.extend(named);
+        for stray in source.stray_schemas.iter().filter(|id| ids.remove(id)) {
+            schemas.by_id.insert(*stray, Some(Err("it is among the table's source.stray_schemas".into())));
+        }
         // A producer has its id before it writes, so only an answer from after the records were read is surely theirs.
-        let due: Vec<_> = uses.keys().map(|id| (*id, key(*id))).filter(|(_, key)| self.cached(key).is_some()).collect();
+        let due: Vec<_> = ids.iter().map(|id| (*id, key(*id))).filter(|(_, key)| self.cached(key).is_some()).collect();
         if !due.is_empty()
             && let Ok(connection) = Connection::new(url, &source.credentials)
         {
             self.check_again(&connection, due).await;
         }
-        schemas.by_id.extend(uses.keys().map(|&id| (id, self.cached(&key(id)))));
-        for pause in [Duration::ZERO, REPLICA_LAG, PERMISSION_LAG] {
+        schemas.by_id.extend(ids.iter().map(|&id| (id, self.cached(&key(id)))));
+        for pause in [Duration::ZERO, REPLICA_LAG] {
             let missing: Vec<_> = schemas.by_id.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
             let Some(&first) = missing.first() else { break };
             tokio::time::sleep(pause).await;
@@ -188,26 +181,19 @@ impl Registry {
                     Err(status) => refused.push((id, status)),
                 }
             }
+            // No schema has the id 0, which any record names that starts with five zeros.
+            if let Some(&(id, status)) = refused.iter().filter(|it| it.0 > 0 && it.1 == StatusCode::FORBIDDEN).min() {
+                let otherwise = format!("or, if its records are stray ones, add {id} to source.stray_schemas");
+                return Err(failed(id, format!("{}, {otherwise}", explain_status(status))));
+            }
             if let Some(&(id, status)) = refused.first()
                 && !self.gives_another(connection, key(0)..=key(MAX_ID)).await
             {
                 return Err(failed(id, explain_status(status)));
             }
-            let forbidden: Vec<_> =
-                refused.iter().filter(|(_, status)| *status == StatusCode::FORBIDDEN).map(|(id, _)| *id).collect();
-            let near = |id: u32| key(id.saturating_sub(NEAR_IDS))..=key(id + NEAR_IDS);
-            let is_likely = |id: u32| uses[&id] > 1 || self.has_any(near(id));
-            let is_awaited = |id: u32| is_likely(id) && self.forbidden_for(key(id)) < FORBIDDEN_TIMEOUT;
-            // No schema has the id 0, which any record names that starts with five zeros.
-            let is_in_use = |id: u32| id > 0 && (uses[&id] > MAX_STRAY_RECORDS || is_awaited(id));
-            // All are looked at, so that their timeouts run together.
-            if let Some(&id) = forbidden.iter().filter(|id| is_in_use(**id)).min() {
-                return Err(failed(id, explain_status(StatusCode::FORBIDDEN)));
-            }
-            if pause == PERMISSION_LAG || pause == REPLICA_LAG && forbidden.is_empty() {
+            if pause == REPLICA_LAG {
                 let why = |status| format!("the registry gives others, but for this one {}", explain_status(status));
                 schemas.by_id.extend(refused.into_iter().map(|(id, status)| (id, Some(Err(why(status))))));
-                break;
             }
         }
         Ok(schemas)
@@ -286,19 +272,6 @@ impl Registry {
         matches!(connection.schema(last).await, Ok(Some(_)))
     }
 
-    fn has_any(&self, keys: RangeInclusive<CacheKey>) -> bool {
-        self.cache.lock().range(keys).next().is_some()
-    }
-
-    /// Notes that the registry forbids a schema, and says for how long it has.
-    fn forbidden_for(&self, key: CacheKey) -> Duration {
-        let mut since = self.forbidden_since.lock();
-        if since.len() >= MAX_CACHED_SCHEMAS && !since.contains_key(&key) {
-            return Duration::MAX;
-        }
-        since.entry(key).or_insert_with(Instant::now).elapsed()
-    }
-
     fn cached(&self, key: &CacheKey) -> Option<Compiled> {
         Some(self.cache.lock().get(key)?.0.clone())
     }
@@ -315,7 +288,6 @@ impl Registry {
     }
 
     fn remember(&self, key: CacheKey, schema: Compiled) {
-        self.forbidden_since.lock().remove(&key);
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_SCHEMAS {
             cache.clear();

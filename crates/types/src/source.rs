@@ -1,6 +1,6 @@
 //! The `source` of a table file: where its records come from, and how they are encoded. See docs/guides/ingesting.md.
 
-use crate::{Millis, SpecError, TableSpec, convert, table::require};
+use crate::{Millis, SpecError, TableSpec, convert, format::Since0_4, table::require};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
@@ -52,6 +52,9 @@ pub struct Source {
     pub key_value_lists: Vec<String>,
     #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
     pub condition: Option<String>,
+    /// The ids that stray records name by chance. Those records are rejected without asking the registry.
+    #[serde(default, with = "Since0_4", skip_serializing_if = "Vec::is_empty")]
+    pub stray_schemas: Vec<u32>,
 }
 
 /// How the values of a topic's records are encoded.
@@ -147,6 +150,10 @@ impl Source {
                 "source: give either the URL of a registry, or a schema_file"
             );
         }
+        require!(
+            self.registry.is_some() || self.stray_schemas.is_empty(),
+            "source.stray_schemas: they need a registry"
+        );
         require!(self.schema.is_some() || self.imports.is_empty(), "source.imports: they need a schema");
         require!(
             self.message.is_none() || (self.schema.is_some() && self.format == RecordFormat::Protobuf),

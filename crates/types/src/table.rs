@@ -351,6 +351,7 @@ impl TableSpec {
         spec.source.registry = spec.source.registry.map(|former| now.registry.unwrap_or(former));
         spec.source.kafka = now.kafka;
         spec.source.credentials = now.credentials;
+        spec.source.stray_schemas.extend(now.stray_schemas);
         spec
     }
 

@@ -3,7 +3,7 @@
 
 Promise: K4, "While the schema registry cannot be reached or refuses the credentials, the partition is `slowed`, and nothing is rejected".
 Cause: the record and the registry's answers are the very same as for the stray record in the control of
-input_stray_record_stalls_behind_forbidden_id.py, which must not wait.
+input_stray_record_stalls_behind_forbidden_id.py, which was rejected without the operator's word.
 Right: the record is stored once the credentials cover its schema, without a replay.
 """
 from _input import *

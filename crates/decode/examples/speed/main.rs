@@ -4,7 +4,7 @@ mod workloads;
 
 use baton_decode::{Record, Schemas, Shaper};
 use baton_segment::{Rows, Split};
-use baton_types::{Partition, ThreadUsage};
+use baton_types::{Partition, ThreadUsage, shaping::Decoding};
 use std::hint::black_box;
 use workloads::Workload;
 
@@ -24,7 +24,8 @@ fn checkpoint(Workload { spec, records, .. }: &Workload) -> (usize, f64, f64) {
 
 fn main() {
     println!("{:<16}{:>12}{:>22}{:>22}", "", "bytes a row", "decoded: MB/s, ns/row", "written: MB/s, ns/row");
-    for workload in workloads::all() {
+    for mut workload in workloads::all() {
+        workload.spec.decoding = Decoding::NEWEST;
         let rounds = (0..ROUNDS).map(|_| checkpoint(&workload));
         let (rows, decoded, written) = rounds.reduce(|best, it| (it.0, best.1.min(it.1), best.2.min(it.2))).unwrap();
         let (bytes, rows) = (workload.records.iter().map(Vec::len).sum::<usize>() as f64, rows as f64);

@@ -48,11 +48,11 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
     let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
     let [good, orphan] = [&[][..], &["gone"]].map(|references| registry.add("s", "AVRO", schema, references));
     let spec = table(&[], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
-    registry.refuse(77, 403);
+    registry.refuse(77, 422);
     registry.refuse(u32::MAX, 404);
     let records = [good, orphan, u32::MAX, 77].map(|id| framed(id, &[2]));
 
-    assert!(read(&spec, &cache, &records[3..]).await.unwrap_err().contains("403"), "the credentials may be wrong");
+    assert!(read(&spec, &cache, &records[3..]).await.unwrap_err().contains("422"), "the URL may be wrong");
     let (_, outcomes) = read(&spec, &cache, &records).await.unwrap();
     let reasons = [
         "1",
@@ -66,7 +66,7 @@ async fn an_id_that_the_registry_refuses_while_it_gives_others_rejects_its_own_r
 }
 
 #[tokio::test]
-async fn stray_records_that_name_forbidden_ids_near_those_in_use_do_not_wait_for_good() {
+async fn stray_records_that_name_forbidden_ids_are_rejected_on_the_operators_word() {
     let (registry, cache) = (SchemaRegistry::start(), Registry::default());
     let schema = r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#;
     let good = registry.add("s", "AVRO", schema, &[]);
@@ -74,11 +74,9 @@ async fn stray_records_that_name_forbidden_ids_near_those_in_use_do_not_wait_for
     registry.refuse(6, 403);
     registry.refuse(7, 403);
     let records = [6, 7, good].map(|id| framed(id, &[2]));
-    assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"));
+    assert!(read(&spec, &cache, &records).await.unwrap_err().contains("add 6 to source.stray_schemas"));
 
-    tokio::time::pause();
-    tokio::time::advance(std::time::Duration::from_secs(300)).await;
-    tokio::time::resume();
+    let spec = TableSpec { source: Source { stray_schemas: vec![6, 7], ..spec.source.clone() }, ..spec };
     let (_, outcomes) = read(&spec, &cache, &records).await.unwrap();
     assert_starts(&outcomes, &["its schema 6 cannot be used", "its schema 7 cannot be used", "1"]);
 }
@@ -94,7 +92,7 @@ async fn the_records_of_a_schema_that_the_credentials_do_not_cover_wait() {
     registry.refuse_path("/subjects/shared/versions/1", 403);
     read(&spec, &cache, &[framed(old, &[2])]).await.unwrap();
     registry.refuse(77_000_000, 403);
-    for (id, count) in [(new, 11), (new, 1), (77_000_000, 11), (77_000_000, 2), (referring, 1)] {
+    for (id, count) in [(new, 11), (new, 1), (77_000_000, 11), (77_000_000, 2), (77_000_000, 1), (referring, 1)] {
         let records = vec![framed(id, &[2]); count];
         assert!(read(&spec, &cache, &records).await.unwrap_err().contains("403"));
     }
