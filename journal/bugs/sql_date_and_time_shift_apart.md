@@ -1,4 +1,4 @@
-# A date and a time shift apart (open)
+# A date and a time shift apart
 
 **How it shows.** In New York, `DATE_TRUNC('month', d) + INTERVAL '20' DAY` misses the same sum on `__time` in March. And `d + gap` misses `ts`, if a subquery gives
 `ts - d` as `gap` and that is a multiple of 24 hours across a change of the clocks. 0.3.0 does not have it.
@@ -11,4 +11,6 @@
 No code was tried for the rest. Both sums of the first case are as the reference defines them, so to make them equal changes one. To undo the fix brings back
 `d >= CURRENT_DATE - INTERVAL '7' DAY` without its first day, which is more common. The second case needs intervals to be followed through the plan, as dates are.
 
-**Test.** `testing/bugs/repro/sql_date_and_time_shift_apart.py`, which is expected to fail.
+**Fix.** Days are now calendar days for times too, and an interval's type says whether it is days or an exact length. See [SQL's types](../sql-types.md).
+
+**Test.** `testing/bugs/repro/sql_date_and_time_shift_apart.py`.

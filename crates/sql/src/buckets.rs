@@ -8,7 +8,7 @@ use crate::functions::calendar::Length;
 use baton_types::{
     Grain, Interval, Level, Millis, TIME, Value,
     scan::{Call, Expr, Operator, Output, Scan},
-    time::{HOUR, MINUTE, Period, SECOND},
+    time::{DAY, HOUR, MINUTE, Period, SECOND},
 };
 
 /// A scan that gives the same result for rows from 1970 on but reads their times at a coarser grain, if there is one.
@@ -73,17 +73,21 @@ fn bucket_length(value: &Expr) -> Option<Millis> {
 }
 
 /// For `DATE_TRUNC('week', __time + INTERVAL '1 day')` in a zone, which is how Metabase starts weeks on Sunday.
-/// Its buckets are not those of any [`Grain`], because the shift ignores summer time, but they consist of whole hours or minutes.
+/// Its value is not that of any [`Grain`], but its buckets consist of whole hours or minutes.
 fn shifted_bucket_length(truncation: &Call) -> Option<Millis> {
     let [Expr::Literal(Value::String(unit), _), Expr::Call(shift)] = &truncation.arguments[..] else { return None };
-    let [time, Expr::Literal(Value::Long(0), _), Expr::Literal(Value::Long(by), _)] = &shift.arguments[..] else {
-        return None;
+    let by = match (shift.name.as_str(), &shift.arguments[..]) {
+        _ if !is_time(shift.arguments.first()?) => return None,
+        ("add_interval", [_, Expr::Literal(Value::Long(0), _), Expr::Literal(Value::Long(millis), _)]) => *millis,
+        ("time_shift", [_, Expr::Literal(Value::String(period), _), Expr::Literal(Value::Long(days), _)])
+            if period == "P1D" && shift.zone == truncation.zone =>
+        {
+            days.checked_mul(DAY)?.min(0)
+        }
+        _ => return None,
     };
-    if shift.name != "add_interval" || !is_time(time) {
-        return None;
-    }
     let grain = Length::unit(unit).ok()?.grain(None, truncation.zone).ok()?;
-    let shifted_times = Interval::new(*by, Interval::ALL.to);
+    let shifted_times = Interval::new(by, Interval::ALL.to);
     let mut levels = [(Level::Hour, HOUR), (Level::Minute, MINUTE)].into_iter();
     levels.find(|(level, length)| by % length == 0 && grain.is_made_of(*level, shifted_times)).map(|(_, length)| length)
 }

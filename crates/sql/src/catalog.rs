@@ -4,9 +4,10 @@ use crate::{
     error::invalid,
     functions::{self, Library},
     information::View,
-    nested::{calls, planned_schema},
+    nested::calls,
     summary::Kept,
     template::Template,
+    typing::planned_schema,
 };
 use baton_types::{Snapshot, TableSpec, Zone, sample::draw_column};
 use datafusion::{
@@ -60,6 +61,7 @@ impl TableSource for PlanSource {
 pub struct NameResolver<'a> {
     pub library: &'a Library,
     pub options: &'a ConfigOptions,
+    pub expr_planners: Vec<Arc<dyn ExprPlanner>>,
     pub relation_planners: [Arc<dyn RelationPlanner>; 2],
     pub zone: Option<Zone>,
     pub snapshot: Option<&'a dyn Snapshot>,
@@ -103,7 +105,7 @@ impl ContextProvider for NameResolver<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        &self.library.planners
+        &self.expr_planners
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {

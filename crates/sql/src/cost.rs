@@ -28,7 +28,8 @@ const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cb
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null calendar_day fold_case logarithm \
     digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key digits_to_whole exact_double \
     exact_digits exact_elements exact_total exact_double_sum exact_double_difference exact_double_product written_day \
-    written_midnight digits_to_whole_part";
+    written_midnight digits_to_whole_part first_known text_to_double wall_time wall_order zoned_time calendar_add calendar_diff \
+    calendar_bin calendar_bucket calendar_shift";
 /// The scalar functions that may compare each character of one argument with each character of another.
 const QUADRATIC_SCALARS: &str = "btrim ltrim rtrim translate";
 const LINEAR_AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or count first_value grouping last_value max \

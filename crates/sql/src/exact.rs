@@ -2,18 +2,14 @@
 //! integers wrap around, keeps times in nanoseconds and UTC, and tells doubles apart by their bits.
 
 use crate::{
-    decimals, durations,
     functions::{
-        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical,
-        conversion::{TEXT_TO_BOOLEAN, TRY_TEXT_TO_BOOLEAN},
-        moving, quantile,
+        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moving, quantile,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     pitfalls,
     pushdown::project_as,
-    values,
+    typing::{Calendar, Type, casts::CastKind, comparisons, copies, decimals, frames, intervals, map_keeping_names},
 };
-use baton_types::{ColumnType, Zone};
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef},
     common::{
@@ -23,12 +19,12 @@ use datafusion::{
     error::Result,
     functions_aggregate::count::count_udaf,
     logical_expr::{
-        AggregateUDF, BinaryExpr, Case, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union, Window,
+        AggregateUDF, BinaryExpr, Case, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union,
         WindowFrameBound::{Following, Preceding},
         WindowFrameUnits, WindowFunctionDefinition, cast,
         expr::{WindowFunction, WindowFunctionParams},
         expr_rewriter::NamePreserver,
-        lit, try_cast,
+        lit,
         utils::merge_schema,
     },
 };
@@ -44,27 +40,21 @@ const STRING_AGG: &str = "string_agg";
 const PICKING: [&str; 5] = ["coalesce", "nullif", "greatest", "least", canonical::NAME];
 
 /// Rewrites every expression of a plan whose types have been resolved. Afterwards every time is in milliseconds.
-pub fn expressions(plan: LogicalPlan, zone: Option<Zone>) -> Result<LogicalPlan> {
+pub fn expressions(plan: LogicalPlan, calendar: Calendar) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
-        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
-        let rewriter = Rewriter { schema: &schema, zone };
-        let rewrite = |expr: Expr| {
-            let name = names.save(&expr);
-            let rewritten = expr.transform_down_up(
+        let schema = merge_schema(&plan.inputs());
+        let plan = map_keeping_names(plan, &mut |expr| {
+            let rewriter = Rewriter { schema: &schema, calendar, is_deep_nest: copies::is_deep_nest(&expr) };
+            expr.transform_down_up(
                 |expr| rewriter.fix_implicit_casts(expr).map(Transformed::yes),
                 |expr| rewriter.rewrite(expr).map(|expr| Transformed::yes(rewriter.canonicalize(expr))),
-            )?;
-            Ok(rewritten.update_data(|expr| name.restore(expr)))
-        };
-        let plan = plan.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(rewrite),
-            _ => rewrite(expr),
+            )
         })?;
         Ok(Transformed::yes(match plan.data {
             LogicalPlan::Union(union) => LogicalPlan::Union(Union::try_new_with_loose_types(union.inputs)?),
             LogicalPlan::Values(mut values) => {
-                let field = |field: &FieldRef| match durations::is_duration(field.data_type()) {
-                    true => Arc::new(field.as_ref().clone().with_data_type(durations::DURATION)),
+                let field = |field: &FieldRef| match Type::of(field.data_type()).is_interval() {
+                    true => Arc::new(field.as_ref().clone().with_data_type(Type::Duration.arrow())),
                     false => field.clone(),
                 };
                 let fields = values.schema.iter().map(|(table, it)| (table.cloned(), field(it))).collect();
@@ -79,12 +69,13 @@ pub fn expressions(plan: LogicalPlan, zone: Option<Zone>) -> Result<LogicalPlan>
 
 struct Rewriter<'a> {
     schema: &'a DFSchema,
-    zone: Option<Zone>,
+    calendar: Calendar,
+    is_deep_nest: bool,
 }
 
 impl Rewriter<'_> {
     fn call(&self, name: &str, arguments: Vec<Expr>) -> Expr {
-        functions::call(name, self.zone, arguments)
+        self.calendar.call(name, arguments)
     }
 
     fn is_long(&self, expr: &Expr) -> Result<bool> {
@@ -96,7 +87,7 @@ impl Rewriter<'_> {
         let may_differ = match &expr {
             Expr::Literal(ScalarValue::Float64(Some(double)), _) => !canonical::holds(*double),
             Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) => {
-                expr.get_type(self.schema).is_ok_and(|from| values::kind(&from) == Some(ColumnType::String))
+                Type::of_expr(expr, self.schema) == Type::Text
             }
             Expr::ScalarFunction(call) => !PICKING.contains(&call.name()),
             other => matches!(other, Expr::Negative(_) | Expr::BinaryExpr(_)),
@@ -107,15 +98,7 @@ impl Rewriter<'_> {
     /// Runs before the operands are rewritten, while DataFusion's casts can still be told from the query's own.
     fn fix_implicit_casts(&self, mut expr: Expr) -> Result<Expr> {
         join_times_as_millis(&mut expr, self.schema);
-        // DataFusion would read the default itself, in UTC.
-        if let Expr::WindowFunction(window) = &mut expr
-            && let ("lag" | "lead", [value, _, default]) = (window.fun.name(), &mut window.params.args[..])
-            && value.get_type(self.schema)?.is_temporal()
-            && default.get_type(self.schema)?.is_string()
-        {
-            *default = cast(std::mem::take(default), value.get_type(self.schema)?);
-        }
-        let expr = durations::lower(expr, self.schema, self.zone)?;
+        let expr = intervals::lower(expr)?;
         Ok(decimals::exact_comparison(&expr, self.schema).unwrap_or(expr))
     }
 
@@ -142,13 +125,16 @@ impl Rewriter<'_> {
                 }
                 _ => Expr::ScalarFunction(call),
             },
-            Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), false)?,
-            Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), true)?,
+            Expr::ScalarFunction(call) if copies::doubles_operand(&call) => {
+                copies::choose_form(call, self.is_deep_nest)
+            }
+            Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), CastKind::Cast)?,
+            Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), CastKind::TryCast)?,
             Expr::Negative(value) if self.is_long(&value)? => self.call("subtract", vec![lit(0_i64), *value]),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => self.binary(*left, op, *right)?,
-            Expr::Between(mut between) if between.expr.get_type(self.schema)? == durations::DURATION => {
+            Expr::Between(mut between) if Type::of_expr(&between.expr, self.schema).is_interval() => {
                 for operand in [&mut between.expr, &mut between.low, &mut between.high] {
-                    **operand = durations::millis(std::mem::take(operand));
+                    **operand = intervals::millis(std::mem::take(operand));
                 }
                 Expr::Between(between)
             }
@@ -181,29 +167,9 @@ impl Rewriter<'_> {
         Some(self.call("divide", vec![epoch, divisor.clone()]))
     }
 
-    fn cast(&self, value: Expr, to: &DataType, lenient: bool) -> Result<Expr> {
+    fn cast(&self, value: Expr, to: &DataType, kind: CastKind) -> Result<Expr> {
         let from = value.get_type(self.schema)?;
-        let to = if matches!(to, DataType::Timestamp(..)) { ColumnType::Timestamp.arrow() } else { to.clone() };
-        Ok(match (values::kind(&from), values::kind(&to)) {
-            _ if from == to => value,
-            _ if durations::is_duration(&from) || durations::is_duration(&to) => durations::convert(value, &from, &to)?,
-            (Some(ColumnType::Double), Some(ColumnType::Timestamp)) => {
-                self.call("millis_to_timestamp", vec![self.cast(value, &DataType::Int64, lenient)?])
-            }
-            (Some(ColumnType::String), Some(ColumnType::Timestamp)) => {
-                self.call(if lenient { "time_parse" } else { ROUND_DOWN }, vec![value])
-            }
-            (Some(ColumnType::String), Some(ColumnType::Boolean)) => {
-                self.call(if lenient { TRY_TEXT_TO_BOOLEAN } else { TEXT_TO_BOOLEAN }, vec![value])
-            }
-            (Some(ColumnType::Timestamp), Some(ColumnType::String)) => {
-                self.call("time_format", vec![value, lit("yyyy-MM-dd HH:mm:ss")])
-            }
-            (Some(ColumnType::Timestamp), Some(ColumnType::Long)) => self.call("timestamp_to_millis", vec![value]),
-            (Some(ColumnType::Long), Some(ColumnType::Timestamp)) => self.call("millis_to_timestamp", vec![value]),
-            _ if lenient => try_cast(value, to),
-            _ => cast(value, to),
-        })
+        self.calendar.cast(value, &from, to, kind)
     }
 
     fn binary(&self, left: Expr, op: Operator, right: Expr) -> Result<Expr> {
@@ -215,7 +181,7 @@ impl Rewriter<'_> {
             return Ok(self.call(name, vec![left, right]));
         }
         if !op.is_logic_operator()
-            && let Some(of_durations) = durations::binary(&left, op, &right, self.schema)?
+            && let Some(of_durations) = intervals::binary(&left, op, &right, self.schema)?
         {
             return Ok(of_durations);
         }
@@ -243,7 +209,7 @@ impl Rewriter<'_> {
 }
 
 /// As in Druid, `STRING_AGG` writes a time as its milliseconds.
-pub fn join_times_as_millis(expr: &mut Expr, schema: &DFSchema) {
+fn join_times_as_millis(expr: &mut Expr, schema: &DFSchema) {
     let joined = match expr {
         Expr::AggregateFunction(it) if it.func.name() == STRING_AGG => it.params.args.first_mut(),
         Expr::WindowFunction(it) if it.fun.name() == STRING_AGG => it.params.args.first_mut(),
@@ -275,7 +241,7 @@ fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
 
 /// Corrects the aggregates and windows that were not pushed down. Longs are summed in 128 bits, distinct values are
 /// counted exactly, quantiles are sketched as in a scan, `STRING_AGG(DISTINCT ...)` sorts its strings, and windows are fixed by [`fix_window`].
-pub fn operators(plan: LogicalPlan, zone: Option<Zone>) -> Result<LogicalPlan> {
+pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
             return Ok(Transformed::no(plan));
@@ -293,9 +259,7 @@ pub fn operators(plan: LogicalPlan, zone: Option<Zone>) -> Result<LogicalPlan> {
                     Expr::AggregateFunction(it) => {
                         widen(&mut it.func, &mut it.params.args, &mut it.params.distinct, &input)
                     }
-                    Expr::WindowFunction(it) => {
-                        durations::count_months_in(zone, &mut it.params)? | fix_window(it, &input)?
-                    }
+                    Expr::WindowFunction(it) => fix_window(it, &input)?,
                     _ => false,
                 };
                 Ok(Transformed::new_transformed(expr, changed))
@@ -306,12 +270,7 @@ pub fn operators(plan: LogicalPlan, zone: Option<Zone>) -> Result<LogicalPlan> {
             return Ok(changed);
         }
         let plan = match changed.data {
-            // The windows of one node must have one order, and theirs may differ now.
-            LogicalPlan::Window(Window { input, window_expr, .. }) => {
-                let above =
-                    |below, expr| Window::try_new(vec![expr], below).map(|it| Arc::new(LogicalPlan::Window(it)));
-                Arc::unwrap_or_clone(window_expr.into_iter().try_fold(input, above)?)
-            }
+            LogicalPlan::Window(window) => frames::one_window_each(window)?,
             other => other.recompute_schema()?,
         };
         let narrow = |(column, field): (_, &FieldRef)| match field.data_type() {
@@ -331,7 +290,7 @@ pub fn fold_cases(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 
 /// [`fold_cases`] for the constants alone, which no scan gets to see. It must run before they are simplified.
 pub fn fold_cases_of_constants(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    fold_cases_of(plan, crate::comparisons::is_constant)
+    fold_cases_of(plan, comparisons::is_constant)
 }
 
 fn fold_cases_of(plan: LogicalPlan, is_chosen: fn(&Expr) -> bool) -> Result<Transformed<LogicalPlan>> {

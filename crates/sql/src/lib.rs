@@ -3,7 +3,7 @@
 //! ```text
 //! text ─ shape ─► plan cache ── hit ──────────────────────────────────────────┐
 //!                    │ miss                                                   ▼
-//!                    └► parse ─ rewrite ─ DataFusion ─ exact ─ pushdown ─► plan ─ bind ─► scans ─ execute ─► rows
+//!                    └► parse ─ rewrite ─ typing ─ optimizer ─ pushdown ─► plan ─ bind ─► scans ─ execute ─► rows
 //! ```
 //!
 //! A plan is a few scan [`template`]s, and whatever must be computed from their results. Most often that is nothing.
@@ -15,13 +15,7 @@ mod bounds;
 mod buckets;
 mod cache;
 mod catalog;
-mod comparisons;
-mod conversions;
 mod cost;
-mod day_counts;
-mod days;
-mod decimals;
-mod durations;
 mod engine;
 mod error;
 mod estimate;
@@ -32,12 +26,10 @@ mod formulas;
 mod from_clause;
 mod functions;
 mod grammar;
-mod inference;
 mod information;
 mod input_names;
 mod nested;
 mod optimizer;
-mod origins;
 mod parse;
 pub mod pg_catalog;
 mod pitfalls;
@@ -54,9 +46,9 @@ mod subqueries;
 mod summary;
 mod syntax;
 mod template;
+mod typing;
 mod values;
 mod walk;
-mod whole_numbers;
 mod windows;
 mod workers;
 
@@ -119,7 +111,7 @@ pub struct Options {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dialect {
     /// Whether to follow Druid where its clients and PostgreSQL's expect different things. In Druid a backslash in a `LIKE`
-    /// without `ESCAPE` is itself, and a cast does not heed its type's length or scale.
+    /// without `ESCAPE` is itself, a cast does not heed its type's length or scale, and an interval's day has 24 hours.
     pub is_druids: bool,
     /// Whether the query stands for a summary. That groups JSON by its text, so that it can answer any function of it.
     pub is_summary: bool,

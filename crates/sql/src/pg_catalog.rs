@@ -54,7 +54,7 @@ pub fn postgres_type(kind: ColumnType) -> Type {
     }
 }
 
-/// Returns our type for a result or parameter of the PostgreSQL type `kind`. An array in a result is JSON text.
+/// Returns our type for a value of the PostgreSQL type `kind`. An array in a result is JSON text.
 pub fn own_type(kind: Type) -> ColumnType {
     match kind.category() {
         Category::Boolean => ColumnType::Boolean,
@@ -63,6 +63,11 @@ pub fn own_type(kind: Type) -> ColumnType {
         Category::Time => ColumnType::Timestamp,
         Category::Text | Category::Reference | Category::Array | Category::Other => ColumnType::String,
     }
+}
+
+/// Like [`own_type`], for a parameter of a query.
+pub fn parameter_type(kind: Type) -> ColumnType {
+    if kind == Type::DATE { ColumnType::Date } else { own_type(kind) }
 }
 
 /// Returns the PostgreSQL type of a column of a table or of a result.

@@ -2,8 +2,8 @@
 //! wrong.
 
 use crate::{
-    durations,
     error::{flow, unsupported},
+    typing::intervals,
     values, walk,
 };
 use baton_types::Value;
@@ -86,7 +86,7 @@ pub fn refuse_offset(window: &WindowFunction) -> Result<()> {
 pub fn refuse_ranges(plan: &LogicalPlan) -> Result<()> {
     let is_bare = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim().parse::<f64>().is_ok());
     let goes_back =
-        |text: &str| text.trim_start().starts_with('-') || durations::in_words(text).is_ok_and(durations::may_go_back);
+        |text: &str| text.trim_start().starts_with('-') || intervals::in_words(text).is_ok_and(intervals::may_go_back);
     let is_negative = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if goes_back(text));
     let check = |node: &LogicalPlan| {
         let LogicalPlan::Window(node) = node else { return Ok(TreeNodeRecursion::Continue) };

@@ -5,20 +5,18 @@
 
 use crate::{
     Description, Dialect, aggregate_names, bounds,
-    catalog::{NameResolver, PlanSource, SourceKind},
-    comparisons, conversions,
+    catalog::{NameResolver, PlanSource},
     cost::Cost,
-    days,
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
     exact,
     execute::DirectProjection,
     from_clause::{self, Relations},
     functions::Library,
-    inference, input_names, nested,
+    input_names, nested,
     optimizer::{LogicalOptimizer, guards, physical},
     parse::{self, Mode},
-    pg_catalog::{own_type, postgres_type},
+    pg_catalog::{parameter_type, postgres_type},
     pitfalls,
     pushdown::{self, FormatGuard, Translator},
     relations::DruidRelations,
@@ -26,7 +24,9 @@ use crate::{
     shape::{Argument, Shape},
     subqueries,
     summary::Kept,
-    syntax, values, whole_numbers,
+    syntax,
+    typing::{self, Calendar, comparisons, literals, parameters},
+    values,
 };
 use baton_pg_catalog::Type;
 use baton_types::{
@@ -179,7 +179,7 @@ impl Planner {
         let mut query =
             Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None, dialect: Dialect::BATON };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
-        let (inferred, finer) = (logical.get_parameter_types()?, inference::finer_types(&logical)?);
+        let (inferred, finer) = (logical.get_parameter_types()?, parameters::finer_types(&logical)?);
         let infer = |id: String| {
             let kind = inferred.get(&id)?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
             match (kind, finer.get(&id).copied().flatten()) {
@@ -191,17 +191,14 @@ impl Planner {
         };
         let kind = |place| known(place).map(postgres_type).or_else(|| infer(format!("${}", place + 1)));
         let parameters: Vec<_> = (0..count).map(kind).collect();
-        let quantities = inference::quantities(&logical)?;
+        let quantities = parameters::quantities(&logical)?;
         let is_quantity = |place: &usize| known(*place).is_none() && quantities.contains(&format!("${}", place + 1));
         let long_quantities =
             (0..count).filter(|place| parameters[*place] == Some(Type::INT8)).filter(is_quantity).collect();
-        query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(own_type))).collect();
+        query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(parameter_type))).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
-            Mode::Run => {
-                bounds::check_plan(&resolved.logical)?;
-                self.resolve_types(resolved.logical, None, Dialect::BATON)?.1
-            }
+            Mode::Run => self.analyze(resolved.logical, None, Dialect::BATON)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
         Ok(Description { schema, parameters, long_quantities })
@@ -210,16 +207,10 @@ impl Planner {
     /// Plans an expression over one row of `table`, and returns it with an empty relation that has the table's
     /// columns. An expression that depends on the current time is refused.
     fn over_rows(&self, mut expression: ast::Expr, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
-        rewrite::apply(&mut expression, &[], Now::Refused, Dialect::BATON)?;
-        let names = self.names(None, None);
-        let columns = nested::planned_schema(&table.arrow_schema());
-        let schema = Arc::new(DFSchema::try_from(columns.clone())?);
+        rewrite::apply(&mut expression, &[], Now::Refused, Calendar::UTC)?;
+        let names = self.names(Calendar::UTC, None);
+        let schema = Arc::new(DFSchema::try_from(typing::planned_schema(&table.arrow_schema()))?);
         let expression = SqlToRel::new(&names).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
-        // Only a scan of the table shows which columns are dates.
-        let source = PlanSource { origin: SourceKind::Table(Arc::new(table.clone())), schema: columns };
-        let scan = LogicalPlanBuilder::scan("rows", Arc::new(source), None)?.build()?;
-        let computed = LogicalPlan::Projection(Projection::try_new(vec![expression.alias("value")], scan.into())?);
-        let expression = days::apply(computed, None, Dialect::BATON)?.expressions().remove(0).unalias();
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
         Ok((expression, LogicalPlanBuilder::from(rows)))
     }
@@ -261,14 +252,15 @@ impl Planner {
         })
     }
 
-    fn names<'a>(&'a self, zone: Option<Zone>, snapshot: Option<&'a dyn Snapshot>) -> NameResolver<'a> {
+    fn names<'a>(&'a self, calendar: Calendar, snapshot: Option<&'a dyn Snapshot>) -> NameResolver<'a> {
         let (library, options) = (&self.library, self.state.config_options());
         let relation_planners = [Arc::new(Relations::default()) as _, Arc::new(DruidRelations) as _];
         NameResolver {
             library,
             options,
+            expr_planners: [Arc::new(calendar) as _].into_iter().chain(library.planners.iter().cloned()).collect(),
             relation_planners,
-            zone,
+            zone: calendar.zone,
             snapshot,
             shows_draws: false,
             used: Default::default(),
@@ -309,17 +301,14 @@ impl Planner {
             Argument::Known(_) => None,
         });
         let kinds = given.chain(parsed.lifted.into_iter().chain([ColumnType::Timestamp]).map(Some));
-        let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
-        rewrite::apply(
-            &mut parsed.query,
-            &query.parameters,
-            now.map_or(Now::Slot(slots.len()), Now::Known),
-            query.dialect,
-        )?;
+        let slots: Vec<_> =
+            kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", typing::planned_type(kind), true)))).collect();
+        let calendar = Calendar { zone: query.zone, is_druids: query.dialect.is_druids };
+        rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known), calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
         let has_labels = from_clause::bracket(&mut parsed.query);
-        let mut names = NameResolver { shows_draws: parsed.names_draws, ..self.names(query.zone, Some(snapshot)) };
+        let mut names = NameResolver { shows_draws: parsed.names_draws, ..self.names(calendar, Some(snapshot)) };
         let mut tree = parsed.query;
         let logical = loop {
             let relations = Arc::new(Relations::default());
@@ -341,34 +330,20 @@ impl Planner {
         Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
     }
 
-    /// Checks a plan that is to be run, and resolves its types.
+    /// Checks a plan and resolves its types. Also gives the columns of the result as a client is shown them.
     fn analyze(&self, plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
-        self.resolve_types(days::apply(plan, zone, dialect)?, zone, dialect)
-    }
-
-    /// Resolves the types, and also gives the columns of the result as a client is shown them.
-    fn resolve_types(
-        &self,
-        plan: LogicalPlan,
-        zone: Option<Zone>,
-        dialect: Dialect,
-    ) -> Result<(LogicalPlan, SchemaRef)> {
-        let (plan, kinds) = self.lower(plan, zone, dialect)?;
-        let schema = result_schema(plan.schema(), kinds);
-        Ok((exact::expressions(plan, zone)?, schema))
-    }
-
-    /// Resolves the types, and then replaces those that are not stored: see [`nested::lower::lower`].
-    fn lower(&self, plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
         pitfalls::refuse_ranges(&plan)?;
-        conversions::refuse_quoted_numbers(&plan)?;
+        literals::refuse_quoted_numbers(&plan)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?)?)?;
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
-        let plan = whole_numbers::guard(plan, dialect)?;
-        nested::lower::lower(days::convert(plan, zone, dialect)?, zone, dialect)
+        let calendar = Calendar { zone, is_druids: dialect.is_druids };
+        let plan = typing::pass::convert(plan, dialect.is_summary)?;
+        let (plan, kinds) = typing::lower::lower(plan, calendar, dialect.is_summary)?;
+        let schema = result_schema(plan.schema(), kinds);
+        Ok((exact::expressions(plan, calendar)?, schema))
     }
 
     fn context(&self) -> OptimizerContext {
@@ -428,7 +403,7 @@ impl Planner {
                 // The optimizer joins the conditions of a subquery to those above it, which they then guard too.
                 let logical = with_guards(logical, false)?;
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_take_shortcuts)?;
-                let logical = exact::operators(crate::optimizer::guard_casts(logical)?, query.zone)?;
+                let logical = exact::operators(crate::optimizer::guard_casts(logical)?)?;
                 let direct = DirectProjection::of(&logical);
                 (logical, direct, regroups || may_need_guards)
             }

@@ -9,13 +9,14 @@ mod tuples;
 
 use crate::{
     Dialect, Parameter, bounds,
-    decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
     functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP, TYPED_CASE},
-    grammar, nested,
-    nested::dates::DATE_LABEL,
-    parse,
+    grammar, nested, parse,
     shape::Argument,
+    typing::{
+        Calendar,
+        decimals::{self, Neighbours},
+    },
     walk,
 };
 use baton_types::{Millis, Value};
@@ -105,13 +106,13 @@ pub enum Now {
 }
 
 /// Rewrites `tree` in place. Known parameters become literals, and the current time becomes what `now` says.
-pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, dialect: Dialect) -> Result<()> {
-    let mut rewriter = Rewriter { parameters, now, dialect, depth: 0, copied: 0 };
+pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, calendar: Calendar) -> Result<()> {
+    let mut rewriter = Rewriter { parameters, now, calendar, depth: 0, copied: 0 };
     // These come first, so that all later steps treat them as the plain literals of the same values.
     walk::visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr)))
         .break_value()
         .map_or(Ok(()), Err)?;
-    nested::syntax::apply(tree, dialect)?;
+    nested::syntax::apply(tree, if calendar.is_druids { Dialect::DRUID } else { Dialect::BATON })?;
     walk::visit_mut(tree, &mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
@@ -142,7 +143,7 @@ pub fn call_pi(tree: &mut impl VisitMut) {
 struct Rewriter<'a> {
     parameters: &'a [Argument],
     now: Now,
-    dialect: Dialect,
+    calendar: Calendar,
     depth: usize,
     /// The terms that macros have repeated.
     copied: usize,
@@ -168,6 +169,11 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let ast::NamedWindowExpr::WindowSpec(window) = window {
+                intervals::bare_offsets(window);
+            }
+        }
         flow(self.resolve_aliases_in_having(select))
     }
 
@@ -178,7 +184,7 @@ impl VisitorMut for Rewriter<'_> {
         tested(expr).into_iter().for_each(mark_pipes);
         flow(self.rewrite_tuples(expr))?;
         balance(expr);
-        flow(self.rewrite_intervals(expr))?;
+        Self::rewrite_intervals(expr);
         flow(self.rewrite_sketches(expr))?;
         // The sign is part of the literal, or the smallest long could not be written.
         if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = expr
@@ -229,7 +235,7 @@ impl Rewriter<'_> {
     fn like_pattern(&mut self, pattern: Expr, escape: Option<Box<Expr>>) -> Result<Box<Expr>> {
         Ok(Box::new(match escape {
             Some(escape) => self.expand("like_escape($1, $2)", [pattern, *escape])?,
-            None if !self.dialect.is_druids || text(&pattern).is_some_and(|it| !it.contains('\\')) => pattern,
+            None if !self.calendar.is_druids || text(&pattern).is_some_and(|it| !it.contains('\\')) => pattern,
             None => self.expand(r"replace($1, '\', '\\')", [pattern])?,
         }))
     }
@@ -264,7 +270,7 @@ impl Rewriter<'_> {
                 let expr = Box::new(self.cast(CastKind::Cast, *text, DataType::Text)?);
                 Ok(Expr::Trim { expr, trim_where, trim_what, trim_characters })
             }
-            // `conversions` makes a call of it, once the operands' types are known.
+            // `typing` makes a call of it, once the operands' types are known.
             Expr::BinaryOp { op: BinaryOperator::StringConcat | BinaryOperator::Custom(_), .. } => Ok(expr),
             Expr::BinaryOp { left, op, right } if let Some(operator) = patterns::Operator::of(&op) => {
                 self.search(*left, operator, *right)
@@ -284,9 +290,9 @@ impl Rewriter<'_> {
             }
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
-            Expr::Interval(interval) => intervals::spell_out(interval, 1),
-            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Expr::Interval(interval) = &**expr => {
-                intervals::spell_out(interval.clone(), -1)
+            Expr::Interval(interval) => self.typed_interval(interval, 1),
+            Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Some(interval) = intervals::bare(expr) => {
+                self.typed_interval(interval.clone(), -1)
             }
             Expr::UnaryOp { op: UnaryOperator::Minus, ref expr } if let Some(digits) = digits(expr) => {
                 self.rewrite(negated(digits))
@@ -365,7 +371,7 @@ impl Rewriter<'_> {
         })
     }
 
-    /// There are five types, and every other is read as the nearest. A date is a time at midnight.
+    /// There are six types, and every other is read as the nearest.
     fn cast(&mut self, kind: CastKind, value: Expr, to: DataType) -> Result<Expr> {
         let written = to.to_string();
         let name = written.split(['(', ' ']).next().unwrap_or_default().to_ascii_uppercase();
@@ -377,7 +383,8 @@ impl Rewriter<'_> {
             "TIMESTAMP" | "TIMESTAMPTZ" if value == string("epoch".into()) => {
                 return self.literal(&Parameter::Timestamp(0));
             }
-            "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" => "TIMESTAMP(3)",
+            "TIMESTAMP" | "TIMESTAMPTZ" => "TIMESTAMP(3)",
+            "DATE" => "DATE",
             // In `'1'::INTERVAL DAY` the parser takes the unit for an alias.
             "INTERVAL" if text(&value).is_some_and(|it| it.trim().parse::<f64>().is_ok()) => {
                 return Err(invalid("an interval needs a unit; write it like INTERVAL '2' HOUR"));
@@ -386,6 +393,11 @@ impl Rewriter<'_> {
                 let interval = self.expand("INTERVAL $1", [value])?;
                 return self.rewrite(interval);
             }
+            "INTERVAL" => {
+                return Err(unsupported(
+                    "only a string literal can be cast to INTERVAL, and without a unit after it; write n * INTERVAL '1' DAY",
+                ));
+            }
             _ => {
                 return Err(unsupported(format!(
                     "there is no type {to}; use BIGINT, DOUBLE, VARCHAR, BOOLEAN or TIMESTAMP"
@@ -393,14 +405,11 @@ impl Rewriter<'_> {
             }
         };
         let cast = if matches!(kind, CastKind::TryCast | CastKind::SafeCast) { "TRY_CAST" } else { "CAST" };
-        let form = match name.as_str() {
-            "DATE" => format!("named(date_trunc('day', {cast}($1 AS {nearest})), '{DATE_LABEL}')"),
-            _ => format!("named({cast}($1 AS {nearest}), '{cast} {nearest}')"),
-        };
+        let form = format!("named({cast}($1 AS {nearest}), '{cast} {nearest}')");
         let sizes = written
             .split(['(', ')'])
             .nth(1)
-            .filter(|_| !self.dialect.is_druids)
+            .filter(|_| !self.calendar.is_druids)
             .map(|it| it.split(',').collect::<Vec<_>>());
         let form = match (name.as_str(), nearest, sizes.as_deref()) {
             ("DECIMAL" | "NUMERIC", _, Some([_])) => format!("round({form}, 0)"),
@@ -431,6 +440,7 @@ impl Rewriter<'_> {
         let name = function.name.to_string().to_ascii_lowercase();
         if let Some(ast::WindowType::WindowSpec(window)) = &mut function.over {
             clauses::fix_frame(window);
+            intervals::bare_offsets(window);
         }
         let mut arguments = arguments(&mut function);
         match (name.as_str(), &mut arguments[..]) {

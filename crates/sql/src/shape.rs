@@ -6,12 +6,15 @@
 //! it gives up on any text where they might not.
 
 use crate::{
-    Dialect, Options, Parameter, conversions, days,
-    decimals::{self, Neighbours},
+    Dialect, Options, Parameter,
     functions::calendar,
     nested::literals::may_be_array,
+    typing::{
+        decimals::{self, Neighbours},
+        strings::STAND_INS,
+    },
 };
-use baton_types::{ColumnType, TIME, Value, Zone};
+use baton_types::{ColumnType, TIME, Value, Zone, time_text::day_with_foreign_offset};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
@@ -60,6 +63,11 @@ pub fn lifted_kind(placeholder: &str) -> Option<ColumnType> {
     TAGS.iter().find(|(tag, _)| *tag == placeholder).map(|(_, kind)| *kind)
 }
 
+/// Whether a string may stand for another day than that of its instant, so that the planner must see it.
+fn may_be_another_day(text: &str, zone: Option<Zone>) -> bool {
+    day_with_foreign_offset(text, zone).is_some()
+}
+
 /// The bytes of a query together with those of its string parameters.
 pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
     sql.len() + parameters.iter().map(Parameter::text_bytes).sum::<usize>()
@@ -79,13 +87,13 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         Some(ColumnType::Timestamp) => Argument::Slot(Some(ColumnType::Timestamp)),
         _ if matches!(parameter, Parameter::FineTime(_)) => Argument::TimeText,
         _ if lexer.inspected.contains(&place) => Argument::Known(parameter.clone()),
-        _ if matches!(parameter, Parameter::Value(Value::Long(it)) if conversions::STAND_INS.contains(it)) => {
+        _ if matches!(parameter, Parameter::Value(Value::Long(it)) if STAND_INS.contains(it)) => {
             Argument::Known(parameter.clone())
         }
         _ if matches!(parameter, Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it) || it.is_nan()) => {
             Argument::Known(parameter.clone())
         }
-        _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it) || days::is_in_doubt(it, zone)) => {
+        _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it) || may_be_another_day(it, zone)) => {
             Argument::Known(parameter.clone())
         }
         Some(kind) if lift == Lift::Values => Argument::Slot(Some(kind)),
@@ -269,7 +277,7 @@ impl Lexer<'_> {
                 }
                 return;
             }
-            _ if quoted.is_some_and(|it| days::is_in_doubt(it, self.zone)) => return,
+            _ if quoted.is_some_and(|it| may_be_another_day(it, self.zone)) => return,
             (PreviousToken::Date(word), _) if quoted.is_some() => {
                 self.replace(word, start, "CAST(");
                 self.literal(start, end, PreviousToken::Open, PreviousToken::TimeParser, true);
@@ -286,7 +294,7 @@ impl Lexer<'_> {
         if let Some(text) = quoted {
             self.lift(start, end, Value::String(text.replace("''", "'")), ColumnType::String);
         } else if let Ok(long) = text.parse() {
-            if !conversions::STAND_INS.contains(&long) {
+            if !STAND_INS.contains(&long) {
                 self.lift(start, end, Value::Long(long), ColumnType::Long);
             }
         } else if let (true, Ok(double)) = (text.contains('.'), text.parse())

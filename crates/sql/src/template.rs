@@ -10,8 +10,9 @@ use crate::{
     values,
 };
 use baton_types::{
-    ColumnType, Grain, Interval, Intervals, Millis, TIME, TableScan, Value, json,
+    ColumnType, Grain, Interval, Intervals, Millis, TIME, TableScan, Value, Zone, json,
     scan::{Expr, Filter, Scan},
+    time::DAY,
 };
 use datafusion::error::Result;
 use std::{
@@ -274,22 +275,40 @@ fn times(filter: &Filter) -> Option<(Intervals, bool)> {
     }
 }
 
-/// If `value` is the start of the row's time bucket, returns the buckets' grain and the milliseconds in one unit of
-/// `value`.
-fn grain(value: &Expr) -> Option<(Grain, Millis)> {
+/// How a value counts time.
+#[derive(Clone, Copy)]
+enum Scale {
+    /// In units of so many milliseconds since 1970.
+    Units(Millis),
+    /// As the date in this zone.
+    Dates(Zone),
+}
+
+/// If `value` is the start of the row's time bucket, returns the buckets' grain and how `value` counts.
+fn grain(value: &Expr) -> Option<(Grain, Scale)> {
     match value {
-        Expr::Column(column) if column.name == TIME => Some((Grain::every(1), 1)),
-        Expr::TimeFloor(grain) => Some((grain.clone(), 1)),
-        _ => buckets::floor_since_1970(value).map(|(grain, unit)| (grain.clone(), unit)),
+        Expr::Column(column) if column.name == TIME => Some((Grain::every(1), Scale::Units(1))),
+        Expr::TimeFloor(grain) => Some((grain.clone(), Scale::Units(1))),
+        Expr::Call(call) if call.name == time::CALENDAR_DAY => {
+            let days = Grain { zone: call.zone, ..Grain::every(DAY) };
+            (call.arguments == [Expr::TimeFloor(days.clone())]).then_some((days, Scale::Dates(call.zone?)))
+        }
+        _ => buckets::floor_since_1970(value).map(|(grain, unit)| (grain.clone(), Scale::Units(unit))),
     }
 }
 
 /// The times whose floor lies between the bounds. Floors never decrease, so that is one interval.
-fn span((grain, unit): &(Grain, Millis), from: Bound<&Value>, to: Bound<&Value>) -> Option<Interval> {
+fn span((grain, scale): &(Grain, Scale), from: Bound<&Value>, to: Bound<&Value>) -> Option<Interval> {
     let Interval { from: first, to: end } = Interval::ALL;
     let reaching = |value: &Value, more: i64| {
         let Value::Long(count) = value else { return None };
-        let time = count.saturating_mul(*unit).saturating_add(more);
+        let time = match scale {
+            Scale::Units(unit) => count.saturating_mul(*unit).saturating_add(more),
+            Scale::Dates(zone) => {
+                let wall = count.saturating_add(more).clamp(first - DAY, end + DAY);
+                grain.floor(zone.instant(time::ceil(Grain::every(DAY).bucket(wall), wall)))
+            }
+        };
         Some(if time <= grain.floor(first) { first } else { time::ceil(grain.bucket(time.min(end)), time.min(end)) })
     };
     let edge = |bound, unbounded, past_included: i64| match bound {

@@ -1,6 +1,6 @@
 //! Conversions between Baton's stored types and values and those of Arrow and DataFusion.
 
-use crate::{Parameter, decimals::Neighbours, functions::calendar::read_time};
+use crate::{Parameter, functions::calendar::read_time, typing::decimals::Neighbours};
 use baton_types::{ColumnType, Value, Zone};
 use datafusion::{
     arrow::{

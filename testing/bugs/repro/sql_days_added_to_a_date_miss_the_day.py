@@ -57,9 +57,9 @@ def main():
                 reply = c.sql(query, time_zone=zone)[1]
                 promised("rows" in reply, f"in {zone}, {query} got {reply}")
                 promised(reply["rows"] == wanted, f"in {zone}, {query} differs: {[it for it in zip(reply['rows'], wanted) if it[0] != it[1]][:2]}")
-        # For a time, a day is still 24 hours.
-        query = "SELECT EXTRACT(HOUR FROM d::timestamp + INTERVAL '7' DAY) FROM t WHERE d = '2024-03-05'"
-        promised(c.rows(query, time_zone="America/New_York") == [[1]], f"{query} does not count 24 hours")
+        # A time's days go by the calendar too, and its hours do not.
+        query = "SELECT EXTRACT(HOUR FROM d::timestamp + INTERVAL '7' DAY), EXTRACT(HOUR FROM d::timestamp + INTERVAL '168' HOUR) FROM t WHERE d = '2024-03-05'"
+        promised(c.rows(query, time_zone="America/New_York") == [[0, 1]], f"{query} does not tell days from hours")
 
 
 run(main)

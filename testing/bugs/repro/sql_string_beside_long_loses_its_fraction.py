@@ -3,13 +3,13 @@
 
 Promise: README, never silently wrong.
 Cause: sql/src/conversions.rs read the string as a long without its fraction, unless it could be followed back to `JSON_VALUE`. Each such reading repeated the string.
-Right: the number with its fraction, or a refusal. Whole numbers keep all their digits. A plain string is cut, as docs/reference/sql.md says.
+Right: the number with its fraction, or a refusal. Whole numbers keep all their digits. A plain column's string is cut, as docs/reference/sql.md says.
 """
 from _sql import *
 
 PRICE, ID = "JSON_VALUE(j, '$.price')", 2**53 + 1
 STRINGS = [f"COALESCE({PRICE}, s)", f"GREATEST({PRICE}, s)", f"TRIM({PRICE})", f"{PRICE} || ''", f"(SELECT MAX(TRIM({PRICE})) FROM t)", f"ARRAY[{PRICE}][1]"]
-PLAIN = ["s", "'19.99'", "(SELECT MAX(s) FROM t)", "tags[1]"]
+PLAIN = ["s", "(SELECT MAX(s) FROM t)", "tags[1]"]
 FORMS = {"{} * n": 19.99 * 3, "n + {}": 22.99, "{} - 1": 18.99, "{} / 2": 9.995, "MOD({}, n)": 19.99 % 3}
 
 
@@ -23,6 +23,7 @@ def main():
                 right_or_refused(c, f"SELECT {form.format(f'({string})')} FROM t", [[number]])
         for string in PLAIN:
             right(c, f"SELECT {string} * n, {string} + 1, {PRICE} FROM t WHERE {PRICE} > 1", [[57, 20, "19.99"]])
+        right(c, f"SELECT '19.99' * n, '19.99' + 1, {PRICE} FROM t WHERE {PRICE} > 1", [[19.99 * 3, 20.99, "19.99"]])
         right_or_refused(c, f"SELECT COUNT(*) FROM t WHERE TRIM({PRICE}) * n > 58", [[1]])
         right_or_refused(c, f"SELECT p * n FROM (SELECT LOWER({PRICE}) AS p, n FROM t GROUP BY ROLLUP(1, 2)) WHERE n = 3", [[19.99 * 3]])
         right(c, "SELECT id + n, id % 10, ('x' || s) + 1 FROM t", [[ID + 3, ID % 10, None]])

@@ -9,7 +9,10 @@ use super::{
 };
 use crate::{ApiError, Code};
 use baton_pg_catalog::{Category, Type, arrays};
-use baton_sql::{Parameter, pg_catalog::own_type};
+use baton_sql::{
+    Parameter,
+    pg_catalog::{own_type, parameter_type},
+};
 use baton_types::{Value, Zone, time::DAY};
 use bytes::Buf;
 use chrono::{DateTime, TimeDelta};
@@ -54,7 +57,7 @@ impl Argument {
             return Ok(if kind.is_array() {
                 Self::NullArray(kind)
             } else {
-                Self::One(Parameter::null(own_type(kind)))
+                Self::One(Parameter::null(parameter_type(kind)))
             });
         };
         let reader = Reader { kind: kind.element(), is_binary, zone };

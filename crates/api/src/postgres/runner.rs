@@ -11,7 +11,7 @@ use baton_broker::{Answer, Stale};
 use baton_pg_catalog::Type;
 use baton_sql::{
     Description, Parameter, Rows,
-    pg_catalog::{Findings, Question, own_type},
+    pg_catalog::{Findings, Question, parameter_type},
 };
 use baton_types::in_flight::Reservation;
 use std::{
@@ -104,7 +104,7 @@ impl Runner {
                 long_quantities: Default::default(),
             },
             None => {
-                let kinds: Vec<_> = known.iter().map(|kind| kind.map(|it| own_type(it.element()))).collect();
+                let kinds: Vec<_> = known.iter().map(|kind| kind.map(|it| parameter_type(it.element()))).collect();
                 let describe = |snapshot| self.service.engine.describe(&text, &kinds, snapshot);
                 self.service.run(&self.query(&text), describe).await?.value
             }

@@ -90,7 +90,7 @@ class Postgres(unittest.TestCase):
                     self.assertEqual(self.connection.execute(sql, values, binary=binary, prepare=prepare).fetchone(), values)
                 others = (decimal.Decimal("-12345.5"), moment.date(), moment.replace(tzinfo=None))
                 row = self.connection.execute(f"SELECT {mark}, {mark}, {mark}", others, binary=binary).fetchone()
-                self.assertEqual(row, (-12345.5, datetime.datetime(1999, 3, 9, tzinfo=UTC), moment))
+                self.assertEqual(row, (-12345.5, datetime.date(1999, 3, 9), moment))
 
     def test_arrays_and_json(self):
         sql = "SELECT ARRAY_CONCAT(ARRAY[site], %s), ARRAY_OVERLAP(ARRAY[site], %s), ARRAY_APPEND(%s, 3), PARSE_JSON(%s) FROM visits WHERE site = 'a.com' LIMIT 1"

@@ -1,8 +1,8 @@
 //! Reading times, zones and periods, and moving through the calendar.
 
 use crate::{
-    durations::NANOS_PER_MILLI,
     error::{classify, invalid, unsupported},
+    typing::intervals::NANOS_PER_MILLI,
 };
 pub use baton_types::time_text::{parse_time, read_time};
 use baton_types::{
@@ -86,11 +86,12 @@ pub fn local(time: Millis, zone: Option<Zone>) -> Result<DateTime<FixedOffset>> 
     zone.unwrap_or_default().local(time).ok_or_else(out_of_range)
 }
 
-/// Whether the zone has moved west across the date line, and so lacks a whole day, as Samoa does.
-pub fn has_skipped_a_day(zone: Zone) -> bool {
-    // No zone has crossed the line twice in ten years, nor before 1800.
-    let offset = |decade: i64| zone.offset(decade * 3_652 * DAY);
-    (-17..10).any(|decade| offset(decade + 1) - offset(decade) > DAY / 2)
+/// What the zone's clocks show at `time`, as a time in UTC. A day starts at midnight even if the clocks skip that.
+pub fn wall_time(time: Millis, zone: Option<Zone>) -> Millis {
+    let Some(zone) = zone else { return time };
+    let wall = zone.wall(time);
+    let midnight = wall - wall.rem_euclid(DAY);
+    if zone.wall(time - 1) < midnight { midnight } else { wall }
 }
 
 fn unaligned_months() -> DataFusionError {

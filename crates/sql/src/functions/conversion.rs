@@ -1,7 +1,7 @@
-//! Strings read as numbers and booleans, for [`crate::conversions`] and for `CAST`.
+//! Strings read as numbers and booleans, for [`crate::typing::strings`] and for `CAST`.
 
 use super::scalar::{Call, Definition, define};
-use crate::{decimals::Neighbours, error::invalid};
+use crate::{error::invalid, typing::decimals::Neighbours};
 use baton_types::{
     ColumnType::{Boolean, Double, Long, String as Text},
     Value,
@@ -25,6 +25,8 @@ pub const EXACT_TOTAL: &str = "exact_total";
 pub const EXACT_SUM: &str = "exact_double_sum";
 pub const EXACT_DIFFERENCE: &str = "exact_double_difference";
 pub const EXACT_PRODUCT: &str = "exact_double_product";
+/// Gives null for a string that is not a finite number. See [`crate::typing::copies`].
+pub const TEXT_TO_DOUBLE: &str = "text_to_double";
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
 
@@ -62,6 +64,7 @@ pub const FUNCTIONS: &[Definition] =
         define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| {
             Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))
         }),
+        define(TEXT_TO_DOUBLE, &[Text], 1..=1, Double, |c| Ok(number(c.text(0)).map_or(Value::Null, Value::Double))),
         define(TRY_TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
             Ok(boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
         }),

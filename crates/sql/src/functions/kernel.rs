@@ -32,7 +32,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null fold_case logarithm \
-    digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key";
+    digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key first_known text_to_double";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;

@@ -24,10 +24,13 @@ pub use regexp::REPLACE_ANY_GROUP;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::{EMPTY_TO_NULL, FOLD_CASE, GROWING};
 
-use crate::{conversions, error::unsupported, estimate::marks::MARKS};
+use crate::{error::unsupported, estimate::marks::MARKS};
 use baton_types::Zone;
 use datafusion::{
-    arrow::datatypes::DataType,
+    arrow::{
+        compute::{is_not_null, kernels::zip::zip},
+        datatypes::DataType,
+    },
     common::ScalarValue,
     error::Result,
     execution::SessionStateDefaults,
@@ -59,10 +62,13 @@ pub const WHOLE: [&str; 4] = ["floor", "ceil", "round", "trunc"];
 /// DataFusion leaves casts and brackets out of names, and so would mistake `SUM(x)` for `SUM(CAST(x AS DOUBLE))`. A call of
 /// this keeps the names apart until they are fixed.
 pub const NAMED: &str = "named";
-/// DataFusion shows a call to [`conversions`] as it is planned, but not a `CASE`. So a `CASE` is put into a call of this.
+/// DataFusion shows a call to [`crate::typing::operands`] as it is planned, but not a `CASE` or an interval. So those are put
+/// into a call of this.
 pub const TYPED_CASE: &str = "typed_case";
+/// Like `COALESCE`, but it computes all its arguments. See [`crate::typing::copies`].
+pub const FIRST_KNOWN: &str = "first_known";
 
-/// The functions that do not depend on a query's time zone, by name and alias, and our extensions of DataFusion's
+/// The functions that do not depend on a query's time zone, by name and alias, and the extensions of DataFusion's
 /// planner. The functions that we define row by row are found with [`scalar()`].
 pub struct Library {
     pub scalars: BTreeMap<String, Arc<ScalarUDF>>,
@@ -91,14 +97,14 @@ impl Library {
             Arc::new(ScalarUDF::from(FirstArgument(name, Signature::any(arguments, Volatility::Immutable))))
         };
         let labels = MARKS.iter().map(|(name, _)| (*name, 1)).chain([(NAMED, 2), (TYPED_CASE, 1)]).map(first);
+        let first_known = Arc::new(ScalarUDF::from(FirstKnown(Signature::user_defined(Volatility::Immutable))));
         let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
-        let operands: Arc<dyn ExprPlanner> = Arc::new(conversions::Operands);
         Self {
-            scalars: by_name!(scalars.chain(rounding::functions()).chain(labels)),
+            scalars: by_name!(scalars.chain(rounding::functions()).chain(labels).chain([first_known])),
             aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
-            planners: [operands].into_iter().chain(SessionStateDefaults::default_expr_planners()).collect(),
+            planners: SessionStateDefaults::default_expr_planners(),
         }
     }
 }
@@ -211,6 +217,36 @@ impl ScalarUDFImpl for FirstArgument {
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         Ok(call.args.swap_remove(0))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct FirstKnown(Signature);
+
+impl ScalarUDFImpl for FirstKnown {
+    fn name(&self) -> &str {
+        FIRST_KNOWN
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn coerce_types(&self, given: &[DataType]) -> Result<Vec<DataType>> {
+        match given {
+            [first, others @ ..] if others.iter().all(|it| it == first) => Ok(given.to_vec()),
+            _ => Err(unsupported("FIRST_KNOWN takes values of one type; use COALESCE")),
+        }
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments.first().cloned().unwrap_or(DataType::Null))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let columns = ColumnarValue::values_to_arrays(&call.args)?;
+        let known = columns[1..].iter().try_fold(columns[0].clone(), |it, next| zip(&is_not_null(&it)?, &it, next));
+        Ok(ColumnarValue::Array(known?))
     }
 }
 

@@ -7,7 +7,7 @@ use super::{
 use crate::error::{carry, invalid, unsupported};
 use baton_types::{
     ColumnType::{Long, String as Text, Timestamp},
-    Grain, Interval, Millis, Value,
+    Grain, Interval, Millis, Value, Zone,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
     time_text::{OffsetDay, Pattern, day_with_foreign_offset},
 };
@@ -32,6 +32,19 @@ pub const CALENDAR_DAY: &str = "calendar_day";
 pub const WRITTEN_DAY: &str = "written_day";
 /// Does so only for the text of a midnight.
 pub const WRITTEN_MIDNIGHT: &str = "written_midnight";
+/// See [`calendar::wall_time`].
+pub const WALL_TIME: &str = "wall_time";
+/// Like [`WALL_TIME`], but it refuses a time that the clocks have shown before, and so keeps the order of times.
+pub const WALL_ORDER: &str = "wall_order";
+/// The reverse of [`WALL_TIME`]. It refuses a day that the zone has skipped.
+pub const ZONED_TIME: &str = "zoned_time";
+/// The functions whose days have 24 hours in any zone, each with the one that follows the calendar of the query's zone instead.
+pub const BY_CALENDAR_DAYS: [(&str, &str); 4] = [
+    ("timestampadd", "calendar_add"),
+    ("timestampdiff", "calendar_diff"),
+    ("date_bin", "calendar_bin"),
+    ("time_bucket", "calendar_bucket"),
+];
 
 /// Monday, 3 January 2000, from which TimescaleDB counts its buckets.
 const TIME_BUCKET_ORIGIN: Millis = 10_959 * DAY;
@@ -47,10 +60,10 @@ pub const FUNCTIONS: &[Definition] = &[
         Ok(Value::Long(unit_grain(c)?.floor(c.time(1)?)))
     }),
     define("date_bin", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
-        Ok(Value::Long(stride_grain(c, 0)?.floor(c.time(1)?)))
+        Ok(Value::Long(stride_grain(c, 0, None)?.floor(c.time(1)?)))
     }),
     define("time_bucket", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
-        Ok(Value::Long(stride_grain(c, TIME_BUCKET_ORIGIN)?.floor(c.time(1)?)))
+        Ok(Value::Long(stride_grain(c, TIME_BUCKET_ORIGIN, None)?.floor(c.time(1)?)))
     }),
     define("date_ceil", &[Text, Timestamp, Text], 2..=3, Timestamp, |c| {
         Ok(Value::Long(ceil(unit_grain(c)?.bucket(c.time(1)?), c.time(1)?)))
@@ -67,6 +80,26 @@ pub const FUNCTIONS: &[Definition] = &[
         let length = Length { months: c.long(1), millis: c.long(2), ..Length::default() };
         length.add_to(c.time(0)?, 1, c.query_zone()).map(Value::Long)
     }),
+    define("calendar_shift", &[Timestamp, Long], 4..=4, Timestamp, |c| {
+        let length = Length { months: c.long(1), days: c.long(2), millis: c.long(3), weeks: 0 };
+        length.add_to(c.time(0)?, 1, c.query_zone()).map(Value::Long)
+    }),
+    define("calendar_add", &[Text, Long, Timestamp], 3..=3, Timestamp, |c| {
+        c.parsed(0, Length::unit)?.add_to(c.time(2)?, c.long(1), c.query_zone()).map(Value::Long)
+    }),
+    define("calendar_diff", &[Text, Timestamp, Timestamp], 3..=3, Long, |c| match c.parsed(0, Length::unit)?.days {
+        0 => difference(c),
+        days => Ok(Value::Long((wall_time(c, 2)? - wall_time(c, 1)?) / (days * DAY))),
+    }),
+    define("calendar_bin", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
+        Ok(Value::Long(stride_grain(c, 0, c.query_zone())?.floor(c.time(1)?)))
+    }),
+    define("calendar_bucket", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
+        Ok(Value::Long(stride_grain(c, TIME_BUCKET_ORIGIN, c.query_zone())?.floor(c.time(1)?)))
+    }),
+    define(WALL_TIME, &[Timestamp], 1..=1, Timestamp, |c| wall_time(c, 0).map(Value::Long)),
+    define(WALL_ORDER, &[Timestamp], 1..=1, Timestamp, wall_order),
+    define(ZONED_TIME, &[Timestamp], 1..=1, Timestamp, zoned_time),
     define(CALENDAR_DAY, &[Timestamp], 1..=1, Timestamp, calendar_day),
     define(WRITTEN_DAY, &[Text], 1..=1, Text, |c| Ok(written_day(c, |_| true))),
     define(WRITTEN_MIDNIGHT, &[Text], 1..=1, Text, |c| Ok(written_day(c, |it| it.is_midnight))),
@@ -114,11 +147,35 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
 ];
 
+fn wall_time(call: &Call, place: usize) -> Result<Millis> {
+    Ok(calendar::wall_time(call.time(place)?, call.query_zone()))
+}
+
+fn wall_order(call: &Call) -> Result<Value> {
+    let (time, zone) = (call.time(0)?, call.query_zone().unwrap_or_default());
+    if zone.instant(zone.wall(time)) != time {
+        return Err(unsupported(
+            "a RANGE of days or months cannot order an hour that the zone's clocks repeat; \
+            write the RANGE in hours, or order by DATE_TRUNC('day', t)",
+        ));
+    }
+    wall_time(call, 0).map(Value::Long)
+}
+
+fn zoned_time(call: &Call) -> Result<Value> {
+    let (wall, zone) = (call.time(0)?, call.query_zone().unwrap_or_default());
+    let time = zone.instant(wall);
+    if zone.wall(time) - wall >= DAY {
+        return Err(invalid(format!("the query's zone has skipped {}", calendar::local(wall, None)?.date_naive())));
+    }
+    Ok(Value::Long(time))
+}
+
 fn calendar_day(call: &Call) -> Result<Value> {
     let (time, zone) = (call.time(0)?, call.query_zone());
     let date = calendar::local(time, zone)?.date_naive();
     if calendar::local(time - 1, zone)?.date_naive() == date {
-        return Err(unsupported("in a time zone, a RANGE of months needs whole days; order by DATE_TRUNC('day', t)"));
+        return Err(unsupported("CALENDAR_DAY takes the start of a day; use CAST(t AS DATE)"));
     }
     Ok(Value::Long(date.and_time(NaiveTime::MIN).and_utc().timestamp_millis()))
 }
@@ -150,11 +207,13 @@ fn unit_grain(call: &Call) -> Result<Grain> {
     call.parsed(0, Length::unit)?.grain(None, call.zone(2)?)
 }
 
-/// PostgreSQL's buckets, which are all equally long whatever the zone. Months are counted from January.
-fn stride_grain(call: &Call, default_origin: Millis) -> Result<Grain> {
+/// PostgreSQL's buckets. Those of whole days or months are cut in `zone`, and all others are equally long. Months are counted
+/// from January. `default_origin` is on the wall clock.
+fn stride_grain(call: &Call, default_origin: Millis, zone: Option<Zone>) -> Result<Grain> {
     let stride = *call.parsed(0, Length::in_words)?;
-    let origin = call.optional_long(2).map(|_| call.time(2)).transpose()?;
-    stride.grain(origin.or(stride.fixed().map(|_| default_origin)), None)
+    let zone = zone.filter(|_| stride.millis == 0);
+    let origin = call.optional_long(2).map(|_| call.time(2)).transpose()?.map(|it| calendar::wall_time(it, zone));
+    Ok(Grain { zone, ..stride.grain(origin.or(stride.fixed().map(|_| default_origin)), None)? })
 }
 
 /// The first start of a bucket at or after `time`, which is in `bucket`.
@@ -221,8 +280,10 @@ pub fn effect(name: &str, call: &Call) -> Option<(usize, Effect)> {
             Buckets::Months { days, .. } => (0, Effect::Within(days)),
         },
         "date_trunc" => (1, Effect::Floor(unit_grain(call).ok()?)),
-        "date_bin" => (1, Effect::Floor(stride_grain(call, 0).ok()?)),
-        "time_bucket" => (1, Effect::Floor(stride_grain(call, TIME_BUCKET_ORIGIN).ok()?)),
+        "date_bin" => (1, Effect::Floor(stride_grain(call, 0, None).ok()?)),
+        "time_bucket" => (1, Effect::Floor(stride_grain(call, TIME_BUCKET_ORIGIN, None).ok()?)),
+        "calendar_bin" => (1, Effect::Floor(stride_grain(call, 0, call.query_zone()).ok()?)),
+        "calendar_bucket" => (1, Effect::Floor(stride_grain(call, TIME_BUCKET_ORIGIN, call.query_zone()).ok()?)),
         "time_extract" => (0, within(field(call.text(1)).ok()?.1, call.zone(2).ok()?)),
         "time_format" => (0, within(Pattern::parse(call.optional_text(1)?).ok()?.finest(), call.zone(2).ok()?)),
         "time_shift" if call.zone(3).ok()?.is_none() => {

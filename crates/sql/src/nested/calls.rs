@@ -2,12 +2,14 @@
 //! canonical text.
 
 use super::{
-    JSON, element_of, has_json, is_nested, list_of, lists,
+    equality::has_json,
+    lists,
     typed::{Typed, as_element, call, common_element, element_name},
 };
 use crate::{
     error::{invalid, unsupported},
     functions::conversion::EXACT_ELEMENTS,
+    typing::{JSON, element_of, is_nested, list_of},
 };
 use baton_types::json::{self, Path};
 use datafusion::{
@@ -20,7 +22,7 @@ use datafusion::{
 };
 use std::{any::Any, sync::Arc};
 
-/// Calls that only [`super::syntax`], [`super::equality`], [`super::lower`] and [`crate::whole_numbers`] write.
+/// Calls that only [`super::syntax`], [`super::equality`] and [`crate::typing`] write.
 pub const MAKE_ARRAY: &str = "make_array";
 pub const CAST_TO_ARRAY: &str = "cast_to_array";
 pub const TRY_CAST_TO_ARRAY: &str = "try_cast_to_array";

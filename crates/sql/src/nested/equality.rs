@@ -1,13 +1,15 @@
 //! Makes all that compares, groups or sorts JSON values go by their [`equality key`](baton_types::json::equality_key), in
 //! which `1` and `1.0` are the same. The values themselves keep their text.
 
-use super::{
-    calls::{self, EQUALITY_KEY, OF_GROUP, TO_JSON_STRING, TypedFunction, typed_call},
-    has_json,
+use super::calls::{self, EQUALITY_KEY, OF_GROUP, TO_JSON_STRING, TypedFunction, typed_call};
+use crate::{
+    functions::APPROX_DISTINCT,
+    pushdown::project_as,
+    typing::{JSON, element_of, map_keeping_names},
 };
-use crate::{functions::APPROX_DISTINCT, pushdown::project_as};
 use baton_types::json;
 use datafusion::{
+    arrow::datatypes::DataType,
     common::{
         DFSchema, ScalarValue,
         tree_node::{Transformed, TreeNode},
@@ -16,7 +18,6 @@ use datafusion::{
     functions_aggregate::expr_fn::min,
     logical_expr::{
         Aggregate, BinaryExpr, Case, Distinct, Expr, ExprSchemable, JoinConstraint, LogicalPlan, Operator, Subquery,
-        expr_rewriter::NamePreserver,
         lit,
         utils::{grouping_set_to_exprlist, merge_schema},
         when,
@@ -29,7 +30,7 @@ const GROUP_TEXT: &str = "(text of key ";
 
 /// Rewrites the comparisons and the orders of one node.
 pub fn compare(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
+    let schema = merge_schema(&node.inputs());
     match &mut node {
         // `INTERSECT` and `EXCEPT` are joins by now. The two sides may have columns of the same name.
         LogicalPlan::Join(join) => {
@@ -42,14 +43,7 @@ pub fn compare(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         LogicalPlan::Sort(sort) => _ = to_keys(sort.expr.iter_mut().map(|it| &mut it.expr), &schema),
         _ => {}
     }
-    let rewrite = |expr: Expr| {
-        let (name, keyed) = (names.save(&expr), expr.transform_up(|term| compare_keys(term, &schema))?);
-        Ok(if keyed.transformed { keyed.update_data(|expr| name.restore(expr)) } else { keyed })
-    };
-    let rewritten = node.map_expressions(|expr| match expr {
-        Expr::GroupingSet(_) => expr.map_children(rewrite),
-        _ => rewrite(expr),
-    });
+    let rewritten = map_keeping_names(node, &mut |expr| expr.transform_up(|term| compare_keys(term, &schema)));
     Ok(Transformed::yes(rewritten?.data))
 }
 
@@ -100,6 +94,11 @@ fn compare_keys(mut term: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> 
     }
     is_changed |= to_keys(compared, schema);
     Ok(Transformed::new_transformed(term, is_changed))
+}
+
+/// Whether it is JSON, or an array of that.
+pub fn has_json(kind: &DataType) -> bool {
+    *kind == JSON || element_of(kind).is_some_and(has_json)
 }
 
 fn holds_json(value: &Expr, schema: &DFSchema) -> bool {

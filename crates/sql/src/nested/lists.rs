@@ -1,6 +1,7 @@
 //! Conversions between canonical text and Arrow's lists, which DataFusion's `UNNEST` takes and its `ARRAY_AGG` returns.
 
-use super::{element_of, is_nested, list_of, typed::as_element};
+use super::typed::as_element;
+use crate::typing::{element_of, is_nested, list_of};
 use crate::{
     error::{invalid, spend},
     functions::array_text,

@@ -1,6 +1,7 @@
 //! PostgreSQL's way to write an array as a string, such as `'{a,"b c"}'`. Its drivers send lists so, often without a type.
 
-use super::{element_of, list_of, typed::Typed};
+use super::typed::Typed;
+use crate::typing::{element_of, list_of};
 use baton_pg_catalog::arrays;
 use baton_types::{Value, json};
 use datafusion::{arrow::datatypes::DataType, logical_expr::lit};

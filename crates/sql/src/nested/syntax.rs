@@ -12,8 +12,9 @@ use crate::{
         NAMED,
         json::{TIME_TEXT, unsupported_path},
     },
-    origins::READ_DOUBLE,
-    parse, walk,
+    parse,
+    typing::subtypes::READ_DOUBLE,
+    walk,
 };
 use baton_types::json;
 use datafusion::{

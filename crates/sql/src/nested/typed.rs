@@ -1,7 +1,10 @@
 //! A lowered expression together with the type that it had, and conversions between such types.
 
-use super::{JSON, element_of, is_nested, list_of, lowered_type, shown_kind};
-use crate::{functions, values};
+use crate::{
+    functions,
+    typing::{JSON, Type, element_of, is_nested, list_of, lowered_type, shown_kind},
+    values,
+};
 use baton_types::{ColumnType, json};
 use datafusion::{
     arrow::datatypes::DataType,
@@ -26,7 +29,7 @@ pub fn call(name: &str, arguments: impl Into<Vec<Expr>>) -> Expr {
 pub fn as_element(kind: &DataType) -> DataType {
     match values::nearest_kind(kind) {
         _ if kind.is_null() || is_nested(kind) => kind.clone(),
-        _ if crate::durations::is_duration(kind) => DataType::Int64,
+        _ if Type::of(kind).is_interval() => DataType::Int64,
         ColumnType::Timestamp => DataType::Int64,
         scalar => scalar.arrow(),
     }

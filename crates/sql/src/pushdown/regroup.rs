@@ -5,8 +5,8 @@
 //! asks for. In the second step DataFusion groups the finer groups again.
 
 use super::{OperatorChain, Translator, aggregate, column, place_in, project_as, translate};
-use crate::durations;
 use crate::functions::{self, APPROX_DISTINCT};
+use crate::typing::Type;
 use baton_types::{
     ColumnType, json,
     scan::{self, Filter, Function},
@@ -46,7 +46,7 @@ pub fn in_two_steps(aggregate: &Aggregate, scan_number: usize) -> Result<Option<
     // A duration cannot be weighted by a count of rows.
     let adds_durations = |call: &Expr| {
         matches!(call.clone().unalias(), Expr::AggregateFunction(it) if ["sum", "avg"].contains(&it.func.name()))
-            && call.get_type(aggregate.input.schema()).is_ok_and(|kind| durations::is_duration(&kind))
+            && Type::of_expr(call, aggregate.input.schema()).is_interval()
     };
     if aggregate.aggr_expr.iter().any(adds_durations) {
         return Ok(None);

@@ -2,16 +2,22 @@
 
 use super::{Rewriter, string, take};
 use crate::{
-    durations::{self, NANOS_PER_MILLI, period},
     error::{invalid, unsupported},
-    functions::calendar::Length,
+    functions::{TYPED_CASE, calendar::Length},
+    grammar,
+    typing::intervals::{NANOS_PER_MILLI, in_words, round_to_micros},
 };
 use baton_types::time::DAY;
 use datafusion::{
     arrow::datatypes::IntervalMonthDayNano,
     error::Result,
-    sql::sqlparser::ast::{self, BinaryOperator, CeilFloorKind, DateTimeField, Expr, Interval, UnaryOperator},
+    sql::sqlparser::ast::{
+        self, BinaryOperator, CeilFloorKind, DateTimeField, Expr, FunctionArg, FunctionArgExpr, Interval,
+        UnaryOperator,
+        WindowFrameBound::{Following, Preceding},
+    },
 };
+use std::mem;
 
 /// The fields that a range such as `DAY TO SECOND` can span, each with the character that is written before it.
 const FIELD_RUNS: [&[(&str, char)]; 2] =
@@ -22,16 +28,7 @@ const MAX_FIELD_MILLIS: f64 = 1e15;
 
 impl Rewriter<'_> {
     /// Must run before the operands of `expr` are rewritten, while an interval is still as the query wrote it.
-    pub(super) fn rewrite_intervals(&mut self, expr: &mut Expr) -> Result<()> {
-        // A multiple that is added to a time has been taken apart with its sum. Any other becomes a difference of times.
-        if let Some((count, length)) = take_multiple(expr)? {
-            if length.months != 0 {
-                return Err(durations::no_fixed_length());
-            }
-            let form = "time_shift(millis_to_timestamp(0), $1, $2) - millis_to_timestamp(0)";
-            let period = self.period(length, 1)?;
-            *expr = Expr::Nested(self.expand(form, [period, count])?.into());
-        }
+    pub(super) fn rewrite_intervals(expr: &mut Expr) {
         match expr {
             // In `FLOOR(t + INTERVAL '1' DAY TO DAY)` the parser has given `TO DAY` to the interval.
             Expr::Floor { expr, field } | Expr::Ceil { expr, field }
@@ -41,73 +38,62 @@ impl Rewriter<'_> {
                     *field = CeilFloorKind::DateTimeField(unit);
                 }
             }
-            Expr::BinaryOp { left, op: op @ (BinaryOperator::Plus | BinaryOperator::Minus), right } => {
-                let sign = if *op == BinaryOperator::Minus { -1 } else { 1 };
-                let shift = match take_multiple(right)? {
-                    Some(multiple) => Some((&mut *left, multiple)),
-                    None if sign == 1 => take_multiple(left)?.map(|multiple| (&mut *right, multiple)),
-                    None => None,
-                };
-                if let Some((time, (count, length))) = shift {
-                    let period = self.period(length, sign)?;
-                    *expr = self.expand("time_shift($1, $2, $3)", [take(time), period, count])?;
-                } else {
-                    keep_hours(left)?;
-                    keep_hours(right)?;
-                }
+            // `INTERVAL n DAY` is `n * INTERVAL '1' DAY`.
+            Expr::Interval(Interval { value, leading_field: Some(_), last_field: None, .. })
+                if literal_text(value).is_none() =>
+            {
+                let count = mem::replace(value, string("1".into()).into());
+                *expr = Expr::BinaryOp { left: count, op: BinaryOperator::Multiply, right: take(expr).into() };
             }
             _ => {}
         }
-        Ok(())
     }
 
-    /// A period does not tell days from hours. So where hours make whole days, it is hidden from [`crate::day_counts`].
-    fn period(&mut self, length: Length, sign: i64) -> Result<Expr> {
-        let text = string(period(length, sign));
-        let looks_like_days = length.millis != 0 && length.millis % DAY == 0;
-        if looks_like_days { self.expand("named($1, '')", [text]) } else { Ok(text) }
-    }
-}
-
-/// Keeps the hours of an interval that is added from becoming days, which for a date go by the calendar.
-fn keep_hours(operand: &mut Expr) -> Result<()> {
-    match operand {
-        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } => keep_hours(inner)?,
-        Expr::Case { conditions, else_result, .. } => {
-            conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut()).try_for_each(keep_hours)?
+    /// Writes an interval, times `sign`, in words that DataFusion reads as we do, and in a call that gives it its type. DataFusion would
+    /// give a sign to the first part alone, and in a window's frame it would take a last number without a unit for months.
+    pub(super) fn typed_interval(&self, interval: Interval, sign: i64) -> Result<Expr> {
+        let Some((own_sign, text)) = literal_text(&interval.value) else {
+            return Err(unsupported(
+                "an interval is written like INTERVAL '2 hours', INTERVAL '2' HOUR or INTERVAL n HOUR",
+            ));
+        };
+        // The parser also makes an interval of the offset in `RANGE '5' PRECEDING`, which may be that of a number.
+        if (sign, own_sign, &interval.leading_field) == (1, 1, &None) && text.trim().parse::<f64>().is_ok() {
+            return Ok(grammar::call(TYPED_CASE, [Expr::Interval(interval)]));
         }
-        Expr::Interval(interval) if is_in_hours(interval) => {
-            let Some((sign, text)) = literal_text(&interval.value) else { return Ok(()) };
-            let value = literal(interval, sign, text)?;
-            let of_days = i64::from(value.days).checked_mul(DAY * NANOS_PER_MILLI);
-            if let Some(nanos) = of_days.and_then(|it| it.checked_add(value.nanoseconds)).filter(|_| value.days != 0) {
-                *operand = of_words(format!("{nanos} nanoseconds"));
-            }
+        let IntervalMonthDayNano { months, mut days, nanoseconds } = literal(&interval, sign * own_sign, text)?;
+        let mut nanoseconds = i128::from(nanoseconds);
+        // Hours make days only where those are the same.
+        let is_short = |unit: &DateTimeField| Length::unit(&unit.to_string()).is_ok_and(|it| it.millis != 0);
+        if self.calendar.has_uneven_days() && interval.leading_field.as_ref().is_some_and(is_short) {
+            nanoseconds += i128::from(mem::take(&mut days)) * i128::from(DAY * NANOS_PER_MILLI);
         }
-        _ => {}
+        if i64::try_from(nanoseconds).is_err() {
+            return Err(invalid(format!("{interval} is too long; write it in days")));
+        }
+        Ok(grammar::call(TYPED_CASE, [of_words(format!("{months} months {days} days {nanoseconds} nanoseconds"))]))
     }
-    Ok(())
 }
 
-/// Whether the interval's first field is shorter than a day.
-fn is_in_hours(interval: &Interval) -> bool {
-    interval.leading_field.as_ref().is_some_and(|unit| Length::unit(&unit.to_string()).is_ok_and(|it| it.millis != 0))
-}
-
-/// Writes an interval, times `sign`, in words that DataFusion reads as we do. It would give a sign to the first part alone,
-/// and in a window's frame it would take a last number without a unit for months.
-pub(super) fn spell_out(interval: Interval, sign: i64) -> Result<Expr> {
-    let Some((own_sign, text)) = literal_text(&interval.value) else {
-        return Err(unsupported(
-            "an interval is written like INTERVAL '2 hours', INTERVAL '2' HOUR or INTERVAL n HOUR",
-        ));
+/// The interval inside what [`Rewriter::typed_interval`] gave.
+pub(super) fn bare(typed: &Expr) -> Option<&Interval> {
+    let Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = typed else {
+        return None;
     };
-    // The parser also makes an interval of the offset in `RANGE '5' PRECEDING`, which may be that of a number.
-    if (sign, own_sign, &interval.leading_field) == (1, 1, &None) && text.trim().parse::<f64>().is_ok() {
-        return Ok(Expr::Interval(interval));
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Interval(interval)))] = &list.args[..] else { return None };
+    (name.to_string() == TYPED_CASE).then_some(interval)
+}
+
+/// DataFusion takes only literals as the offsets of a frame.
+pub(super) fn bare_offsets(window: &mut ast::WindowSpec) {
+    let Some(frame) = &mut window.window_frame else { return };
+    for bound in [&mut frame.start_bound].into_iter().chain(&mut frame.end_bound) {
+        if let Preceding(Some(offset)) | Following(Some(offset)) = bound
+            && let Some(interval) = bare(offset)
+        {
+            **offset = Expr::Interval(interval.clone());
+        }
     }
-    let IntervalMonthDayNano { months, days, nanoseconds } = literal(&interval, sign * own_sign, text)?;
-    Ok(of_words(format!("{months} months {days} days {nanoseconds} nanoseconds")))
 }
 
 fn of_words(words: String) -> Expr {
@@ -135,31 +121,6 @@ fn trailing_interval(mut expr: &mut Expr) -> Option<&mut Interval> {
     }
 }
 
-/// Takes `n * INTERVAL '1' DAY` or `INTERVAL n DAY` apart, into the count and what is counted. Leaves anything else as it is.
-fn take_multiple(mut expr: &mut Expr) -> Result<Option<(Expr, Length)>> {
-    while let Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    Ok(match expr {
-        Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => match (&mut **left, &mut **right) {
-            (Expr::Interval(interval), count) | (count, Expr::Interval(interval)) => {
-                let Some((sign, text)) = literal_text(&interval.value) else { return Ok(None) };
-                let value = literal(interval, sign, text)?;
-                let (months, millis) = (value.months.into(), durations::whole_millis(value)?);
-                let days = if is_in_hours(interval) { 0 } else { value.days.into() };
-                Some((take(count), Length { months, days, millis: millis - days * DAY, weeks: 0 }))
-            }
-            _ => None,
-        },
-        Expr::Interval(Interval { value, leading_field: Some(unit), last_field: None, .. })
-            if literal_text(value).is_none() =>
-        {
-            Some((take(value), Length::unit(&unit.to_string())?))
-        }
-        _ => None,
-    })
-}
-
 fn in_hours(length: Length) -> Length {
     let millis = length.millis + length.days * DAY;
     Length { months: length.months, millis, ..Length::default() }
@@ -181,7 +142,7 @@ fn literal_text(value: &Expr) -> Option<(i64, &str)> {
 fn literal(interval: &Interval, sign: i64, text: &str) -> Result<IntervalMonthDayNano> {
     let wrong = || invalid(format!("{interval} is not an interval; write it like INTERVAL '2' HOUR"));
     let value = match (interval.leading_field.as_ref().map(ToString::to_string), &interval.last_field) {
-        (None, _) => durations::in_words(text)?,
+        (None, _) => in_words(text)?,
         (Some(first), Some(last)) => {
             sum_of_fields(text, |text| split_fields(text, &first, &last.to_string())).ok_or_else(wrong)?
         }
@@ -189,7 +150,7 @@ fn literal(interval: &Interval, sign: i64, text: &str) -> Result<IntervalMonthDa
             sum_of_fields(text, |text| Some(vec![(&unit, text)])).ok_or_else(wrong)?
         }
         // These are units below a millisecond, and fractions of months.
-        (Some(unit), None) => durations::in_words(&format!("{text} {unit}"))?,
+        (Some(unit), None) => in_words(&format!("{text} {unit}"))?,
     };
     if sign < 0 { value.checked_neg().ok_or_else(wrong) } else { Ok(value) }
 }
@@ -212,7 +173,7 @@ fn sum_of_fields<'t>(
         // A smaller fraction is only the error of the product.
         let fraction = product - product.round();
         if fraction.abs() > 2.0 * f64::EPSILON * product {
-            nanos += durations::round_to_micros((fraction * NANOS_PER_MILLI as f64).round() as i64);
+            nanos += round_to_micros((fraction * NANOS_PER_MILLI as f64).round() as i64);
         }
     }
     let (days, nanos) = (millis / DAY, millis % DAY * NANOS_PER_MILLI + nanos);

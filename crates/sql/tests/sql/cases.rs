@@ -1,10 +1,10 @@
 //! Runs the files in `cases/`: a query, a line `----`, what it gives, and an empty line.
 //!
-//! A line `# zone NAME` sets the time zone for its query, and `# names` shows the columns' names and types.
+//! A line `# zone NAME` sets the time zone for its query, `# druid` the dialect, and `# names` shows the columns' names and types.
 //! `UPDATE=1 cargo test --release --workspace --test sql cases` rewrites what is expected; read the difference as you would read code.
 
 use crate::fixture::{Fixture, lines};
-use baton_sql::{Options, parse_zone};
+use baton_sql::{Dialect, Options, parse_zone};
 use baton_types::ColumnType;
 use datafusion::arrow::datatypes::Field;
 use std::{fs, path::Path};
@@ -16,8 +16,10 @@ fn type_name(field: &Field) -> String {
 
 async fn answer(file: &Path, case: &str, sql: &str, plan_cache: bool) -> String {
     let time_zone = case.lines().find_map(|line| parse_zone(line.strip_prefix("# zone ")?).unwrap());
-    let fixture = if file.ends_with("nested.txt") { Fixture::nested() } else { Fixture::sample() };
-    match fixture.run(sql, &[], Options { time_zone, plan_cache, ..Options::default() }).await {
+    let fixture =
+        if file.ends_with("nested.txt") || file.ends_with("types.txt") { Fixture::nested() } else { Fixture::sample() };
+    let dialect = if case.lines().any(|line| line == "# druid") { Dialect::DRUID } else { Dialect::BATON };
+    match fixture.run(sql, &[], Options { time_zone, plan_cache, dialect, ..Options::default() }).await {
         Ok(rows) => {
             let names: Vec<_> =
                 rows.schema.fields().iter().map(|it| format!("{}: {}", it.name(), type_name(it))).collect();

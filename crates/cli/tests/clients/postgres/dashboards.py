@@ -39,9 +39,7 @@ def day(at):
 
 
 def week_from_sunday(at):
-    """The shifts are 24 hours long, whatever the clocks do."""
-    tomorrow = (at.astimezone(timezone.utc) + DAY).astimezone(at.tzinfo)
-    return (day(tomorrow) - tomorrow.weekday() * DAY).astimezone(timezone.utc) - DAY
+    return day(at) - at.isoweekday() % 7 * DAY
 
 
 # Each key, and its value for a time in the session's zone.
@@ -65,7 +63,7 @@ BUCKETS = {
     "to_timestamp(floor(extract(epoch from __time) / 3600) * 3600)": hour,
     "TIMESTAMP 'epoch' + floor(extract(epoch from __time) / 3600) * 3600 * INTERVAL '1 second'": hour,
     "floor(extract(epoch from __time) * 1000 / 3600000) * 3600": seconds_floor(3600),
-    "date(__time)": day,
+    "date(__time)": datetime.date,
 }
 
 

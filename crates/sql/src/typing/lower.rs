@@ -1,38 +1,36 @@
-//! Replaces the arrays and JSON values of a plan whose types are resolved by their canonical text.
+//! Leaves only the stored types in a plan whose types are resolved. An array or a JSON value becomes its canonical text, and a date
+//! the time of its midnight in UTC.
 
 use super::{
-    JSON,
-    calls::{self, TypedFunction},
-    dates, element_of, equality, is_nested, lowered_type, shown_kind,
-    syntax::PATH_FUNCTIONS,
-    typed::{self, Typed, read_scalar},
+    Calendar, JSON, Type, casts::CastKind, comparisons::is_constant, element_of, frames, is_nested, is_retyped,
+    lowered_type, map_keeping_names, shown_kind,
 };
 use crate::{
-    Dialect,
     catalog::{PlanSource, SourceKind},
-    comparisons::is_constant,
     error::{invalid, unsupported},
     functions::{self, APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
-    origins::{Origin, Scope, outer_columns},
+    nested::{
+        calls::{self, TypedFunction},
+        equality,
+        syntax::PATH_FUNCTIONS,
+        typed::{self, Typed},
+    },
     pushdown::project_as,
     summary::Kept,
 };
-use baton_types::{
-    ColumnType, Zone,
-    functions::{DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_NUMBER, through_doubles},
-    json,
-};
+use baton_types::ColumnType;
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef, Schema},
     common::{
-        Column, DFSchema, DFSchemaRef, ScalarValue,
+        DFSchema, DFSchemaRef, ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::{DataFusionError, Result},
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{
         Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Subquery,
-        TryCast, Union, WindowFrameBound, expr::SetComparison, expr_rewriter::NamePreserver, utils::merge_schema, when,
+        TryCast, Union, WindowFrameBound, expr::SetComparison, expr_rewriter::NamePreserver, lit, utils::merge_schema,
+        when,
     },
 };
 use std::{mem, sync::Arc};
@@ -55,39 +53,47 @@ const OPAQUE_FUNCTIONS: [&str; 13] = [
 ];
 
 /// Gives the plan in the stored types alone, and the type as which each column of its result is shown.
-pub fn lower(plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, Vec<ColumnType>)> {
-    let shown = |(place, field): (usize, &FieldRef)| match shown_kind(field.data_type()) {
-        ColumnType::Timestamp if dates::is_date(&plan, place) => ColumnType::Date,
-        kind => kind,
-    };
-    let kinds: Vec<_> = plan.schema().fields().iter().enumerate().map(shown).collect();
-    if !needs_lowering(&plan, zone)? {
+pub fn lower(mut plan: LogicalPlan, calendar: Calendar, is_summary: bool) -> Result<(LogicalPlan, Vec<ColumnType>)> {
+    let result = plan.schema().clone();
+    let kinds = result.fields().iter().map(|field| shown_kind(field.data_type())).collect();
+    if !needs_lowering(&plan)? {
         return Ok((plan, kinds));
+    }
+    let is_midnight = |field: &FieldRef| Type::of(field.data_type()) == Type::Midnight;
+    if calendar.zone.is_some() && result.fields().iter().any(is_midnight) {
+        let shown = |(column, field)| match is_midnight(field) {
+            true => Expr::Cast(Cast::new(Expr::Column(column).into(), Type::Time.arrow())),
+            false => Expr::Column(column),
+        };
+        plan = project_as(plan, result.columns().into_iter().zip(result.fields()).map(shown).collect(), &result)?;
     }
     let by_value = |node| {
         let node = equality::compare(node)?;
-        if dialect.is_summary { Ok(node) } else { node.transform_data(equality::group) }
+        if is_summary { Ok(node) } else { node.transform_data(equality::group) }
     };
     let plan = plan.transform_up_with_subqueries(json_extremes)?.data.transform_up_with_subqueries(by_value)?.data;
-    let outer = outer_columns(&plan)?;
-    let plan = plan
-        .transform_down_up_with_subqueries(|node| lower_expressions(node, &outer), |node| lower_schema(node, zone))?
-        .data;
-    let plan = move_dates(plan, |place| kinds[place] == ColumnType::Date, zone, None)?;
-    Ok((plan, kinds))
+    let plan = plan.transform_down_up_with_subqueries(|node| lower_expressions(node, calendar), lower_schema)?;
+    Ok((plan.data, kinds))
 }
 
-fn needs_lowering(plan: &LogicalPlan, zone: Option<Zone>) -> Result<bool> {
-    let is_typed = |term: &Expr| match term {
-        Expr::ScalarFunction(call) => Ok(TypedFunction::of(call).is_some()),
-        _ => Ok(false),
+/// Whether only the planner has this type. Intervals are left to [`crate::exact`].
+fn is_planners(kind: &DataType) -> bool {
+    matches!(Type::of(kind), Type::Date | Type::Midnight | Type::DayCount) || is_nested(kind)
+}
+
+fn needs_lowering(plan: &LogicalPlan) -> Result<bool> {
+    let is_typed = |term: &Expr| {
+        Ok(match term {
+            Expr::ScalarFunction(call) => TypedFunction::of(call).is_some(),
+            Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => is_planners(field.data_type()),
+            Expr::Placeholder(it) => it.field.as_ref().is_some_and(|field| is_planners(field.data_type())),
+            other => matches!(other, Expr::WindowFunction(_)),
+        })
     };
     let mut found = false;
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(_) | LogicalPlan::EmptyRelation(_) = node {
-            let fields = node.schema().fields();
-            found |= fields.iter().any(|field| is_nested(field.data_type()));
-            found |= zone.is_some() && (0..fields.len()).any(|place| dates::is_date(node, place));
+            found |= node.schema().fields().iter().any(|field| is_planners(field.data_type()));
         }
         node.apply_expressions(|expr| {
             found = found || expr.exists(is_typed)?;
@@ -97,19 +103,17 @@ fn needs_lowering(plan: &LogicalPlan, zone: Option<Zone>) -> Result<bool> {
     Ok(found)
 }
 
-/// Converts the columns that `is_date` selects from midnight in the zone `from` to midnight in the zone `to`.
-fn move_dates(
-    plan: LogicalPlan,
-    is_date: impl Fn(usize) -> bool,
-    from: Option<Zone>,
-    to: Option<Zone>,
-) -> Result<LogicalPlan> {
-    let schema = plan.schema().clone();
-    if from == to || !(0..schema.fields().len()).any(&is_date) {
-        return Ok(plan);
+/// Makes a cast of a string to a date that the planner added give a whole day, as one that the query wrote does.
+fn to_whole_day(value: &mut Expr, schema: &DFSchema) {
+    match value {
+        Expr::Alias(it) => to_whole_day(&mut it.expr, schema),
+        Expr::Cast(it)
+            if Type::of(it.field.data_type()) == Type::Date && Type::of_expr(&it.expr, schema) == Type::Text =>
+        {
+            *value = functions::library_call(NAMED, vec![mem::take(value), lit("")]);
+        }
+        _ => {}
     }
-    let moved = |(place, column)| if is_date(place) { dates::move_midnight(column, from, to) } else { column };
-    project_as(plan, schema.columns().into_iter().map(Expr::Column).enumerate().map(moved).collect(), &schema)
 }
 
 /// Makes `MIN` and `MAX` of JSON those of its sort key, from which the value is taken again above the node.
@@ -117,7 +121,7 @@ fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if !matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
         return Ok(Transformed::no(node));
     }
-    let (input, wanted, names) = (merge_schema(&node.inputs()), node.schema().clone(), NamePreserver::new(&node));
+    let (input, wanted) = (merge_schema(&node.inputs()), node.schema().clone());
     let by_key = |mut term: Expr| {
         let (function, arguments) = match &mut term {
             Expr::AggregateFunction(it) => (it.func.name(), &mut it.params.args[..]),
@@ -132,10 +136,7 @@ fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             _ => Ok(Transformed::no(term)),
         }
     };
-    let keyed = node.map_expressions(|expr| {
-        let (name, keyed) = (names.save(&expr), expr.transform_down(by_key)?);
-        Ok(if keyed.transformed { keyed.update_data(|expr| name.restore(expr)) } else { keyed })
-    })?;
+    let keyed = map_keeping_names(node, &mut |expr| expr.transform_down(by_key))?;
     if !keyed.transformed {
         return Ok(keyed);
     }
@@ -148,15 +149,26 @@ fn json_extremes(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     project_as(node, columns, &wanted).map(Transformed::yes)
 }
 
-/// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have their nested
-/// types.
-fn lower_expressions(mut node: LogicalPlan, outer: &[(Column, Origin)]) -> Result<Transformed<LogicalPlan>> {
+/// Lowers a node's expressions. This runs before the node's inputs are lowered, while they still have the planner's types.
+fn lower_expressions(mut node: LogicalPlan, calendar: Calendar) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&node.inputs());
-    let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
-    let inputs: Vec<_> = inputs.iter().collect();
-    let scope = Scope { schema: &schema, inputs: &inputs, outer };
-    let lowering = Lowering { schema: &schema, scope };
+    let lowering = Lowering { schema: &schema, calendar };
     match &mut node {
+        // The two sides may have columns of the same name.
+        LogicalPlan::Join(join) => {
+            for (left, right) in &mut join.on {
+                *left = Lowering { schema: join.left.schema(), calendar }.expr(mem::take(left))?;
+                *right = Lowering { schema: join.right.schema(), calendar }.expr(mem::take(right))?;
+            }
+            join.filter = join.filter.take().map(|it| lowering.expr(it)).transpose()?;
+        }
+        LogicalPlan::Union(union) => {
+            for branch in &mut union.inputs {
+                if let LogicalPlan::Projection(top) = Arc::make_mut(branch) {
+                    top.expr.iter_mut().for_each(|it| to_whole_day(it, top.input.schema()));
+                }
+            }
+        }
         LogicalPlan::Unnest(unnest) => {
             let listed = |column| match unnest.exec_columns.contains(&column) {
                 true => calls::typed_call(calls::TO_LIST, Expr::Column(column)),
@@ -176,7 +188,7 @@ fn lower_expressions(mut node: LogicalPlan, outer: &[(Column, Origin)]) -> Resul
         Ok(Transformed::yes(name.restore(lowering.expr(expr)?)))
     };
     match node {
-        LogicalPlan::Sort(_) | LogicalPlan::Unnest(_) => Ok(Transformed::yes(node)),
+        LogicalPlan::Join(_) | LogicalPlan::Sort(_) | LogicalPlan::Unnest(_) => Ok(Transformed::yes(node)),
         // `map_expressions` would work out a projection's types at once, from an input that is not lowered yet.
         LogicalPlan::Projection(mut projection) => {
             projection.expr = projection.expr.into_iter().map(|it| lower(it).data()).collect::<Result<_>>()?;
@@ -199,7 +211,7 @@ fn lowered_schema(schema: &DFSchema) -> Result<DFSchemaRef> {
 }
 
 /// Updates a node's schema to the lowered types. This runs after the node's inputs are lowered.
-fn lower_schema(mut node: LogicalPlan, zone: Option<Zone>) -> Result<Transformed<LogicalPlan>> {
+fn lower_schema(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     match &mut node {
         LogicalPlan::Values(values) => values.schema = lowered_schema(&values.schema)?,
         LogicalPlan::EmptyRelation(empty) => empty.schema = lowered_schema(&empty.schema)?,
@@ -213,7 +225,10 @@ fn lower_schema(mut node: LogicalPlan, zone: Option<Zone>) -> Result<Transformed
             let schema = Arc::new(Schema::new(source.schema.fields().iter().map(lowered_field).collect::<Vec<_>>()));
             let rows =
                 LogicalPlanBuilder::scan(scan.table_name.clone(), Arc::new(PlanSource { origin, schema }), None)?;
-            return move_dates(rows.build()?, |place| dates::is_date(&node, place), None, zone).map(Transformed::yes);
+            return rows.build().map(Transformed::yes);
+        }
+        LogicalPlan::Window(window) if window.window_expr.iter().any(frames::is_by_wall_clock) => {
+            return frames::one_window_each(window.clone()).map(Transformed::yes);
         }
         _ => {}
     }
@@ -229,8 +244,7 @@ fn unordered_json() -> DataFusionError {
 #[derive(Clone, Copy)]
 struct Lowering<'a> {
     schema: &'a DFSchema,
-    /// Where those columns come from.
-    scope: Scope<'a>,
+    calendar: Calendar,
 }
 
 impl Lowering<'_> {
@@ -247,8 +261,30 @@ impl Lowering<'_> {
         expr.get_type(self.schema).is_ok_and(|kind| shown_kind(&kind) == ColumnType::Json)
     }
 
-    fn is_json_value(self, expr: &Expr) -> bool {
-        self.scope.is_json_text(expr)
+    /// In an array, in JSON and in `STRING_AGG`, a date is the time at which it starts.
+    fn day_to_time(self, value: &mut Expr) {
+        if Type::of_expr(value, self.schema).is_day() {
+            *value = Expr::Cast(Cast::new(mem::take(value).into(), Type::Time.arrow()));
+        }
+    }
+
+    fn collect_days_as_times(self, function: &str, arguments: &mut [Expr]) {
+        match (function, arguments) {
+            ("array_agg", [value]) => self.day_to_time(value),
+            ("string_agg", [Expr::Cast(text), ..]) => self.day_to_time(&mut text.expr),
+            _ => {}
+        }
+    }
+
+    /// A cast between stored types is left to [`crate::exact`], which must still tell the query's from the planner's.
+    fn cast(self, mut cast: Expr, kind: CastKind) -> Result<Expr> {
+        if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) = &mut cast
+            && let (from, to) = (value.get_type(self.schema)?, field.data_type())
+            && (is_planners(&from) || is_planners(to))
+        {
+            return self.calendar.cast(self.expr(mem::take(value))?, &from, to, kind);
+        }
+        self.children(cast)
     }
 
     fn children(self, expr: Expr) -> Result<Expr> {
@@ -259,7 +295,10 @@ impl Lowering<'_> {
         use Operator::{Gt, GtEq, Lt, LtEq};
         match &mut expr {
             Expr::ScalarFunction(call) if let Some(function) = TypedFunction::of(call) => {
-                let arguments = call.args.iter().map(|argument| self.typed(argument.clone()));
+                let arguments = call.args.iter().cloned().map(|mut argument| {
+                    self.day_to_time(&mut argument);
+                    self.typed(argument)
+                });
                 let arguments = arguments.collect::<Result<Vec<_>>>()?;
                 function.check_types(&arguments)?;
                 // The operands of these operators are arrays, so a null is no element, as it is to Druid's functions.
@@ -274,29 +313,10 @@ impl Lowering<'_> {
                 let has_path = PATH_FUNCTIONS.contains(&call.name());
                 return Ok(if has_path { with_checked_path(lowered) } else { lowered });
             }
-            // A cast that the query wrote is wrapped in `named`. Only such a cast is handled here, because a cast that
-            // DataFusion added must not drop a fraction.
-            Expr::ScalarFunction(call)
-                if call.name() == NAMED
-                    && let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) =
-                        &call.args[0]
-                    && self.is_json_value(value)
-                    && matches!(field.data_type(), DataType::Int64 | DataType::Boolean) =>
-            {
-                call.args[0] = read_scalar(self.expr((**value).clone())?, field.data_type());
-                return Ok(expr);
-            }
-            // A string loses its fraction beside a long, but a number from JSON must not.
-            Expr::ScalarFunction(call)
-                if call.name() == DIGITS_TO_WHOLE_PART && self.scope.may_read_json(&call.args[0]) =>
-            {
-                return self.expr(functions::call(DIGITS_TO_WHOLE, None, mem::take(&mut call.args)));
-            }
-            // As in Druid, a JSON boolean is 1 or 0 beside a number.
-            Expr::ScalarFunction(call)
-                if TEXT_TO_NUMBER.contains(&through_doubles(call.name())) && self.is_json_value(&call.args[0]) =>
-            {
-                call.args[0] = typed::call(json::BOOLEAN_DIGIT_FUNCTION, [self.expr(mem::take(&mut call.args[0]))?]);
+            Expr::ScalarFunction(call) if is_retyped(call) => return self.expr(call.args.swap_remove(0)),
+            // A cast that the query wrote is wrapped in `named`.
+            Expr::ScalarFunction(call) if call.name() == NAMED && matches!(call.args[0], Expr::Cast(_)) => {
+                call.args[0] = self.cast(mem::take(&mut call.args[0]), CastKind::Cast)?;
                 return Ok(expr);
             }
             Expr::ScalarFunction(call)
@@ -306,16 +326,8 @@ impl Lowering<'_> {
             }
             Expr::ScalarFunction(call) if call.name().starts_with(Kept::PREFIX) => {}
             Expr::ScalarFunction(call) => self.check_arguments(call.name(), &call.args)?,
-            Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
-                let (from, to) = (value.get_type(self.schema)?, field.data_type());
-                if self.is_json_value(value) && *to == DataType::Float64 {
-                    return Ok(read_scalar(self.expr(mem::take(value))?, to));
-                }
-                if is_nested(&from) || is_nested(to) {
-                    let refused = || invalid(format!("a {} cannot be cast to {}", shown_kind(&from), shown_kind(to)));
-                    return self.typed(mem::take(value))?.to(to).ok_or_else(refused);
-                }
-            }
+            Expr::Cast(_) => return self.cast(expr, CastKind::Implicit),
+            Expr::TryCast(_) => return self.cast(expr, CastKind::TryCast),
             Expr::BinaryExpr(BinaryExpr { left: value, op: Lt | LtEq | Gt | GtEq, .. })
             | Expr::Between(Between { expr: value, .. })
             | Expr::SetComparison(SetComparison { expr: value, op: Lt | LtEq | Gt | GtEq, .. })
@@ -344,29 +356,33 @@ impl Lowering<'_> {
                     (call.func, call.params.distinct) = (first_value_udaf(), false);
                 }
                 self.check_arguments(call.func.name(), &call.params.args)?;
+                self.collect_days_as_times(call.func.name(), &mut call.params.args);
                 self.mark_sort_keys(&mut call.params.order_by);
             }
             Expr::WindowFunction(window) => {
                 self.check_arguments(window.fun.name(), &window.params.args)?;
+                self.collect_days_as_times(window.fun.name(), &mut window.params.args);
+                self.calendar.order_frame(&mut window.params, self.schema)?;
                 self.mark_sort_keys(&mut window.params.order_by);
-                // DataFusion leaves the default's type as it is, and a string's text is not canonical text.
+                // DataFusion would convert the default itself, by Arrow's rules.
                 if let ("lag" | "lead", [value, _, default]) = (window.fun.name(), &mut window.params.args[..])
                     && let kind = value.get_type(self.schema)?
-                    && is_nested(&kind)
+                    && (is_nested(&kind) || Type::of(&kind).is_day_or_time())
                 {
                     *default = Expr::Cast(Cast::new(Box::new(mem::take(default)), kind));
+                    to_whole_day(default, self.schema);
                 }
                 let frame = &mut window.params.window_frame;
                 for bound in [&mut frame.start_bound, &mut frame.end_bound] {
                     if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound {
-                        lower_null(offset);
+                        lower_constant(offset)?;
                     }
                 }
             }
             Expr::SetComparison(it) if self.is_array(&it.expr) => {
                 return Err(unsupported("ANY and ALL do not compare arrays with a subquery; use IN or EXISTS"));
             }
-            Expr::Literal(value, _) => lower_null(value),
+            Expr::Literal(value, _) => lower_constant(value)?,
             Expr::Placeholder(it) => it.field = it.field.as_ref().map(lowered_field),
             Expr::OuterReferenceColumn(field, _) => *field = lowered_field(field),
             Expr::ScalarSubquery(subquery) => self.outer_columns(subquery)?,
@@ -437,9 +453,11 @@ fn with_checked_path(mut lowered: Expr) -> Expr {
     lowered
 }
 
-/// No query can write a list or JSON as a literal, but DataFusion makes nulls of those types.
-fn lower_null(value: &mut ScalarValue) {
-    if is_nested(&value.data_type()) && value.is_null() {
-        *value = ScalarValue::Utf8(None);
+/// No query can write a literal of the planner's types, but DataFusion makes nulls of them, and the offsets of frames.
+fn lower_constant(value: &mut ScalarValue) -> Result<()> {
+    let kind = lowered_type(&value.data_type());
+    if kind != value.data_type() {
+        *value = if value.is_null() { ScalarValue::try_from(kind)? } else { value.cast_to(&kind)? };
     }
+    Ok(())
 }

@@ -1,46 +1,39 @@
 //! Makes `IN`, `BETWEEN`, a simple `CASE`, `ANY` and `ALL` compare two values just as `=` and `<` do.
 //!
-//! DataFusion gives all operands of such a form one type, and knows nothing of our [conversions](crate::conversions), of
+//! DataFusion gives all operands of such a form one type, and knows nothing of our [conversions](super::strings), of
 //! a literal's digits, or of times finer than a millisecond. So wherever that could matter, the form is written out.
 
-use crate::{
-    conversions::{Converter, to_text},
-    decimals,
-    error::unsupported,
+use super::{
+    Type::{self, *},
+    decimals, is_spelled_out, map_keeping_names,
+    strings::{Converter, to_text},
 };
-use baton_types::ColumnType::{self, Boolean, Double, Long, String as Text, Timestamp};
+use crate::error::unsupported;
 use datafusion::{
     arrow::datatypes::DataType,
     common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     error::Result,
     logical_expr::{
         Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, expr::InList,
-        expr_rewriter::NamePreserver, utils::merge_schema,
+        utils::merge_schema,
     },
 };
 use std::{mem, sync::Arc};
 
-pub fn is_number(kind: Option<ColumnType>) -> bool {
-    matches!(kind, Some(Long | Double))
-}
-
 /// Rewrites the comparisons of a plan whose types are not resolved yet.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
-        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
-        let converter = Converter { schema: &schema };
-        let rewrite = |expr: Expr| {
-            expr.apply(|term| refuse_tuples(term, converter))?;
-            if !expr.exists(|term| Ok(may_change(term)))? {
-                return Ok(Transformed::no(expr));
-            }
-            let name = names.save(&expr);
-            Ok(expr.transform_up(|term| rewrite_term(term, converter))?.update_data(|expr| name.restore(expr)))
+        let converter = Converter { schema: &merge_schema(&plan.inputs()) };
+        let mut changes = false;
+        let mut check = |term: &Expr| {
+            changes |= may_change(term);
+            refuse_tuples(term, converter)
         };
-        plan.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(rewrite),
-            _ => rewrite(expr),
-        })
+        plan.apply_expressions(|expr| expr.apply(&mut check))?;
+        if !changes {
+            return Ok(Transformed::no(plan));
+        }
+        map_keeping_names(plan, &mut |expr| expr.transform_up(|term| rewrite_term(term, converter)))
     };
     plan.transform_up_with_subqueries(node).data()
 }
@@ -83,9 +76,14 @@ pub fn is_constant(expr: &Expr) -> bool {
 }
 
 /// Whether values of these types are compared only after a conversion.
-fn need_conversion(kinds: [Option<ColumnType>; 2]) -> bool {
-    matches!(kinds, [Some(left @ (Text | Boolean | Long | Double)), Some(right @ (Text | Boolean | Long | Double))]
-        if left != right && !(left.is_number() && right.is_number()))
+fn need_conversion(kinds: [Type; 2]) -> bool {
+    match kinds {
+        [DayCount, other] | [other, DayCount] => !other.is_number(),
+        [left @ (Text | Boolean | Long | Double), right @ (Text | Boolean | Long | Double)] => {
+            left != right && !(left.is_number() && right.is_number())
+        }
+        _ => false,
+    }
 }
 
 fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr>> {
@@ -96,13 +94,12 @@ fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr
     // A string that is spelled out is read as the other side's type in any form.
     let converts = |value: &Expr, other: &Expr| {
         let kinds = [kind(value), kind(other)];
-        need_conversion(kinds)
-            && !(is_number(kinds[0])
-                && matches!(other, Expr::Literal(..) | Expr::Placeholder(_))
-                && kinds[1] == Some(Text))
+        need_conversion(kinds) && !(matches!(kinds, [Long | Double, Text]) && is_spelled_out(other))
     };
     match &mut term {
-        Expr::Like(like) if kind(&like.expr).is_some_and(|kind| kind != Text) => to_text(&mut like.expr),
+        Expr::Like(like) if matches!(kind(&like.expr), Boolean | Long | Double | DayCount | Time | Date | Midnight) => {
+            to_text(&mut like.expr)
+        }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if converts(left, right) => {
             term = converter.binary(mem::take(left), *op, mem::take(right));
         }
@@ -110,7 +107,7 @@ fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr
             if is_constant(expr)
                 || converts(expr, low)
                 || converts(expr, high)
-                || (kind(expr) == Some(Text) && is_number(kind(low)) && is_number(kind(high))) =>
+                || (kind(expr) == Text && kind(low).is_number() && kind(high).is_number()) =>
         {
             let from_low = converter.binary(*expr.clone(), Operator::GtEq, mem::take(low));
             let inside = from_low.and(converter.binary(mem::take(expr), Operator::LtEq, mem::take(high)));
@@ -125,7 +122,7 @@ fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr
         }
         Expr::Case(Case { expr: operand, when_then_expr: branches, .. })
             if let Some(value) = operand.as_deref()
-                && branches.iter().any(|(when, _)| kind(when) != kind(value) || kind(value) == Some(Timestamp)) =>
+                && branches.iter().any(|(when, _)| kind(when) != kind(value) || kind(value).is_day_or_time()) =>
         {
             for (when, _) in branches {
                 **when = converter.binary(value.clone(), Operator::Eq, mem::take(when));
@@ -173,7 +170,7 @@ fn convert_for_subquery(value: &mut Expr, op: Operator, subquery: &mut Subquery,
     let [column] = &rows.schema().columns()[..] else { return Ok(()) };
     let (column, inner) = (Expr::Column(column.clone()), Converter { schema: rows.schema() });
     let (own, other) = (converter.kind(value), inner.kind(&column));
-    if own == Some(Text) && is_number(other) && matches!(value, Expr::Literal(..) | Expr::Placeholder(_)) {
+    if own == Text && other.is_number() && is_spelled_out(value) {
         return Ok(());
     }
     *value = converter.convert_alone(mem::take(value), op, [own, other]);

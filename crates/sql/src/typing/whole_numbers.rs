@@ -1,87 +1,28 @@
 //! Keeps whole numbers from being rounded by a double that the query did not ask for.
 //!
 //! Arithmetic reads `JSON_VALUE`, and a string beside a string, as a double, since it may have a fraction. Such a double
-//! [stands in](Origin::ReadDouble) for a long as well. So the query fails if a whole number from 2^53 on is read into one, is
+//! [stands in](Subtype::ReadDouble) for a long as well. So the query fails if a whole number from 2^53 on is read into one, is
 //! computed from two, or becomes a double by meeting one. A value that is still that large was written as a float, like
 //! `1e300`. Beside any other double, arithmetic is that of doubles.
 
+use super::{
+    element_of,
+    pass::Scope,
+    subtypes::{self, Facts, READ_DOUBLE, Subtype},
+};
 use crate::{
-    Dialect,
     functions::{self, NAMED, conversion::*},
-    nested::{
-        calls::{EXACT_LONGS, TypedFunction, typed_call},
-        element_of,
-    },
-    origins::{self, Origin, READ_DOUBLE, Scope},
+    nested::calls::{EXACT_LONGS, TypedFunction, typed_call},
 };
 use datafusion::{
     arrow::datatypes::DataType,
-    common::{
-        Column, DFSchema,
-        tree_node::{Transformed, TransformedResult, TreeNode},
-    },
-    error::Result,
-    logical_expr::{
-        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, expr_rewriter::NamePreserver, lit,
-        utils::merge_schema,
-    },
+    common::DFSchema,
+    logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit},
 };
 use std::{mem, sync::Arc};
 
 /// The functions that give a whole number for a whole number.
 const KEEP_WHOLE: [&str; 5] = ["abs", "ceil", "floor", "round", "trunc"];
-
-/// Adds the checks to a plan whose types are resolved.
-pub fn guard(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
-    let mut reads_text = false;
-    crate::bounds::for_each_term(&plan, |term| {
-        reads_text |=
-            origins::is_marked(term) || matches!(term, Expr::TryCast(it) if it.field.data_type().is_floating())
-    })?;
-    if !reads_text {
-        return Ok(plan);
-    }
-    guard_plan(plan, &mut Vec::new(), dialect).data()
-}
-
-/// Guards a plan from its leaves up. Only rows that are guarded show which of their columns are such doubles, so the subqueries
-/// that read those rows come after them. `outer` collects what they read.
-fn guard_plan(
-    node: LogicalPlan,
-    outer: &mut Vec<(Column, Origin)>,
-    dialect: Dialect,
-) -> Result<Transformed<LogicalPlan>> {
-    let (is_join, mut inputs) = (matches!(node, LogicalPlan::Join(_)), Vec::new());
-    let node = node.map_children(|input| {
-        if is_join && let [left] = &inputs[..] {
-            origins::note_outer_columns(&input, &[left], outer)?;
-        }
-        guard_plan(input, outer, dialect).inspect(|guarded| inputs.push(guarded.data.clone()))
-    })?;
-    let inputs: Vec<_> = inputs.iter().collect();
-    let node = node.data.map_subqueries(|subquery| {
-        origins::note_outer_columns(&subquery, &inputs, outer)?;
-        guard_plan(subquery, outer, dialect)
-    })?;
-    let mut node = node.data;
-    if let LogicalPlan::Union(_) = node {
-        guard_union(&mut node, outer);
-        return Ok(Transformed::yes(node));
-    }
-    let scope = Scope { schema: &merge_schema(&inputs), inputs: &inputs, outer };
-    let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !dialect.is_summary;
-    let names = NamePreserver::new(&node);
-    let rewrite = |expr: Expr| {
-        let name = names.save(&expr);
-        let guarded = expr.transform_up(|term| Ok(Transformed::yes(guard_term(term, scope, shows_totals))))?;
-        Ok(guarded.update_data(|expr| name.restore(expr)))
-    };
-    let guarded = node.map_expressions(|expr| match expr {
-        Expr::GroupingSet(_) => expr.map_children(rewrite),
-        _ => rewrite(expr),
-    });
-    Ok(Transformed::yes(guarded?.data))
-}
 
 fn wrap(expr: &mut Expr, function: &str) {
     *expr = functions::call(function, None, vec![mem::take(expr)]);
@@ -93,7 +34,7 @@ fn marked(expr: Expr) -> Expr {
 
 /// The string that `double` reads, unless the query wrote that cast.
 fn text_of<'a>(double: &'a mut Expr, schema: &DFSchema) -> Option<&'a mut Expr> {
-    let is_marked = origins::is_marked(double);
+    let is_marked = subtypes::is_marked(double);
     let mut read = double;
     while is_marked && matches!(read, Expr::ScalarFunction(call) if call.name() == NAMED) {
         let Expr::ScalarFunction(call) = read else { return None };
@@ -108,9 +49,8 @@ fn text_of<'a>(double: &'a mut Expr, schema: &DFSchema) -> Option<&'a mut Expr> 
     if value.get_type(schema).ok()?.is_string() {
         return Some(value);
     }
-    let Expr::Case(case) = &mut **value else { return None };
-    match &mut *case.when_then_expr[0].1 {
-        Expr::ScalarFunction(call) if call.name() == TEXT_TO_EQUAL_DOUBLE => call.args.first_mut(),
+    match &mut **value {
+        Expr::ScalarFunction(call) if call.name() == TEXT_TO_DOUBLE => call.args.first_mut(),
         _ => None,
     }
 }
@@ -159,28 +99,28 @@ fn guard_text(expr: &mut Expr, schema: &DFSchema) -> bool {
 }
 
 /// Guards one term, whose operands are guarded already.
-fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
+pub fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
     let schema = scope.schema;
-    if !origins::choices(&term).is_empty() {
-        if origins::choices(&term).into_iter().any(|it| scope.origin(it).is_read_double()) {
+    if !subtypes::choices(&term).is_empty() {
+        if subtypes::choices(&term).into_iter().any(|it| scope.subtype(it).is_read_double()) {
             // An array of strings or of JSON keeps all digits.
             let guard = if has_doubles(&term, schema) { guard_uncast_long } else { guard_long };
-            origins::choices_mut(&mut term).into_iter().for_each(|it| guard(it, schema));
+            subtypes::choices_mut(&mut term).into_iter().for_each(|it| guard(it, schema));
         }
         return term;
     }
-    if shows_totals && matches!(term, Expr::Column(_)) && scope.origin(&term) == Origin::ReadTotal {
+    if shows_totals && matches!(term, Expr::Column(_)) && scope.subtype(&term) == Subtype::ReadTotal {
         wrap(&mut term, EXACT_TOTAL);
         return term;
     }
-    if matches!(&term, Expr::ScalarFunction(call) if origins::JOINING.contains(&call.name()))
+    if matches!(&term, Expr::ScalarFunction(call) if subtypes::JOINING.contains(&call.name()))
         && has_doubles(&term, schema)
-        && scope.origin(&term).is_read_double()
+        && scope.subtype(&term).is_read_double()
         && let Expr::ScalarFunction(call) = &mut term
     {
         call.args.iter_mut().for_each(|it| guard_uncast_long(it, schema));
     }
-    let is_read = |it: &mut Expr| text_of(it, schema).is_some() || scope.origin(it).is_read_double();
+    let is_read = |it: &mut Expr| text_of(it, schema).is_some() || scope.subtype(it).is_read_double();
     match &mut term {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_numerical_operators() => {
             let is_exact = match (is_read(left), is_read(right)) {
@@ -208,7 +148,7 @@ fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
         }
         Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
             if let [value, _, default] = &mut call.params.args[..]
-                && scope.origin(value).is_read_double()
+                && scope.subtype(value).is_read_double()
                 && value.get_type(schema).is_ok_and(|kind| kind.is_floating())
             {
                 guard_uncast_long(default, schema);
@@ -227,13 +167,14 @@ fn guard_term(mut term: Expr, scope: Scope, shows_totals: bool) -> Expr {
 }
 
 /// Guards the longs that a `UNION` joins to such doubles. Their casts are in the projections of its branches.
-fn guard_union(node: &mut LogicalPlan, outer: &[(Column, Origin)]) {
-    let places = 0..node.schema().fields().len();
-    let places: Vec<_> = places.filter(|place| origins::of_place(node, *place, outer).is_read_double()).collect();
-    let LogicalPlan::Union(union) = node else { return };
+pub fn guard_union(mut node: LogicalPlan, scope: Scope) -> LogicalPlan {
+    let LogicalPlan::Union(union) = &mut node else { return node };
+    let is_read =
+        |place: &usize| Facts::of_any(scope.inputs.iter().map(|it| it.facts[*place])).subtype.is_read_double();
     for branch in &mut union.inputs {
         if let LogicalPlan::Projection(top) = Arc::make_mut(branch) {
-            places.iter().for_each(|place| guard_long(&mut top.expr[*place], top.input.schema()));
+            (0..top.expr.len()).filter(is_read).for_each(|place| guard_long(&mut top.expr[place], top.input.schema()));
         }
     }
+    node
 }

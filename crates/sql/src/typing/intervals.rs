@@ -1,0 +1,294 @@
+//! Intervals: how they are added to times, and how they are kept.
+//!
+//! A value of any type of interval is kept as milliseconds, in which a day has 24 hours. That is how intervals compare, and the type
+//! says whether it is added by the calendar. Months have no such length, so an interval with months can only be added to a time where
+//! it is written out. So it is with one that has both days and hours, in a zone.
+
+use super::{
+    Calendar, Operand,
+    Type::{self, Boolean, DayCount, Days, Duration, Interval, Long, Null, Time},
+    marker, retyped,
+};
+use crate::{
+    error::unsupported,
+    functions::{CHECKED, NAMED, calendar::Length},
+};
+use baton_types::time::DAY;
+use datafusion::{
+    arrow::{
+        compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config},
+        datatypes::IntervalMonthDayNano,
+    },
+    common::{DFSchema, ScalarValue},
+    error::{DataFusionError, Result},
+    logical_expr::{
+        BinaryExpr, Cast, Expr,
+        Operator::{self, *},
+        binary_expr, cast, lit,
+    },
+};
+
+const NANOS_PER_MICRO: i64 = 1_000;
+pub const NANOS_PER_MILLI: i64 = 1_000_000;
+const SHORTEST_MONTH: i64 = 28 * DAY;
+
+/// The [`marker`] of a literal interval times a long.
+const MULTIPLE: &str = "multiple of";
+
+/// Reads the text of an interval, such as `1 day 2 hours`. As in PostgreSQL, a number without a unit is seconds.
+pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
+    let mut interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second))?;
+    if text.contains('.') {
+        interval.nanoseconds = round_to_micros(interval.nanoseconds);
+    }
+    Ok(interval)
+}
+
+/// As in PostgreSQL, a decimal fraction of a unit is rounded to microseconds, so that 0.333333333333 days are 8 hours.
+pub fn round_to_micros(nanos: i64) -> i64 {
+    nanos.saturating_add(nanos.signum() * NANOS_PER_MICRO / 2) / NANOS_PER_MICRO * NANOS_PER_MICRO
+}
+
+/// Whether adding the interval can make a time earlier.
+pub fn may_go_back(interval: IntervalMonthDayNano) -> bool {
+    interval.months < 0 || i64::from(interval.months) * SHORTEST_MONTH + Part::Fixed.of(interval, 1) < 0
+}
+
+/// A literal of the type that its fields give it.
+pub(super) fn literal(interval: IntervalMonthDayNano) -> Expr {
+    let kind = match interval {
+        IntervalMonthDayNano { months: 0, days: 0, .. } => Duration,
+        IntervalMonthDayNano { nanoseconds: 0, .. } => Days,
+        _ => Interval,
+    };
+    cast(lit(ScalarValue::IntervalMonthDayNano(Some(interval))), kind.arrow())
+}
+
+/// The value of a [`literal`].
+pub(super) fn spelled(expr: &Expr) -> Option<IntervalMonthDayNano> {
+    match expr {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(interval), _) => *interval,
+        Expr::Cast(it) if Type::of(it.field.data_type()).is_interval() => spelled(&it.expr),
+        _ => None,
+    }
+}
+
+/// The length of a [`literal`]. A fraction of a millisecond is refused.
+pub(super) fn length(literal: &Expr) -> Result<Length> {
+    let not_spelled = || unsupported("only an interval that is written out can be multiplied");
+    let IntervalMonthDayNano { months, days, nanoseconds } = spelled(literal).ok_or_else(not_spelled)?;
+    if nanoseconds % NANOS_PER_MILLI != 0 {
+        return Err(unsupported("an interval that is compared or computed with must be whole milliseconds"));
+    }
+    Ok(Length { months: months.into(), days: days.into(), millis: nanoseconds / NANOS_PER_MILLI, weeks: 0 })
+}
+
+pub(super) fn multiple(interval: Operand, count: Operand) -> Result<Expr> {
+    length(&interval.expr)?;
+    if !matches!(count.kind, Long | DayCount | Boolean | Null) {
+        return Err(unsupported("an interval can only be multiplied by a BIGINT; add a CAST"));
+    }
+    Ok(marker(MULTIPLE.into(), interval.kind, vec![interval.expr, count.to(Long).expr]))
+}
+
+/// The length and the count of a [`multiple`].
+fn as_multiple(expr: &Expr) -> Option<(Length, &Expr)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    match call.name() {
+        NAMED => as_multiple(&call.args[0]),
+        MULTIPLE => Some((length(&call.args[0]).ok()?, &call.args[1])),
+        _ => None,
+    }
+}
+
+/// A part of an interval, as a long.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    Months,
+    Days,
+    /// The milliseconds beyond the days.
+    Exact,
+    /// The days and the exact part together in milliseconds, where every day has 24 hours.
+    Fixed,
+}
+
+impl Part {
+    /// This part of `sign` times a literal. A fraction of a millisecond is rounded down, as in a time.
+    fn of(self, interval: IntervalMonthDayNano, sign: i64) -> i64 {
+        match self {
+            Self::Months => sign * i64::from(interval.months),
+            Self::Days => sign * i64::from(interval.days),
+            Self::Exact => interval.nanoseconds.saturating_mul(sign).div_euclid(NANOS_PER_MILLI),
+            Self::Fixed => Self::Days.of(interval, sign) * DAY + Self::Exact.of(interval, sign),
+        }
+    }
+
+    /// The same, for an interval that is made of literals alone.
+    fn of_constant(self, interval: &Expr, sign: i64) -> Option<i64> {
+        match interval {
+            Expr::ScalarFunction(call) if call.name() == NAMED => self.of_constant(&call.args[0], sign),
+            Expr::Negative(inner) => self.of_constant(inner, -sign),
+            Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus), right }) => {
+                let right = self.of_constant(right, if *op == Minus { -sign } else { sign })?;
+                self.of_constant(left, sign)?.checked_add(right)
+            }
+            _ => spelled(interval).map(|it| self.of(it, sign)),
+        }
+    }
+
+    /// The same, for any interval.
+    fn of_expr(self, interval: &Expr, sign: i64, schema: &DFSchema) -> Result<Expr> {
+        if let Some(constant) = self.of_constant(interval, sign) {
+            return Ok(lit(constant));
+        }
+        let of = |inner: &Expr| self.of_expr(inner, sign, schema);
+        let fixed = || cast(interval.clone(), Long.arrow()) * lit(sign);
+        Ok(match (self, Type::of_expr(interval, schema), interval) {
+            (.., Expr::Case(_)) => {
+                let mut case = interval.clone();
+                for result in super::subtypes::choices_mut(&mut case) {
+                    *result = of(result)?;
+                }
+                case
+            }
+            (Self::Months, Days | Duration | Null, _) | (Self::Days, Duration | Null, _) => lit(0_i64),
+            (Self::Fixed, ..) | (Self::Exact, Duration | Null, _) => fixed(),
+            (Self::Days, Days, _) => fixed() / lit(DAY),
+            // An average of days need not be whole.
+            (Self::Exact, Days, _) => fixed() % lit(DAY),
+            (.., Expr::ScalarFunction(call)) if call.name() == NAMED => of(&call.args[0])?,
+            (.., Expr::ScalarFunction(call)) if call.name() == MULTIPLE => of(&call.args[0])? * call.args[1].clone(),
+            (.., Expr::Negative(inner)) => self.of_expr(inner, -sign, schema)?,
+            (.., Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus), right })) => {
+                binary_expr(of(left)?, *op, of(right)?)
+            }
+            (Self::Months, ..) => lit(0_i64),
+            _ => {
+                return Err(unsupported(
+                    "in a time zone, an interval of both days and hours can only be added where it is written out; \
+                    write all of it in hours, or add the two apart",
+                ));
+            }
+        })
+    }
+}
+
+impl Calendar {
+    /// A time plus `sign` times an interval. The months are added first, then the days, and then the rest.
+    pub(super) fn shift(self, time: Expr, sign: i64, interval: &Expr, schema: &DFSchema) -> Result<Expr> {
+        if let Some((length, count)) = as_multiple(interval) {
+            return Ok(self.call("time_shift", vec![time, self.period(length, sign), count.clone()]));
+        }
+        let (part, zero) = (|part: Part| part.of_expr(interval, sign, schema), || lit(0_i64));
+        let (months, days) = (part(Part::Months)?, if self.has_uneven_days() { part(Part::Days)? } else { zero() });
+        if days == zero() {
+            return Ok(self.call("add_interval", vec![time, months, part(Part::Fixed)?]));
+        }
+        Ok(match part(Part::Exact)? {
+            millis if months == zero() && millis == zero() => self.call("time_shift", vec![time, lit("P1D"), days]),
+            millis => self.call("calendar_shift", vec![time, months, days, millis]),
+        })
+    }
+
+    /// A midnight in UTC plus `sign` times an interval that has both kinds of parts. The exact part counts from the start of the day
+    /// that the others lead to.
+    pub(super) fn shift_day(self, day: Expr, sign: i64, interval: &Expr, schema: &DFSchema) -> Result<Expr> {
+        let part = |part: Part| part.of_expr(interval, sign, schema);
+        let day = Self::UTC.call("add_interval", vec![day, part(Part::Months)?, part(Part::Days)? * lit(DAY)]);
+        let start = cast(retyped(day, Type::Midnight), Time.arrow());
+        Ok(self.call("add_interval", vec![start, lit(0_i64), part(Part::Exact)?]))
+    }
+
+    /// Writes `sign` times a length as an ISO 8601 period, whose days are the calendar's.
+    fn period(self, Length { months, days, millis, .. }: Length, sign: i64) -> Expr {
+        let seconds = |millis: i64| (sign * millis) as f64 / 1e3;
+        lit(match self.has_uneven_days() && days != 0 {
+            true => format!("P{}M{}DT{}S", sign * months, sign * days, seconds(millis)),
+            false => format!("P{}MT{}S", sign * months, seconds(days * DAY + millis)),
+        })
+    }
+}
+
+/// Gives a term of any type of interval the one type in which intervals are kept. It must run before the operands are rewritten.
+pub fn lower(expr: Expr) -> Result<Expr> {
+    let fixed = |length: Length| {
+        length.fixed().ok_or_else(|| {
+            unsupported(
+                "months and years have no fixed length, so they can only be added to a time; or use TIMESTAMPDIFF",
+            )
+        })
+    };
+    Ok(match &expr {
+        _ if spelled(&expr).is_some() => lit(ScalarValue::DurationMillisecond(Some(fixed(length(&expr)?)?))),
+        _ if let Some((length, count)) = as_multiple(&expr) => {
+            fixed(length)?;
+            let (utc, count) = (Calendar::UTC, count.clone());
+            let epoch = utc.call("millis_to_timestamp", vec![lit(0_i64)]);
+            utc.call("time_shift", vec![epoch.clone(), utc.period(length, 1), count]) - epoch
+        }
+        Expr::Cast(it)
+            if Type::of(it.field.data_type()).is_interval()
+                && let Some(words) = super::spelled(&it.expr) =>
+        {
+            lower(literal(in_words(words)?))?
+        }
+        // `DATE_BIN` reads the text of its interval.
+        Expr::Cast(Cast { expr: value, field }) if field.data_type().is_string() && spelled(value).is_some() => {
+            lit(ScalarValue::IntervalMonthDayNano(spelled(value)).cast_to(field.data_type())?)
+        }
+        Expr::Literal(null, _) if null.is_null() && Type::of(&null.data_type()).is_interval() => {
+            lit(ScalarValue::DurationMillisecond(None))
+        }
+        Expr::OuterReferenceColumn(field, column) if Type::of(field.data_type()).is_interval() => {
+            Expr::OuterReferenceColumn(field.as_ref().clone().with_data_type(Duration.arrow()).into(), column.clone())
+        }
+        _ => expr,
+    })
+}
+
+/// The days of an interval that has whole days.
+pub(super) fn day_count(interval: Expr) -> Expr {
+    cast(interval, Long.arrow()) / lit(DAY)
+}
+
+/// The reverse of [`day_count`]. No other count of days is a quotient, since arithmetic makes a long of one.
+pub(super) fn of_day_count(days: Expr) -> Expr {
+    match &days {
+        Expr::ScalarFunction(call) if call.name() == NAMED => of_day_count(call.args[0].clone()),
+        Expr::BinaryExpr(BinaryExpr { left, op: Divide, .. }) if let Expr::Cast(it) = &**left => (*it.expr).clone(),
+        _ => marker(MULTIPLE.into(), Days, vec![literal(IntervalMonthDayNano::new(0, 1, 0)), days]),
+    }
+}
+
+/// A lowered interval's milliseconds, in a form that a scan can compute if it can compute the times.
+pub fn millis(duration: Expr) -> Expr {
+    match duration {
+        Expr::Literal(ScalarValue::DurationMillisecond(millis), _) => lit(ScalarValue::Int64(millis)),
+        // Only `binary` leaves a cast to a duration.
+        Expr::Cast(Cast { expr: millis, .. }) => *millis,
+        other => cast(other, Long.arrow()),
+    }
+}
+
+pub(super) fn only_sums() -> DataFusionError {
+    unsupported("an interval can only be compared with an interval, or added to one or to a time; use TIMESTAMPDIFF")
+}
+
+/// An operator on lowered intervals, or the difference of two times, as the same on longs. `None` for any other.
+pub fn binary(left: &Expr, op: Operator, right: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let long: fn(Expr) -> Expr = match (Type::of_expr(left, schema), op, Type::of_expr(right, schema)) {
+        (Time, Minus, Time) => |time| Calendar::UTC.call("timestamp_to_millis", vec![time]),
+        (
+            Duration,
+            Plus | Minus | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
+            Duration,
+        ) => millis,
+        (left, _, right) if left.is_interval() || right.is_interval() => return Err(only_sums()),
+        _ => return Ok(None),
+    };
+    let (left, right) = (long(left.clone()), long(right.clone()));
+    Ok(Some(match CHECKED.iter().find(|(it, ..)| *it == op) {
+        Some((_, name, _)) => cast(Calendar::UTC.call(name, vec![left, right]), Duration.arrow()),
+        None => binary_expr(left, op, right),
+    }))
+}

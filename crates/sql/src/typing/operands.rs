@@ -1,0 +1,180 @@
+//! Chooses what an operator or a call means for the types of its operands, as DataFusion plans it.
+
+use super::{
+    Calendar, Operand,
+    Type::{self, *},
+    intervals, is_spelled_out,
+    literals::{keep_fraction, read_quoted_numbers, spells_number},
+    spelled,
+    strings::{Converter, call, either, to_text},
+    subtypes::choices_mut,
+};
+use crate::{
+    error::invalid,
+    functions::{self, NAMED, Scalar, TYPED_CASE, conversion::TEXT_TO_LONG, time::ROUND_DOWN},
+    nested::calls::MAKE_ARRAY,
+};
+use baton_types::{ColumnType, json};
+use datafusion::{
+    common::DFSchema,
+    error::Result,
+    logical_expr::{
+        Cast, Expr, Operator, TryCast, cast, lit,
+        planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr},
+    },
+    sql::sqlparser::ast::BinaryOperator,
+};
+use std::{mem, sync::Arc};
+
+/// The functions that read a string as a double.
+const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degrees exp floor ln log log10 log2 logarithm \
+    power radians round signum sin sqrt tan trunc";
+
+impl ExprPlanner for Calendar {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let op = match raw.op {
+            BinaryOperator::Eq => Operator::Eq,
+            BinaryOperator::NotEq => Operator::NotEq,
+            BinaryOperator::Lt => Operator::Lt,
+            BinaryOperator::LtEq => Operator::LtEq,
+            BinaryOperator::Gt => Operator::Gt,
+            BinaryOperator::GtEq => Operator::GtEq,
+            BinaryOperator::Plus => Operator::Plus,
+            BinaryOperator::Minus => Operator::Minus,
+            BinaryOperator::Multiply => Operator::Multiply,
+            BinaryOperator::Divide => Operator::Divide,
+            BinaryOperator::Modulo => Operator::Modulo,
+            // The custom operator is a `||` directly inside a comparison.
+            BinaryOperator::StringConcat | BinaryOperator::Custom(_) => {
+                let kinds = [&raw.left, &raw.right].map(|it| Type::of_expr(it, schema));
+                let is_of_text = (raw.op == BinaryOperator::StringConcat || self.is_druids) && kinds.contains(&Text);
+                if kinds.contains(&Boolean) && !is_of_text {
+                    return Err(invalid(
+                        "|| joins strings; write OR to join conditions, or CONCAT for a boolean's text",
+                    ));
+                }
+                if would_merge_json([&raw.left, &raw.right], schema) {
+                    return Err(invalid("|| does not join JSON; use JSON_MERGE, or cast the JSON to VARCHAR first"));
+                }
+                return Ok(PlannerResult::Planned(functions::call("concat", None, vec![raw.left, raw.right])));
+            }
+            _ => return Ok(PlannerResult::Original(raw)),
+        };
+        let (mut left, mut right) = (Operand::new(raw.left, schema), Operand::new(raw.right, schema));
+        if op.is_numerical_operators() && !self.is_druids && [left.kind, right.kind].contains(&Long) {
+            (left, right) = (keep_fraction(left), keep_fraction(right));
+        }
+        let kinds = [left.kind, right.kind];
+        let is_temporal = op.is_numerical_operators() && kinds.iter().any(|it| it.is_day_or_time() || it.is_interval());
+        Ok(PlannerResult::Planned(match is_temporal {
+            true => self.arithmetic(left, op, right, schema)?,
+            false => Converter { schema }.binary_of(left.expr, op, right.expr, kinds),
+        }))
+    }
+
+    fn plan_scalar(&self, mut raw: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
+        let (converter, kind) = (Converter { schema }, |expr: &Expr| Type::of_expr(expr, schema));
+        let is_text = |expr: &Expr| kind(expr) == Text;
+        let is_spelled = |expr: &Expr, text: &str| spelled(expr).is_some_and(|it| it.eq_ignore_ascii_case(text));
+        // DataFusion would read a string literal itself: a time in UTC and as nanoseconds, and JSON as its bytes.
+        let read_as = |argument: &mut Expr, kind: Type| {
+            if is_spelled_out(argument) && is_text(argument) {
+                *argument = cast(mem::take(argument), kind.arrow());
+            }
+        };
+        let mut takes_text = false;
+        match (raw.func.name(), &mut raw.args[..]) {
+            ("upper" | "lower" | "btrim" | "ltrim" | "rtrim", _) => takes_text = true,
+            // These functions return one of their arguments, so all must have one type.
+            ("coalesce" | "greatest" | "least" | "nullif", arguments) => {
+                let kinds: Vec<_> = arguments.iter().map(kind).collect();
+                self.unify(arguments.iter_mut().collect(), &kinds);
+                if kinds.contains(&Json) {
+                    arguments.iter_mut().for_each(|it| read_as(it, Json));
+                }
+                // DataFusion reads a literal by itself.
+                if arguments.iter().zip(&kinds).any(|(it, kind)| *kind == Text && !is_spelled_out(it)) {
+                    read_quoted_numbers(arguments.iter_mut().collect(), &kinds, schema);
+                }
+                takes_text = kinds.iter().any(|it| it.is_number())
+                    && arguments.iter().any(|it| is_text(it) && !spells_number(it));
+            }
+            (MAKE_ARRAY, elements) => {
+                let kinds: Vec<_> = elements.iter().map(kind).collect();
+                read_quoted_numbers(elements.iter_mut().collect(), &kinds, schema);
+            }
+            (TYPED_CASE, [value]) if let Some(interval) = intervals::spelled(value) => {
+                return Ok(PlannerResult::Planned(intervals::literal(interval)));
+            }
+            (TYPED_CASE, [value]) => {
+                let kinds: Vec<_> = choices_mut(value).into_iter().map(|it| kind(it)).collect();
+                self.unify(choices_mut(value), &kinds);
+                read_quoted_numbers(choices_mut(value), &kinds, schema);
+                return Ok(PlannerResult::Planned(mem::take(value)));
+            }
+            // Druid shows a cast to a date as a time.
+            (NAMED, [Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), _])
+                if self.is_druids && Type::of(field.data_type()) == Date =>
+            {
+                Arc::make_mut(field).set_data_type(Midnight.arrow());
+            }
+            (ROUND_DOWN, [seconds]) if !(is_text(seconds) && is_spelled_out(seconds)) => {
+                return converter.time_of_seconds(mem::take(seconds), self.zone).map(PlannerResult::Planned);
+            }
+            // These functions take a number without a unit for months. A string that is spelled out has got its unit.
+            ("date_bin" | "time_bucket", [length, ..]) => match kind(length) {
+                number if number.is_number() => {
+                    return Err(invalid("the length of a bucket needs a unit; write it like INTERVAL '5' MINUTE"));
+                }
+                Text if !is_spelled_out(length) => {
+                    let in_seconds = functions::call("concat", None, vec![length.clone(), lit(" seconds")]);
+                    let is_number = call(TEXT_TO_LONG, length.clone()).is_not_null();
+                    *length = either(is_number, in_seconds, Some(mem::take(length)));
+                }
+                _ => {}
+            },
+            ("time_extract", [length, field]) if matches!(kind(length), DayCount | Days | Duration | Interval) => {
+                if !is_spelled(field, "epoch") {
+                    return Err(invalid("only EPOCH can be extracted from an interval; use TIMESTAMPDIFF"));
+                }
+                // Its seconds are those of a time that long after 1970, so `FLOOR` rounds them in the same way.
+                *length = call("millis_to_timestamp", cast(cast(mem::take(length), Duration.arrow()), Long.arrow()));
+            }
+            // As in Druid, a string that does not hold JSON is a JSON string.
+            (json::VALUE_FUNCTION | "json_query", [text, path]) if is_text(text) && is_spelled(path, "$") => {
+                let is_plain = call("try_parse_json", text.clone()).is_null();
+                *text = either(is_plain, call("string_to_json", text.clone()), Some(text.clone()));
+            }
+            (name, arguments) if NUMERIC_SCALARS.split(' ').any(|it| it == name) => {
+                for text in arguments.iter_mut().filter(|it| is_text(it) && !is_spelled_out(it)) {
+                    *text = converter.double(mem::take(text));
+                }
+            }
+            _ => {}
+        }
+        if takes_text {
+            raw.args.iter_mut().filter(|it| kind(it).is_number()).for_each(to_text);
+        }
+        if let Some(own) = Scalar::of_function(&raw.func) {
+            if let Some(planned) = self.call_on_days(own, &mut raw.args, schema) {
+                return Ok(PlannerResult::Planned(planned));
+            }
+            for (_, time) in raw.args.iter_mut().enumerate().filter(|(place, _)| own.takes_time_at(*place)) {
+                read_as(time, Time);
+            }
+            if let Some(name) = self.by_calendar_days(raw.func.name(), &raw.args, schema) {
+                return Ok(PlannerResult::Planned(self.call(name, raw.args)));
+            }
+        }
+        Ok(PlannerResult::Original(raw))
+    }
+}
+
+/// Whether PostgreSQL's `||` would give JSON for these operands. A placeholder may spell JSON.
+fn would_merge_json(operands: [&Expr; 2], schema: &DFSchema) -> bool {
+    let is_json = |it: &Expr| Type::of_expr(it, schema) == Json;
+    let spells_json =
+        |it: &Expr| spelled(it).is_some_and(|text| json::canonical(text.as_bytes(), ColumnType::Json).is_ok());
+    operands.into_iter().any(is_json)
+        && operands.into_iter().all(|it| is_json(it) || matches!(it, Expr::Placeholder(_)) || spells_json(it))
+}
