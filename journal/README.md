@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [cut-off](cut-off.md) | Nodes that reach everybody but deep storage |
 | **Answering** | |
 | [functions](functions.md) | Scalar functions where the data is, once for each value |
+| [sql-types](sql-types.md) | Dates, intervals and JSON scalars as types; calendar days; pinned expressions |
 | [pushdown](pushdown.md), [plan-cache](plan-cache.md) | From SQL to scans, and how not to plan twice |
 | [arrays-and-json](arrays-and-json.md) | Arrays and JSON as canonical text, and frequent paths as columns; 0d8a2ca casts longs to strings in the scan instead of storing both |
 | [subqueries](subqueries.md) | `IN`, `EXISTS`, `ANY` and `ALL` in linear time |
