@@ -37,6 +37,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [wall-clock](wall-clock.md) | Every use of the wall clock, and what each deletion goes by instead |
 | [expiry](expiry.md) | Which time retention believes, how expiry is undone, and events that are too old |
 | [roll-up](roll-up.md) | Raw rows that go before their summaries: closed days, and leaves that are originals |
+| [one-meaning](one-meaning.md) | Reading a rolled-up summary after its text has changed its meaning |
 | [identity](identity.md) | Which cluster a deep storage belongs to, restores, and what a store must do |
 | [last-copy](last-copy.md) | Why a server looks at the original before it deletes a copy |
 | [cut-off](cut-off.md) | Nodes that reach everybody but deep storage |

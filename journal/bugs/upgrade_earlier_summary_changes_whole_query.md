@@ -15,3 +15,5 @@ no table file declares gets its text from its definition.
 **Cost.** A window across two releases' definitions of one text still gets `rows_gone`. So does a query that spells a summary's expression
 so that it compiles otherwise than the summary's text, and one of an undeclared summary that reads a string as a double, unless it writes
 `TRY_CAST`. Speed was not measured.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -1,4 +1,4 @@
-# A summary of 0.3.0 keeps an answer that was wrong there (open)
+# A summary of 0.3.0 keeps an answer that was wrong there
 
 **How it showed.** Beside a summary of 0.3.0 by `CAST(day AS VARCHAR)`, the condition `CAST(day AS VARCHAR) = '2024-01-31'` counted a raw day alone,
 and nothing once the range had rolled-up days. `JSON_QUERY(..) = '1'` does the like.
@@ -16,3 +16,5 @@ and nothing once the range had rolled-up days. `JSON_QUERY(..) = '1'` does the l
 **Test.** `testing/bugs/repro/upgrade_earlier_summary_keeps_wrong_answer.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

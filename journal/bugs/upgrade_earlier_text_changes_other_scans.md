@@ -15,3 +15,5 @@ answers. A query that failed on a value is not tried again. Otherwise the first 
 **Cost.** A query that reads such a text from rolled-up days is refused if it has the text over another table too, or has another scan of the table that the
 summary does not answer or that has only raw rows. Ask for those parts apart.
 If the keys of another summary can give the value too, it has today's meaning, and so may fail.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

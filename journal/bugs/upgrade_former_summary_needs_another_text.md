@@ -1,4 +1,4 @@
-# Some summaries of 0.3.0 no longer answer their texts (open)
+# Some summaries of 0.3.0 no longer answer their texts
 
 **How it showed.** Once they had left the table file, summaries of `tags && s`, `ARRAY[n, '0']`, `-JSON_VALUE(..) * n` and `JSON_VALUE(..) + s` gave `rows_gone`.
 So did a bare `JSON_VALUE(..) * n` beside a declared summary with `RETURNING DOUBLE`.
@@ -12,3 +12,5 @@ So did a bare `JSON_VALUE(..) * n` beside a declared summary with `RETURNING DOU
 **Test.** `testing/bugs/repro/upgrade_former_summary_needs_another_text.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

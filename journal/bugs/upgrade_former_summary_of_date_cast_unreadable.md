@@ -1,4 +1,4 @@
-# A former summary by a cast to or of a date gives `rows_gone` (open)
+# A former summary by a cast to or of a date gives `rows_gone`
 
 **How it showed.** A summary of 0.3.0 by `CAST(s AS DATE)` or by a date's text had left the table file. After the upgrade, its own text got `rows_gone`.
 
@@ -14,3 +14,5 @@ Casting through `::timestamp` reads such a summary.
 **Test.** `testing/bugs/repro/upgrade_former_summary_of_date_cast_unreadable.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

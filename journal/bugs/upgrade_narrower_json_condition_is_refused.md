@@ -12,3 +12,5 @@ earlier meaning, and the query's on top. It takes a declared summary, and a quer
 **Test.** The script, which needs 0.3.0, and a test in `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None. No release had the bug.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

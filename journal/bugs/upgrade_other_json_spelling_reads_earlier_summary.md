@@ -14,3 +14,5 @@ the summary's constants in another way, wherever that stands (`Constants` in `sq
 
 **Cost.** Such a query gets `rows_gone`, as in 0.3.0. A summary that has both spellings, each in a condition of its own, must be asked with
 `TO_JSON_STRING`. No release had the bug.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -12,3 +12,5 @@ so `REGEXP_LIKE` reads its summary.
 **Test.** `testing/bugs/repro/upgrade_pattern_of_former_summary_unreadable.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

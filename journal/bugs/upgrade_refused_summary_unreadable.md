@@ -15,3 +15,5 @@ the stored definition of an unchanged text that is now refused.
 
 **Cost.** A failed query that has a part of a summary's text is planned a few more times. The text must be written as in the table file, but for spaces, quotes and the case of functions.
 A summary that no file declares has no known text, so a query must write its stored expression. A PostgreSQL driver that has a statement described before it runs it, as asyncpg does, still gets an error for such a text.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -12,3 +12,5 @@ update of the table file keeps the earlier definition, since a window across old
 
 **Cost.** A query that ends in `rows_gone` is planned and tried three times. Where 0.3.0 compiled a summary of 0.2 anew and rolled up days
 with both, the two stretches of days must be asked for separately.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -11,3 +11,5 @@
 **Test.** `testing/bugs/repro/upgrade_summary_of_descending_histogram_unreadable.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** The answer is the earlier one, which counts some rows in two bins.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

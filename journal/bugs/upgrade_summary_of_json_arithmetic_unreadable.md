@@ -11,3 +11,5 @@
 **Test.** `testing/bugs/repro/upgrade_summary_of_json_arithmetic_unreadable.py`.
 
 **Cost.** In such a summary, a minus before `JSON_VALUE` or arithmetic with a string column still needs `RETURNING DOUBLE` in the query.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

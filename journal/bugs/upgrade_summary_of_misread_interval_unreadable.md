@@ -14,3 +14,5 @@ stored expression.
 
 **Cost.** Such a summary keeps its earlier meaning until its text is changed, as the guide to roll-up says.
 A time with a zone's name is now refused in any query, so a summary whose text has one is read by a query that writes that time in UTC.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

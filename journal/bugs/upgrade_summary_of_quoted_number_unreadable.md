@@ -11,3 +11,5 @@
 **Test.** `testing/bugs/repro/upgrade_summary_of_quoted_number_unreadable.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** The keys come back as numbers, as they do from raw rows.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

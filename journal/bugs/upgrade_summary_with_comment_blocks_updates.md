@@ -11,3 +11,5 @@
 **Test.** `testing/bugs/repro/upgrade_summary_with_comment_blocks_updates.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None. A query must still leave the comment out.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

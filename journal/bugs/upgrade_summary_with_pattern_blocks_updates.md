@@ -12,3 +12,5 @@ did not compile at all.
 **Test.** `testing/bugs/repro/upgrade_summary_with_pattern_blocks_updates.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

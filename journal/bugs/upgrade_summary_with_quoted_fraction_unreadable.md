@@ -14,3 +14,5 @@ before a column.
 **Test.** `testing/bugs/repro/upgrade_summary_with_quoted_fraction_unreadable.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** In a query of several tables, the columns of such a text must be written without their table.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -12,3 +12,5 @@
 **Test.** `testing/bugs/repro/upgrade_total_of_json_product_unreadable.py` and `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None beyond that of the general case.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -17,3 +17,5 @@ So with a summary of `JSON_QUERY(j, '$.a') = '1'`, a raw day counts `1.0` when i
 **Test.** The script, which needs 0.3.0, and a test in `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** Until the upgrade is finished, such a query gets `rows_gone`, after one more scan. Each part can be asked alone. No release had the bug.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -13,3 +13,5 @@ is JSON. Each part was answered alone, and so was the whole after the finish. No
 **Test.** The script, which needs 0.3.0, and a test in `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.

@@ -14,3 +14,5 @@ plan also had new functions in the stage that sorts the groups, where nothing ex
 `during_an_upgrade_the_stages_after_an_earlier_summary_have_only_what_nodes_know` in `crates/sql/tests/sql/engine.rs`.
 
 **Cost.** None.
+
+**Later.** The planner no longer knows earlier releases: see [one text has one meaning](../one-meaning.md). `_kept.py` checks this bug's texts.
