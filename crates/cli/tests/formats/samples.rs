@@ -17,7 +17,11 @@ use std::{
     process::Command,
 };
 
-const RELEASES: [&str; 2] = ["0.2", "0.3"];
+const RELEASES: [&str; 3] = ["0.2", "0.3", "0.3.1"];
+/// These rounded every quantile.
+const WITH_COARSE_SKETCHES: [&str; 2] = ["0.2", "0.3"];
+/// As in `scripts/make-release-sample`.
+const ADMIN_TOKEN: &str = "the-admin-token-of-every-release-sample";
 
 fn sample(release: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(release).join(name)
@@ -37,12 +41,28 @@ fn resume(release: &str) -> Cluster {
     }
     fs::remove_file(cluster.dir().join("cluster")).unwrap();
     unpack_cluster(release, cluster.dir());
-    cluster.restart();
+    let token_file = cluster.dir().join("admin.token");
+    fs::write(&token_file, ADMIN_TOKEN).unwrap();
+    cluster.restart_with(&[("BATON_ADMIN_TOKEN_FILE", token_file.to_str().unwrap())]);
     cluster
 }
 
+fn send_as(token: &str, cluster: &Cluster, method: &str, path: &str, body: &str) -> (u16, Value) {
+    let (code, reply) =
+        cluster.request(method, path, &[("Authorization", &format!("Bearer {token}"))], body.as_bytes());
+    (code, serde_json::from_str(&reply).unwrap())
+}
+
+fn post(cluster: &Cluster, path: &str, body: &str) -> (u16, Value) {
+    send_as(ADMIN_TOKEN, cluster, "POST", path, body)
+}
+
+fn status(cluster: &Cluster) -> Value {
+    send_as(ADMIN_TOKEN, cluster, "GET", "/v1/status", "").1
+}
+
 fn exact_median_score(cluster: &Cluster, country: &Value) -> f64 {
-    let (_, reply) = cluster.post("/v1/sql", r#"{"query": "SELECT country, score FROM bids"}"#);
+    let (_, reply) = post(cluster, "/v1/sql", r#"{"query": "SELECT country, score FROM bids"}"#);
     let rows = reply["rows"].as_array().unwrap().iter().filter(|row| row[0] == *country);
     let mut scores: Vec<_> = rows.filter_map(|row| row[1].as_f64()).collect();
     scores.sort_by(f64::total_cmp);
@@ -54,14 +74,15 @@ fn require_answers(cluster: &Cluster, release: &str) {
     let answers = fs::read_to_string(sample(release, "answers.jsonl")).unwrap();
     for mut answer in answers.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
         let is_median = answer["question"]["query"].as_str().unwrap().contains("APPROX_QUANTILE(score, 0.5) FROM bids");
-        if is_median {
+        if is_median && WITH_COARSE_SKETCHES.contains(&release) {
             for row in answer["rows"].as_array_mut().unwrap() {
                 let (rounded, exact) = (row[5].as_f64().unwrap(), exact_median_score(cluster, &row[0]));
                 assert!((exact - rounded).abs() <= 0.008 * exact.abs(), "{exact} is far from {rounded}");
                 row[5] = json!(exact);
             }
         }
-        let (_, reply) = cluster.post("/v1/sql", &answer["question"].to_string());
+        let token = answer["token"].as_str().unwrap_or(ADMIN_TOKEN);
+        let (_, reply) = send_as(token, cluster, "POST", "/v1/sql", &answer["question"].to_string());
         assert_eq!(reply["rows"], answer["rows"], "{}: {reply}", answer["question"]);
     }
 }
@@ -70,7 +91,6 @@ fn require_answers(cluster: &Cluster, release: &str) {
 fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_finished() {
     for release in RELEASES {
         let mut cluster = resume(release);
-        let status = |cluster: &Cluster| cluster.get("/v1/status").1;
         let has_read_log =
             |status: &Value| status["tables"].as_array().is_some_and(|it| it.iter().all(|it| it["lag"] == 0));
         assert_eq!(
@@ -79,7 +99,7 @@ fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_fin
         );
         require_answers(&cluster, release);
 
-        assert_eq!(cluster.post("/v1/upgrade/finish", "").0, 200);
+        assert_eq!(post(&cluster, "/v1/upgrade/finish", "").0, 200);
         cluster.restart();
         require_answers(&cluster, release);
         assert_eq!(status(&cluster)["format"], json!(Format::NEWEST));
@@ -92,15 +112,13 @@ fn a_backup_from_before_the_upgrade_was_finished_gets_added_partitions_back() {
     let (deep, backup) = (cluster.dir().join("deep"), cluster.dir().join("backup"));
     let columns = json!([{"name": "__time", "type": "timestamp"}]);
     let table = |count: u32| json!({"name": "grown", "columns": columns, "source": {"partitions": count}}).to_string();
-    assert_eq!(cluster.post("/v1/tables", &table(1)).0, 200);
+    assert_eq!(post(&cluster, "/v1/tables", &table(1)).0, 200);
     cluster.stop();
     assert!(Command::new("cp").arg("-r").args([&deep, &backup]).status().unwrap().success());
     cluster.restart();
-    wait_for("every node to report its release", || (cluster.post("/v1/upgrade/finish", "").0 == 200).then_some(()));
-    let grown = cluster.dir().join("grown.json");
-    fs::write(&grown, table(2)).unwrap();
-    assert!(cluster.command().args(["table", "update"]).arg(&grown).status().unwrap().success());
-    assert_eq!(cluster.post("/v1/tables/grown/events?partition=1", r#"{"__time": "2026-01-01T00:00:00Z"}"#).0, 200);
+    wait_for("every node to report its release", || (post(&cluster, "/v1/upgrade/finish", "").0 == 200).then_some(()));
+    assert_eq!(send_as(ADMIN_TOKEN, &cluster, "PUT", "/v1/tables/grown", &table(2)).0, 200);
+    assert_eq!(post(&cluster, "/v1/tables/grown/events?partition=1", r#"{"__time": "2026-01-01T00:00:00Z"}"#).0, 200);
 
     cluster.stop();
     fs::remove_dir_all(&deep).unwrap();
@@ -108,12 +126,13 @@ fn a_backup_from_before_the_upgrade_was_finished_gets_added_partitions_back() {
     let mut take_over = Command::new(env!("CARGO_BIN_EXE_baton"));
     assert!(take_over.args(["catalog", "take-over", "--yes", "--deep-storage"]).arg(&deep).status().unwrap().success());
     cluster.restart();
-    let count = || cluster.post("/v1/sql", r#"{"query": "SELECT COUNT(*) FROM grown"}"#).1["rows"].clone();
+    let count = || post(&cluster, "/v1/sql", r#"{"query": "SELECT COUNT(*) FROM grown"}"#).1["rows"].clone();
     wait_for("the added partition to be read", || (count() == json!([[1]])).then_some(()));
-    assert_eq!(cluster.get("/v1/status").1["format"], json!(Format::PREVIOUS));
+    assert_eq!(status(&cluster)["format"], json!(Format::PREVIOUS));
 }
 
-/// So replicas of two releases agree, and the older can read the snapshots of the newer.
+/// So replicas of two releases agree, and the older can read the snapshots of the newer. It also makes sure that each sample
+/// has what is hardest to migrate: commits after its last snapshot, and an unsealed tail.
 #[tokio::test]
 async fn released_commits_lead_to_the_released_snapshot_byte_for_byte() {
     for release in RELEASES {
@@ -125,13 +144,17 @@ async fn released_commits_lead_to_the_released_snapshot_byte_for_byte() {
         let (mut catalog, version) = (decode::<Catalog>(&oldest).unwrap(), decode::<Catalog>(&newest).unwrap().version);
         assert!(version.0 > catalog.version.0 + 20, "the sample has too few commits");
         let sequence = FileSequence::in_dir(dir.path().join("deep")).await.unwrap();
-        while catalog.version < version {
+        loop {
             let Read::Commits { commits, .. } = sequence.read(catalog.version.next()).await.unwrap() else {
                 panic!("the sample has been trimmed")
             };
-            catalog = catalog.apply(decode(&commits[0]).unwrap()).unwrap();
+            let Some(commit) = commits.first() else { break };
+            catalog = catalog.apply(decode(commit).unwrap()).unwrap();
+            assert!(catalog.version != version || encode(&catalog) == newest, "the replay of {release} differs");
         }
-        assert!(encode(&catalog) == newest, "the replay of {release} differs");
+        assert!(catalog.version > version, "{release} has no commit after its last snapshot");
+        let mut tails = catalog.tables.values().flat_map(|table| &table.tails);
+        assert!(tails.any(|tail| tail.sealed < tail.saved), "{release} has no unsealed tail");
     }
 }
 
