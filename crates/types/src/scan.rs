@@ -156,18 +156,11 @@ pub enum Function {
 /// How much a sketch of quantiles may keep of its values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Precision {
-    /// 7 significant bits. Nodes before 0.3.1 can read no other sketch.
+    /// 7 significant bits. Releases before 0.3.1 stored no other sketch.
     #[default]
     Coarse,
     /// As many bits as it has room for, and the least and the greatest value.
     Fine,
-}
-
-impl Precision {
-    /// The best that all nodes of a cluster with this format can read.
-    pub fn of(format: crate::Format) -> Self {
-        if format >= crate::Format::V0_3_1 { Self::Fine } else { Self::Coarse }
-    }
 }
 
 /// A scalar expression, which has one value for each row.

@@ -1,6 +1,7 @@
-//! The types that are stored or sent, as the source declares them, against the schema of each release.
+//! The types that are stored or sent, as the source declares them, against the schema of the last release. That has
+//! what all earlier ones stored, with a mark on each field that came later.
 //!
-//! `BATON_WRITE_SCHEMA=schema-0.3.txt` writes the schema of a new release.
+//! `BATON_WRITE_SCHEMA=schema-0.4.txt` writes the schema of a new release.
 
 use heck::ToSnakeCase;
 use quote::ToTokens;

@@ -1,6 +1,6 @@
-//! Finds out whether a value uses anything that an older format lacks, by comparing it with that format's schema.
+//! Finds out whether a value uses anything that the previous format lacks, by comparing it with that format's schema.
 //!
-//! So nobody has to remember to hold back a new variant, option or function during an upgrade. The schemas are the text files
+//! So nobody has to remember to hold back a new variant, option or function during an upgrade. The schema is the text file
 //! beside this one, which `crates/cli/tests/formats` keeps true.
 
 use super::{Format, within};
@@ -12,9 +12,8 @@ use std::{
     sync::LazyLock,
 };
 
-/// The schema of each format that has been released, oldest first.
-const SCHEMAS: [&str; 3] =
-    [include_str!("schema-0.2.txt"), include_str!("schema-0.3.txt"), include_str!("schema-0.3.1.txt")];
+/// The schema of [`Format::PREVIOUS`].
+const SCHEMA: &str = include_str!("schema-0.3.1.txt");
 
 /// The error for a value that uses a field, variant or function which some nodes may not know yet.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -91,11 +90,11 @@ thread_local!(static CHECKING: Cell<Option<&'static Schema>> = const { Cell::new
 impl Format {
     /// Whether every node that reads this format understands all of `value`. It costs nothing unless an upgrade is under way.
     pub fn check(self, value: &impl Serialize) -> Result<(), NeedsUpgrade> {
-        static PARSED: LazyLock<[Schema; SCHEMAS.len()]> = LazyLock::new(|| SCHEMAS.map(Schema::parse));
+        static PARSED: LazyLock<Schema> = LazyLock::new(|| Schema::parse(SCHEMA));
         if self >= Self::NEWEST {
             return Ok(());
         }
-        within(self, || PARSED[usize::from(self.0.saturating_sub(Self::OLDEST.0))].check(value))
+        within(Self::PREVIOUS, || PARSED.check(value))
     }
 
     /// Whether this thread's serialiser is that of [`Self::check`]. It must see the fields of a value that is otherwise text.
@@ -280,11 +279,11 @@ mod tests {
         scan::{Call, Expr},
     };
 
-    /// Checks against the first release's schema, less some of its lines.
+    /// Checks against the previous release's schema, less some of its lines.
     fn check_without(lines: &[&str], value: &impl Serialize) -> Result<(), String> {
-        let kept: Vec<_> = SCHEMAS[0].lines().filter(|line| !lines.contains(&line.trim())).collect();
+        let kept: Vec<_> = SCHEMA.lines().filter(|line| !lines.contains(&line.trim())).collect();
         let schema = Box::leak(Box::new(Schema::parse(kept.join("\n").leak())));
-        within(Format::OLDEST, || schema.check(value)).map_err(|NeedsUpgrade(what)| what)
+        within(Format::PREVIOUS, || schema.check(value)).map_err(|NeedsUpgrade(what)| what)
     }
 
     #[test]
