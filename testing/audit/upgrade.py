@@ -15,9 +15,11 @@ from .nemesis import Nemesis
 from .waiting import wait
 
 EVIDENCE = ["faults: upgrade", "faults: rollback", "answers while upgrading", "right answers with new functions"]
-# Two ways to count the same rows. The first needs functions that the last release lacks.
+# Two ways to count the same rows. The first is to use functions that the last release lacks, if there are any.
 NEW_FUNCTIONS = """SELECT COUNT(*) FILTER (WHERE ARRAY_CONTAINS(STRING_TO_ARRAY(CAST(w AS VARCHAR), ','), '1')), COUNT(*) FILTER (WHERE w = 1)
     FROM {} WHERE __time >= NOW() - INTERVAL '1' MINUTE"""
+# The zone's rules have changed since the last release. All nodes must keep to the old ones until the finish.
+LOCAL_TIME = "SELECT TIME_FORMAT(TIMESTAMP '2027-01-05 07:30:00Z', 'HH:mm', 'America/Vancouver')"
 PROBE_SECONDS = .2
 
 
@@ -27,6 +29,7 @@ class Upgrader(Nemesis):
         self.pause = seconds / (3 * len(self.cluster.baton))
         self.recover()
         start, first_format, over = self.record.now(), self.current()["format"], threading.Event()
+        self.first_local_time = self.local_time(self.cluster.brokers[0])
         balancer = self.spawn(self.balance, over)
         try:
             self.roll("upgrade", options.baton)
@@ -37,6 +40,7 @@ class Upgrader(Nemesis):
             self.require_known_options()
             self.require(self.finish(), 0, "finished")
             self.cluster.is_upgrading = False
+            self.require_local_time("00:30")
             if self.current()["format"] != first_format:
                 self.require_old_binary_refused()
             time.sleep(self.pause)
@@ -69,6 +73,7 @@ class Upgrader(Nemesis):
             self.await_ready(node)
             self.record.add("fault", start, what=what, nodes=[node.name])
             self.require_new_functions()
+            self.require_local_time(self.first_local_time)
             time.sleep(self.pause)
         print(f"[{self.record.now():.0f} s] the {what} of every node is over", flush=True)
 
@@ -106,6 +111,17 @@ class Upgrader(Nemesis):
                     self.record.add("count", counts={"right answers with new functions": 1})
                 elif status != 429:
                     self.record.broken("upgrade", f"a query with new functions got {status} {reply} from {broker.name}")
+
+    def local_time(self, host: str) -> str:
+        def ask() -> str | None:
+            status, reply = web.call(host, "/v1/sql", {"query": LOCAL_TIME})
+            return None if status == 429 else reply["rows"][0][0] if status == 200 else f"{status} {reply}"
+        return wait("a broker gives the local time", ask)
+
+    def require_local_time(self, right: str) -> None:
+        for broker in self.cluster.of("broker"):
+            if (given := self.local_time(broker.host)) != right:
+                self.record.broken("upgrade", f"{broker.name} gives {given} as a time in Vancouver, not {right}")
 
     def require_known_options(self):
         """Every node runs the new binary, but could still go back. A table may have the options that the old one knows."""
