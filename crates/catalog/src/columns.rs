@@ -9,7 +9,7 @@ use baton_types::{
     scan::{Expr, Filter},
     shaping::DeclaredColumn,
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Every long of a smaller magnitude is a double too.
 const FIRST_INEXACT_DOUBLE: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
@@ -25,6 +25,28 @@ impl Catalog {
              revoke that grant, which `baton user list` shows"
         );
         Ok(())
+    }
+
+    /// The table's definition in which no column reads as both `5` and `5.0`. It is for the columns that
+    /// [`Table::cast_in_steps`] had to leave. Their rolled-up days then answer only the text that `rows_gone` quotes.
+    pub fn with_one_text_for_each_number(&self, table: &Table) -> Result<Arc<TableSpec>, Refusal> {
+        let has_two_texts = |column: &DeclaredColumn| {
+            let numbers =
+                column.stored_as.iter().filter(|it| it.kind.is_number() && table.ranges.of(&it.name).is_some());
+            column.kind == ColumnType::String && !column.cast_in_steps && numbers.count() == 2
+        };
+        // A grant keeps its expression, but its text would mean other rows when it is given again.
+        for column in table.spec.columns.queryable().filter(|it| has_two_texts(it)) {
+            let mut filtered = self.row_filters(&table.spec.name).flat_map(|filter| filter.columns());
+            require!(
+                !filtered.any(|it| column.stored_as.contains(it)),
+                Stale,
+                "{:?} reads as 5 in its oldest rows and as 5.0 in later ones, which cannot be mended while a row filter reads \
+                 it; first revoke that grant, which `baton user list` shows, and afterwards give it with texts such as '5.0'",
+                column.name
+            );
+        }
+        Ok(table.spec.with_casts_in_steps(has_two_texts).map_or_else(|| table.spec.clone(), Arc::new))
     }
 }
 

@@ -16,20 +16,24 @@ def main():
         table = c.create("t", {"v": "long", "n": "long"})
         c.load("t", [{"__time": 0, "v": 5, "n": 5}, {"__time": 0, "v": 6, "n": 6}])
         for wider in ["double", "string"]:
+            c.load("t", [{"__time": 0, "v": 6, "n": 6}])
             table["columns"][1]["type"] = wider
             update(c, table)
         token = c.cli("user", "create", "bob").stdout.strip()
 
         def granted_rows():
             c.cli("user", "grant", "bob", "t", "read", "--where", "v <> '5'")
-            return c.rows("SELECT n FROM t ORDER BY 1", token=token)
+            return c.rows("SELECT DISTINCT n FROM t ORDER BY 1", token=token)
 
         need(granted_rows() == [[6]], "the filter does not hide the row")
         c.upgrade(finish=False)
         need(granted_rows() == [[6]], "the filter does not hide the row before the upgrade is finished")
-        until(lambda: c.cli("upgrade", "finish", check=False).returncode == 0, 15, 0.5)
+        promised(until(lambda: "revoke that grant" in c.cli("upgrade", "finish", check=False).stderr, 15, 0.5), "the finish says nothing of the column")
         rows = granted_rows()
         promised(rows == [[6]], f"after the upgrade, the same grant shows {rows}, where it showed [[6]]")
+        c.cli("user", "revoke", "bob", "t")
+        c.finish()
+        promised(c.rows("SELECT DISTINCT v FROM t ORDER BY 1") == [["5.0"], ["6.0"]], "a number has two texts after the grant was revoked")
 
 
 run(main)

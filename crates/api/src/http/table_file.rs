@@ -32,21 +32,22 @@ pub async fn compile(by: &Known, mut spec: TableSpec, current: Option<&TableSpec
 /// Makes the text of each table's summaries mean what is stored for them, as the last step of an upgrade. It is safe to repeat.
 pub async fn restate_summaries(by: &Known) -> Result<(), ApiError> {
     let (engine, broker, mut outcome) = (&by.service.engine, &by.service.broker, Ok(()));
-    let tables: Vec<_> = broker.head().await?.tables.values().cloned().collect();
+    let head = broker.head().await?;
+    let tables: Vec<_> = head.tables.values().cloned().collect();
     for table in tables {
         let restate = async {
-            if let Some(spec) = engine.restate_summaries(&table.spec, table.kept_summaries()).await? {
+            let recast = head.with_one_text_for_each_number(&table);
+            let next = recast.as_ref().unwrap_or(&table.spec);
+            if let Some(spec) = engine.restate_summaries(&table.spec, next, table.kept_summaries()).await? {
                 let update = TableOp::UpdateIfUnchanged { declared_at: table.declared_at, spec: spec.into() };
                 let version = broker.propose(Op::Table(table.id, update)).await?;
                 tracing::info!(%version, "the summaries of table {} are restated in this release's SQL", table.spec.name);
             }
-            Ok(())
+            recast.map(drop).map_err(|refusal| baton_wire::CallError::from(refusal).into())
         };
         outcome = outcome.and(restate.await.map_err(|ApiError { code, message, .. }| {
             let name = &table.spec.name;
-            code.because(format!(
-                "the upgrade is finished but for the summaries of table {name}, so repeat it: {message}"
-            ))
+            code.because(format!("the upgrade is finished but for table {name}, so repeat it: {message}"))
         }));
     }
     outcome

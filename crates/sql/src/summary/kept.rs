@@ -71,7 +71,7 @@ impl Kept {
             (column.kind == parameter.kind && (parameter.name != TIME || column.name == TIME)).then(|| column.value())
         };
         let values = arguments.iter().zip(&self.parameters).map(value).collect::<Option<Vec<_>>>()?;
-        Substitution(&self.parameters, &values).value(&self.body)
+        table.columns.with_stored_texts(&Substitution(&self.parameters, &values).value(&self.body)?)
     }
 }
 

@@ -21,9 +21,11 @@ impl Engine {
     /// The table file in which each summary's text means what is stored for it, or `None` if that holds already.
     ///
     /// A text whose meaning has changed gets the present one, and that summary is built from the raw rows. What was stored
-    /// stays under a text of its own if the text is now refused, or if rolled-up days may have only that.
+    /// stays under a text of its own if the text is now refused, or if rolled-up days may have only that. `table`
+    /// is the `current` definition, in which only the way that columns are read may have changed.
     pub async fn restate_summaries(
         &self,
+        current: &TableSpec,
         table: &Arc<TableSpec>,
         kept: Vec<Arc<Summary>>,
     ) -> Result<Option<TableSpec>, QueryError> {
@@ -34,11 +36,11 @@ impl Engine {
                 summaries.push(new);
             }
         };
-        for declared in &table.summaries {
-            let stored = declared.definition(table).map_err(invalid)?;
+        for (declared, before) in table.summaries.iter().zip(&current.summaries) {
+            let stored = before.definition(current).map_err(invalid)?;
             let now = match needs_planner(declared, table) {
                 true => compiler.meaning(declared).await?.filter(|it| it.validate(table).is_ok()).map(Arc::new),
-                false => stored.clone(),
+                false => declared.definition(table).map_err(invalid)?,
             };
             let Some(stored) = stored.filter(|it| Some(it) != now.as_ref()) else {
                 add(declared.clone());
@@ -52,7 +54,7 @@ impl Engine {
                 add(DeclaredSummary { compiled: Some(stored), ..text });
             }
         }
-        Ok((summaries != table.summaries).then(|| TableSpec { summaries, ..TableSpec::clone(table) }))
+        Ok(Some(TableSpec { summaries, ..TableSpec::clone(table) }).filter(|it| it != current))
     }
 
     /// Adds to each reason the queries that read its table's summaries of computed values.

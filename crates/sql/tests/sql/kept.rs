@@ -74,7 +74,8 @@ async fn stored((table, kind, text, meant): Case, keeps_raw_rows: bool) -> Arc<F
 }
 
 async fn restated(fixture: &Fixture) -> Option<TableSpec> {
-    ENGINE.restate_summaries(&fixture.tables()[0], fixture.kept_summaries("events")).await.unwrap()
+    let table = &fixture.tables()[0];
+    ENGINE.restate_summaries(table, table, fixture.kept_summaries("events")).await.unwrap()
 }
 
 async fn answer(fixture: &Arc<Fixture>, sql: &str, is_rolled_up: bool) -> Result<Vec<String>, QueryError> {

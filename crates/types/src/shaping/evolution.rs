@@ -79,6 +79,17 @@ impl DeclaredColumn {
             )
         })
     }
+
+    /// If the column was widened twice and is cast in steps, the value that releases before 0.3.1 read for it: the text of
+    /// each number in the type that it was stored with. The summaries of rolled-up days may have only that.
+    fn stored_text(&self) -> Option<Expr> {
+        self.cast_in_steps.then(|| Self { cast_in_steps: false, ..self.clone() }.value())
+    }
+}
+
+/// Stands for the [`DeclaredColumn::stored_text`] of a column where only declared columns can be named. No scan computes it.
+fn stored_text_of(column: Expr) -> Expr {
+    Expr::Call(Box::new(Call::new("stored_text", vec![column], ColumnType::String, false)))
 }
 
 fn converted(value: Expr, wider: ColumnType) -> Expr {
@@ -354,7 +365,16 @@ impl Columns {
         filter.map_children(&mut |it| self.declared_value(it), &mut |it| self.declared_filter(it))
     }
 
+    /// Puts the stored columns back wherever [`Self::declared_summary`] has named a column's stored text.
+    pub fn with_stored_texts(&self, value: &Expr) -> Option<Expr> {
+        let change = |column: &DeclaredColumn| Some((stored_text_of(column.value()), column.stored_text()?));
+        Changes(&self.queryable().filter_map(change).collect::<Vec<_>>()).value(value)
+    }
+
     fn declared_value(&self, value: &Expr) -> Option<Expr> {
+        if let Some(column) = self.queryable().find(|it| it.stored_text().as_ref() == Some(value)) {
+            return Some(stored_text_of(Expr::Column(column.column())));
+        }
         match self.queryable().find(|it| it.value() == *value) {
             Some(column) => Some(Expr::Column(column.column())),
             None if value.as_column().is_some() => None,
