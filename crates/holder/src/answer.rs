@@ -83,7 +83,7 @@ impl ScanAnswer {
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
         let read = rows_read(stats);
-        let wrap = move |produced| Scanned { produced, covered, declined, read, recheck: None };
+        let wrap = move |produced| Scanned { produced, covered, declined, read, vacant: Default::default() };
         exchange.reply::<RunScan>(partial, limits.grouping, wrap).await
     }
 }

@@ -224,7 +224,7 @@ impl Rig {
             trial: None,
             grouping: Grouping::Whole { most_groups: u64::MAX },
             priority: Default::default(),
-            verify: false,
+            vacant: Default::default(),
         };
         let mut reply = self.call("ingester", request, TIMEOUT).await.unwrap();
         let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };

@@ -68,7 +68,7 @@ requests! {
     Inventory -> Vec<FileId>;
     VerifyOriginals -> ();
     CheckOriginal -> Option<String>;
-    AwaitRecheck -> Rechecked;
+    Vacant -> ();
     RunJob -> JobDone;
     CopyAhead -> ();
     // To ingesters
@@ -438,8 +438,7 @@ pub struct RunScan {
     pub trial: Option<Trial>,
     pub grouping: Grouping,
     pub priority: Priority,
-    /// Always set. Servers before 0.3.1 check what they have read before they reply only if it is.
-    pub verify: bool,
+    pub vacant: Vacant,
     pub origin: Origin,
     #[serde(with = "Since0_3_1")]
     pub filters: SharedFilters,
@@ -462,30 +461,12 @@ pub struct Scanned {
     /// The pieces that the node did not scan, by their position in the request, each with the reason.
     pub declined: Vec<(u32, String)>,
     pub read: RowsRead,
-    /// Only servers before 0.3.1 set this, and only brokers before 0.3.1 use it.
-    pub recheck: Option<RecheckId>,
+    pub vacant: Vacant,
 }
 
-/// Names one of the rounds in which a server before 0.3.1 compared the columns that scans had used with their checksums.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RecheckId {
-    /// A server draws a new one when it starts and when it finds damage. It vouches for no round of an earlier series.
-    pub series: u64,
-    pub round: u64,
-}
-
-/// Waits for a recheck. No node sends or answers this any more.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AwaitRecheck(pub RecheckId);
-
-/// The reply to [`AwaitRecheck`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Rechecked {
-    NotYet,
-    Intact,
-    /// The server has found damage or has restarted, so the scans may have read wrong bytes.
-    Unconfirmed,
-}
+/// Keeps the place of a request, or of a field of one byte, that has been removed. The encoding goes by position.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Vacant(u8);
 
 /// What a scan has read, for the statistics of its query.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -348,7 +348,7 @@ impl<'a> Round<'_, 'a> {
             grouping: self.grouping(),
             trial: self.trial(rows(sub_requests)),
             priority: self.priority,
-            verify: true,
+            vacant: Default::default(),
             filters: Default::default(),
         }
         .sharing_filters();

@@ -97,7 +97,7 @@ fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
         trial: None,
         grouping: Grouping::Whole { most_groups: u64::MAX },
         priority: Default::default(),
-        verify: false,
+        vacant: Default::default(),
     }
 }
 
