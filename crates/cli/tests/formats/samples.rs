@@ -107,6 +107,18 @@ fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_fin
 }
 
 #[test]
+fn a_new_option_is_refused_until_the_upgrade_is_finished() {
+    let cluster = resume("0.3.1");
+    let columns =
+        json!([{"name": "__time", "type": "timestamp"}, {"name": "ends", "type": "long", "format": "epoch_ms"}]);
+    let create = || post(&cluster, "/v1/tables", &json!({"name": "new", "columns": columns}).to_string());
+    let (code, reply) = create();
+    assert!(code == 400 && reply["message"].to_string().contains("baton upgrade finish"), "{reply}");
+    wait_for("every node to report its release", || (post(&cluster, "/v1/upgrade/finish", "").0 == 200).then_some(()));
+    assert_eq!(create().0, 200);
+}
+
+#[test]
 fn a_backup_from_before_the_upgrade_was_finished_gets_added_partitions_back() {
     let mut cluster = resume("0.3");
     let (deep, backup) = (cluster.dir().join("deep"), cluster.dir().join("backup"));
