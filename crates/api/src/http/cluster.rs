@@ -171,9 +171,11 @@ pub async fn forget(Admin(by): Admin, name: Name) -> Reply {
 pub async fn finish_upgrade(Admin(by): Admin) -> Reply {
     let nodes = leader_status(&by.service).await?.nodes;
     let newest = nodes.iter().flat_map(|node| &node.build).map(|build| build.format).fold(Format::NEWEST, Ord::max);
-    let reply = by.commit("finishing the upgrade", Op::FinishUpgrade(newest)).await?;
+    by.confirm_rights().await?;
+    by.service.broker.propose(Op::FinishUpgrade(newest)).await?;
     super::table_file::restate_summaries(&by).await?;
-    Ok(reply)
+    // Only this commit has the request's receipt, which would otherwise take the place of an error above.
+    by.commit("finishing the upgrade", Op::FinishUpgrade(newest)).await
 }
 
 /// Renders the status as Prometheus gauges. They are made anew for each scrape, so that no gauge outlives its table or
