@@ -23,7 +23,7 @@ def main():
             return
         raw = c.rows(f"SELECT v, COUNT(*) FROM t WHERE __time >= '{iso(TODAY)}' GROUP BY 1")
         promised(raw == [["5.0", 2]], f"the raw rows gave {raw}")
-        quoted = reply["missing"][0]["reason"].split("is read by: ")[-1]
+        [quoted] = [it.split("is read by: ")[1] for it in reply["missing"][0]["reason"].split("; ") if "KEPT_" in it]
         for when in "the upgrade", "an update":
             promised(sorted(c.sql(quoted)[1].get("rows", [])) == [["5", 2], ["5.0", 2]], f"after {when}, {quoted} gave {c.sql(quoted)}")
             update(c, c.call("/v1/tables/t")[1], replicas=1)
