@@ -47,6 +47,20 @@ So there are two carriers, and not the single pass that was planned.
 - **A `RANGE` of days orders by the wall clock.** No single key gives both the order of instants and calendar bounds in an hour that repeats. Such a row is an error.
   To refuse every such window would have broken zones without summer time.
 
+## What it cost, and what was found after
+
+The crate's source has about as many lines as before: what the searches freed went into arithmetic on dates and the calendar's functions.
+
+Planning costs the same. These are medians of 150 queries that miss the plan cache, in three alternating rounds, with lightly optimised builds on a busy machine:
+
+| Query | Before, ms | After, ms |
+|---|---|---|
+| A dashboard's, by the hour | 5.92, 6.11, 6.15 | 5.80, 5.80, 5.84 |
+| With dates and `JSON_VALUE` | 10.58, 10.23, 11.43 | 10.76, 9.98, 12.21 |
+
+The comparison with DuckDB found two mistakes in the first version, both in Asuncion, where a day can start at one o'clock. Months and then days were added in two
+steps, so a sum gained an hour if it passed through that day. And a date became a time before an interval of days and hours was added.
+
 ## Nested `COALESCE`
 
 Each level of `COALESCE(.., JSON_VALUE(..)) + 1.0` made the expression four times as large. An `Expr::Coalesce` for every `COALESCE` would have changed the

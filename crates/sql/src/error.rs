@@ -112,6 +112,11 @@ fn wrong_arguments(message: &str) -> Option<String> {
         ("Utf8", "string"),
         ("LargeBinary", "json"),
         ("Timestamp(ms)", "timestamp"),
+        ("Date32", "date"),
+        ("Date64", "timestamp"),
+        ("Int16", "long"),
+        ("Duration(s)", "interval"),
+        ("Duration(ms)", "interval"),
     ]
     .iter()
     .fold(call.to_owned(), |call, (theirs, ours)| call.replace(theirs, ours));

@@ -247,10 +247,8 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
             return Ok(Transformed::no(plan));
         }
         let (input, wanted) = (merge_schema(&plan.inputs()), plan.schema().clone());
-        let names = NamePreserver::new(&plan);
-        let changed = plan.map_expressions(|expr| {
-            let name = names.save(&expr);
-            let changed = expr.transform_down(|mut expr| {
+        let changed = map_keeping_names(plan, &mut |expr| {
+            expr.transform_down(|mut expr| {
                 let changed = match &mut expr {
                     Expr::AggregateFunction(it) if it.func.name() == quantile::NAME => {
                         it.func = quantile::sketched(&it.params.args, &std::mem::take(&mut it.params.order_by))?;
@@ -263,8 +261,7 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
                     _ => false,
                 };
                 Ok(Transformed::new_transformed(expr, changed))
-            })?;
-            Ok(if changed.transformed { changed.update_data(|expr| name.restore(expr)) } else { changed })
+            })
         })?;
         if !changed.transformed && wanted.fields().iter().all(|field| *field.data_type() != DataType::Float64) {
             return Ok(changed);

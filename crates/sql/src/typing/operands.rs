@@ -85,6 +85,10 @@ impl ExprPlanner for Calendar {
         let mut takes_text = false;
         match (raw.func.name(), &mut raw.args[..]) {
             ("upper" | "lower" | "btrim" | "ltrim" | "rtrim", _) => takes_text = true,
+            ("nullif", [date, time]) if kind(date) == Date && kind(time) == Time => {
+                let is_equal = date.clone().eq(mem::take(time));
+                return Ok(PlannerResult::Planned(either(is_equal, Expr::default(), Some(mem::take(date)))));
+            }
             // These functions return one of their arguments, so all must have one type.
             ("coalesce" | "greatest" | "least" | "nullif", arguments) => {
                 let kinds: Vec<_> = arguments.iter().map(kind).collect();
