@@ -72,6 +72,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
+| [older formats](older-formats.md) | One migration in place of the roles' gates; what became of each upgrade script |
 | [upgrades](upgrades.md) | One format number and an encoding without tags, against four that have them (e4b3ad3); rolling back |
 | [idempotency](idempotency.md) | Repeating a change after a lost reply |
 | [long-queries](long-queries.md) | Asynchronous queries, exports, and the lease on their version |

@@ -3,7 +3,7 @@
 
 Promise: docs/development/formats.md: stored deletions, row filters, formulas and summaries keep their meaning.
 No deletion or row filter has such a cast, since those must not fail on any row.
-Right: they do, a summary is read by its text, and old nodes answer the new casts.
+Right: they do, and a summary is read by its text.
 """
 from _upgrade import *
 from _sql import right
@@ -33,8 +33,6 @@ def main():
             update(c, table)
             c.load("t", [{**row, "n": number}])
 
-        c.switch(BINARY, [node for node in c.nodes if "broker" in node["name"]])
-        check()
         c.upgrade(finish=False)
         load_after_update(2)
         check()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The data of 0.2 and 0.3.0 must open whole, and their running nodes must be refused without harm.
 
-Promise: N13, docs/guides/upgrading.md, "From 0.2 or 0.3.0".
+Promise: N14, docs/guides/upgrading.md, "From 0.2 or 0.3.0".
 Right: a new node beside old ones exits, names the step, and leaves the cluster as it was. After a stop and start, every loaded row and
 acknowledged event counts once, also one in an unsealed tail whose file is lost. A cluster of 0.3.1 that never finished its own upgrade
 goes node by node, whichever role is first.

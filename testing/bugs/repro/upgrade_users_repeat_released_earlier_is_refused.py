@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """In a cluster with users, the repeat of an append gets a 400 after `baton upgrade finish`, if the earlier release has released its events.
 
-Promise: N13, which takes the place of E4 across the stop of a cluster of 0.2 or 0.3.0.
+Promise: N14, which takes the place of E4 across the stop of a cluster of 0.2 or 0.3.0.
 Cause: a receipt of that release names neither its user nor its events, so `seen_before_users` in log/src/builtin/node.rs
 cannot tell a repeat from another user's append, whose events would be lost if it were taken for one.
 Right: the events count once. The repeat gets its first offsets, or is told that they count already.
