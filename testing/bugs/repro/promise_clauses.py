@@ -46,7 +46,8 @@ def zones():
                      "TIME_EXTRACT({t}, 'DOW')": lambda t: wall(t).isoweekday(), "EXTRACT(DOY FROM {t})": lambda t: wall(t).timetuple().tm_yday,
                      "EXTRACT(WEEK FROM {t})": lambda t: wall(t).isocalendar()[1], "EXTRACT(ISOYEAR FROM {t})": lambda t: wall(t).isocalendar()[0], "EXTRACT(EPOCH FROM {t})": lambda t: t // 1000,
                      "TIME_FORMAT({t}, 'yyyy-MM-dd HH:mm')": lambda t: wall(t).strftime("%F %R"), "LEFT(CAST({t} AS VARCHAR), 19)": lambda t: wall(t).strftime("%F %T"),
-                     "TIMESTAMP_TO_MILLIS({t} + INTERVAL '1' DAY)": lambda t: t + DAY, "TIMESTAMP_TO_MILLIS(TIME_PARSE(TIME_FORMAT({t})))": lambda t: t,
+                     "TIMESTAMP_TO_MILLIS({t} + INTERVAL '1' DAY)": lambda t: instant(wall(t) + datetime.timedelta(1)) + t % 1000,
+                     "TIMESTAMP_TO_MILLIS({t} + INTERVAL '24' HOUR)": lambda t: t + DAY, "TIMESTAMP_TO_MILLIS(TIME_PARSE(TIME_FORMAT({t})))": lambda t: t,
                      "TIMESTAMP_TO_MILLIS(TIME_PARSE(TIME_FORMAT({t}, 'yyyy-MM-dd HH:mm:ss'), 'yyyy-MM-dd HH:mm:ss'))": lambda t: instant(wall(t)),
                      "TIMESTAMP_TO_MILLIS(TIME_SHIFT({t}, 'P1D', 1))": lambda t: instant(wall(t) + datetime.timedelta(1)) + t % 1000,
                      "TIMESTAMP_TO_MILLIS(CAST({t} AS DATE))": lambda t: edge(t, periods["day"][1], -1)}
