@@ -23,9 +23,9 @@ had slept through the run would never expect it. A run is made durable before it
 **What remains.** A copy that was taken during a run knows that run. So going back to it still loses, unseen, the run's later appends if none of them was saved.
 That is the loss of the log's one disk, which the guide names.
 
-**Test.** The script, and 150 seeds of `testing/sim/src/swapped_log.rs`, in which copies of the disk take turns while ingesters are paused. All other seeds
+**Test.** The script, and 150 seeds of `testing/sim/src/swapped_log.rs`, in which copies of the disk take turns while ingesters are paused. Without the fix, seed 0 fails. All other seeds
 with the built-in log now append in the same way.
 
 **Cost.** After a restart of the log, each partition's first append takes one commit, and so needs a leading coordinator. Repeats do not. Later appends cost what they did.
 `durable_lone_log_prefers_stale_token` had used a new append to show that a restarted log accepts its brokers while no coordinator runs, and could no longer tell.
-It now sends a repeat, in the same 15 s.
+It now sends a repeat, in the same 15 s, and fails when its own bug is put back.

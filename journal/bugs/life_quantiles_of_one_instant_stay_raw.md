@@ -7,11 +7,12 @@
 **Cause.** [The finer sketch](sql_quantile_lies_outside_the_values.md) takes more room, and a job could halve a day only by time.
 
 **Fix.** Below an hour, a job halves the rows by a column of the summaries' keys, at the middle of a sample of its values (`Part` in `server/src/roll_up.rs`).
-If the sample differs in none, it goes by the rows' draws. That replaces halving by minutes.
+If the sample differs in none, it goes by the summaries' other columns, and last by time. That replaces halving by minutes, which leaves every cell in both halves,
+although a sketch of many values is no smaller with half of them.
 
-Draws alone would be simpler, and were turned down on paper. Like minutes, they leave every cell in both halves, and a sketch of many values
-is no smaller with half of them. So a dense hour would end as very many leaves, which together keep nearly every value.
+The last resort was at first the rows' draws, in the belief that they are hashes. They are levels, and 0 in seven rows of eight, so they divide nothing.
+No test had reached that branch.
 
-**Test.** The script, which now also compares each host's count and median, and has rows without a host.
+**Test.** The script, which now also compares each host's count and median and the table's sample, and has rows without a host. Its third table needs the last resort.
 
 **Cost.** One more pass over the keys for each halving. Days that fit are not affected.

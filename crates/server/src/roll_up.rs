@@ -16,9 +16,8 @@ use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::Segment;
 use baton_types::{
-    Column, Interval, Intervals, Level, Millis, QueryError, SegmentMeta,
-    sample::draw_column,
-    scan::{Aggregate, Filter, Precision},
+    Column, Interval, Intervals, Level, Millis, QueryError, SegmentMeta, TIME,
+    scan::{Aggregate, Expr, Filter, Precision},
     time::{DAY, HOUR},
 };
 use baton_wire::{CallError, Cut, LeafSource, SampleSource};
@@ -153,7 +152,7 @@ impl Server {
     }
 
     /// Divides a part between two hours, or else between two keys, so that each half has only some of the cells. The last
-    /// resort is to divide the cells' own rows, by their draws.
+    /// resort is to divide the cells' own rows, by their values or their times.
     async fn halve(
         &self,
         run: &JobContext,
@@ -164,10 +163,14 @@ impl Server {
             return Ok(Some(halves(part.time, HOUR).map(Part::from)));
         }
         let mut columns = Vec::new();
-        for key in summaries.iter().filter(|it| has_quantiles(it)).flat_map(|it| it.summary.keys()) {
-            key.for_each_input(&mut |input| columns.extend(input.as_column().cloned()));
-        }
-        columns.push(draw_column());
+        let mut add = |input: &Expr| {
+            let column = input.as_column().filter(|it| !columns.contains(*it)).cloned();
+            columns.extend(column);
+        };
+        let keys = summaries.iter().filter(|it| has_quantiles(it)).flat_map(|it| it.summary.keys());
+        keys.for_each(|key| key.for_each_input(&mut add));
+        summaries.iter().for_each(|it| it.summary.for_each_input(&mut add));
+        columns.extend(run.spec.column(TIME).cloned());
         let inputs = run.opened.inputs(&part.of(&summaries[0].inputs));
         let find = move |inputs: &[Input]| upper_half(inputs, &columns);
         let upper = self.scan_step(run, selecting_bytes(&inputs), &inputs, find).await?.map_err(failed)?;
