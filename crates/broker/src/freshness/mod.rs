@@ -29,8 +29,6 @@ pub const STALE_AFTER: Duration = Duration::from_secs(15);
 /// A broker that has only just begun to watch a table cannot know how old its unsaved records are. Within this time a
 /// healthy table saves them, so queries wait for that rather than call it stale.
 const CATCH_UP_TIME: Duration = Duration::from_secs(3);
-/// A query spends at most this part of its timeout on that wait.
-const TIMEOUT_PARTS: u32 = 4;
 
 /// A table whose newest records an answer may lack. Nothing here tells how many they are, so any reader may see it.
 #[derive(Clone, Debug, PartialEq)]
@@ -146,10 +144,12 @@ pub(crate) struct Check {
 
 impl Check {
     pub fn new(arrived: Instant, options: &crate::QueryOptions) -> Self {
+        // Most of the timeout is kept for the query itself, unless that would be refused.
+        let spare_time = options.timeout / 4 * if options.max_lag.is_some() { 3 } else { 1 };
         Self {
             arrived,
             max_lag: options.max_lag,
-            give_up: Instant::now() + CATCH_UP_TIME.min(options.timeout / TIMEOUT_PARTS),
+            give_up: Instant::now() + CATCH_UP_TIME.min(spare_time),
             may_restart: !options.is_long,
             must_restart: AtomicBool::new(false),
             stale: Mutex::default(),

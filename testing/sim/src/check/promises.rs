@@ -157,7 +157,11 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
     }
     // A broker asks the log once a second, so it may take a table to be that much further behind than it is.
     let seems_within = within + ms(1_000);
-    if matches!(asked.outcome, Err(QueryError::Stale(_))) && asked.options.max_lag < Some(seems_within) {
+    // A broker that has just started cannot know how old the records are that it first finds unsaved.
+    let has_new_broker = history.broker_starts.iter().any(|at| (*at..*at + seems_within).contains(&asked.at));
+    if matches!(asked.outcome, Err(QueryError::Stale(_)))
+        && (has_new_broker || asked.options.max_lag < Some(seems_within))
+    {
         return Ok(());
     }
     let answered = asked.outcome.as_ref().map_err(|error| Violation { checker: AVAILABLE, what: error.to_string() })?;
@@ -166,8 +170,6 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
     for (partition, _, Logged { offset, at, .. }) in beyond(history, model, answered) {
         ensure!(*at + within > asked.at, FRESH, "it lacks offset {offset} of partition {partition}, logged at {at:?}");
     }
-    // A broker that has just started cannot know how old the records are that it first finds unsaved.
-    let has_new_broker = history.broker_starts.iter().any(|at| (*at..*at + seems_within).contains(&asked.at));
     let alarm = answered.stale.as_ref().filter(|stale| stale.lag.is_some() || !has_new_broker);
     ensure!(alarm.is_none() || seems_within > STALE_AFTER, STALE, "a false alarm: {alarm:?}");
     Ok(())
