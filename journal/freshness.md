@@ -46,7 +46,7 @@ checker asked for too much:
 
 - It took records for missing that a skip had gone back over, though they counted already (seed 0).
 - It allowed no `stale` in a new table's first second, for long queries and those with a timeout of 2 s (7 of 200 seeds).
-- It allowed no refusal in that second (seed 400). A query that would be refused now also waits longer: three quarters of its timeout, not one.
+- It allowed no refusal in that second (seeds 400, 2000043 and 3000050). A query that would be refused now also waits longer: three quarters of its timeout, not one.
 
 ## What is left
 
