@@ -42,6 +42,8 @@ pub const ENCODING_COPIES: u64 = 4;
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
 /// with the fetch that takes it beyond that.
 const EXPECTED_GROWTH: usize = 2;
+/// A record in Kafka is charged for one row, but may hold many. With up to this many columns, [`ENCODING_COPIES`] covers them.
+const NARROW_COLUMNS: usize = 64;
 /// While memory is full, a partition looks for room this often. A handoff frees some every few tens of milliseconds. With
 /// a longer pause that room would lie unused, or always go to the partition that has just read, which starves the others.
 const SHORTEST_ROOM_PAUSE: Duration = Duration::from_millis(20);
@@ -174,6 +176,10 @@ impl Checkpointer {
                     state.status.lock().cannot_read(format!("the log cannot be read: {why}"));
                     sleep(RETRY_PAUSE).await;
                 }
+                // Another leader would share the quota, and would spend more of it on verifying the log.
+                Ok(Err(why @ LogError::Throttled)) => {
+                    state.status.lock().reading = Some(Ingestion::Full(why.to_string()))
+                }
                 Ok(Err(error)) => return Err(error),
             }
         }
@@ -240,7 +246,8 @@ impl Checkpointer {
         let spec = state.held.borrow().spec.clone();
         let accepted_from = state.held.borrow().accepted_from;
         let columns = spec.columns.len() as u32;
-        let may_grow = spec.is_shaped() || !spec.source.format.is_json();
+        let is_wide_topic = spec.source.kafka.is_some() && spec.columns.len() > NARROW_COLUMNS;
+        let may_grow = spec.is_shaped() || !spec.source.format.is_json() || is_wide_topic;
         let expected_bytes = charge.bytes() * if may_grow { EXPECTED_GROWTH } else { 1 };
         let reserved_bytes = ENCODING_COPIES * expected_bytes as u64;
         let budgets = self.context.memory.budgets.clone();

@@ -225,6 +225,7 @@ impl Repairer {
             }
             match cursor.fetch().await {
                 Ok(fetched) if fetched.offsets.is_empty() => {}
+                Err(LogError::Throttled) => {}
                 // Each fetch is parsed at once, since events can be far larger than their rows.
                 Ok(fetched) => {
                     let schemas = self.source.schemas(&definition.source, &log, std::slice::from_ref(&fetched)).await?;

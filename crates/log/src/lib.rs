@@ -133,6 +133,11 @@ pub enum LogError {
     /// The call may succeed if it is repeated. For an append the outcome is unknown.
     #[error("{0}")]
     Unavailable(String),
+    /// A fetch is still waiting for the client's quota. The log is well, and the call should be repeated.
+    #[error(
+        "Kafka keeps it waiting, because Baton has used up its quota there (consumer_byte_rate or request_percentage)"
+    )]
+    Throttled,
     /// The request is wrong, and repeating it will not help.
     #[error("{0}")]
     Invalid(String),

@@ -200,7 +200,7 @@ pub enum Ingestion {
     Reading,
     /// The log, deep storage or the coordinator is failing. Ingestion goes on by itself when the cause has passed.
     Slowed(String),
-    /// The ingester waits for seals and handoffs to free memory. Another leader would do no better.
+    /// The ingester waits for seals and handoffs to free memory, or for Kafka's quota. Another leader would do no better.
     Full(String),
     /// The catalog has a stop for the partition. An operator can skip to `resume`, in the log's own offsets.
     Stopped {

@@ -15,6 +15,7 @@ use rdkafka::{
 };
 use std::{
     fs,
+    io::{Read, Write},
     net::TcpStream,
     path::{Path, PathBuf},
     process::Command,
@@ -244,6 +245,22 @@ impl Kafka {
             let all = admin.inner().fetch_metadata(None, ASK).ok()?;
             all.topics().iter().all(|other| other.name() != topic).then_some(())
         });
+    }
+
+    /// Limits what the clients with this id may fetch from each broker.
+    pub fn set_quota(&self, client: &str, bytes_per_second: u32) {
+        // librdkafka has no call for it, so this is Kafka's request AlterClientQuotas, version 0, written out.
+        let text = |text: &str| [&(text.len() as u16).to_be_bytes(), text.as_bytes()].concat();
+        let one = 1u32.to_be_bytes().to_vec();
+        let header = [vec![0, 49, 0, 0], one.clone(), text("admin")].concat();
+        let entity = [one.clone(), text("client-id"), text(client)].concat();
+        let rate = f64::from(bytes_per_second).to_be_bytes().to_vec();
+        let request = [header, one.clone(), entity, one, text("consumer_byte_rate"), rate, vec![0, 0]].concat();
+        let mut connection = TcpStream::connect(self.brokers[0].address()).unwrap();
+        connection.write_all(&[&(request.len() as u32).to_be_bytes(), &request[..]].concat()).unwrap();
+        let mut reply = [0; 18];
+        connection.read_exact(&mut reply).unwrap();
+        assert_eq!(reply[16..], [0, 0], "Kafka's error code");
     }
 
     /// Does what retention would.

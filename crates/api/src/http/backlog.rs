@@ -98,7 +98,7 @@ async fn log_end(service: &Service, table: &Table, partition: Partition, tail: &
     loop {
         match reader.fetch().await {
             Ok(fetched) => return Ok(tail.our_offset(fetched.end)),
-            Err(LogError::Unavailable(_)) => sleep(POLL_INTERVAL).await,
+            Err(LogError::Unavailable(_) | LogError::Throttled) => sleep(POLL_INTERVAL).await,
             Err(error) => return Err(Code::Conflict.because(format!("partition {partition} cannot be read: {error}"))),
         }
     }

@@ -1,6 +1,6 @@
 //! A librdkafka client that reports what the library would otherwise hide: that it has connected anew, or was refused.
 
-use super::native::text;
+use super::{native::text, quota::Quota};
 use parking_lot::Mutex;
 use rdkafka::{
     ClientConfig, ClientContext,
@@ -12,7 +12,11 @@ use std::{
     ffi::{CStr, c_char, c_int, c_void},
     fmt::Display,
     ptr,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
 const INTERCEPTOR: &CStr = c"baton";
@@ -23,6 +27,11 @@ const FETCH_API: i16 = 1;
 /// A reply to a fetch of one partition is smaller than this if it has no batch, even with the longest name of a topic.
 const EMPTY_FETCH_BYTES: usize = 512;
 
+/// The sizes of every client's requests and replies. librdkafka refuses a `message.max.bytes` above `fetch.max.bytes`, so the
+/// operator sets neither. They do not limit a record's size, since Kafka always sends at least one whole batch. Replies are
+/// small because a broker never sends one that is larger than about ten seconds of the client's quota.
+const SIZE_SETTINGS: &[(&str, &str)] = &[("message.max.bytes", "1000000"), ("fetch.max.bytes", "1048576")];
+
 pub type Client = rdkafka::client::Client<Connections>;
 
 /// The results of a client's attempts to connect. librdkafka's callbacks keep them up to date.
@@ -30,6 +39,7 @@ pub type Client = rdkafka::client::Client<Connections>;
 pub struct Connections {
     established: AtomicU64,
     fetched_bytes: AtomicU64,
+    quota: Arc<Quota>,
     /// Why the last attempt failed, unless one has succeeded since.
     failure: Mutex<Option<ConnectFailure>>,
 }
@@ -62,6 +72,7 @@ pub struct Connector {
     pub servers: String,
     /// The properties for librdkafka: first the operator's, and then the table's own.
     pub properties: Vec<(String, String)>,
+    pub quota: Arc<Quota>,
 }
 
 impl Connector {
@@ -72,8 +83,8 @@ impl Connector {
         config.set("reconnect.backoff.max.ms", "500").set("socket.timeout.ms", "5000");
         config.set("socket.connection.setup.timeout.ms", "3000").set("enable.metrics.push", "false");
         config.extend(self.properties.iter().cloned());
-        config.extend(settings.iter().map(|&(key, value)| (key.into(), value.into())));
-        connect(&config).map_err(|error| match error {
+        config.extend(SIZE_SETTINGS.iter().chain(settings).map(|&(key, value)| (key.into(), value.into())));
+        connect(&config, self.quota.clone()).map_err(|error| match error {
             // The error's own text has the property's value, which may be a password.
             KafkaError::ClientConfig(_, _, key, _) => format!("the property {key} will not do"),
             other => other.to_string(),
@@ -81,18 +92,19 @@ impl Connector {
     }
 }
 
-fn connect(config: &ClientConfig) -> KafkaResult<Client> {
+fn connect(config: &ClientConfig, quota: Arc<Quota>) -> KafkaResult<Client> {
     let native = config.create_native_config()?;
     // SAFETY: the configuration is alive, and the callbacks have the signatures that librdkafka declares.
     unsafe {
         rd_kafka_conf_set_log_cb(native.ptr(), Some(on_log));
         rd_kafka_conf_set_error_cb(native.ptr(), Some(on_error));
+        rd_kafka_conf_set_throttle_cb(native.ptr(), Some(on_throttle));
         rd_kafka_conf_interceptor_add_on_new(native.ptr(), INTERCEPTOR.as_ptr(), Some(on_new), ptr::null_mut());
     }
-    Client::new(config, native, RDKafkaType::RD_KAFKA_CONSUMER, Connections::default())
+    Client::new(config, native, RDKafkaType::RD_KAFKA_CONSUMER, Connections { quota, ..Connections::default() })
 }
 
-/// Runs the callbacks for the client's errors and log lines, which would otherwise pile up.
+/// Runs the callbacks for the client's errors, pauses and log lines, which would otherwise pile up.
 pub fn poll(client: &Client) {
     // SAFETY: the client is alive.
     unsafe { rd_kafka_poll(client.native_ptr(), 0) };
@@ -185,6 +197,19 @@ unsafe extern "C" fn on_error(client: *mut rd_kafka_t, code: c_int, reason: *con
         // Other errors, such as "all brokers are down", follow the one that says why, and must not replace it.
         _ => return,
     });
+}
+
+unsafe extern "C" fn on_throttle(
+    client: *mut rd_kafka_t,
+    _name: *const c_char,
+    broker: i32,
+    millis: c_int,
+    _: *mut c_void,
+) {
+    if let Ok(millis @ 1..) = u64::try_from(millis) {
+        // SAFETY: the client is one of ours.
+        unsafe { connections(client) }.quota.note_pause(broker, Duration::from_millis(millis));
+    }
 }
 
 unsafe extern "C" fn on_log(_: *const rd_kafka_t, _level: c_int, _facility: *const c_char, line: *const c_char) {

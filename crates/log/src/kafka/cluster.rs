@@ -20,7 +20,7 @@ use rdkafka::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Deref, DerefMut},
-    sync::{Arc, Weak},
+    sync::{Arc, Once, Weak},
     time::{Duration, Instant},
 };
 use tokio::sync::Semaphore;
@@ -41,6 +41,8 @@ const CONSUMER_SETTINGS: &[(&str, &str)] = &[
     // This is the only way to learn of the transaction markers and aborted records at a partition's end.
     ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
+    // A quota can keep a fetch waiting for the 11 s over which Kafka measures it. Readers notice a dead leader sooner.
+    ("socket.timeout.ms", "15000"),
     ("fetch.wait.max.ms", "100"),
     ("fetch.min.bytes", "262144"),
     ("max.partition.fetch.bytes", "1048576"),
@@ -52,7 +54,6 @@ const CONSUMER_SETTINGS: &[(&str, &str)] = &[
 ];
 /// The smaller buffers of a shared client, whose partitions reserve no memory for fetching ahead (see `prefetch.rs`).
 const SHARED_SETTINGS: &[(&str, &str)] = &[
-    ("fetch.max.bytes", "4194304"),
     ("max.partition.fetch.bytes", "262144"),
     ("queued.max.messages.kbytes", "512"),
     ("fetch.error.backoff.ms", "100"),
@@ -82,6 +83,7 @@ type SharedClients = Mutex<Vec<Weak<SharedClient>>>;
 struct SharedClient {
     client: Arc<Client>,
     partitions: Mutex<BTreeSet<(String, Partition)>>,
+    connecting: Once,
 }
 
 /// One partition's use of a shared client. No other reader can read the partition through that client until this is dropped.
@@ -173,8 +175,14 @@ impl Cluster {
         })
     }
 
-    pub fn shared_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
-        self.shared_use(&self.shared, &[], (topic.into(), partition))?.into_consumer()
+    /// A consumer of one of the topic's `partitions`, on a shared client.
+    pub fn shared_consumer(&self, topic: &str, partition: Partition, partitions: u32) -> Result<Consumer, String> {
+        let shared_use = self.shared_use(&self.shared, &[], (topic.into(), partition))?;
+        let SharedClient { client, connecting, .. } = &*shared_use.shared;
+        // Asking connects a new client to the topic's leaders. Otherwise its first fetch would, and after that new
+        // connection all its readers would verify their logs a second time.
+        connecting.call_once(|| drop(offsets_at(client, topic, partitions, Start::Latest)));
+        shared_use.into_consumer()
     }
 
     pub fn probing_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
@@ -195,7 +203,11 @@ impl Cluster {
             return Ok(SharedUse { shared, partition });
         }
         let client = Arc::new(self.connector.connect(&[CONSUMER_SETTINGS, SHARED_SETTINGS, settings].concat())?);
-        let shared = Arc::new(SharedClient { client, partitions: Mutex::new([partition.clone()].into()) });
+        let shared = Arc::new(SharedClient {
+            client,
+            connecting: Once::new(),
+            partitions: Mutex::new([partition.clone()].into()),
+        });
         all.push(Arc::downgrade(&shared));
         Ok(SharedUse { shared, partition })
     }

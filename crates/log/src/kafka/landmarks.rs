@@ -8,6 +8,8 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 /// A probe reads on through this many bytes of records to its next place, rather than fetch again. That is one reply.
 const READ_ON_BYTES: usize = 256 << 10;
+/// It starts anew after this many bytes all the same, so that under a quota other probes get their turn.
+const MAX_PROBE_BYTES: usize = 4 << 20;
 
 /// See [`crate::Log::landmarks`].
 pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) -> Result<FoundLandmarks, LogError> {
@@ -36,18 +38,18 @@ fn first_records(probe: &mut Probe, places: &[Offset], held: &Offsets) -> Result
     let mut found = Vec::new();
     let mut places = places.iter().copied().filter(|place| held.contains(place)).peekable();
     while let Some(first) = places.next() {
-        let (mut is_first, mut passed_bytes) = (true, 0);
+        let (mut is_first, mut bytes, mut last_found) = (true, 0, 0);
         probe.replay(first..held.end, &mut |record| {
             let mut is_wanted = std::mem::take(&mut is_first);
             while places.next_if(|place| *place <= record.offset).is_some() {
                 is_wanted = true;
             }
-            passed_bytes += record.payload.len() + size_of_val(&record);
+            bytes += record.payload.len() + size_of_val(&record);
             if is_wanted {
                 found.push(Landmark::of(record.offset, record.payload));
-                passed_bytes = 0;
+                last_found = bytes;
             }
-            let reads_on = places.peek().is_some() && passed_bytes < READ_ON_BYTES;
+            let reads_on = places.peek().is_some() && bytes < MAX_PROBE_BYTES.min(last_found + READ_ON_BYTES);
             if reads_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
     }

@@ -2,7 +2,7 @@
 //!
 //! `reader` decides which records can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
 //! `recheck` compares what lies too far back for them, and `landmarks` what no digest covers.
-//! `cluster` and `describer` have what readers share, and `prefetch`, `inflation` and `oversized` bound their memory.
+//! `cluster`, `describer` and `quota` have what readers share, and `prefetch`, `inflation` and `oversized` bound their memory.
 //! `client`, `native` and `inflation` hold the unsafe calls.
 
 mod client;
@@ -16,6 +16,7 @@ mod native;
 mod oversized;
 mod prefetch;
 mod probe;
+mod quota;
 mod reader;
 mod recheck;
 mod sample;
@@ -81,7 +82,7 @@ impl Topics {
         let cluster = topics.iter().find(|((its, _), _)| *its == login).map(|(_, (topic, _))| topic.cluster.clone());
         let (topic, used) = topics.entry((login, name.clone())).or_insert_with(|| {
             let properties = self.properties.iter().cloned().chain(credentials.reveal().clone()).collect();
-            let connector = Connector { servers: servers.clone(), properties };
+            let connector = Connector { servers: servers.clone(), properties, quota: Arc::default() };
             (Arc::new(Topic::new(cluster.unwrap_or_else(|| Arc::new(Cluster::new(connector))), name)), now)
         });
         *used = now;

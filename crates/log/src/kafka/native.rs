@@ -114,6 +114,10 @@ impl PartitionConsumer {
         Ok(Self { client, topic, partition, is_started: false, is_shared, not_inflated: None, taken })
     }
 
+    pub fn partition(&self) -> Partition {
+        Partition(self.partition as u32)
+    }
+
     /// Drops all that has arrived or is on its way, and fetches from `from` on.
     pub fn seek(&mut self, from: Offset) -> Result<(), String> {
         self.stop();
@@ -128,7 +132,8 @@ impl PartitionConsumer {
         self.not_inflated.replace(offset) != Some(offset) || self.is_shared
     }
 
-    fn stop(&mut self) {
+    /// Drops all that has arrived or is on its way, and fetches no more.
+    pub fn stop(&mut self) {
         self.not_inflated = None;
         for message in self.taken.drain(..) {
             // SAFETY: the message is ours, and is not used again.

@@ -19,6 +19,8 @@ use std::{
 
 /// The pause between two looks at what has arrived, while nothing has.
 const POLL_PAUSE: Duration = Duration::from_millis(2);
+/// How long a probe waits for a record while Kafka enforces a quota, which all the partitions' probes may be sharing.
+const THROTTLED_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Reads with a borrowed consumer. It moves the consumer's position, so the owner must seek afterwards.
 pub struct Probe<'a> {
@@ -27,17 +29,31 @@ pub struct Probe<'a> {
 }
 
 impl Probe<'_> {
+    fn is_throttled(&self) -> bool {
+        self.topic.is_throttled(self.consumer.partition())
+    }
+
+    /// See [`super::quota::Quota::probing_turn`].
+    fn needs_turn(&self) -> bool {
+        self.consumer.is_shared() && self.is_throttled()
+    }
+
     /// Visits the records from `from` on. Returns at the partition's end, at a break, or with the damage that it met.
     fn read(
         &mut self,
-        from: Offset,
+        mut from: Offset,
         mut visit: impl FnMut(Record) -> ControlFlow<()>,
     ) -> Result<Option<Failure>, LogError> {
+        let quota = &self.topic.cluster.connector.quota;
+        let turn = self.needs_turn().then(|| {
+            self.consumer.stop();
+            quota.probing_turn.lock()
+        });
         self.consumer.seek(from).map_err(|why| self.topic.unavailable(why))?;
         let mut outcome = None;
         let mut last_arrival = Instant::now();
         let mut fetched = self.consumer.fetched_bytes();
-        while last_arrival.elapsed() < TIMEOUT {
+        while self.may_wait(last_arrival.elapsed()) {
             // An aborted transaction can take long to pass, and gives no items. A shared client's replies may be for others.
             let earlier = std::mem::replace(&mut fetched, self.consumer.fetched_bytes());
             if fetched > earlier && !self.consumer.is_shared() {
@@ -47,7 +63,10 @@ impl Probe<'_> {
                 last_arrival = Instant::now();
                 match item {
                     Item::Record(record, _) if record.offset < from => {}
-                    Item::Record(record, _) => outcome = visit(record).break_value().map(Ok),
+                    Item::Record(record, _) => {
+                        from = record.offset.next();
+                        outcome = visit(record).break_value().map(Ok);
+                    }
                     Item::End(_) => outcome = Some(Ok(())),
                     Item::Failure(failure) => outcome = Some(Err(failure)),
                 }
@@ -58,10 +77,15 @@ impl Probe<'_> {
                 Some(Err(failure)) if failure.is_damage() => return Ok(Some(failure)),
                 Some(Err(failure)) => return Err(self.topic.unavailable(failure.reason)),
                 None if more => {}
+                None if turn.is_none() && self.needs_turn() => return self.read(from, visit),
                 None => thread::sleep(POLL_PAUSE),
             }
         }
         Err(self.topic.unavailable(format!("it sends nothing from offset {from}")))
+    }
+
+    fn may_wait(&self, silence: Duration) -> bool {
+        silence < TIMEOUT || silence < THROTTLED_TIMEOUT && self.is_throttled()
     }
 
     /// The damage that keeps the first record from `offset` on from being read.

@@ -21,7 +21,7 @@ use super::{
 use crate::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, divergence::Evidence};
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Budget, Offset, Offsets, shaping::Envelope};
+use baton_types::{Budget, Offset, Offsets, Partition, shaping::Envelope};
 use bytes::Bytes;
 use std::{
     sync::{Arc, LazyLock},
@@ -61,6 +61,7 @@ const OWN_CLIENT_LINGER: Duration = Duration::from_secs(5);
 /// The handle of a reader's task. Cancelling a fetch loses nothing, since its result waits here for the next call.
 pub struct KafkaReader {
     topic: Arc<Topic>,
+    partition: Partition,
     /// The task fetches only on demand, so no records pile up here.
     demands: mpsc::Sender<()>,
     /// Whether the answer to a demand is still to be received.
@@ -74,7 +75,11 @@ impl Reader for KafkaReader {
         if !self.has_asked {
             self.has_asked = self.demands.try_send(()).is_ok();
         }
-        let fetched = timeout(2 * TIMEOUT, self.fetched.recv()).await.ok().flatten();
+        let fetched = match timeout(TIMEOUT, self.fetched.recv()).await {
+            Ok(fetched) => fetched,
+            Err(_) if self.topic.is_throttled(self.partition) => return Err(LogError::Throttled),
+            Err(_) => timeout(TIMEOUT, self.fetched.recv()).await.ok().flatten(),
+        };
         if fetched.is_some() {
             self.has_asked = false;
         }
@@ -84,7 +89,7 @@ impl Reader for KafkaReader {
 
 /// Starts a task that reads from the position `at`, and ends when the returned reader is dropped.
 pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, buffers: Budget) -> KafkaReader {
-    let topic = at.topic.clone();
+    let (topic, partition) = (at.topic.clone(), at.partition);
     let (demands, demanded) = mpsc::channel(1);
     let (hand_on, fetched) = mpsc::channel(1);
     let task = ReaderTask {
@@ -100,7 +105,7 @@ pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, 
         loss: None,
     };
     tokio::spawn(task.run(demanded, hand_on));
-    KafkaReader { topic, demands, has_asked: false, fetched }
+    KafkaReader { topic, partition, demands, has_asked: false, fetched }
 }
 
 /// Waits for the next multiple of `poll_interval`. All readers wake together, so that they share their questions to Kafka.
@@ -238,7 +243,9 @@ impl ReaderTask {
             self.want_own_client();
         }
         let has_caught_up = self.at.next >= end;
-        let is_misplaced = if is_shared { self.wants_own_client() } else { has_caught_up && !self.wants_own_client() };
+        // A change of client verifies the log again, which is not worth it under a quota.
+        let may_share = has_caught_up && !self.wants_own_client() && !self.at.topic.cluster.connector.quota.is_tight();
+        let is_misplaced = if is_shared { self.wants_own_client() } else { may_share };
         if is_misplaced {
             self.close().await;
         } else if is_busy {
@@ -285,7 +292,7 @@ impl ReaderTask {
     }
 
     /// Opens a consumer at `next`: on a shared client if little is waiting, and otherwise on its own, once it has a turn.
-    async fn open(&mut self, log: LogIdentity) -> Result<Session, LogError> {
+    async fn open(&mut self, topic: Description) -> Result<Session, LogError> {
         let backlog = self.blocking(Position::committed).await?.end.0.saturating_sub(self.at.next.0);
         let is_shared = backlog <= MAX_SHARED_BACKLOG && !self.wants_own_client();
         if is_shared {
@@ -293,7 +300,7 @@ impl ReaderTask {
         } else if !self.prefetch.wait_for_turn(TURN_TIMEOUT).await {
             return Err(self.at.topic.unavailable("it waits its turn while other partitions fill --kafka-memory"));
         }
-        let opened = self.blocking(move |at| at.open(is_shared, log)).await;
+        let opened = self.blocking(move |at| at.open(is_shared, &topic)).await;
         if opened.is_err() || self.wants_own_client() {
             // The leader has just answered, so a failure may be the shared client's, whose knowledge can be out of date.
             self.want_own_client();
@@ -312,7 +319,7 @@ impl ReaderTask {
                     // The partition has no events until it is added to the topic.
                     return Ok(self.hand_on(topic.identity, Arrived::default(), Offsets::default(), Evidence::None));
                 }
-                self.open(topic.identity).await?
+                self.open(topic).await?
             }
         };
         let empty = Arrived { next: self.at.next, envelopes: self.with_envelopes.then(Vec::new), ..Arrived::default() };
@@ -346,7 +353,7 @@ impl ReaderTask {
         let held = session.consumer.held();
         let fetched = self.hand_on(log, arrived, held.start..held.end.max(session.end), session.evidence);
         // The leader had more at the last check, and none of it has come since.
-        let is_stuck = is_check_due && self.at.next < session.end;
+        let is_stuck = is_check_due && self.at.next < session.end && !self.at.topic.is_throttled(self.at.partition);
         if is_stuck || matches!(interruption, Some(Interruption::Failure(_))) {
             self.want_own_client();
         }

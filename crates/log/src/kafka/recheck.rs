@@ -14,6 +14,8 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// How fast a node reads records again. It is a small share of what an ingester can read.
 const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// The same, while Kafka's quota is tight.
+const BYTES_PER_SECOND_UNDER_QUOTA: f64 = (128 << 10) as f64;
 /// The bytes that a record counts for beside its payload, so that tiny records are paced too.
 const BYTES_PER_RECORD: u64 = 32;
 /// Shorter pauses are put off, since a sleep for each record would cost more than reading it.
@@ -38,11 +40,13 @@ pub async fn run(
         }
         let consumer = topic.cluster.own_consumer(&topic.name, partition);
         let mut consumer = consumer.map_err(|why| topic.unavailable(why))?;
-        let (began, mut found) = (Instant::now(), None);
+        let (mut due, mut found) = (Instant::now(), None);
         Probe { topic: &topic, consumer: &mut consumer }.replay(offsets.clone(), &mut |record| {
-            let Digest { records, bytes, .. } = found.insert(record.bookmark_after(found)).digest;
-            let due = Duration::from_secs_f64((bytes + records * BYTES_PER_RECORD) as f64 / BYTES_PER_SECOND);
-            if let Some(pause) = due.checked_sub(began.elapsed()).filter(|pause| *pause >= SHORTEST_PAUSE) {
+            found = Some(record.bookmark_after(found));
+            let rate =
+                if topic.cluster.connector.quota.is_tight() { BYTES_PER_SECOND_UNDER_QUOTA } else { BYTES_PER_SECOND };
+            due += Duration::from_secs_f64((record.payload.len() as u64 + BYTES_PER_RECORD) as f64 / rate);
+            if let Some(pause) = due.checked_duration_since(Instant::now()).filter(|pause| *pause >= SHORTEST_PAUSE) {
                 thread::sleep(pause);
             }
             if wanted.is_closed() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

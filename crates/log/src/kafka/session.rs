@@ -2,7 +2,7 @@
 
 use super::{
     cluster::{self, Consumer},
-    native::Failure,
+    native::{Description, Failure},
     probe::Probe,
     topic::Topic,
 };
@@ -47,14 +47,14 @@ pub struct Position {
 
 impl Position {
     /// Opens a consumer at this position.
-    pub fn open(&self, is_shared: bool, log: LogIdentity) -> Result<Session, LogError> {
+    pub fn open(&self, is_shared: bool, topic: &Description) -> Result<Session, LogError> {
         let Topic { cluster, name, .. } = &*self.topic;
         let consumer = if is_shared {
-            cluster.shared_consumer(name, self.partition)
+            cluster.shared_consumer(name, self.partition, topic.partitions())
         } else {
             cluster.own_consumer(name, self.partition)
         };
-        self.verify(consumer.map_err(|why| self.topic.unavailable(why))?, log)
+        self.verify(consumer.map_err(|why| self.topic.unavailable(why))?, topic.identity)
     }
 
     /// Checks that the log goes on from `next`, and puts the consumer there.
@@ -134,7 +134,11 @@ impl Position {
 
     /// Checks a consumer that has had no records for a while: the leader must answer, and the partition must not have shrunk.
     pub fn check_idle(&self, session: Session, log: LogIdentity) -> Result<Session, LogError> {
-        let end = self.committed_by(&session.consumer)?.end;
+        let end = match self.committed_by(&session.consumer) {
+            // The question has waited behind a fetch, on a connection that the leader has paused.
+            Err(_) if self.topic.is_throttled(self.partition) => self.committed()?.end,
+            committed => committed?.end,
+        };
         if end < self.next {
             return self.verify(session.consumer, log);
         }

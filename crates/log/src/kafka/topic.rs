@@ -2,6 +2,7 @@
 
 use super::{cluster::Cluster, native::Description};
 use crate::LogError;
+use baton_types::Partition;
 use parking_lot::Mutex;
 use std::{
     fmt::Display,
@@ -31,6 +32,12 @@ impl Topic {
         let answer = self.cluster.describer.describe(&self.name).await;
         *self.last.lock() = answer.clone().ok().map(|description| (asked, description));
         answer.map_err(|why| self.unavailable(why))
+    }
+
+    /// Whether the partition's leader is keeping this process waiting for its quota.
+    pub fn is_throttled(&self, partition: Partition) -> bool {
+        let leader = self.last.lock().as_ref().and_then(|(_, topic)| topic.leaders.get(partition.0 as usize).copied());
+        leader.is_some_and(|leader| self.cluster.connector.quota.is_throttling(leader))
     }
 
     /// An error that may pass, which names the topic and its cluster.

@@ -146,3 +146,66 @@ async fn replies_that_are_inflated_in_part_lose_nothing_and_an_oversized_record_
         assert!(read(&mut *broker.reader(partition, 0, None), 0..62).await.0 == sent, "{codec}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sample_steps_back_over_aborted_transactions_whatever_sizes_the_operator_has_set() {
+    let broker = Broker::start("sampled");
+    broker.kafka.grow_topic(broker.topic, 6);
+    let large = broker.kafka.producer(&[("compression.type", "lz4"), ("message.max.bytes", "10485760")]);
+    broker.send(&large, 5, vec![vec![b'x'; 8 << 20].into()]);
+    let committed = broker.produce(5, events(0..300)).await;
+    let producer = broker.kafka.producer(&[("transactional.id", "t")]);
+    producer.begin();
+    for partition in 0..6 {
+        broker.send(&producer, partition, events(0..5_000));
+    }
+    producer.abort();
+    read(&mut *broker.reader(5, 301, None), 301..5_302).await;
+
+    for (key, value) in [("client.id", "baton"), ("message.max.bytes", "10485760"), ("fetch.max.bytes", "100000")] {
+        let logs = Logs::new(Arc::new(TcpTransport::default()), None).with_kafka(vec![(key.into(), value.into())]);
+        let sample = logs.sample(&broker.stream(), 100).await.unwrap();
+        assert!(sample.iter().map(|(record, _)| record).eq(committed[200..].iter().map(|(_, record)| record)), "{key}");
+        assert_eq!(logs.sample(&broker.stream(), 1_000).await.unwrap()[0].0.len(), 8 << 20);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_resume_under_a_quota_that_is_smaller_than_what_they_verify() {
+    const PARTITIONS: u32 = 4;
+    const RECORDS: u64 = 4_000;
+    let broker = Broker::start("quota");
+    broker.kafka.grow_topic(broker.topic, PARTITIONS);
+    broker.kafka.set_quota("limited", 1 << 20);
+    let client = vec![("client.id".into(), "limited".into())];
+    let limited = Logs::new(Arc::new(TcpTransport::default()), None).with_kafka(client);
+    let mut readers = Vec::new();
+    for partition in 0..PARTITIONS {
+        broker.produce(partition, vec![vec![b'x'; 1_000].into(); RECORDS as usize]).await;
+        let (mut reader, mut place) = (broker.reader(partition, 0, None), Place::at(Offset(0), None));
+        while place.next < Offset(RECORDS) {
+            let fetched = fetch(&mut *reader).await.unwrap();
+            fetched.bookmark.into_iter().for_each(|bookmark| place.bookmarks.push(bookmark));
+            place.next = fetched.offsets.end;
+        }
+        let new = broker.produce(partition, events(0..1)).await;
+        readers.push((limited.reader(&broker.stream(), Partition(partition), place), new));
+    }
+
+    // Any other error would mean that a reader has given up, and verifies the log all over again.
+    let resume = async |(mut reader, new): (Box<dyn Reader>, Records)| {
+        let mut was_throttled = false;
+        loop {
+            match reader.fetch().await.map(|fetched| fetched.records) {
+                Err(LogError::Throttled) => was_throttled = true,
+                Ok(records) if records.is_empty() => {}
+                records => {
+                    assert_eq!(records, Ok(new));
+                    return was_throttled;
+                }
+            }
+        }
+    };
+    let resumed = timeout(TIMEOUT, futures::future::join_all(readers.into_iter().map(resume))).await;
+    assert!(resumed.expect("they never resumed").contains(&true));
+}

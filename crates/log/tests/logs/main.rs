@@ -39,7 +39,7 @@ async fn fetch(reader: &mut dyn Reader) -> Result<Fetched, LogError> {
     let attempts = async {
         loop {
             match reader.fetch().await {
-                Err(LogError::Unavailable(_)) => sleep(Duration::from_millis(20)).await,
+                Err(LogError::Unavailable(_) | LogError::Throttled) => sleep(Duration::from_millis(20)).await,
                 outcome => return outcome,
             }
         }
