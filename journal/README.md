@@ -14,7 +14,9 @@ One file for each key decision: the problem, the options with their numbers, and
 | [decoders](decoders.md) | JSON, Avro and Protobuf: our parser against four crates (a595bc3 has them), each format's speed, and hostile schemas |
 | [diverged-logs](diverged-logs.md) | Noticing that Kafka no longer has what was read, and finding where; dead brokers |
 | [freshness](freshness.md) | Telling a stalled table from a quiet one: who vouches for an answer, and what that costs |
+| [kafka-quotas](kafka-quotas.md) | Reading, and verifying the log, under a quota |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
+| [tail-pressure](tail-pressure.md) | Which rows are sealed when that memory is short |
 | [requests](requests.md) | Hundreds of thin tables: packs of checkpoints, merges in the tail, and shared Kafka clients |
 | [density](density.md) | What made 600,000 events/s on one machine dear: inputs, early summaries, the log; bursts of queries |
 | [segment-format](segment-format.md) | Our own format against Parquet |

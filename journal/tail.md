@@ -49,3 +49,5 @@ advertisers' and publishers' dashboards, in runs side by side on the same overlo
 One run each, so a few percent are noise. Sooner was better, and the caches' deltas did not suffer. What stands goes further (e08dc1e): batches are merged
 at once, and the small ones are kept beside their merger for `--merge-after`, for queries that want only a second or two.
 That has since given way to bundles across partitions: see [density.md](density.md).
+
+Sealing everything from half of the memory on was a mistake: see [tail-pressure.md](tail-pressure.md).

@@ -1,14 +1,17 @@
-# A backlog of seals delays reading after a long outage (open)
+# A backlog of seals delayed reading after a long outage
 
 **How it showed.** In the simulation's seed 983188, an event that was logged during the faults was still unseen 15.7 s after their end. No answer was wrong.
 
 **Found by** the run of fresh seeds at 6f6ac6a. At a46660e the same seed takes another course, and passes.
 
-**Cause.** Not traced in the code. The partition had saved 1,700 events more than it had sealed. It sealed those in steps of a few events, with a handoff
-after each, and saved nothing new until it had caught up, 19 s after the faults.
+**Cause.** The ingester came back with little memory, and inherited two tails of many times that size. It fetched and sealed them in turns.
+Fetching might go an eighth beyond the limit, and reading only up to it. So fetching took all that each handoff freed, and nothing was read until the backlog had gone.
 
-**Why it stays.** No fix was tried. It was found too late to change ingestion and test that under faults.
+**Fix.** A backlog takes at most half of the memory from reading. That alone would not do: seals go in order, so the new rows cannot leave, and would fill
+their half. They are saved, so the leader evicts the older ones, and fetches them again in their turn. It evicts only as many rows as have been handed off.
+Without that bound, a tail would grow for ever while no server runs.
 
-**Test.** `testing/bugs/repro/known_backlog_of_seals_delays_reading.py`, which is expected to fail.
+**Test.** `it_reads_on_while_it_seals_an_inherited_tail_that_is_many_times_its_memory`, in `crates/ingest/tests/one_partition.rs`. It counts handoffs, not seconds.
+Before the fix, 50,000 new events waited for the handoff of 244,000 rows. The seed passes too, but any change gives it another course.
 
-**Cost.** None.
+**Cost.** Evicted rows are fetched once more, and until then queries read them from the follower or from deep storage. The backlog's seals are about half as large.

@@ -1,6 +1,11 @@
 //! What every duty of an ingester shares: its settings, partitions, memory, clock and deep storage. It knows none of the duties.
 
-use crate::{config::Config, held::Clock, memory::Memory, partition::PartitionState};
+use crate::{
+    config::Config,
+    held::{Clock, HeldTail},
+    memory::Memory,
+    partition::PartitionState,
+};
 use baton_holder::DeepStore;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileId, Millis, Partition, TableId, Version};
@@ -64,15 +69,15 @@ impl Context {
     /// Frees memory if it is short, and returns whether more events may be read. Rows that have been handed off are kept
     /// only while they hold up no new ones: a query that still wants them reads their files.
     pub fn make_room(&self) -> bool {
-        if self.memory.usage().may_read() {
-            return true;
-        }
-        for state in self.partitions.read().values() {
-            state.held.send_if_modified(|held| {
-                let dropped_rows = held.drop_handed_off(Millis::MAX);
-                let dropped_copies = held.drop_spare_copies();
-                dropped_rows || dropped_copies
-            });
+        let ways: [fn(&mut HeldTail) -> bool; 2] =
+            [|held| held.drop_handed_off(Millis::MAX) | held.drop_spare_copies(), HeldTail::evict_behind_backlog];
+        for free in ways {
+            if self.memory.usage().may_read() {
+                return true;
+            }
+            for state in self.partitions.read().values() {
+                state.held.send_if_modified(free);
+            }
         }
         self.memory.usage().may_read()
     }

@@ -44,7 +44,9 @@ fn is_affordable(held: &HeldTail, usage: MemoryUsage, entry: &TailEntry) -> bool
     let (start, tail) = (entry.offsets.start, &held.tail);
     // Whatever else fills the memory, a partition advances by at least one checkpoint for each handoff.
     let is_next = start == tail.sealed && tail.cut == tail.sealed;
-    usage.may_read() || is_next || start >= tail.sealed && usage.may_fetch_to_seal()
+    // The entry that makes a tail whole does not add to a backlog, but ends it.
+    let is_its_turn = || usage.may_fetch_backlog() || held.missing().nth(1).is_none();
+    is_next || is_its_turn() && (usage.may_read() || start >= tail.sealed && usage.may_fetch_to_seal())
 }
 
 /// Keeps this node's copies of the tails complete.
@@ -61,25 +63,24 @@ impl Follower {
         let mut under_way = BTreeSet::new();
         let mut fetches = FuturesUnordered::new();
         loop {
-            let mut usage = self.context.memory.usage();
+            let memory = &self.context.memory;
             let behind = {
                 let held = changes.borrow_and_update();
                 // Lost files come last, or a few of them would keep all older ones from ever being fetched.
-                let mut files = wanted(&held, usage);
+                let mut files = wanted(&held, memory.usage());
                 let status = state.status.lock();
                 files.sort_by_key(|(_, file)| status.lost.contains_key(&file.file.id));
                 for (entry, file) in files {
-                    let may_start = fetches.len() < FETCHES_AT_ONCE && is_affordable(&held, usage, entry);
+                    let may_start = fetches.len() < FETCHES_AT_ONCE && is_affordable(&held, memory.usage(), entry);
                     if !may_start || !under_way.insert(file.file.id) {
                         continue;
                     }
                     // The file counts from now, or all partitions would start fetching into the same free memory.
-                    let (mut charge, used) = match held.epoch_led() {
-                        Some(_) => (self.context.memory.charge(), &mut usage.led),
-                        None => (self.context.memory.charge_following(), &mut usage.followed),
+                    let mut charge = match held.epoch_led() {
+                        Some(_) => memory.charge_inheriting(),
+                        None => memory.charge_following(),
                     };
                     charge.set(file.decoded_bytes as usize);
-                    *used += charge.bytes();
                     fetches.push(self.fetch(state, entry.clone(), file.file, charge));
                 }
                 held.missing().next().is_some()

@@ -5,10 +5,10 @@
 
 use crate::{
     memory::{HeldBytes, TailCharge},
-    policy::HeldCheckpoint,
+    policy::{HeldCheckpoint, Unsealed},
 };
 use baton_catalog::{EarlierDefinition, Tail, TailEntry};
-use baton_holder::tail::{BundlePlace, TailBatch};
+use baton_holder::tail::{self, BundlePlace, TailBatch};
 use baton_segment::Segment;
 use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable};
@@ -23,6 +23,13 @@ pub struct Clock {
     /// The time since this node started, which never goes back.
     pub steady: Millis,
     pub wall: Millis,
+}
+
+impl Clock {
+    /// How long ago an entry was saved that this node did not see being saved.
+    fn age_of(self, entry: &TailEntry) -> Millis {
+        self.wall.saturating_sub(entry.at).max(0)
+    }
 }
 
 /// The kinds of files that a leader writes. A partition has at most one write of each kind under way.
@@ -66,6 +73,8 @@ pub struct HeldTail {
     pub unsaved: Option<(Offsets, Option<Segment>)>,
     /// Earlier values of `cut`, each with a time by which it had been reached, oldest first.
     cuts: VecDeque<(Millis, Offset)>,
+    /// The rows that have been handed off since the tail was last whole in memory, less those that have been evicted.
+    evictable_rows: i64,
     /// This tail's share of the node's memory.
     charge: TailCharge,
 }
@@ -92,6 +101,7 @@ impl HeldTail {
             offered: Default::default(),
             unsaved: None,
             cuts: VecDeque::new(),
+            evictable_rows: 0,
             charge: TailCharge::new(totals),
         }
     }
@@ -141,8 +151,10 @@ impl HeldTail {
         self.earlier_definitions = table.earlier_definitions.clone();
         self.accepted_from = table.accepted_from;
         let has_learnt = self.learn(&assigned.tail, now);
-        // The same bytes now count as led or as followed.
-        self.set_bytes(self.charge.bytes());
+        if changed {
+            // The same bytes now count as led or as followed.
+            self.count_bytes();
+        }
         has_learnt || changed
     }
 
@@ -157,6 +169,10 @@ impl HeldTail {
             self.dropped = tail.cut;
         }
         self.note_cut(tail.cut, now.steady);
+        let is_behind = self.epoch_led().is_some() && self.reach(self.tail.cut) < self.tail.saved;
+        let handed_off = self.tail.entries_in(&(self.tail.cut..tail.cut)).iter().flat_map(|it| &it.files);
+        let handed_off: u64 = handed_off.map(|file| file.rows()).sum();
+        self.evictable_rows = if is_behind { self.evictable_rows + handed_off as i64 } else { 0 };
         self.tail = tail.clone();
         self.unsaved.take_if(|(offsets, _)| offsets.start < tail.saved);
         let listed: BTreeSet<_> = tail.entries.iter().flat_map(|it| &it.files).map(|it| it.file.id).collect();
@@ -194,7 +210,7 @@ impl HeldTail {
     pub fn supply(&mut self, id: FileId, segment: Segment, now: Clock) {
         if self.tail.entries.iter().flat_map(|it| &it.files).any(|it| it.file.id == id) {
             self.copies.entry(id).or_insert(segment);
-            self.absorb(|entry| now.steady - now.wall.saturating_sub(entry.at).max(0));
+            self.absorb(|entry| now.steady - now.age_of(entry));
         }
     }
 
@@ -251,6 +267,23 @@ impl HeldTail {
             Some(HeldCheckpoint { batch, is_packed: entry.files.iter().any(|it| it.file.packed.is_some()) })
         });
         held.collect()
+    }
+
+    /// The checkpoints from this offset on, oldest first, whether or not they are in memory.
+    pub fn unsealed_from(&self, from: Offset, now: Clock) -> Vec<Unsealed> {
+        let mut next_age = None;
+        let unsealed = |entry: &Arc<TailEntry>| {
+            let (age, bytes) = match self.select(&entry.offsets) {
+                Ok([batch]) => (now.steady - batch.saved_at, batch.decoded_bytes() + batch.bundled_bytes() as u64),
+                _ => (now.age_of(entry), entry.files.iter().map(|file| file.decoded_bytes).sum()),
+            };
+            // A merged checkpoint has the age of its oldest rows. Its newest are at least as old as the next checkpoint.
+            Unsealed { end: entry.offsets.end, age: next_age.replace(age).unwrap_or(age), bytes }
+        };
+        let entries = self.tail.entries_in(&(from.max(self.tail.sealed)..self.tail.saved));
+        let mut checkpoints: Vec<_> = entries.iter().rev().map(unsealed).collect();
+        checkpoints.reverse();
+        checkpoints
     }
 
     /// The batches that follow on from `sealed` without a gap, less those that are only the start of a merged checkpoint.
@@ -316,6 +349,36 @@ impl HeldTail {
         self.count_bytes();
     }
 
+    /// The batches after `cut`, split at the last gap: the backlog, and the newest rows. Without a gap there is no backlog.
+    fn split_at_last_gap(&self) -> (&[Arc<TailBatch>], &[Arc<TailBatch>]) {
+        let batches = &self.batches[self.overlapping(&(self.tail.cut..self.tail.saved))];
+        let mut start = self.tail.saved;
+        let before_gap =
+            batches.iter().rposition(|it| it.offsets.end < std::mem::replace(&mut start, it.offsets.start));
+        batches.split_at(before_gap.map_or(0, |last| last + 1))
+    }
+
+    /// Makes room for new events while an inherited backlog is sealed. The rows behind it cannot be sealed yet, so the older
+    /// half of them is left to deep storage until its turn comes. Rows are evicted only as fast as others are handed off, so
+    /// the backlog does not grow. Returns whether there were any.
+    pub fn evict_behind_backlog(&mut self) -> bool {
+        if self.evictable_rows <= 0 || self.reach(self.tail.cut) >= self.tail.saved {
+            return false;
+        }
+        let (_, newest) = self.split_at_last_gap();
+        let mut rows = 0;
+        let evicted = newest[..newest.len().div_ceil(2)].iter().map_while(|batch| {
+            (rows < self.evictable_rows).then(|| {
+                rows += batch.rows as i64;
+                newest[0].offsets.start..batch.offsets.end
+            })
+        });
+        let Some(offsets) = evicted.last() else { return false };
+        self.evictable_rows -= rows;
+        self.discard(&offsets);
+        true
+    }
+
     /// Drops the copies of seals whose rows are also here as checkpoints, from which a repair can write them again.
     /// Returns whether there were any.
     pub fn drop_spare_copies(&mut self) -> bool {
@@ -359,6 +422,8 @@ impl HeldTail {
         let segments = self.batches.iter().flat_map(|batch| &batch.segments).chain(self.copies.values());
         let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.decoded_bytes() as usize)).collect();
         self.set_bytes(distinct.into_values().chain(self.batches.iter().map(|batch| batch.bundled_bytes())).sum());
+        let backlog = self.epoch_led().map_or(0, |_| tail::size_of(self.split_at_last_gap().0).bytes);
+        self.charge.set_backlog(backlog as usize);
     }
 
     fn set_bytes(&mut self, bytes: usize) {

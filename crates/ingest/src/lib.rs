@@ -12,7 +12,7 @@
 //! ```text
 //! lead ───► stop, read, seal ► merge ─┬─► save ► pack ──┬─► context ► partition ► held ► memory ► policy ► config
 //! follow, scrub ► repair ─────────────┴─► source, write │
-//! answer, bundle, probe ────────────────────────────────┘
+//! answer, bundle, pressure, probe ──────────────────────┘
 //! ```
 
 mod answer;
@@ -28,6 +28,7 @@ mod merge;
 mod pack;
 mod partition;
 mod policy;
+mod pressure;
 mod probe;
 mod read;
 mod repair;
@@ -123,6 +124,7 @@ impl Ingester {
         });
         env.start(ingester.clone().watch_tails());
         env.start(bundle::run(context.clone()));
+        env.start(pressure::run(context.clone()));
         env.start(packer.run());
         env.start(scrub::choose_files(context.clone()));
         env.start(prober.run(context, deep));

@@ -14,6 +14,7 @@ pub struct Memory {
     limit: usize,
     /// The bytes on their way into tails that this node leads: events that have been read, and files being fetched.
     unsaved_bytes: AtomicUsize,
+    inheriting_bytes: AtomicUsize,
     /// The bytes of the files that are being fetched for tails that this node follows.
     following_bytes: AtomicUsize,
     pub held_bytes: Arc<HeldBytes>,
@@ -25,15 +26,21 @@ impl Memory {
         Self {
             limit: config.memory_bytes,
             unsaved_bytes: AtomicUsize::default(),
+            inheriting_bytes: AtomicUsize::default(),
             following_bytes: AtomicUsize::default(),
             held_bytes: Arc::default(),
             budgets: Budgets::new(config.work_bytes),
         }
     }
 
-    /// An empty charge, for bytes on their way into a tail that this node leads.
+    /// An empty charge, for events on their way into a tail that this node leads.
     pub fn charge(&self) -> Charge<'_> {
         Charge { total: &self.unsaved_bytes, bytes: 0 }
+    }
+
+    /// An empty charge, for a file of a tail that this node leads.
+    pub fn charge_inheriting(&self) -> Charge<'_> {
+        Charge { total: &self.inheriting_bytes, bytes: 0 }
     }
 
     /// An empty charge, for a file of a tail that this node follows.
@@ -42,10 +49,12 @@ impl Memory {
     }
 
     pub fn usage(&self) -> MemoryUsage {
+        let inheriting = self.inheriting_bytes.load(Relaxed);
         MemoryUsage {
             limit: self.limit,
-            led: self.unsaved_bytes.load(Relaxed) + self.held_bytes.led.load(Relaxed),
+            led: self.unsaved_bytes.load(Relaxed) + inheriting + self.held_bytes.led.load(Relaxed),
             followed: self.following_bytes.load(Relaxed) + self.held_bytes.followed.load(Relaxed),
+            backlog: inheriting + self.held_bytes.backlog.load(Relaxed),
         }
     }
 }
@@ -119,6 +128,7 @@ impl<'a> Headroom<'a> {
 pub struct HeldBytes {
     led: AtomicUsize,
     followed: AtomicUsize,
+    backlog: AtomicUsize,
 }
 
 /// One tail's share of [`HeldBytes`], which counts until this is dropped.
@@ -126,11 +136,12 @@ pub struct TailCharge {
     totals: Arc<HeldBytes>,
     is_led: bool,
     bytes: usize,
+    backlog: usize,
 }
 
 impl TailCharge {
     pub fn new(totals: Arc<HeldBytes>) -> Self {
-        Self { totals, is_led: false, bytes: 0 }
+        Self { totals, is_led: false, bytes: 0, backlog: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -143,11 +154,18 @@ impl TailCharge {
         total(self.is_led).fetch_sub(self.bytes, Relaxed);
         (self.is_led, self.bytes) = (is_led, bytes);
     }
+
+    /// See [`MemoryUsage::backlog`].
+    pub fn set_backlog(&mut self, bytes: usize) {
+        self.totals.backlog.fetch_add(bytes, Relaxed);
+        self.totals.backlog.fetch_sub(std::mem::replace(&mut self.backlog, bytes), Relaxed);
+    }
 }
 
 impl Drop for TailCharge {
     fn drop(&mut self) {
         self.set(false, 0);
+        self.set_backlog(0);
     }
 }
 

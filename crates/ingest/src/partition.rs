@@ -33,6 +33,8 @@ pub struct PartitionState {
     /// The rows in memory. Tasks wait on this channel for changes of the tail.
     pub held: watch::Sender<HeldTail>,
     pub status: Mutex<PartitionStatus>,
+    /// The rows before this offset are to be sealed now, to free their memory.
+    pub seal_until: watch::Sender<Offset>,
     /// The files that the scrub has last chosen to check in deep storage.
     pub to_check: watch::Sender<BTreeSet<FileId>>,
     /// Notified when the leader hears from the log after a break, in which its history may have changed.
@@ -102,6 +104,7 @@ impl PartitionState {
             partition,
             held,
             status: Mutex::default(),
+            seal_until: watch::Sender::default(),
             to_check,
             log_unwatched: Notify::new(),
             closed: CancellationToken::new(),

@@ -2,7 +2,7 @@
 
 use crate::config::Config;
 use baton_holder::tail::TailBatch;
-use baton_types::{FileLimits, Millis, Partition, TableId};
+use baton_types::{FileLimits, Millis, Offset, Partition, TableId};
 use std::sync::Arc;
 
 /// A checkpoint is *thin* up to this size: keeping track of it costs about as much as its rows do.
@@ -28,8 +28,13 @@ pub fn first_seal_share(table: TableId, partition: Partition) -> f64 {
     1.0 - (f64::from(partition.0) * GOLDEN_RATIO + turn as f64 * TABLE_STEP).fract()
 }
 
+/// How long a table's rows stay in the tail, if memory allows.
+pub fn seal_lag(config: &Config, chunk: Millis) -> Millis {
+    (config.seal_lag.as_millis() as Millis).min(chunk / 2)
+}
+
 /// The oldest of the unsealed batches, if it is time to seal them. They end with the batch that reaches one of `limits`.
-/// The limits, and the wait beyond the lag, are multiplied by `share`. If `under_pressure`, even the newest batches are due.
+/// The limits, and the wait beyond the lag, are multiplied by `share`. The batches before `until` are due at any age.
 pub fn seal<'a>(
     config: &Config,
     limits: FileLimits,
@@ -37,10 +42,13 @@ pub fn seal<'a>(
     share: f64,
     unsealed: &'a [Arc<TailBatch>],
     now: Millis,
-    under_pressure: bool,
+    until: Offset,
 ) -> Option<&'a [Arc<TailBatch>]> {
-    let lag = (config.seal_lag.as_millis() as Millis).min(chunk / 2);
-    let old_enough = unsealed.iter().take_while(|batch| under_pressure || now - batch.saved_at >= lag).count();
+    let lag = seal_lag(config, chunk);
+    let is_early = unsealed.first()?.offsets.start < until;
+    let is_due =
+        |batch: &&Arc<TailBatch>| if is_early { batch.offsets.start < until } else { now - batch.saved_at >= lag };
+    let old_enough = unsealed.iter().take_while(is_due).count();
     let (mut rows, mut bytes) = (0, 0);
     let full = unsealed[..old_enough].iter().position(|batch| {
         rows += batch.rows;
@@ -48,8 +56,18 @@ pub fn seal<'a>(
         rows as f64 >= limits.rows as f64 * share || bytes as f64 >= limits.bytes as f64 * share
     });
     let longest_wait = lag + ((chunk - lag) as f64 * share) as Millis;
-    let overdue = old_enough > 0 && (under_pressure || now - unsealed[0].saved_at >= longest_wait);
+    let overdue = old_enough > 0 && (is_early || now - unsealed[0].saved_at >= longest_wait);
     full.map(|last| last + 1).or(overdue.then_some(old_enough)).map(|count| &unsealed[..count])
+}
+
+/// A checkpoint that has been neither sealed nor chosen for a seal.
+#[derive(Clone, Copy, Debug)]
+pub struct Unsealed {
+    pub end: Offset,
+    /// The age of its newest row.
+    pub age: Millis,
+    /// What it takes in memory, or would take if it were fetched.
+    pub bytes: u64,
 }
 
 /// A checkpoint that is in memory.
@@ -112,6 +130,8 @@ pub struct MemoryUsage {
     pub limit: usize,
     pub led: usize,
     pub followed: usize,
+    /// The part of `led` that is being fetched, or that lies before rows which are not in memory.
+    pub backlog: usize,
 }
 
 impl MemoryUsage {
@@ -119,8 +139,9 @@ impl MemoryUsage {
         self.limit - self.followed.min(self.limit / 2)
     }
 
+    /// A backlog takes at most half of the room from reading, even if each partition's next checkpoint alone makes it larger.
     pub fn may_read(self) -> bool {
-        self.led < self.room_to_lead()
+        self.led.saturating_sub(self.backlog) + self.backlog.min(self.room_to_lead() / 2) < self.room_to_lead()
     }
 
     /// A leader that has inherited more than fits goes a little over its limit, to have something to seal.
@@ -137,9 +158,21 @@ impl MemoryUsage {
         self.followed < self.limit / 2 && self.led + self.followed < self.limit
     }
 
-    /// Whether to seal at once. This holds whenever reading has had to stop, so that reading always starts again.
+    /// An inherited tail that does not fit is fetched and sealed in turns. Those leave half of the room for new events.
+    pub fn may_fetch_backlog(self) -> bool {
+        self.backlog <= self.room_to_lead() / 2
+    }
+
+    /// How many bytes may stay unsealed: half of the room, since sealed rows stay until after their handoff. When those
+    /// pile up, it falls with the free memory. It is zero whenever reading has had to stop, so reading always starts again.
+    pub fn room_for_unsealed(self) -> usize {
+        let free = self.room_to_lead().saturating_sub(self.led);
+        (self.room_to_lead() / 2).min(free.saturating_mul(2))
+    }
+
+    /// Whether some rows may have to be sealed early.
     pub fn is_under_pressure(self) -> bool {
-        self.led >= self.room_to_lead() / 2
+        self.led >= self.room_for_unsealed()
     }
 }
 
@@ -148,7 +181,7 @@ mod tests {
     use super::*;
     use baton_catalog::{Node, Role};
     use baton_types::{
-        Intervals, Offset,
+        Intervals,
         time::{MINUTE, SECOND},
     };
 
@@ -178,8 +211,9 @@ mod tests {
         let config = config();
         let limits = FileLimits { rows: config.seal_rows, bytes: u64::MAX };
         let sealed = |rows, seconds: usize, chunk, under_pressure| {
+            let until = Offset(if under_pressure { u64::MAX } else { 0 });
             let unsealed = batches(vec![rows; seconds + 1]);
-            seal(&config, limits, chunk, 1.0, &unsealed, seconds as Millis * SECOND, under_pressure).map(<[_]>::len)
+            seal(&config, limits, chunk, 1.0, &unsealed, seconds as Millis * SECOND, until).map(<[_]>::len)
         };
         assert_eq!(sealed(10_000, 78, 10 * MINUTE, false), None);
         assert_eq!(sealed(10_000, 79, 10 * MINUTE, false), Some(50));
@@ -188,7 +222,7 @@ mod tests {
         assert_eq!(sealed(1, 600, 10 * MINUTE, false), Some(571));
         assert_eq!(sealed(1, 2, 2 * SECOND, false), Some(2));
         assert_eq!(sealed(1, 5, 10 * MINUTE, true), Some(6));
-        assert!(seal(&config, limits, MINUTE, 1.0, &[], 0, true).is_none());
+        assert!(seal(&config, limits, MINUTE, 1.0, &[], 0, Offset(1)).is_none());
     }
 
     #[test]
@@ -202,7 +236,7 @@ mod tests {
                 let (mut share, mut sealed) = (first_seal_share(TableId(1), Partition(partition)), 0);
                 for second in 0..all.len() {
                     let now = second as Millis * SECOND;
-                    if let Some(due) = seal(&config, limits, chunk, share, &all[sealed..=second], now, false) {
+                    if let Some(due) = seal(&config, limits, chunk, share, &all[sealed..=second], now, Offset(0)) {
                         (share, sealed) = (1.0, sealed + due.len());
                         seals[second] += 1;
                     }
@@ -234,9 +268,10 @@ mod tests {
     #[test]
     fn a_leader_that_cannot_read_is_sealing_and_followers_cannot_starve_it() {
         for (led, followed) in (0..120).flat_map(|led| (0..120).map(move |followed| (led, followed))) {
-            let usage = MemoryUsage { limit: 100, led, followed };
-            assert!(usage.may_read() || usage.is_under_pressure());
+            let usage = MemoryUsage { limit: 100, led, followed, backlog: 0 };
+            assert!(usage.may_read() || usage.is_under_pressure() && usage.room_for_unsealed() == 0);
             assert!(usage.may_read() || led >= 50);
+            assert!(MemoryUsage { backlog: led, ..usage }.may_read());
         }
     }
 }

@@ -16,7 +16,7 @@ use baton_segment::{Error, Segment};
 use baton_types::{Epoch, FileId, FileLimits, Millis, Offset, TableSpec};
 use metrics::counter;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// How often each partition checks whether a seal, a merge or a drop is due.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,27 +44,22 @@ impl Sealer {
         let mut divisor = 1;
         let mut sealed_in_term = 0u64;
         let mut changes = state.held.subscribe();
+        let mut seal_until = state.seal_until.subscribe();
         loop {
             let failures = state.status.lock().failed_seals;
             divisor = divisor.max(SHRINK_PER_FAILURE.saturating_pow(failures));
             let limits = FileLimits { rows: largest.rows / divisor, bytes: largest.bytes / divisor };
+            let chosen = *seal_until.borrow_and_update();
             // A lost file can be given up only when all before it has been handed off.
-            let under_pressure = self.context.memory.usage().is_under_pressure() || state.has_lost();
+            let until = if state.has_lost() { Offset(u64::MAX) } else { chosen };
             let (due, is_fetching) = {
                 let held = changes.borrow_and_update();
                 let sealed = held.tail.sealed;
                 let now = self.context.clock().steady;
                 let share =
                     if sealed_in_term == 0 { policy::first_seal_share(state.table, state.partition) } else { 1.0 };
-                let batches = policy::seal(
-                    &self.context.config,
-                    limits,
-                    held.spec.chunk.0,
-                    share,
-                    held.sealable(),
-                    now,
-                    under_pressure,
-                );
+                let batches =
+                    policy::seal(&self.context.config, limits, held.spec.chunk.0, share, held.sealable(), now, until);
                 let due = batches.map(|batches| (held.spec.clone(), batches.to_vec(), sealed));
                 (due, held.reach(sealed) < held.tail.saved)
             };
@@ -78,29 +73,31 @@ impl Sealer {
                     }
                 }
             }
-            if due.is_none() && is_fetching {
-                // An inherited tail that does not fit is fetched and sealed in turns, so each turn must be quick.
-                _ = timeout(POLL_INTERVAL, changes.changed()).await;
+            let Some((spec, batches, from)) = due else {
+                tokio::select! {
+                    biased;
+                    _ = seal_until.changed() => {}
+                    // An inherited tail that does not fit is fetched and sealed in turns, so each turn must be quick.
+                    _ = changes.changed(), if is_fetching => {}
+                    () = sleep(POLL_INTERVAL) => {}
+                }
                 continue;
+            };
+            if sealed_in_term == 0 {
+                announce(state, from, failures).await;
             }
-            if let Some((spec, batches, from)) = due {
-                if sealed_in_term == 0 {
-                    announce(state, from, failures).await;
-                }
-                match self.seal_batches(state, epoch, spec, batches, from).await {
-                    Ok(()) => {
-                        sealed_in_term += 1;
-                        if sealed_in_term.is_multiple_of(SEALS_PER_DOUBLING) {
-                            divisor = divisor.div_ceil(2);
-                        }
-                        continue;
-                    }
-                    Err(error) => {
-                        tracing::warn!(table = %state.table, partition = %state.partition, why = error.to_string(), "not sealed");
+            match self.seal_batches(state, epoch, spec, batches, from).await {
+                Ok(()) => {
+                    sealed_in_term += 1;
+                    if sealed_in_term.is_multiple_of(SEALS_PER_DOUBLING) {
+                        divisor = divisor.div_ceil(2);
                     }
                 }
+                Err(error) => {
+                    tracing::warn!(table = %state.table, partition = %state.partition, why = error.to_string(), "not sealed");
+                    sleep(POLL_INTERVAL).await;
+                }
             }
-            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -34,6 +34,8 @@ struct Rig {
     sealers: Mutex<Vec<u64>>,
     /// As a coordinator does once the cluster has finished its upgrade from release 0.2.
     tells_definitions: Mutex<bool>,
+    /// Ingesters of other names are assigned nothing.
+    only_ingester: Mutex<Option<String>>,
     log: Mutex<Option<Arc<dyn Handler>>>,
     ingester: Mutex<Option<Arc<dyn Handler>>>,
 }
@@ -57,9 +59,12 @@ impl Transport for Rig {
                     file_bytes: u64::MAX,
                 });
             }
-            (_, Request::WatchTails(_)) => {
+            (_, Request::WatchTails(watch)) => {
                 sleep(MOMENT).await;
                 let catalog = self.catalog.lock();
+                if self.only_ingester.lock().as_ref().is_some_and(|name| *name != watch.node) {
+                    return answer::<WatchTails>(Assignments { version: catalog.version, tables: Vec::new() });
+                }
                 let table = &catalog.tables[&TABLE];
                 let partitions = vec![AssignedPartition {
                     partition: PARTITION,
@@ -122,11 +127,21 @@ impl Store for Unreachable {
 }
 
 impl Rig {
-    async fn start(tune: impl FnOnce(&mut Config)) -> Arc<Self> {
+    async fn without_ingester() -> Arc<Self> {
         let rig = Arc::new(Self::default());
         rig.commit(Op::CreateTable(TableSpec::from_json(TABLE_FILE).unwrap().into())).unwrap();
         rig.alter(TableOp::Assign { partition: PARTITION, leader: Some(NodeId(1)), follower: None });
         rig.wipe_log().await;
+        rig
+    }
+
+    fn depose_all_but(&self, name: &str) {
+        *self.only_ingester.lock() = Some(name.into());
+        self.alter(TableOp::Assign { partition: PARTITION, leader: Some(NodeId(2)), follower: None });
+    }
+
+    async fn start(tune: impl FnOnce(&mut Config)) -> Arc<Self> {
+        let rig = Self::without_ingester().await;
         let mut config = config();
         tune(&mut config);
         rig.start_ingester(config, Arc::new(MemoryStore::default()));
@@ -288,6 +303,62 @@ async fn without_handoffs_it_slows_within_its_memory_and_then_catches_up() {
     until(async || {
         rig.hand_off();
         (rig.tail().saved == Offset(EVENTS as u64)).then_some(())
+    })
+    .await;
+}
+
+/// Saves a checkpoint of 1,000 events, whose times take about five bytes each.
+async fn save_thousand(rig: &Arc<Rig>) {
+    let first = rig.tail().saved.0;
+    rig.append(scattered_thousand(first)).await;
+    rig.saved(first + 1_000).await;
+}
+
+fn scattered_thousand(first: u64) -> impl Iterator<Item = i64> {
+    (first..first + 1_000).map(|i| (i.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24) as i64)
+}
+
+#[tokio::test]
+async fn when_memory_is_short_it_seals_its_oldest_rows_and_keeps_the_newest() {
+    let rig = Rig::start(|config| (config.memory_bytes, config.seal_lag) = (1 << 20, 5 * TIMEOUT)).await;
+    while rig.tail().sealed == Offset(0) {
+        save_thousand(&rig).await;
+        // A leader waits before its first seal, and memory must not fill up meanwhile.
+        sleep(5 * MOMENT).await;
+    }
+    let tail = rig.tail();
+    assert!(tail.sealed.0 < tail.saved.0 / 2, "{} of {} rows are sealed", tail.sealed, tail.saved);
+}
+
+#[tokio::test]
+async fn it_reads_on_while_it_seals_an_inherited_tail_that_is_many_times_its_memory() {
+    const INHERITED: u64 = 200_000;
+    const NEW: u64 = 50_000;
+    let (rig, deep) = (Rig::without_ingester().await, Arc::new(MemoryStore::default()));
+    rig.start_ingester(config(), deep.clone());
+    while rig.tail().saved < Offset(INHERITED) {
+        save_thousand(&rig).await;
+    }
+    let mut heir = Config { memory_bytes: 200_000, ..config() };
+    heir.node.name = "heir".into();
+    rig.depose_all_but(&heir.node.name);
+    rig.start_ingester(heir, deep);
+    until(async || (rig.tail().sealed > Offset(0)).then_some(())).await;
+
+    // The new events are more than fit in memory too. Old rows are handed off only while reading makes no progress.
+    for first in (INHERITED..INHERITED + NEW).step_by(1_000) {
+        rig.append(scattered_thousand(first)).await;
+        until(async || timeout(20 * MOMENT, rig.saved(first + 1_000)).await.inspect_err(|_| rig.hand_off()).ok()).await;
+        let tail = rig.tail();
+        assert!(tail.saved.0 - tail.cut.0 < INHERITED + NEW / 2, "the tail has grown by more than fits in memory");
+    }
+    assert!(rig.tail().cut < Offset(2 * NEW), "reading has waited for {} old rows", rig.tail().cut);
+
+    // The rows that it evicted are fetched again.
+    until(async || {
+        rig.hand_off();
+        let offsets = rig.tail().cut.0..INHERITED + NEW;
+        rig.count(offsets.clone()).await.ok().map(|rows| assert_eq!(rows as usize, offsets.count()))
     })
     .await;
 }

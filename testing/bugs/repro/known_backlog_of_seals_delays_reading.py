@@ -2,7 +2,7 @@
 """After 40 s of faults, a partition's events stay unseen for over 15 s, while it works off a backlog of small seals.
 
 Promise: B3, "While ingestion is healthy, logged events become visible within 15 seconds".
-Cause: not traced in the code. In the seed's log the partition reads on only when its seals, which go one at a time, have caught up.
+Cause: fetching an inherited tail took all the memory that each handoff freed. crates/ingest/tests/one_partition.rs tests that without a seed.
 Right: the seed passes, as its neighbour does. Any change to the simulated code gives a seed another run, so a pass alone proves no fix.
 """
 from _known import *
