@@ -22,6 +22,10 @@ CREATE MACRO moved(t, steps, n, z) AS
     by_calendar(t, to_months((n * steps[1])::INT) + to_days((n * steps[2])::INT), z) + to_milliseconds(n::BIGINT * steps[3]);
 CREATE MACRO moved_date(d, steps, n, z) AS
     instant(d + to_months((n * steps[1])::INT) + to_days((n * steps[2])::INT), z) + to_milliseconds(n::BIGINT * steps[3]);
+-- The most months that can be added to the first time without passing the second.
+CREATE MACRO months_between(t, u, z) AS list_transform([[t, u]], lambda ends:
+    list_transform([date_diff('month', wall(ends[1], z)::DATE, wall(ends[2], z)::DATE)], lambda k:
+        k - IF(sign(epoch_ms(moved(ends[1], [1, 0, 0], k, z)) - epoch_ms(ends[2])) = sign(k), sign(k), 0))[1])[1];
 CREATE MACRO whole_days(unit, t, z) AS instant(date_trunc(unit, wall(t, z)), z);
 CREATE MACRO day_ceiling(t, z) AS list_transform([t], lambda u:
     IF(whole_days('day', u, z) = u, u, instant(wall(u, z)::DATE + 1, z)))[1];
@@ -76,6 +80,7 @@ GRAMMAR = {
     "extreme": ["MIN", "MAX"],
     "picking window": ["LAG", "LEAD", "FIRST_VALUE", "LAST_VALUE", "MIN", "MAX"],
     "set operator": ["UNION ALL", "UNION", "INTERSECT", "EXCEPT"],
+    "subset": ["INTERSECT", "EXCEPT"],
     "join": ["JOIN", "LEFT JOIN", "FULL JOIN"],
     "plus": ["+", "-"],
     "zone": ["$HERE", "$HERE", "z", "'UTC'"],
@@ -99,7 +104,7 @@ GRAMMAR = {
         ("INTERVAL '1' YEAR", "[12, 0, 0]"),
         ("INTERVAL '1-1' YEAR TO MONTH", "[13, 0, 0]"),
         ("INTERVAL '1 2:30' DAY TO MINUTE", "[0, 1, 9000000]"),
-        ("INTERVAL '1 month 2 hours'", "[1, 0, 7200000]"),
+        ("INTERVAL '1 month 1 day 2 hours'", "[1, 1, 7200000]"),
         ("INTERVAL '1.5 days'", "[0, 1, 43200000]"),
         ("CAST(«'1 day'» AS INTERVAL)", "[0, 1, 0]"),
         ("INTERVAL n DAY", "[n * 0, n, 0]"),
@@ -139,17 +144,17 @@ GRAMMAR = {
     "from date": [
         *[("(<day> <plus> <interval>)", "moved_date({0}, {2}, {1}1, $ZONE)"), "<bucket of date>"] * 3,
         ("(<date> + <simple interval> * <count>)", "moved_date({0}, {1}, {2}, $ZONE)"),
-        ("(<day> <plus> INTERVAL '1 month 1 day')", "moved_date({0}, [1, 1, 0], {1}1, $ZONE)"),
         ("TIMESTAMPADD(<step>, <count>, <day>)", "moved_date({2}, {0}, {1}, $ZONE)"),
-        ("TIME_SHIFT(<day>, <period>, <count>)", "moved_date({0}, {1}, {2}, $ZONE)"),
+        ("TIME_SHIFT(<day>, <simple period>, <count>)", "moved_date({0}, {1}, {2}, $ZONE)"),
+        ("TIME_SHIFT(<midnight>, 'P1DT1H', <count>)", "moved({0}, [0, 1, 3600000], {1}, $ZONE)"),
     ],
     "moment": ["<time>", "<midnight>", "<time>", "<midnight>", "<time>", "<from date>"],
     "moment or literal": ["<moment>", ("«'<time text>'»", "parsed('{0}', $ZONE)"), "<moment>"],
     "written time": [("<written>", "parsed({0}, $ZONE)")],
-    "constant": [
+    "constant": [*["<typed constant>"] * 4, ("«'<time text>'»", "parsed('{0}', $ZONE)")],
+    "typed constant": [
         ("TIMESTAMP '<time text>'", "parsed('{0}', $ZONE)"),
         ("DATE '<day text>'", "instant('{0}', $ZONE)"),
-        ("«'<time text>'»", "parsed('{0}', $ZONE)"),
         ("CAST(«'<day text>'» AS DATE) <plus> <simple interval>", "moved_date(DATE '{0}', {2}, {1}1, $ZONE)"),
         ("TIMESTAMP '<clock text>' <plus> <simple interval>", "moved(instant('{0}', $ZONE), {2}, {1}1, $ZONE)"),
     ],
@@ -171,7 +176,6 @@ GRAMMAR = {
     ],
     "shifted": [
         *[("(<time> <plus> <interval>)", "moved({0}, {2}, {1}1, $ZONE)")] * 4,
-        ("(<time> <plus> INTERVAL '1 month 1 day')", "moved(moved({0}, [1, 0, 0], {1}1, $ZONE), [0, 1, 0], {1}1, $ZONE)"),
         ("(<interval> + <time>)", "moved({1}, {0}, 1, $ZONE)"),
         ("(<time> <plus> <count> * <simple interval>)", "moved({0}, {3}, {1}({2}), $ZONE)"),
         ("(<moment> <plus> <duration>)", "({0} {1} to_milliseconds({2}))"),
@@ -180,7 +184,8 @@ GRAMMAR = {
         ("TIME_SHIFT(<time>, <period>, <count>, <zone>)", "moved({0}, {1}, {2}, {3})"),
     ],
     "step": [("DAY", "[0, 1, 0]"), ("HOUR", "[0, 0, 3600000]"), ("WEEK", "[0, 7, 0]"), ("MONTH", "[1, 0, 0]")],
-    "period": [("'P1D'", "[0, 1, 0]"), ("'PT24H'", "[0, 0, 86400000]"), ("'P1M'", "[1, 0, 0]"), ("'P1DT1H'", "[0, 1, 3600000]")],
+    "simple period": [("'P1D'", "[0, 1, 0]"), ("'PT24H'", "[0, 0, 86400000]"), ("'P1M'", "[1, 0, 0]")],
+    "period": [*["<simple period>"] * 3, ("'P1DT1H'", "[0, 1, 3600000]")],
     "bucket": [
         *[("DATE_TRUNC('<unit>', <time>)", "whole_days('{0}', {1}, $ZONE)")] * 3,
         ("DATE_TRUNC('<unit>', <time>, <zone>)", "whole_days('{0}', {1}, {2})"),
@@ -219,6 +224,8 @@ GRAMMAR = {
         ("TIMESTAMPDIFF(HOUR, <moment>, <moment>)", "((epoch_ms({1}) - epoch_ms({0})) / 3600000)"),
         ("TIMESTAMPDIFF(DAY, <date>, <date>)", "({1} - {0})"),
         ("TIMESTAMPDIFF(DAY, <date>, DATE_TRUNC('day', <time>))", "(wall({1}, $ZONE)::DATE - {0})"),
+        ("TIMESTAMPDIFF(DAY, <time>, <moment>)", "((epoch_ms(wall({1}, $ZONE)) - epoch_ms(wall({0}, $ZONE))) / 86400000)"),
+        ("TIMESTAMPDIFF(MONTH, <time>, <moment>)", "months_between({0}, {1}, $ZONE)"),
         ("TIMESTAMPDIFF(WEEK, <date>, <date>)", "(({1} - {0}) / 7)"),
     ],
     "number": [
@@ -308,7 +315,12 @@ GRAMMAR = {
     ],
     "mixing relations": [
         "SELECT <time> FROM <rows> <set operator> SELECT <moment or literal> FROM <rows>",
-        "SELECT <midnight> FROM <rows> <set operator> SELECT <time> FROM <rows>",
+        "SELECT <midnight> FROM <rows> UNION SELECT <time> FROM <rows>",
+        # These keep the left side's type.
+        (
+            "SELECT <midnight> FROM <rows> <subset> SELECT <time> FROM <rows>",
+            "SELECT wall(v, $ZONE)::DATE FROM (SELECT {0} AS v FROM {1} {2} SELECT {3} FROM {4})",
+        ),
         "SELECT v FROM (SELECT <midnight> AS v FROM <rows> UNION ALL SELECT <time> FROM <rows>) WHERE v <sign> <constant>",
         "SELECT id FROM <rows> WHERE <moment> <not> IN (SELECT <moment> FROM <rows> WHERE <filter>)",
         "SELECT id FROM <rows> WHERE <moment> <sign> ANY (SELECT <moment> FROM <rows> WHERE id < 3)",
@@ -317,7 +329,7 @@ GRAMMAR = {
         "SELECT a.id, b.id FROM <keyed> a LEFT JOIN <keyed> b USING (v)",
         "SELECT a.id, b.id FROM <keyed> a JOIN <keyed> b ON a.n = b.n AND a.v <sign> b.v",
         "SELECT id FROM <keyed> a WHERE <not> EXISTS (SELECT 1 FROM <keyed> b WHERE a.v = b.v AND a.id <> b.id)",
-        "SELECT id FROM <keyed> a JOIN (VALUES (<constant>), (<constant>)) AS b(w) ON a.v <sign> b.w",
+        "SELECT id FROM <keyed> a JOIN (VALUES (<typed constant>), (<typed constant>)) AS b(w) ON a.v <sign> b.w",
         "SELECT id, <moment> AS v FROM <rows> UNION ALL SELECT 0, __time FROM <rows> ORDER BY 2 DESC, 1 LIMIT 5",
         "SELECT id FROM <rows> ORDER BY <moment>, id LIMIT 5",
         "SELECT a, b, COUNT(*) FROM (SELECT <date> AS a, <bucket> AS b FROM <rows>) GROUP BY ROLLUP (a, b)",
@@ -325,11 +337,16 @@ GRAMMAR = {
             "SELECT n FROM <rows> GROUP BY n HAVING <extreme>(<moment>) <sign> <constant>",
             "SELECT n FROM (SELECT n, {1}({2}) AS v FROM {0} GROUP BY n) WHERE v {3} {4}",
         ),
+        (
+            "SELECT id, COUNT(*) OVER (ORDER BY DATE_TRUNC('day', <time>) DESC RANGE INTERVAL '1' DAY PRECEDING) FROM <rows>",
+            "SELECT id, COUNT(*) OVER (ORDER BY wall({0}, $ZONE)::DATE DESC RANGE INTERVAL '1' DAY PRECEDING) FROM {1}",
+        ),
         "SELECT id, RANK() OVER (PARTITION BY <date> ORDER BY <moment>) FROM <rows>",
         "SELECT id, LAG(<date>, 1, DATE '<day text>') OVER (ORDER BY id), LEAD(<time>, 2, <constant>) OVER (ORDER BY id) FROM <rows>",
-        "SELECT id, COUNT(*) OVER (ORDER BY <date> RANGE BETWEEN INTERVAL '1' <calendar unit> PRECEDING AND CURRENT ROW) FROM <rows>",
-        "SELECT id, COUNT(*) OVER (ORDER BY <moment> RANGE BETWEEN CURRENT ROW AND INTERVAL '24' HOUR FOLLOWING) FROM <rows>",
+        "SELECT id, COUNT(*) OVER (ORDER BY <day> RANGE BETWEEN INTERVAL '1' <calendar unit> PRECEDING AND CURRENT ROW) FROM <rows>",
+        "SELECT id, COUNT(*) OVER (ORDER BY <time or day> RANGE BETWEEN CURRENT ROW AND INTERVAL '24' HOUR FOLLOWING) FROM <rows>",
     ],
+    "time or day": ["<time>", "<day>"],
     "calendar unit": ["DAY", "MONTH"],
     "keyed": ["(SELECT id, n, <moment> AS v FROM <rows>)"],
     "query": [

@@ -43,6 +43,7 @@ STEPS = [
     Step("audit-drills", 4, BUILT, f"{AUDIT} --drills --short"),
     Step("audit-estimates", 4, BUILT, f"{AUDIT} --short --estimates"),
     Step("queries", 2, BUILT, "scripts/python scripts/check-queries target/release/baton --families relational"),
+    Step("queries-dates", 2, BUILT, "scripts/python scripts/check-queries target/release/baton --families dates"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
     Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka"),
