@@ -72,6 +72,8 @@ pub struct Query<'a> {
     /// See [`baton_sql::Options::row_limit`].
     pub row_limit: Option<u32>,
     pub dialect: baton_sql::Dialect,
+    /// See [`baton_sql::Options::join_rewrites`].
+    pub join_rewrites: bool,
     pub options: QueryOptions,
     /// Set for an asynchronous query or an export.
     pub lease: Option<Arc<Lease>>,
@@ -88,6 +90,7 @@ impl<'a> Query<'a> {
             estimate_rows: None,
             row_limit: None,
             dialect: baton_sql::Dialect::BATON,
+            join_rewrites: true,
             lease: None,
             options: QueryOptions::new(QueryId(SystemEnv.random())),
         }
@@ -103,6 +106,7 @@ impl<'a> Query<'a> {
             estimate_rows,
             row_limit,
             dialect: self.dialect,
+            join_rewrites: self.join_rewrites,
         }
     }
 

@@ -85,6 +85,10 @@ impl Snapshot for RestrictedSnapshot {
         self.pinned.format()
     }
 
+    fn rough_rows(&self, table: &str) -> Option<u64> {
+        self.pinned.rough_rows(table).filter(|_| self.caller.reads_whole(table))
+    }
+
     fn is_long(&self) -> bool {
         self.pinned.is_long()
     }

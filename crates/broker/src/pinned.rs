@@ -207,6 +207,11 @@ impl Snapshot for Pinned {
         self.find(name).map(|table| table.spec.clone())
     }
 
+    fn rough_rows(&self, table: &str) -> Option<u64> {
+        let table = self.catalog.table(table)?;
+        Some(table.timeline.rows() + table.tails.iter().map(|it| it.saved.0.saturating_sub(it.cut.0)).sum::<u64>())
+    }
+
     fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
         self.find(table).map(|table| table.kept_summaries()).unwrap_or_default()
     }

@@ -4,6 +4,7 @@
 use crate::{
     Parameter, Statement,
     catalog::SourceKind,
+    joins::Sizes,
     parse::Mode,
     plan::{Attempt, Planner, QueryPlan},
     shape::{self, Argument, Lift, Shape},
@@ -11,7 +12,7 @@ use crate::{
 use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, work_budget};
 use datafusion::error::Result;
 use quick_cache::{Weighter, sync::Cache};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// The number of entries that the cache sizes its tables for. Its capacity is set in bytes.
 const EXPECTED_PLANS: usize = 4_096;
@@ -21,6 +22,8 @@ pub struct BoundPlan {
     pub plan: Arc<QueryPlan>,
     /// For each of the plan's sources, its scan, or `None` if the source is not a user's table.
     pub scans: Vec<Option<TableScan>>,
+    /// The same scans with their key filters, once those are known. It is empty if the plan has none.
+    pub narrowed: Vec<OnceLock<TableScan>>,
     /// The steps of the work budget that making this value took. That is about the bytes that it holds outside the
     /// cache.
     pub steps: u64,
@@ -34,14 +37,21 @@ impl BoundPlan {
             _ => Ok(None),
         });
         let scans = scans.collect::<Result<_>>()?;
-        Ok(Self { plan, scans, steps: before - work_budget::left() })
+        let narrowed = vec![OnceLock::new(); if plan.key_filters.is_empty() { 0 } else { plan.sources.len() }];
+        Ok(Self { plan, scans, narrowed, steps: before - work_budget::left() })
+    }
+
+    /// The scan of the source at `place`, as it is read.
+    pub fn scan(&self, place: usize) -> Option<&TableScan> {
+        self.narrowed.get(place).and_then(OnceLock::get).or(self.scans[place].as_ref())
     }
 
     /// The scans that running the plan is certain to read: none for a plain `EXPLAIN`, or if the answer may be
     /// estimated.
     pub fn scans_to_run(&self) -> Vec<TableScan> {
         let is_sure = self.plan.mode != Mode::Explain && self.plan.estimable.is_none();
-        self.scans.iter().flatten().filter(|_| is_sure).cloned().collect()
+        let is_known = |place: &usize| is_sure && self.plan.key_filters.iter().all(|it| it.to != *place);
+        (0..self.scans.len()).filter(is_known).filter_map(|place| self.scans[place].clone()).collect()
     }
 }
 
@@ -110,7 +120,15 @@ impl PlanCache {
     pub fn plan_uncached(&self, statement: &Statement, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<BoundPlan> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
         let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, .. } = statement.options;
-        let query = Shape { text: statement.sql.to_string(), parameters, zone, allows_estimate, row_limit, dialect };
+        let query = Shape {
+            text: statement.sql.to_string(),
+            parameters,
+            zone,
+            allows_estimate,
+            row_limit,
+            dialect,
+            join_rewrites: statement.options.join_rewrites,
+        };
         let before = work_budget::left();
         let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[])?;
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })
@@ -130,6 +148,7 @@ impl PlanCache {
             lookup != Lookup::AlwaysPlan
                 && entry.format == snapshot.format()
                 && entry.plan.iter().flat_map(|plan| &plan.tables).all(is_current)
+                && entry.plan.iter().all(|plan| plan.sizes == Sizes::of(&plan.tables, snapshot))
         };
         for lift in [Lift::Values, Lift::Times] {
             let mut slots = Vec::with_capacity(parameters.len() + 8);

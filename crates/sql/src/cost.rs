@@ -4,7 +4,7 @@
 //! known beforehand to be small. The lists here name what has been checked. Whatever they leave out, such as a function
 //! that was added later, has no bound, and runs in a [worker process](crate::process).
 
-use crate::functions::CHECKED;
+use crate::{catalog::PlanSource, functions::CHECKED, optimizer::physical::MaxJoinRows};
 use datafusion::{
     arrow::{
         array::{AsArray, RecordBatch},
@@ -17,6 +17,7 @@ use datafusion::{
     error::Result,
     logical_expr::{Expr, FetchType, GroupingSet, LogicalPlan, Operator, WindowFunctionDefinition},
 };
+use std::sync::Arc;
 
 /// The scalar functions whose time, and the size of whose result, grow at most linearly with their arguments.
 const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cbrt ceil coalesce contains_string cos cot \
@@ -50,12 +51,48 @@ const COMPARED_BYTES: u64 = 16;
 /// How much longer the result of `TIME_FORMAT` can be than its pattern.
 const FORMAT_GROWTH: u64 = 8;
 
-/// The counts, taken from a plan, from which [`Cost::steps`] bounds its work once its inputs are known.
+/// An operator that only passes columns on works once for each batch, which has at least so many rows.
+const MIN_BATCH_ROWS: usize = 256;
+
+/// The counts, taken from a plan, from which [`Cost::within`] bounds its work once its inputs are known.
 #[derive(Default)]
 pub struct Cost {
     /// Whether the plan has an operator or a function for which no bound is known.
     is_unbounded: bool,
-    /// The terms of all expressions, and the columns of all operators.
+    /// Each comes after its inputs.
+    operators: Vec<OperatorCost>,
+    longest_literal: u64,
+    /// See [`NAMED_ROW_STEPS`].
+    named_rows: u64,
+    /// How many times longer than the longest given string a computed one can be.
+    string_growth: u64,
+}
+
+struct OperatorCost {
+    /// Their places in [`Cost::operators`].
+    inputs: Vec<usize>,
+    rows: RowBound,
+    terms: Terms,
+}
+
+/// How many rows an operator works on.
+enum RowBound {
+    /// Those of the source at this place.
+    Source(usize),
+    /// So many that the query spells out, beside those of all sources.
+    Leaf(u64),
+    /// None: it passes on whole batches of its input.
+    Batches,
+    /// So many for each row of its inputs.
+    Multiple(u64),
+    /// A join gives no more rows than it is allowed. If it has a condition beside its keys, it may look at all pairs for that.
+    Join { sees_all_pairs: bool },
+}
+
+/// What an operator does for each row.
+#[derive(Default)]
+struct Terms {
+    /// The terms of its expressions, and its columns.
     values: u64,
     /// Those of `values` that may copy a string.
     strings: u64,
@@ -63,17 +100,6 @@ pub struct Cost {
     quadratic_calls: u64,
     /// The aggregates over windows. Each may read all rows again for every row.
     window_frames: u64,
-    longest_literal: u64,
-    /// See [`NAMED_ROW_STEPS`].
-    named_rows: u64,
-    /// How many times longer than the longest given string a computed one can be.
-    string_growth: u64,
-    /// How many rows one row of the input can become through grouping sets.
-    row_growth: u64,
-    /// Whether the rows of several inputs multiply.
-    has_join: bool,
-    /// The rows of each input that the query itself spells out.
-    constant_rows: Vec<u64>,
 }
 
 fn is_listed(list: &str, name: &str) -> bool {
@@ -81,36 +107,46 @@ fn is_listed(list: &str, name: &str) -> bool {
 }
 
 impl Cost {
-    pub fn of(plan: &LogicalPlan) -> Result<Self> {
-        let mut cost = Self { string_growth: 1, row_growth: 1, ..Self::default() };
-        plan.apply_with_subqueries(|node| {
-            cost.add_operator(node);
-            node.apply_expressions(|expr| {
-                expr.apply(|term| {
-                    cost.add_term(term);
-                    Ok(TreeNodeRecursion::Continue)
-                })
-            })
-        })?;
+    /// `sources` are in the order in which their rows will be given.
+    pub fn of(plan: &LogicalPlan, sources: &[Arc<PlanSource>]) -> Result<Self> {
+        let mut cost = Self { string_growth: 1, ..Self::default() };
+        cost.add(plan, sources)?;
         Ok(cost)
     }
 
-    fn add_operator(&mut self, node: &LogicalPlan) {
+    /// Adds an operator and all below it, and returns its place. A subquery that is left is run once.
+    fn add(&mut self, node: &LogicalPlan, sources: &[Arc<PlanSource>]) -> Result<usize> {
+        node.apply_subqueries(|subquery| self.add(subquery, sources).map(|_| TreeNodeRecursion::Continue))?;
+        let inputs = node.inputs().into_iter().map(|input| self.add(input, sources)).collect::<Result<_>>()?;
+        let mut terms = Terms::default();
         for field in node.schema().fields() {
-            self.values += 1;
-            self.strings += u64::from(*field.data_type() == DataType::Utf8);
+            terms.values += 1;
+            terms.strings += u64::from(*field.data_type() == DataType::Utf8);
         }
+        node.apply_expressions(|expr| {
+            expr.apply(|term| {
+                self.add_term(term, &mut terms);
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
+        self.check_operator(node);
+        self.operators.push(OperatorCost { inputs, rows: RowBound::of(node, sources), terms });
+        Ok(self.operators.len() - 1)
+    }
+
+    fn check_operator(&mut self, node: &LogicalPlan) {
         match node {
-            LogicalPlan::Join(_) | LogicalPlan::Subquery(_) => self.has_join = true,
-            LogicalPlan::Values(values) => self.constant_rows.push(values.values.len() as u64),
-            LogicalPlan::EmptyRelation(_) => self.constant_rows.push(1),
             LogicalPlan::Sort(sort) => self.add_named_rows(sort.fetch.unwrap_or(0) as u64),
             LogicalPlan::Limit(limit) => match limit.get_fetch_type() {
                 Ok(FetchType::Literal(rows)) => self.add_named_rows(rows.unwrap_or(0) as u64),
                 _ => self.is_unbounded = true,
             },
             LogicalPlan::Aggregate(_)
+            | LogicalPlan::EmptyRelation(_)
             | LogicalPlan::Filter(_)
+            | LogicalPlan::Join(_)
+            | LogicalPlan::Subquery(_)
+            | LogicalPlan::Values(_)
             | LogicalPlan::Projection(_)
             | LogicalPlan::SubqueryAlias(_)
             | LogicalPlan::TableScan(_)
@@ -124,17 +160,17 @@ impl Cost {
         self.named_rows = self.named_rows.saturating_add(rows);
     }
 
-    fn add_term(&mut self, term: &Expr) {
-        self.values += 1;
+    fn add_term(&mut self, term: &Expr, terms: &mut Terms) {
+        terms.values += 1;
         match term {
             Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
-                self.strings += 1;
+                terms.strings += 1;
                 self.longest_literal = self.longest_literal.max(text.len() as u64);
             }
-            Expr::Case(_) | Expr::Cast(_) | Expr::TryCast(_) => self.strings += 1,
-            Expr::ScalarFunction(call) => self.add_call(call.name(), call.args.len() as u64),
+            Expr::Case(_) | Expr::Cast(_) | Expr::TryCast(_) => terms.strings += 1,
+            Expr::ScalarFunction(call) => self.add_call(call.name(), call.args.len() as u64, terms),
             // A pattern that differs from row to row is compiled for each.
-            Expr::Like(like) if matches!(*like.pattern, Expr::Literal(..)) => self.quadratic_calls += 1,
+            Expr::Like(like) if matches!(*like.pattern, Expr::Literal(..)) => terms.quadratic_calls += 1,
             Expr::BinaryExpr(binary) => {
                 use Operator::*;
                 self.is_unbounded |= !(binary.op.is_logic_operator()
@@ -152,18 +188,11 @@ impl Cost {
                         Some(_) => self.is_unbounded = true,
                     }
                 }
-                function if is_listed(LINEAR_AGGREGATES, function.name()) => self.window_frames += 1,
+                function if is_listed(LINEAR_AGGREGATES, function.name()) => terms.window_frames += 1,
                 _ => self.is_unbounded = true,
             },
-            Expr::GroupingSet(sets) => {
-                let count = match sets {
-                    GroupingSet::Cube(keys) => 2_u64.saturating_pow(keys.len() as u32),
-                    GroupingSet::Rollup(keys) => keys.len() as u64 + 1,
-                    GroupingSet::GroupingSets(sets) => sets.len() as u64,
-                };
-                self.row_growth = self.row_growth.saturating_mul(count);
-            }
             Expr::Alias(_)
+            | Expr::GroupingSet(_)
             | Expr::Between(_)
             | Expr::Column(_)
             | Expr::InList(_)
@@ -182,40 +211,106 @@ impl Cost {
         }
     }
 
-    fn add_call(&mut self, name: &str, arguments: u64) {
-        self.calls += 1;
+    fn add_call(&mut self, name: &str, arguments: u64, terms: &mut Terms) {
+        terms.calls += 1;
         if CHECKED.iter().any(|(_, checked, _)| *checked == name) {
             return;
         }
-        self.strings += 1;
+        terms.strings += 1;
         match name {
             "concat" => self.string_growth = self.string_growth.saturating_mul(arguments),
             "time_format" => self.string_growth = self.string_growth.saturating_mul(FORMAT_GROWTH),
-            _ if is_listed(QUADRATIC_SCALARS, name) => self.quadratic_calls += 1,
+            _ if is_listed(QUADRATIC_SCALARS, name) => terms.quadratic_calls += 1,
             _ => self.is_unbounded |= !is_listed(LINEAR_SCALARS, name),
         }
     }
 
-    /// The most steps that the plan takes on these inputs, if that is within `limit`.
-    pub fn steps<'a>(&self, inputs: impl Iterator<Item = &'a RecordBatch> + Clone, limit: u64) -> Option<u64> {
-        // An outer join keeps the rows without a match, and an aggregate makes a row from none: hence the one more.
-        let counts = inputs.clone().map(|rows| rows.num_rows() as u64).chain(self.constant_rows.iter().copied());
-        let counts = counts.map(|rows| rows as f64 + 1.0);
-        let rows = if self.has_join { counts.product::<f64>() } else { counts.sum() } * self.row_growth as f64;
-        // Checked first, since finding the longest string is itself work for each row.
-        if self.is_unbounded || rows * (self.values * VALUE_STEPS) as f64 > limit as f64 {
+    /// The most steps that the plan takes on these inputs, if that can be within `limit`, and the most rows that each join may
+    /// give for that to hold.
+    pub fn within<'a>(
+        &self,
+        inputs: impl Iterator<Item = &'a RecordBatch> + Clone,
+        limit: u64,
+    ) -> Option<(u64, MaxJoinRows)> {
+        let counts: Vec<_> = inputs.clone().map(RecordBatch::num_rows).collect();
+        // Checked first, since finding the longest string is itself work for each value.
+        let values: usize = inputs.clone().map(|rows| rows.num_rows() * rows.num_columns()).sum();
+        if self.is_unbounded || values as u64 * VALUE_STEPS > limit {
             return None;
         }
         let strings = inputs.flat_map(|rows| rows.columns()).filter_map(|column| column.as_string_opt::<i32>());
         let longest = strings.filter_map(|column| column.offsets().lengths().max()).max().unwrap_or(0) as u64;
         let width = longest.max(self.longest_literal).max(CAST_BYTES) as f64 * self.string_growth as f64;
+        // A join to a dimension gives about as many rows as it gets.
+        let ample = 2 * counts.iter().sum::<usize>() + 4 * MIN_BATCH_ROWS;
+        std::iter::successors(Some(ample), |rows| Some(rows / 2).filter(|it| *it >= MIN_BATCH_ROWS)).find_map(
+            |join_rows| {
+                let steps = self.steps(&counts, width, join_rows as f64);
+                (steps <= limit as f64).then_some((steps as u64, MaxJoinRows(join_rows)))
+            },
+        )
+    }
+
+    fn steps(&self, counts: &[usize], width: f64, join_rows: f64) -> f64 {
         let value_steps = VALUE_STEPS as f64 + width / COMPARED_BYTES as f64;
-        let row_steps = self.values as f64 * value_steps
-            + self.strings as f64 * width
-            + (self.calls * CALL_STEPS) as f64
-            + self.quadratic_calls as f64 * width * width
-            + self.window_frames as f64 * rows * value_steps;
-        let steps = rows * row_steps + self.named_rows as f64 * NAMED_ROW_STEPS as f64;
-        (steps <= limit as f64).then_some(steps as u64)
+        let mut given = Vec::<f64>::with_capacity(self.operators.len());
+        let mut steps = self.named_rows as f64 * NAMED_ROW_STEPS as f64;
+        for OperatorCost { inputs, rows, terms } in &self.operators {
+            // An outer join keeps the rows without a match, and an aggregate makes a row from none: hence the one more.
+            let inputs = || inputs.iter().map(|input| given[*input] + 1.0);
+            let both = |rows: f64| (rows, rows);
+            let (worked_on, gives) = match *rows {
+                RowBound::Source(place) => (1.0, counts.get(place).map_or(f64::INFINITY, |it| *it as f64)),
+                RowBound::Leaf(rows) => both((rows as usize + counts.iter().sum::<usize>()) as f64),
+                RowBound::Batches => (inputs().sum::<f64>() / MIN_BATCH_ROWS as f64 + 1.0, inputs().sum()),
+                RowBound::Multiple(growth) => both(inputs().sum::<f64>() * growth as f64),
+                RowBound::Join { sees_all_pairs } => {
+                    // It is stopped only after the batch that passes the limit.
+                    let (pairs, made) = (inputs().product::<f64>(), 2.0 * join_rows);
+                    (inputs().sum::<f64>() + if sees_all_pairs { pairs } else { pairs.min(made) }, pairs.min(join_rows))
+                }
+            };
+            let row_steps = terms.values as f64 * value_steps
+                + terms.strings as f64 * width
+                + (terms.calls * CALL_STEPS) as f64
+                + terms.quadratic_calls as f64 * width * width
+                + terms.window_frames as f64 * worked_on * value_steps;
+            steps += worked_on * row_steps;
+            given.push(gives);
+        }
+        steps
+    }
+}
+
+impl RowBound {
+    fn of(node: &LogicalPlan, sources: &[Arc<PlanSource>]) -> Self {
+        match node {
+            LogicalPlan::TableScan(scan) => PlanSource::of(scan)
+                .and_then(|source| sources.iter().position(|it| Arc::ptr_eq(it, &source)))
+                .map_or(Self::Leaf(0), Self::Source),
+            LogicalPlan::Values(it) => Self::Leaf(it.values.len() as u64),
+            LogicalPlan::EmptyRelation(_) => Self::Leaf(1),
+            LogicalPlan::SubqueryAlias(_) => Self::Batches,
+            LogicalPlan::Projection(it) if it.expr.iter().all(|it| it.clone().unalias().try_as_col().is_some()) => {
+                Self::Batches
+            }
+            // A null in one of several keys of `NOT IN` must be compared with every row.
+            LogicalPlan::Join(it) => {
+                Self::Join { sees_all_pairs: it.filter.is_some() || it.null_aware && it.on.len() > 1 }
+            }
+            LogicalPlan::Aggregate(it) => {
+                Self::Multiple(it.group_expr.iter().map(grouping_sets).fold(1, u64::saturating_mul))
+            }
+            _ => Self::Multiple(1),
+        }
+    }
+}
+
+fn grouping_sets(key: &Expr) -> u64 {
+    match key {
+        Expr::GroupingSet(GroupingSet::Cube(keys)) => 2_u64.saturating_pow(keys.len() as u32),
+        Expr::GroupingSet(GroupingSet::Rollup(keys)) => keys.len() as u64 + 1,
+        Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => sets.len() as u64,
+        _ => 1,
     }
 }

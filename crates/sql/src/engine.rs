@@ -16,6 +16,7 @@ use crate::{
     estimate::{self, Decision, Reading},
     execute::{self, Input},
     explain,
+    optimizer::physical::MaxJoinRows,
     parse::Mode,
     pg_catalog,
     plan::Attempt,
@@ -31,7 +32,11 @@ use baton_types::{
     work_budget,
 };
 use datafusion::arrow::array::RecordBatch;
-use futures::{StreamExt, future::try_join, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared, join_all, try_join},
+    stream,
+};
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -76,6 +81,8 @@ impl Fetched {
         }
     }
 }
+
+type SharedRead<'a> = Shared<BoxFuture<'a, Result<RecordBatch, QueryError>>>;
 
 /// Where a statement can be planned safely.
 enum Prepared {
@@ -210,8 +217,8 @@ impl Engine {
         let scans = || reading.scans.iter().map(|(scan, _)| scan);
         let (fetched, _held) = self.fetch(scans().map(|scan| (snapshot.scan(scan), None)).collect()).await?;
         let results: Vec<_> = fetched.iter().filter_map(Fetched::whole).cloned().collect();
-        let steps = reading.query.cost.steps(results.iter(), OPERATOR_STEPS);
-        match (&self.processes, steps.and_then(|steps| Reservation::new(steps as usize).ok())) {
+        let steps = reading.query.cost.within(results.iter(), OPERATOR_STEPS);
+        match (&self.processes, steps.and_then(|(steps, _)| Reservation::new(steps as usize).ok())) {
             (Some(processes), None) => {
                 processes.run(statement, &prefetched(scans().map(Some), fetched), snapshot).await
             }
@@ -420,28 +427,66 @@ impl Engine {
         let BoundPlan { plan, scans, .. } = bound;
         let (fetched, _held) = if let Some(direct) = &plan.direct {
             let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
-            if !direct.computes() || plan.cost.steps([&rows].into_iter(), CALLER_STEPS).is_some() {
+            if !direct.computes() || plan.cost.within([&rows].into_iter(), CALLER_STEPS).is_some() {
                 let apply = AssertUnwindSafe(|| direct.apply(rows, &plan.schema));
                 let batch = catch_unwind(apply).map_err(error::panicked)?.map_err(error::classify)?;
                 return Ok(Rows::exact(plan.schema.clone(), vec![batch]));
             }
             let held = Reservation::new(execute::bytes(&rows))?;
             (vec![Fetched::Whole(rows)], held)
+        } else if !plan.key_filters.is_empty() {
+            let mut started = vec![None; scans.len()];
+            let read = |(place, scan)| (self.read_by_keys(bound, place, snapshot, &mut started), Option::as_ref(scan));
+            Box::pin(self.fetch(scans.iter().enumerate().map(read).collect())).await?
         } else {
             let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
             self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot), scan)).collect()).await?
         };
-        let Some(processes) = &self.processes else { return self.operators(bound, fetched, snapshot).await };
+        let Some(processes) = &self.processes else { return self.operators(bound, &fetched, None, snapshot).await };
         let is_whole = fetched.iter().all(|input| input.whole().is_some());
-        let steps = plan.cost.steps(fetched.iter().filter_map(Fetched::whole), OPERATOR_STEPS).filter(|_| is_whole);
+        let cost = plan.cost.within(fetched.iter().filter_map(Fetched::whole), OPERATOR_STEPS).filter(|_| is_whole);
         // A step of work allocates at most one byte, so the number of steps also bounds the working memory.
-        match steps.and_then(|steps| Reservation::new(steps as usize).ok()) {
-            Some(_working_memory) => self.operators(bound, fetched, snapshot).await,
-            None => {
-                let prefetched = prefetched(scans.iter().map(Option::as_ref), fetched);
-                Box::pin(processes.run(statement, &prefetched, snapshot)).await
+        if let Some((steps, join_rows)) = cost
+            && let Ok(_working_memory) = Reservation::new(steps as usize)
+        {
+            match self.operators(bound, &fetched, Some(join_rows), snapshot).await {
+                Err(QueryError::TooLarge(_)) => {}
+                result => return result,
             }
         }
+        let prefetched = prefetched((0..scans.len()).map(|place| bound.scan(place)), fetched);
+        Box::pin(processes.run(statement, &prefetched, snapshot)).await
+    }
+
+    /// Reads the source at `place`, after the scans that give it [keys](crate::joins::KeyFilter). `started` has each read once.
+    fn read_by_keys<'a>(
+        &'a self,
+        bound: &'a BoundPlan,
+        place: usize,
+        snapshot: &'a Arc<dyn Snapshot>,
+        started: &mut [Option<SharedRead<'a>>],
+    ) -> SharedRead<'a> {
+        if let Some(read) = &started[place] {
+            return read.clone();
+        }
+        let filters = move || bound.plan.key_filters.iter().filter(move |it| it.to == place);
+        let keys = join_all(filters().map(|it| self.read_by_keys(bound, it.from, snapshot, started)));
+        let read = async move {
+            let keys = keys.await;
+            if let Some(mut scan) = bound.scans[place].clone() {
+                for (filter, rows) in filters().zip(keys) {
+                    match rows {
+                        Ok(rows) => filter.apply(&rows, &mut scan),
+                        // It may yet be read in shares, which have far too many keys.
+                        Err(QueryError::TooLarge(_)) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+                _ = bound.narrowed[place].set(scan);
+            }
+            self.read(&bound.plan.sources[place], bound.scan(place), snapshot).await
+        };
+        started[place].insert(read.boxed().shared()).clone()
     }
 
     /// Reads one source of a plan: a scan, a system table or a view of `INFORMATION_SCHEMA`.
@@ -467,26 +512,28 @@ impl Engine {
     /// Runs DataFusion on the engine's threads.
     async fn operators(
         &self,
-        BoundPlan { plan, scans, .. }: &BoundPlan,
-        fetched: Vec<Fetched>,
+        bound @ BoundPlan { plan, .. }: &BoundPlan,
+        fetched: &[Fetched],
+        join_rows: Option<MaxJoinRows>,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         let mut in_shares = None;
-        let input = |(fetched, scan): (Fetched, &Option<TableScan>)| match fetched {
-            Fetched::Whole(rows) => Input::Whole(rows),
+        let input = |(place, fetched): (usize, &Fetched)| match fetched {
+            Fetched::Whole(rows) => Input::Whole(rows.clone()),
             Fetched::TooLarge(_) => {
                 let (to, arriving) = mpsc::channel(1);
-                in_shares = scan.clone().map(|scan| (scan, to));
+                in_shares = bound.scan(place).map(|scan| (scan, to));
                 Input::Shares(arriving)
             }
         };
-        let inputs = fetched.into_iter().zip(scans).map(input).collect();
+        let inputs = fetched.iter().enumerate().map(input).collect();
         let schema = plan.schema.clone();
         let (plans, plan, memory) = (self.plans.clone(), plan.clone(), self.memory);
-        let compute =
-            self.workers.execute(async move { execute::operators(&plans.planner, &plan, inputs, memory).await });
+        let compute = self
+            .workers
+            .execute(async move { execute::operators(&plans.planner, &plan, inputs, memory, join_rows).await });
         let batches = match in_shares {
-            Some((scan, to)) => try_join(snapshot.scan_in_shares(&scan, to), compute).await?.1,
+            Some((scan, to)) => try_join(snapshot.scan_in_shares(scan, to), compute).await?.1,
             None => compute.await?,
         };
         Ok(Rows::exact(schema, batches))

@@ -2,6 +2,7 @@
 
 use crate::{
     catalog::PlanSource,
+    optimizer::physical::MaxJoinRows,
     plan::{Planner, QueryPlan},
     shares, windows,
 };
@@ -115,6 +116,7 @@ pub async fn operators(
     plan: &QueryPlan,
     inputs: Vec<Input>,
     memory: usize,
+    join_rows: Option<MaxJoinRows>,
 ) -> Result<Vec<RecordBatch>> {
     let pool: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(memory));
     let held = MemoryConsumer::new("rows").register(&pool);
@@ -152,7 +154,10 @@ pub async fn operators(
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).with_disk_manager_builder(no_disk).build_arc()?;
     let batch_rows = (memory / 4 / widest.max(1)).clamp(1, planner.state.config().batch_size());
-    let config = planner.state.config().clone().with_batch_size(batch_rows);
+    let mut config = planner.state.config().clone().with_batch_size(batch_rows);
+    if let Some(most) = join_rows {
+        config = config.with_batch_size(batch_rows.min(most.0)).with_extension(Arc::new(most));
+    }
     let context = TaskContext::from(&planner.state).with_session_config(config).with_runtime(runtime);
     let mut stream = execute_stream(physical, Arc::new(context))?;
     let mut batches = Vec::new();

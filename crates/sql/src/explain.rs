@@ -1,6 +1,12 @@
 //! `EXPLAIN`: the operators, each scan, and what the snapshot says about it.
 
-use crate::{Rows, cache::BoundPlan, catalog::PlanSource, estimate::Decision};
+use crate::{
+    Rows,
+    cache::BoundPlan,
+    catalog::{PlanSource, SourceKind},
+    estimate::Decision,
+    joins::KeyFilter,
+};
 use baton_types::{
     Intervals, Snapshot, TableScan,
     scan::{Aggregate, Expr, Filter, Output, Scan},
@@ -22,7 +28,7 @@ pub fn schema() -> SchemaRef {
 
 /// The output of `EXPLAIN`, with a row for each line. `result` is given for `EXPLAIN ANALYZE`, which has run the query.
 pub fn rows(
-    BoundPlan { plan, scans, .. }: &BoundPlan,
+    bound @ BoundPlan { plan, scans, .. }: &BoundPlan,
     decision: &Decision,
     snapshot: &dyn Snapshot,
     result: Option<&Rows>,
@@ -41,7 +47,18 @@ pub fn rows(
         }
     } else {
         let describe = |source: &Arc<PlanSource>| {
-            scans[plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?].as_ref().map(details)
+            let place = plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?;
+            let mut lines = scan_lines(scans[place].as_ref()?);
+            if matches!(&source.origin, SourceKind::Scan(it) if it.is_below_joins) {
+                lines.push("rewrite: aggregated below the join".into());
+            }
+            for KeyFilter { from, column, key, .. } in plan.key_filters.iter().filter(|it| it.to == place) {
+                let table = &scans[*from].as_ref()?.table;
+                lines.push(format!(
+                    "rewrite: only rows whose {key} is among the keys in c{column} of the scan of {table}"
+                ));
+            }
+            Some([lines, snapshot.explain(bound.scan(place)?)].concat())
         };
         operator(&plan.logical, 0, &describe, &mut lines)?;
     }

@@ -28,6 +28,7 @@ mod functions;
 mod grammar;
 mod information;
 mod input_names;
+mod joins;
 mod nested;
 mod optimizer;
 mod parse;
@@ -94,6 +95,10 @@ pub struct Options {
     pub time_zone: Option<Zone>,
     /// Whether the query may use the plan cache.
     pub plan_cache: bool,
+    // Turning this off makes a join read every row of each side, which is far slower and may be refused. It is for checking
+    // that a rewrite changes no answer. See journal/joins.md.
+    /// Whether [joins may be rewritten](joins).
+    pub join_rewrites: bool,
     // This saves CPU time on large scans: at a budget of 20 million rows, an analyst's query took 17.3 ms instead of
     // 22.8 on `adx`, and 26.6 instead of 156 on `shop`. It is off because answers are exact unless the client asks
     // otherwise: the median error was 0.22 to 0.44% for a total, and 1.2 to 4.1% for a group. Turn it on where bounds
@@ -127,6 +132,7 @@ impl Default for Options {
         Self {
             time_zone: None,
             plan_cache: true,
+            join_rewrites: true,
             estimate: false,
             estimate_rows: None,
             row_limit: None,

@@ -13,12 +13,14 @@ use crate::{
     execute::DirectProjection,
     from_clause::{self, Relations},
     functions::Library,
-    input_names, nested,
+    input_names,
+    joins::{self, KeyFilter, Sizes},
+    nested,
     optimizer::{LogicalOptimizer, guards, physical},
     parse::{self, Mode},
     pg_catalog::{parameter_type, postgres_type},
     pitfalls,
-    pushdown::{self, FormatGuard, Translator},
+    pushdown::{self, FormatGuard, Regrouping, Translator},
     relations::DruidRelations,
     rewrite::{self, Now},
     shape::{Argument, Shape},
@@ -70,6 +72,7 @@ pub struct QueryPlan {
     pub logical: LogicalPlan,
     /// The leaves of `logical`, those of its subqueries included.
     pub sources: Vec<Arc<PlanSource>>,
+    pub key_filters: Vec<KeyFilter>,
     /// Set if the result can be computed without DataFusion's operators.
     pub direct: Option<DirectProjection>,
     /// See [`bounds::row_bytes`].
@@ -82,6 +85,8 @@ pub struct QueryPlan {
     pub estimable: Option<Result<Arc<Estimable>, Obstacle>>,
     /// The table definitions that the plan relies on. A cached plan is valid only while they are unchanged.
     pub tables: Vec<Arc<TableSpec>>,
+    /// The sizes that it was chosen for. A cached plan is made anew when they change.
+    pub sizes: Sizes,
 }
 
 /// DataFusion's session, analyzer and optimizer, and our functions. They are set up once and used for every query.
@@ -100,6 +105,7 @@ struct Resolved {
     is_plain: bool,
     logical: LogicalPlan,
     tables: Vec<Arc<TableSpec>>,
+    sizes: Sizes,
 }
 
 impl Planner {
@@ -176,8 +182,15 @@ impl Planner {
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
-        let mut query =
-            Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None, dialect: Dialect::BATON };
+        let mut query = Shape {
+            text,
+            parameters,
+            zone: None,
+            allows_estimate: false,
+            row_limit: None,
+            dialect: Dialect::BATON,
+            join_rewrites: true,
+        };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
         let (inferred, finer) = (logical.get_parameter_types()?, parameters::finer_types(&logical)?);
         let infer = |id: String| {
@@ -327,7 +340,8 @@ impl Planner {
             Some(rows) => LogicalPlanBuilder::from(logical).limit(0, Some(rows))?.build()?,
             None => logical,
         };
-        Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
+        let tables = names.used.take();
+        Ok(Resolved { mode: parsed.mode, is_plain, logical, sizes: Sizes::of(&tables, snapshot), tables })
     }
 
     /// Checks a plan and resolves its types. Also gives the columns of the result as a client is shown them.
@@ -360,7 +374,7 @@ impl Planner {
     /// The fast path for a plain query. Returns its plan if that is one scan and a projection. The optimizer's other
     /// rules have nothing to add to such a plan, and running them would take a third of the planning time.
     fn push_whole(&self, plan: LogicalPlan) -> Option<(LogicalPlan, DirectProjection)> {
-        let (plan, _) = pushdown::push_down(self.simplify(plan).ok()?, false).ok()?;
+        let (plan, _) = pushdown::push_down(self.simplify(plan).ok()?, Regrouping::None).ok()?;
         let plan = plan.transform_up_with_subqueries(exact::fold_cases).ok()?.data;
         let mut has_subquery = false;
         bounds::for_each_term(&plan, |term| has_subquery |= matches!(term, Expr::ScalarSubquery(_))).ok()?;
@@ -370,7 +384,7 @@ impl Planner {
     /// Takes a resolved query through analysis, optimization and pushdown.
     fn finish(
         &self,
-        Resolved { mode, is_plain, logical, tables }: Resolved,
+        Resolved { mode, is_plain, logical, tables, sizes }: Resolved,
         query: &Shape,
         attempt: Attempt,
     ) -> Result<QueryPlan> {
@@ -402,7 +416,12 @@ impl Planner {
                     self.optimizer.optimize(with_guards(logical, per_outer_row)?, per_outer_row, &self.context())?;
                 // The optimizer joins the conditions of a subquery to those above it, which they then guard too.
                 let logical = with_guards(logical, false)?;
-                let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_take_shortcuts)?;
+                let regrouping = match (may_take_shortcuts, query.join_rewrites) {
+                    (false, _) => Regrouping::None,
+                    (true, false) => Regrouping::OverOneTable,
+                    (true, true) => Regrouping::All(&sizes),
+                };
+                let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, regrouping)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(logical)?)?;
                 let direct = DirectProjection::of(&logical);
                 (logical, direct, regroups || may_need_guards)
@@ -413,13 +432,20 @@ impl Planner {
             false => (is_correlated && !per_outer_row).then_some(Attempt::PerOuterRow),
         };
         let sources = sources(&logical)?;
+        let key_filters = match (query.join_rewrites, may_take_shortcuts) {
+            (false, _) => Vec::new(),
+            (true, true) => joins::choose_key_filters(&logical, &sources, &sizes, joins::Use::Speed)?,
+            (true, false) => joins::choose_key_filters(&logical, &sources, &sizes, joins::Use::SpeedAndGuards)?,
+        };
         let row_bytes = bounds::row_bytes(&logical)?;
         Ok(QueryPlan {
             mode,
             schema,
             direct,
             row_bytes,
-            cost: Cost::of(&logical)?,
+            cost: Cost::of(&logical, &sources)?,
+            key_filters,
+            sizes,
             logical,
             sources,
             next_attempt,

@@ -42,6 +42,8 @@ pub struct Shape {
     /// See [`crate::Options::row_limit`].
     pub row_limit: Option<usize>,
     pub dialect: Dialect,
+    /// See [`Options::join_rewrites`].
+    pub join_rewrites: bool,
 }
 
 /// What planning is told about a parameter.
@@ -105,8 +107,8 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         zone,
         allows_estimate,
         row_limit,
-
         dialect,
+        join_rewrites: options.join_rewrites,
     })
 }
 

@@ -11,7 +11,7 @@ use crate::{
 };
 use baton_types::{
     ColumnType, Grain, Interval, Intervals, Millis, TIME, TableScan, Value, Zone, json,
-    scan::{Expr, Filter, Scan},
+    scan::{Expr, Filter, Output, Scan},
     time::DAY,
 };
 use datafusion::error::Result;
@@ -30,6 +30,8 @@ pub struct Template {
     since_1970: Option<Arc<Scan>>,
     /// The later stages, each of which reads the result of the one before. They have no holes.
     stages: Vec<Arc<Scan>>,
+    /// Whether its groups are joined in the place of its rows.
+    pub is_below_joins: bool,
 }
 
 /// A value that is known once the query's literals, parameters and time are.
@@ -72,7 +74,42 @@ impl Template {
         let parts = if let Condition::All(parts) = &condition { &parts[..] } else { &[] };
         scan.filter = split(all(parts.iter().filter_map(|part| part.bind(&[]).ok()))).1;
         let since_1970 = buckets::coarser_since_1970(&scan).map(Arc::new);
-        Self { table, condition, since_1970, scan: Arc::new(scan), stages }
+        Self { table, condition, since_1970, scan: Arc::new(scan), stages, is_below_joins: false }
+    }
+
+    pub fn table(&self) -> &str {
+        &self.table
+    }
+
+    /// The first stage, with only those conditions that have no holes.
+    pub fn first(&self) -> &Scan {
+        &self.scan
+    }
+
+    pub fn has_condition(&self) -> bool {
+        !matches!(&self.condition, Condition::All(parts) if parts.is_empty())
+            || self.stages.iter().any(|it| !it.filter.is_true())
+    }
+
+    /// Whether a condition bounds its time.
+    pub fn has_window(&self) -> bool {
+        self.condition.compares_time()
+    }
+
+    pub fn has_limit(&self) -> bool {
+        self.stages.last().unwrap_or(&self.scan).top.as_ref().is_some_and(|it| it.limit.is_some())
+    }
+
+    pub fn can_fail(&self) -> bool {
+        let mut found = false;
+        self.scan.walk(&mut |part| found = found || part.can_fail());
+        found
+    }
+
+    /// What a column of the result is computed from, if a filter of the table's rows by that only takes rows out of the result.
+    pub fn filterable_output(&self, place: usize) -> Option<&Expr> {
+        let (Output::Groups { keys: values, .. } | Output::Rows(values)) = &self.scan.output;
+        values.get(place).filter(|_| self.stages.is_empty() && !self.has_limit())
     }
 
     /// Fills the holes from `slots`, and returns the scan to run.
@@ -111,6 +148,14 @@ fn copy(value: &Value) -> Result<Value> {
 }
 
 impl Condition {
+    fn compares_time(&self) -> bool {
+        match self {
+            Self::All(parts) => parts.iter().any(Self::compares_time),
+            Self::Compare(value, ..) => grain(value).is_some(),
+            _ => false,
+        }
+    }
+
     pub fn bind(&self, slots: &[Value]) -> Result<Filter> {
         let each = |parts: &[Self]| parts.iter().map(|part| part.bind(slots)).collect::<Result<Vec<_>>>();
         Ok(match self {
@@ -211,7 +256,7 @@ fn one_of_json(key: &Expr, list: &[Value]) -> Option<Filter> {
     Some(one_of(value.clone(), texts))
 }
 
-fn one_of(value: Expr, mut list: Vec<Value>) -> Filter {
+pub fn one_of(value: Expr, mut list: Vec<Value>) -> Filter {
     if let Some(of_texts) = one_of_json(&value, &list) {
         return of_texts;
     }

@@ -74,6 +74,11 @@ pub trait Snapshot: Send + Sync {
         Vec::new()
     }
 
+    /// About how many rows the table has, if the query's user may know that.
+    fn rough_rows(&self, _table: &str) -> Option<u64> {
+        None
+    }
+
     /// The scan's whole, final result, with the columns that [`Scan::schema`] names for [`TableScan::last`].
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError>;
 

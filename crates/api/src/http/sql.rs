@@ -43,6 +43,8 @@ pub struct Request<'a> {
     cache: Option<bool>,
     // Turning this off is explained at `no_summaries` in crates/cli/src/sql.rs.
     summaries: Option<bool>,
+    // Turning this off is explained at `join_rewrites` in crates/sql/src/lib.rs.
+    join_rewrites: Option<bool>,
     // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     #[serde(default)]
     pub estimate: bool,
@@ -65,6 +67,7 @@ impl Request<'_> {
         query.options.allow_partial = self.allow_partial;
         query.options.timeout = self.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
         query.options.max_lag = self.max_lag_ms.map(Duration::from_millis);
+        query.join_rewrites = self.join_rewrites.unwrap_or(true);
         query.options.cache = self.cache.unwrap_or(true);
         query.options.summaries = self.summaries.unwrap_or(true);
         query

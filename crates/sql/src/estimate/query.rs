@@ -259,7 +259,7 @@ impl Estimable {
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.clone() });
         let named = all.enumerate().map(|(place, expr)| expr.clone().alias(format!("#{place}")));
         Ok(Self {
-            cost: Cost::of(&LogicalPlanBuilder::from(rows).project(named)?.build()?)?,
+            cost: Cost::of(&LogicalPlanBuilder::from(rows).project(named)?.build()?, &[])?,
             ends: ends.iter().map(|(end, value)| computed(value).map(|it| (*end, it))).collect::<Result<_, _>>()?,
             order: order.iter().zip(&sorted_by).map(sort_key).collect::<Result<_, _>>()?,
             outputs: columns.iter().map(computed).collect::<Result<_, _>>()?,

@@ -4,7 +4,9 @@
 //! So each reads its inputs through an [`Opaque`], of which it can know nothing, and is given a sort wherever it needs
 //! an order.
 
+use crate::error::too_large;
 use datafusion::{
+    arrow::array::RecordBatch,
     common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     config::ConfigOptions,
     error::Result,
@@ -24,6 +26,10 @@ use futures::{StreamExt, stream};
 use std::{fmt, sync::Arc};
 
 type Node = Arc<dyn ExecutionPlan>;
+
+/// As an extension of a task's configuration, this fails each join that gives more rows.
+#[derive(Clone, Copy)]
+pub struct MaxJoinRows(pub usize);
 
 /// Statistics only choose which side of a join is held in memory. They never stand in for rows.
 // DataFusion's other rules could skip sorts of rows that are in order already. That gain was not measured. They are off
@@ -120,7 +126,16 @@ impl ExecutionPlan for Opaque {
         // The partitions of a `UNION ALL` are its branches. They follow each other in the query's order, as in Druid.
         let partitions = 0..self.input.output_partitioning().partition_count();
         let partitions = partitions.map(|it| self.input.execute(it, context.clone())).collect::<Result<Vec<_>>>()?;
-        let rows = RecordBatchStreamAdapter::new(self.schema(), stream::iter(partitions).flatten());
+        let most =
+            context.session_config().get_extension::<MaxJoinRows>().filter(|_| self.input.name().ends_with("JoinExec"));
+        let mut left = most.map_or(usize::MAX, |it| it.0);
+        let count = move |rows: Result<RecordBatch>| {
+            left = left
+                .checked_sub(rows.as_ref().map_or(0, RecordBatch::num_rows))
+                .ok_or_else(|| too_large("a join gives too many rows"))?;
+            rows
+        };
+        let rows = RecordBatchStreamAdapter::new(self.schema(), stream::iter(partitions).flatten().map(count));
         // A join can make billions of rows from one batch. It must yield between them, or it could not be cancelled.
         Ok(make_cooperative(Box::pin(rows)))
     }

@@ -365,6 +365,7 @@ impl Host<'_> {
                 }
                 Request::Summarised(scan, rows) => pipes.send(&self.snapshot()?.summarised(&scan, rows), None).await?,
                 Request::KeptSummaries(table) => pipes.send(&self.snapshot()?.kept_summaries(&table), None).await?,
+                Request::RoughRows(table) => pipes.send(&self.snapshot()?.rough_rows(&table), None).await?,
                 Request::Format => pipes.send(&self.snapshot()?.format(), None).await?,
                 Request::EstimateBasis(table) => pipes.send(&self.snapshot()?.estimate_basis(&table), None).await?,
                 Request::Explain(scan) => pipes.send(&self.snapshot()?.explain(&scan), None).await?,

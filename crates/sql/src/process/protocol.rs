@@ -93,6 +93,8 @@ pub enum Request {
     Summarised(TableScan, u64),
     /// `Format`
     Format,
+    /// `Option<u64>`
+    RoughRows(String),
     /// `Vec<Arc<Summary>>`
     KeptSummaries(String),
     /// `Option<EstimateBasis>`

@@ -180,6 +180,10 @@ impl Snapshot for BrokerSnapshot {
         self.ask(Request::KeptSummaries(table.into())).0
     }
 
+    fn rough_rows(&self, table: &str) -> Option<u64> {
+        self.ask(Request::RoughRows(table.into())).0
+    }
+
     fn format(&self) -> Format {
         self.ask(Request::Format).0
     }

@@ -4,7 +4,9 @@
 //! translated like the first, with the result of the stage before for its table.
 
 mod aggregate;
+mod joined;
 mod regroup;
+mod totals;
 mod translate;
 mod unnest;
 mod upgrade;
@@ -16,6 +18,7 @@ pub use upgrade::{FormatGuard, zone_rules};
 use crate::{
     catalog::{PlanSource, SourceKind},
     error::invalid,
+    joins::Sizes,
     summary::Kept,
     template::{Condition, Template},
 };
@@ -30,21 +33,30 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Projection, SkipType, SortExpr, TableScan,
+        Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Projection, SkipType, SortExpr, TableScan, lit,
         utils::{conjunction, split_conjunction_owned},
+        when,
     },
 };
 use std::sync::Arc;
 
-/// Replaces each table in `plan` with a scan. If `may_regroup` is set, an aggregation that cannot be pushed whole may
-/// be split in two steps (see [`regroup`]). The returned flag says whether that happened.
-pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, bool)> {
+/// Which aggregations that cannot be pushed whole may be split in two steps. See [`regroup`].
+#[derive(Clone, Copy)]
+pub enum Regrouping<'a> {
+    None,
+    OverOneTable,
+    /// Those over joins too.
+    All(&'a Sizes),
+}
+
+/// Replaces each table in `plan` with a scan. The returned flag says whether an aggregation was regrouped.
+pub fn push_down(plan: LogicalPlan, regrouping: Regrouping) -> Result<(LogicalPlan, bool)> {
     let (mut regrouped, mut scans) = (false, 0);
     let plan = plan.transform_down_with_subqueries(|node| {
         let pushed = match (OperatorChain::of(&node), &node) {
             (Some(chain), _) => Some(chain.finish(node.schema(), scans)?),
-            (None, LogicalPlan::Aggregate(aggregate)) if may_regroup => {
-                regroup::in_two_steps(aggregate, scans)?.inspect(|_| regrouped = true)
+            (None, LogicalPlan::Aggregate(aggregate)) => {
+                regroup::in_two_steps(aggregate, regrouping, scans)?.inspect(|_| regrouped = true)
             }
             _ => None,
         };
@@ -65,6 +77,8 @@ struct OperatorChain {
     residual: Vec<Expr>,
     /// The arrays that are unnested above the scan, in terms of its columns. See [`unnest`].
     unnested: Vec<Expr>,
+    /// The joins above all that, in a chain that is regrouped. See [`joined`].
+    joins: Vec<joined::Above>,
     outputs: Outputs,
     grouped: bool,
     top: Option<Top>,
@@ -256,6 +270,7 @@ impl OperatorChain {
             conditions: Vec::new(),
             residual: Vec::new(),
             unnested: Vec::new(),
+            joins: Vec::new(),
             outputs: Outputs::default(),
             grouped: false,
             top: None,
@@ -347,14 +362,20 @@ impl OperatorChain {
     }
 
     fn inputs_of(&mut self, expr: Expr) -> Result<Expr> {
-        self.outputs.inputs_of(expr, Translator(&self.table))
+        if self.joins.is_empty() { self.outputs.inputs_of(expr, Translator(&self.table)) } else { self.parts_of(expr) }
     }
 
-    /// Makes the residual conditions refer to the scan's columns.
+    /// How many of the chain's rows one of the scan's groups stands for.
+    fn rows_in_group(&mut self) -> Result<Expr> {
+        let rows = self.outputs.aggregate(scan::Function::Rows, Filter::TRUE);
+        if self.may_be_absent() { when(rows.clone().is_null(), lit(1_i64)).otherwise(rows) } else { Ok(rows) }
+    }
+
+    /// Makes the residual conditions and the joins refer to the scan's columns.
     fn read_residual(&mut self) -> Result<()> {
         self.residual =
             std::mem::take(&mut self.residual).into_iter().map(|it| self.inputs_of(it)).collect::<Result<_>>()?;
-        Ok(())
+        self.read_joins()
     }
 
     /// Builds the scan and the operators that stay above it: `UNNEST`, the residual conditions, and the offset and
@@ -369,7 +390,9 @@ impl OperatorChain {
         let (condition, first) = stages.next().expect("there is at least the last");
         let later = |(condition, scan): (Condition, Scan)| Ok(Arc::new(Scan { filter: condition.bind(&[])?, ..scan }));
         let later = stages.map(later).collect::<Result<_>>()?;
-        let origin = SourceKind::Scan(Box::new(Template::new(self.table.name.clone(), condition, first, later)));
+        let mut template = Template::new(self.table.name.clone(), condition, first, later);
+        template.is_below_joins = !self.joins.is_empty();
+        let origin = SourceKind::Scan(Box::new(template));
         // DataFusion compares scans by their names and columns alone, and computes subqueries that are equal only once.
         let table = self.table.name.as_str();
         let name = if number == 0 {
@@ -385,6 +408,6 @@ impl OperatorChain {
         if self.skip > 0 || fetch.is_some() {
             plan = plan.limit(self.skip, fetch)?;
         }
-        plan.build()
+        joined::above(plan.build()?, self.joins)
     }
 }

@@ -1,11 +1,11 @@
 //! Two-step aggregation, for a `GROUP BY` that cannot be pushed down whole because it has grouping sets, an aggregate
-//! such as `LATEST`, or a condition with a subquery.
+//! such as `LATEST`, a condition with a subquery, or [joins](super::joined) below it.
 //!
 //! In the first step the scan groups by every value that those constructs need, which gives finer groups than the query
 //! asks for. In the second step DataFusion groups the finer groups again.
 
-use super::{OperatorChain, Translator, aggregate, column, place_in, project_as, translate};
-use crate::functions::{self, APPROX_DISTINCT};
+use super::{OperatorChain, Regrouping, Translator, aggregate, column, place_in, project_as, totals::Total, translate};
+use crate::functions::APPROX_DISTINCT;
 use crate::typing::Type;
 use baton_types::{
     ColumnType, json,
@@ -27,6 +27,8 @@ enum Step {
     Merge(Function, Filter, Option<Expr>),
     /// Duplicate rows do not change the aggregate, so its arguments become keys of the scan and it is applied to those.
     Reapply(AggregateFunction),
+    /// What a weighted sum becomes once its inputs are read, with its `FILTER`.
+    Sum(Total, Option<Expr>),
     /// A count, sum or average of something that a scan cannot compute: each value counts as often as it has rows.
     Weighted(AggregateFunction),
     /// The value in the earliest or latest row. It is taken from the finer group with the least or greatest time.
@@ -35,8 +37,13 @@ enum Step {
 
 /// Plans `aggregate` in two steps, or returns `None` if its input or one of its aggregates does not allow that. Its
 /// scan gets `scan_number`.
-pub fn in_two_steps(aggregate: &Aggregate, scan_number: usize) -> Result<Option<LogicalPlan>> {
-    let Some(mut chain) = OperatorChain::of(&aggregate.input).filter(OperatorChain::is_rows) else { return Ok(None) };
+pub fn in_two_steps(aggregate: &Aggregate, regrouping: Regrouping, scan_number: usize) -> Result<Option<LogicalPlan>> {
+    let chain = match regrouping {
+        Regrouping::None => None,
+        Regrouping::OverOneTable => OperatorChain::of(&aggregate.input).filter(OperatorChain::is_rows),
+        Regrouping::All(sizes) => OperatorChain::through_joins(&aggregate.input, sizes),
+    };
+    let Some(mut chain) = chain else { return Ok(None) };
     let inline =
         |list: &[Expr]| list.iter().map(|it| chain.inline(it, aggregate.input.schema())).collect::<Option<Vec<_>>>();
     let originals: Vec<Expr> = match &aggregate.group_expr[..] {
@@ -97,7 +104,8 @@ pub fn in_two_steps(aggregate: &Aggregate, scan_number: usize) -> Result<Option<
 /// Adds a key, or its inputs, to the scan's keys. A key whose computation can fail must not be computed for rows that a
 /// condition above the scan will drop, so then only its inputs are added.
 fn finer_key(key: Expr, chain: &mut OperatorChain) -> Result<Expr> {
-    match Translator(&chain.table).value(&key).filter(|value| chain.residual.is_empty() || !value.can_fail()) {
+    let value = Translator(&chain.table).value(&key).filter(|_| chain.may_precede_joins(&key));
+    match value.filter(|value| chain.residual.is_empty() || !value.can_fail()) {
         Some(value) => Ok(chain.outputs.value(value)),
         None => inputs_in_every_row(key, chain),
     }
@@ -123,6 +131,7 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
     let above = pushed.params.filter.take_if(|filter| table.filter(filter).is_none()).map(|filter| *filter);
     let sees_only_its_rows = chain.residual.is_empty() && above.is_none();
     if let Some((function, filter)) = aggregate::translate(&pushed, table)
+        && pushed.params.args.iter().all(|it| chain.may_precede_joins(it))
         && (sees_only_its_rows || !(filter.can_fail() || function.argument().is_some_and(scan::Expr::can_fail)))
         && !matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
     {
@@ -143,8 +152,15 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
 impl Step {
     /// Adds the aggregate's inputs to the scan's keys, and rewrites the aggregate to read those keys.
     fn read_inputs(mut self, chain: &mut OperatorChain) -> Result<Self> {
+        if let Self::Weighted(call) = &mut self
+            && call.func.name() == "sum"
+        {
+            let filter = call.params.filter.take().map(|it| chain.inputs_of(*it)).transpose()?;
+            return Ok(Self::Sum(Total::of(call.params.args.remove(0), chain)?, filter));
+        }
         let is_of_all_rows = matches!(&self, Self::Reapply(call) if call.params.filter.is_none());
         let inputs: Vec<&mut Expr> = match &mut self {
+            Self::Sum(..) => Vec::new(),
             Self::Merge(_, _, above) => above.iter_mut().collect(),
             Self::ByTime(call) => call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).collect(),
             Self::Reapply(call) | Self::Weighted(call) => {
@@ -182,6 +198,8 @@ impl SecondStep {
     fn result(&mut self, step: Step, kind: DataType) -> Result<Expr> {
         let or_zero = |count: Expr| when(count.clone().is_null(), lit(0_i64)).otherwise(count);
         let double = |number| cast(number, DataType::Float64);
+        // DataFusion would compute the argument for the rows that FILTER drops, too.
+        let only_if = |filter: Option<Expr>, value: Expr| filter.map_or(Ok(value.clone()), |it| when(it, value).end());
         match step {
             Step::Reapply(call) => Ok(self.add(Expr::AggregateFunction(call), None)),
             Step::ByTime(mut call) => {
@@ -212,20 +230,18 @@ impl SecondStep {
                     _ => Ok(merge(sum, function)),
                 }
             }
+            Step::Sum(total, filter) => {
+                let total = only_if(filter, total.into_expr(&kind, &mut self.chain)?)?;
+                Ok(self.add(sum(total), None))
+            }
             Step::Weighted(mut call) => {
-                let rows = self.chain.outputs.aggregate(Function::Rows, Filter::TRUE);
-                let (value, filter) = (call.params.args.remove(0), call.params.filter.map(|filter| *filter));
-                // DataFusion would compute the argument for the rows that FILTER drops, too.
-                let value = filter.map_or(Ok(value.clone()), |filter| when(filter, value).end())?;
-                let counted = when(value.clone().is_not_null(), rows.clone()).end()?;
-                Ok(match (call.func.name(), kind) {
-                    ("count", _) => or_zero(self.add(sum(counted), None))?,
-                    ("sum", DataType::Int64) => {
-                        self.add(sum(functions::call("multiply", None, vec![value, rows])), None)
-                    }
-                    ("sum", _) => self.add(sum(value * double(rows)), None),
-                    _ => self.add(sum(value * double(rows)), None) / double(self.add(sum(counted), None)),
-                })
+                let rows = self.chain.rows_in_group()?;
+                let value = only_if(call.params.filter.map(|filter| *filter), call.params.args.remove(0))?;
+                let count = self.add(sum(when(value.clone().is_not_null(), rows.clone()).end()?), None);
+                match call.func.name() {
+                    "count" => or_zero(count),
+                    _ => Ok(self.add(sum(value * double(rows)), None) / double(count)),
+                }
             }
         }
     }

@@ -25,6 +25,7 @@ const ALLOWED: Options = Options {
     estimate_rows: None,
     row_limit: None,
     dialect: baton_sql::Dialect::BATON,
+    join_rewrites: true,
 };
 const PLAIN: Sampling = Sampling { method: Method::UNWEIGHTED, level: 6 };
 

@@ -43,6 +43,59 @@ const GRAMMAR: &[(&str, &str)] = &[
             (SELECT {string} k, {exact} y FROM events WHERE {where} GROUP BY 1) b ON a.k = b.k",
     ),
     (
+        "joined",
+        "SELECT {aggregate} AS x, {mixed} AS y FROM {joins} WHERE {where}
+        SELECT {either} AS k, {aggregate} AS x, {mixed} AS y FROM {joins} WHERE {where} GROUP BY 1
+        SELECT {either} AS k, {either} AS l, {mixed} AS x, {exact} AS y FROM {joins} WHERE {across} GROUP BY 1, 2
+        SELECT dk, won, {aggregate}, {mixed} FROM {joins} GROUP BY ROLLUP (1, 2)
+        SELECT k, COUNT(*), SUM(v), COUNT(dn) FROM (SELECT {string} AS k, {long} AS v FROM events WHERE {where}) e \
+            {join} {dimension} ON k = dk GROUP BY 1
+        SELECT domain, cost, dv FROM {joins} WHERE {where} ORDER BY 1, 2, 3 LIMIT 50
+        SELECT {key} AS k, {aggregate} AS x FROM events WHERE {where} AND {among} GROUP BY 1
+        SELECT {either} AS k, {mixed} AS x FROM {joins} WHERE {among} GROUP BY 1
+        SELECT COUNT(*) FILTER (WHERE {among}), {exact} FROM events WHERE {where}
+        SELECT dv, SUM(x) FROM (SELECT domain, {exact} AS x FROM events WHERE {where} GROUP BY 1 \
+            UNION ALL SELECT Country, cost FROM events WHERE {when}) e {join} {dimension} ON domain = dk GROUP BY 1
+        SELECT dk, SUM(r) FROM (SELECT domain, RANK() OVER (PARTITION BY {key} ORDER BY cost) AS r FROM events WHERE {where}) e \
+            {join} {dimension} ON domain = dk GROUP BY 1",
+    ),
+    (
+        "joins",
+        "events {join} {dimension} ON {on}\nevents {join} {dimension} ON {on}\n{dimension} {join} (SELECT * FROM events) e ON {on}
+        {dimension} {join} (SELECT * FROM events WHERE {when}) e ON {on}
+        events {join} {dimension} ON {on} {join} {second} ON dn = sn\nevents {join} {dimension} ON {on} {join} {second} ON cost = sn
+        events {join} ({dimension} {join} {second} ON dn = sn) ON {on}",
+    ),
+    ("join", "JOIN\nJOIN\nLEFT JOIN\nLEFT JOIN\nRIGHT JOIN\nFULL JOIN"),
+    (
+        "dimension",
+        "(SELECT domain AS dk, cost AS dn, price AS dr, Country AS dv FROM events WHERE {test} AND big = 5) d
+        (SELECT {string} AS dk, {long} AS dn, price AS dr, {value} AS dv FROM events WHERE {where} AND big = 0) d
+        (SELECT domain AS dk, COUNT(*) % 5 AS dn, MAX(price) AS dr, MIN(won) AS dv FROM events WHERE {where} GROUP BY 1 \
+            ORDER BY 2, 1 {limit}) d",
+    ),
+    ("second", "(SELECT DISTINCT cost AS sn, won AS sv FROM events WHERE {test}) s"),
+    (
+        "on",
+        "domain = dk\ndomain = dk\ncost = dn\n{string} = dk\ndomain = dk AND {long} = dn\ndomain = dk AND {across}
+        domain = dk AND {test}\ndomain IS NOT DISTINCT FROM dk\nprice = dr\ncost = dr\ncost = dn + 1\ncost > dn + 7",
+    ),
+    ("across", "TRUE\ncost {op} dn\ndk IS {not} NULL\n({test} OR dn {op} {n})\ndn {op} {n}\nCOALESCE(dn, {long}) {op} {n}"),
+    ("either", "dv\ndk\n{key}\nCOALESCE(dk, {string})\n({across})\nCASE WHEN {test} THEN dn END"),
+    (
+        "mixed",
+        "COUNT(*)\nCOUNT(dk)\nSUM(dn)\nAVG(dn)\nMIN(dv)\nCOUNT(DISTINCT {either})\nSUM({long} * dn)\nSUM(dr * price)
+        SUM(cost * dr * 2)\nSUM(price * (1 / dr))\nSUM(CASE WHEN {across} THEN {long} ELSE 0 END)\nSUM({long} + dn)
+        SUM(CASE WHEN dn > {n} THEN cost * dn WHEN {test} THEN dn END)\nSUM({long}) FILTER (WHERE {across})
+        SUM(cost * dn) FILTER (WHERE {test})\nAVG({long}) FILTER (WHERE {across})\nMAX({long} - dn)\nCOUNT(__time)",
+    ),
+    (
+        "among",
+        "domain {not} IN (SELECT {string} FROM events WHERE {where})\n{long} {not} IN (SELECT dn FROM {dimension})
+        {not} EXISTS (SELECT 1 FROM {second} WHERE sn = cost)\n{not} EXISTS (SELECT 1 FROM {second} WHERE sv = won AND sn > cost)
+        ({test} OR Country {not} IN (SELECT dk FROM {dimension}))",
+    ),
+    (
         "having",
         "COUNT(*) > 1\n{exact} {op} {n}\n{exact} {op} {exact}\nMAX({value}) IS {not} NULL\nNOT ({having})
         ({having} OR {having})\n({having} AND {having})\n({having}) IS NOT TRUE\nMIN({string}) {op} {s}",
@@ -221,13 +274,22 @@ pub fn seeds(count: u64) -> std::ops::Range<u64> {
 
 #[tokio::test]
 async fn queries_agree_with_and_without_pushdown_and_cache() {
+    compare("query", 700).await;
+}
+
+#[tokio::test]
+async fn joins_agree_with_and_without_their_rewrites() {
+    compare("joined", 400).await;
+}
+
+async fn compare(symbol: &str, count: u64) {
     let mut random = StdRng::seed_from_u64(0);
     let fixture = Fixture::new(&(0..200).map(|_| event(&mut random)).collect::<Vec<_>>());
     let (mut failures, mut divided) = (Vec::new(), 0);
-    for seed in seeds(700) {
+    for seed in seeds(count) {
         let mut random = StdRng::seed_from_u64(!seed);
         for round in 0..3 {
-            let sql = expand("query", 0, &mut StdRng::seed_from_u64(seed), &mut random);
+            let sql = expand(symbol, 0, &mut StdRng::seed_from_u64(seed), &mut random);
             let time_zone =
                 parse_zone(["UTC", "UTC", "America/New_York", "Asia/Kolkata"][(seed as usize + round / 2) % 4])
                     .unwrap();
@@ -261,5 +323,5 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
         fixture.scans.lock().clear();
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures[..failures.len().min(12)].join("\n\n"));
-    assert!(divided * 4 >= seeds(700).count(), "only {divided} queries were read in shares");
+    assert!(divided * 4 >= seeds(count).count(), "only {divided} queries were read in shares");
 }

@@ -26,6 +26,6 @@ async fn a_subquery_is_read_as_one_row_for_each_key() {
         assert_eq!(lines(&fixture.run(&sql, &[], Options::default()).await.unwrap()), [count], "{sql}");
         let scans = std::mem::take(&mut *fixture.scans.lock());
         let of_all_rows = scans.iter().filter(|it| matches!(it.scan.output, Output::Rows(_)) && it.scan.top.is_none());
-        assert_eq!(of_all_rows.count(), 1, "only the outer table is read row by row in {sql}");
+        assert_eq!(of_all_rows.count(), 0, "a table is read row by row in {sql}");
     }
 }

@@ -114,6 +114,7 @@ impl Target for Queries {
             estimate_rows: None,
             row_limit: None,
             dialect: baton_sql::Dialect::BATON,
+            join_rewrites: true,
         };
         let run = |sql| self.engine.run(sql, &[], options, self.snapshot.clone());
         self.runtime.block_on(async {
