@@ -89,6 +89,10 @@ impl Snapshot for RestrictedSnapshot {
         self.pinned.rough_rows(table).filter(|_| self.caller.reads_whole(table))
     }
 
+    fn keeps_in(&self, table: &str, summary: &Summary, time: Interval) -> bool {
+        self.pinned.keeps_in(table, summary, time)
+    }
+
     fn is_long(&self) -> bool {
         self.pinned.is_long()
     }

@@ -212,6 +212,10 @@ impl Snapshot for Pinned {
         Some(table.timeline.rows() + table.tails.iter().map(|it| it.saved.0.saturating_sub(it.cut.0)).sum::<u64>())
     }
 
+    fn keeps_in(&self, table: &str, summary: &Summary, time: baton_types::Interval) -> bool {
+        self.find(table).is_some_and(|table| table.keeps_in(summary, time))
+    }
+
     fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
         self.find(table).map(|table| table.kept_summaries()).unwrap_or_default()
     }

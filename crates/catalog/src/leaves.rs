@@ -57,6 +57,12 @@ impl Table {
         by_id.collect::<std::collections::BTreeMap<_, _>>().into_values().collect()
     }
 
+    /// Whether some rolled-up days in `time` keep this summary.
+    pub fn keeps_in(&self, summary: &Summary, time: Interval) -> bool {
+        let mut lists = self.rolled_up_periods().into_iter().filter(|(period, _)| period.overlaps(time));
+        lists.any(|(_, list)| list.iter().any(|it| *it.definition == *summary))
+    }
+
     /// Whether the summary's definition may show what some user asked. Only admins are then shown it.
     pub fn is_confidential(&self, summary: &Summary) -> bool {
         !summary.is_sample() && (summary.has_constants() || !summary.filter.is_true()) && !self.declares(summary)

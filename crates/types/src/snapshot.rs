@@ -74,6 +74,11 @@ pub trait Snapshot: Send + Sync {
         Vec::new()
     }
 
+    /// Whether the table's rolled-up days in this time keep one of its [`Self::kept_summaries`].
+    fn keeps_in(&self, _table: &str, _: &crate::Summary, _: crate::Interval) -> bool {
+        true
+    }
+
     /// About how many rows the table has, if the query's user may know that.
     fn rough_rows(&self, _table: &str) -> Option<u64> {
         None

@@ -2,7 +2,7 @@
 
 use super::{Compiler, ROW_COUNT, invalid, kept, needs_planner, query};
 use crate::Engine;
-use baton_types::{DeclaredSummary, Missing, QueryError, Snapshot, Summary, TableSpec, format};
+use baton_types::{DeclaredSummary, Intervals, Missing, QueryError, Snapshot, Summary, TableSpec, format};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 
@@ -64,7 +64,10 @@ impl Engine {
         snapshot: &dyn Snapshot,
     ) -> Result<Vec<Missing>, QueryError> {
         let Some(table) = missing.first().and_then(|it| snapshot.table(&it.table)) else { return Ok(missing) };
-        let compiler = Compiler { engine: self, kept: snapshot.kept_summaries(&table.name), table };
+        let gone: Intervals = missing.iter().map(|it| it.interval).collect();
+        let mut kept = snapshot.kept_summaries(&table.name);
+        kept.retain(|it| snapshot.keeps_in(&table.name, it, gone.hull()));
+        let compiler = Compiler { engine: self, kept, table };
         let key = format::stable_hash(&(&compiler.table, &compiler.kept));
         let quoted = self.quotations.0.get_or_insert_async(&key, compiler.quotations()).await?;
         missing.iter_mut().filter(|it| it.table == compiler.table.name).for_each(|it| it.reason += &quoted);
