@@ -5,7 +5,7 @@ A text must give what it gives on raw rows now, or an error. If that is not the 
 import json
 
 from _life import QUICK, TODAY, update
-from _upgrade import OldCluster
+from _upgrade import V0_2, OldCluster
 from harness import DAY, need, promised, until
 
 COLUMNS = {"n": "long", "s": "string", "d": "string", "path": "string", "nothing": "string", "day": "date", "t": "timestamp", "tags": "string[]", "j": "json", "k": "json"}
@@ -61,7 +61,7 @@ def check(release):
             reply = c.sql(query)[1]
             return sorted([stored(it) for it in row] for row in reply["rows"]) if "rows" in reply else reply["code"]
 
-        c.create("raw", COLUMNS)
+        c.create("raw", {name: kind for name, kind in COLUMNS.items() if release != V0_2 or kind in ("long", "string", "timestamp")})
         c.load("raw", ROWS)
         table, queries = c.call("/v1/tables/raw")[1], {}
         for number, (summary, query) in enumerate(CASES):

@@ -73,6 +73,9 @@ struct Candidate<'a> {
     is_test: bool,
 }
 
+/// Says whether a filter is of use beside those that have been chosen.
+type Reason<'a> = &'a dyn Fn(&Candidate, &[KeyFilter]) -> bool;
+
 /// The filters worth having in a plan whose tables have become `sources`. No scan waits for itself through them.
 pub fn choose_key_filters(
     plan: &LogicalPlan,
@@ -103,8 +106,7 @@ pub fn choose_key_filters(
         is_narrowed(it, chosen) && to < from && to.magnitude >= TOO_LARGE_TO_READ_WHOLE
     };
     let mut chosen = Vec::new();
-    let reasons: [&dyn Fn(&Candidate, &[KeyFilter]) -> bool; 3] =
-        [&guards, &narrows_large_side, &narrows_large_dimension];
+    let reasons: [Reason; 3] = [&guards, &narrows_large_side, &narrows_large_dimension];
     for is_useful in reasons {
         while let Some(place) =
             candidates.iter().position(|it| is_useful(it, &chosen) && !waits_for(it.filter.from, it.filter.to, &chosen))

@@ -14,7 +14,9 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Projection},
+    logical_expr::{
+        Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Projection, expr_rewriter::normalize_col,
+    },
 };
 use std::{mem, sync::Arc};
 
@@ -184,7 +186,13 @@ pub fn above(scan: LogicalPlan, operators: Vec<Above>) -> Result<LogicalPlan> {
     operators.into_iter().enumerate().try_fold(scan, |rows, (step, operator)| {
         let join = match operator {
             Above::Filter(condition) => return Filter::try_new(condition, Arc::new(rows)).map(LogicalPlan::Filter),
-            Above::Join(join) => Join { left: Arc::new(rows), ..*join },
+            Above::Join(mut join) => {
+                // DataFusion finds a computed key by its name, in which it writes the columns with their tables.
+                for (ours, _) in &mut join.on {
+                    *ours = normalize_col(mem::take(ours), &rows)?;
+                }
+                Join { left: Arc::new(rows), ..*join }
+            }
         };
         // DataFusion holds the left side in memory unless it knows both sizes, and the groups may arrive in shares.
         let may_turn = !matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftMark);
