@@ -34,11 +34,11 @@ STEPS = [
     Step("bugs", 8, FETCHED, f"{BUGS} --only fixed --no-timed --jobs $(($(nproc) * 5 / 4))"),
     # These take the cores that become free.
     Step("audit-hostile", 8, BUILT, f"{AUDIT} --hostile --short --seed 1"),
+    Step("clippy", 4, ["build"], f"cargo clippy {RELEASE} --all-targets -- -D warnings"),
+    Step("miscompiled", 4, ["clippy"], "scripts/find-miscompiled"),  # The two would only wait for each other's lock.
     Step("audit-upgrade", 4, [*BUILT, "last-release"], f'{AUDIT} --short --upgrade-from "$(scripts/released-binary)"'),
     Step("audit-disks", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --disk-faults 7 --rot 2"),
     Step("audit-episodes", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --relational 1 --prepared 1 --files 1 --replays 2 --users 1"),
-    Step("clippy", 4, ["build"], f"cargo clippy {RELEASE} --all-targets -- -D warnings"),
-    Step("miscompiled", 4, ["clippy"], "scripts/find-miscompiled"),  # The two would only wait for each other's lock.
     Step("console", 4, ["kafka", "console-lints"], "npm --prefix console test"),
     Step("audit-drills", 4, BUILT, f"{AUDIT} --drills --short"),
     Step("audit-estimates", 4, BUILT, f"{AUDIT} --short --estimates"),

@@ -1,0 +1,69 @@
+# CI in under 30 minutes
+
+**The problem.** At 0cc2578, `scripts/test` took 4,234 s on 32 cores, of the 5,400 that CI allows. Its steps ran one after the other, and their
+times were not kept. The guess was 28 minutes for the bugs' scripts, 20 for clippy, the build and the tests, 12 for the audits and 10 for the rest.
+
+## Where the time went
+
+These are single runs on a machine with other work, at a load of 40 to 70. So the wall times are too high, and the CPU times are the better guide.
+The binaries were those of 0cc2578, but for the Rust tests, whose crates were built at `opt-level = 1`.
+
+| Step | Cores | Wall, s | CPU, s |
+|---|---|---|---|
+| 399 scripts of fixed bugs, added up; 18 at a time | 10 | 5,275 | 1,787 |
+| 21 that judge time, added up | 4 each | 1,024 | 626 |
+| 18 of open bugs, added up | 10 | 158 | 80 |
+| Rust tests, without the simulation; 11 of `end_to_end` failed early | 8 | 617 | 1,259 |
+| The simulation's 2,042 runs, from a sample of 40 | | | about 1,700 |
+| Audit: upgrade | 6 | 200 | 172 |
+| Audit: episodes | 6 | 165 | 111 |
+| Audit: disks | 6 | 140 | 94 |
+| Audit: drills | 6 | 124 | 62 |
+| Audit: hostile | 6 | 73 | 171 |
+| Audit: estimates | 6 | 68 | 70 |
+| Audit: plants | 6 | 38 | 23 |
+| The console's tests; its lints | 6 | 87; 15 | 53; 20 |
+| 3,000 relational queries | 6 | 85 | 75 |
+| The documents, with a first build of mdBook | 4 | 85 | 159 |
+| The tutorial | 6 | 4 | 1 |
+
+**Apart from compilers and the simulation, CI waits.** A script uses 0.4 cores on average, and an audit about one. All 438 scripts gave their
+usual verdicts in under eight minutes on ten busy cores.
+
+A killed cluster's nodes are orphans, whose CPU time no parent collects. So each step and each script runs under `tini -s`, which adopts them.
+
+## The schedule
+
+[Each step](../testing/ci/steps.py) names its cores and the steps that it needs, and is pinned to cores that no other step has. Only the release
+build and the downloads use all cores. Beside that build run the debug build, the lints and the documents. Then the debug tests, the release
+tests, the timed scripts and the other scripts get eight cores each, and the rest take what becomes free. Each timed script has four to itself.
+
+With `sleep` in place of each command, the times above, and guesses of 7 minutes for each build and 14 for each run of the tests, the schedule
+ends after about 25 minutes. That is a forecast: the whole has not been timed here.
+
+| Considered | Why not |
+|---|---|
+| All steps on all cores, with `nice` for the compilers | Linux's autogroups make `nice` count only within a session, and each cluster starts its own. Pinning wastes cores, but a step cannot starve another |
+| A weight in cores for each of the 438 scripts | A list to keep true, for nothing: 1.25 scripts a core leave half of the cores idle |
+| `cargo nextest` | One more tool to build. Eight cores run the test programs in turn within the time that the scripts need anyway |
+| Debug tests on the release build's dependencies | It would drop the assertions of Arrow and the others |
+
+Clippy now uses the release profile, so it shares the C libraries and macros of that build. No code depends on `debug_assertions`, so it sees the same.
+`find-miscompiled` used to replace the binary, and then put it back. With Cargo's `build-dir` it shares the dependencies and leaves the binary alone.
+
+## Scripts as cases
+
+**The guess was that a cluster for each SQL script cost many minutes. That was wrong.** A cluster starts in under a second. The 93 `sql_` and `plan_`
+scripts took 226 s together, 3% of all scripts' time, and the 86 `input_` scripts 697 s, much of it for Kafka and for waiting.
+
+So only those 57 became [cases](../testing/bugs/cases/README.md) that are plain data: 48 of SQL and 9 of loads. As scripts they took 84 s and 34 s of
+CPU. As cases they take 38 s and 14 s. The others need a driver, Kafka, Parquet, a roll-up, a fault, generated rows or a judgement of their own.
+A format that could say all that would be Python again.
+
+**Are they as strict?** Each script and its case ran on one cluster, and their requests were recorded. Both sent the same tables, the same files and the
+same 589 queries. Then each reply was spoiled in turn, in a replay: another status, a row more or fewer, the reverse order, or another value, down to the
+last bit of a double. Of 13,360 spoiled replies, 10,957 failed the script, and each of those failed the case too. Over 400 fail only the case, which
+names whole rows where a script looked for one value.
+
+Three things differ. Rows that had the present time have a fixed one. All cases have one server, one ingester and two threads, where some scripts
+took a default. And a few controls are now checks, so their failure reads `SHOWN` and not `unclear`.
