@@ -210,7 +210,7 @@ async fn both_ends_give_up_a_silent_connection_but_not_a_slow_call() {
 
 #[tokio::test]
 async fn strangers_and_other_versions_are_refused_with_the_reason() {
-    for (greeting, reason) in [(b"BATON\n\xff\x00", "protocol 255"), (b"HTTP/1.1", "not a Baton node")] {
+    for (greeting, reason) in [(b"BATON\n\xff\x00", "a release that is too new"), (b"HTTP/1.1", "not a Baton node")] {
         let ((listener, address), transport) = (listen().await, TcpTransport::default());
         let stranger = async {
             let mut stream = listener.accept().await.unwrap().0;
