@@ -27,6 +27,7 @@ paths:
                 timeout_ms: {type: integer, default: 30000}
                 cache: {type: boolean, default: true}
                 summaries: {type: boolean, default: true}
+                join_rewrites: {type: boolean, default: true}
                 estimate: {type: boolean, default: false, description: "Allows an estimate, as estimates.md describes. An export refuses it"}
                 estimate_rows: {type: integer, minimum: 1, description: About the most rows that a query may read if it allows an estimate}
                 time_zone: {type: string}

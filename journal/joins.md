@@ -1,0 +1,31 @@
+# Joins whose large side stays where it is
+
+**The problem.** At 0cc2578, `events JOIN advertisers ... GROUP BY vertical` sent every fact row to the broker. It used no summary, and was refused from
+about ten million rows. Rewritten by hand as an aggregate and then a join, it took 23 ms on 18 million rows, and 2 ms when repeated.
+
+## Aggregation below the join
+
+The planner could already aggregate in two steps over one table. Now that chain goes on through joins (`pushdown/joined.rs`). The scan groups by all that
+the joins read of its rows, so the rows of a group have the same partners. Repeated, missing and null keys then need no case of their own, and nothing has to
+be known about uniqueness.
+
+| Question | Choice | Why |
+|---|---|---|
+| The facts are on the side that an outer join makes null | Only expressions that are null for a row of nulls go into the scan, and a group counts as one row where it is absent | `COUNT(*)` and `COALESCE(x, 0)` must see the added row |
+| An argument can fail, as `a - b` can overflow | It goes into the scan, and a failure plans the query again without shortcuts | Otherwise `a` and `b` become keys, and nothing shrinks |
+| `SUM(e.cost * r.rate)` | The scan sums the costs | So does a sum of a `CASE` on the other side. With an infinite factor the two ways differ, so that case is planned again |
+| Which side is large | The table with more rows, in steps of a factor of four; then the one with a window of time; then the first | A cached plan lasts until a step is passed. A user with a row filter must not learn a table's size, so such plans go by the last two alone |
+
+## Keys as a filter
+
+The keys come straight from the other side's *scan*, not from its operators, and the join stays. Any superset of the keys is right, so no plan runs in
+parts, and a filter that would be too long is simply left out. Filters chain, which serves a dimension of a dimension. They also go the other way: the
+few hundred customers of one restaurant pick their rows from a table of two million.
+
+Between two aggregates of one table there is no filter. Its keys would change as events arrive, and each new set is a new entry of the cache.
+
+## Small joins in the broker's process
+
+The bound on a join's cost was the product of its inputs, so 200 groups and 200 rows of a dimension went to a worker process, which planned the query again.
+Now each operator is priced by its own rows, and a join by keys alone is *allowed* a number of rows. If it gives more, it is stopped after that batch and
+the worker takes over. Finding the true bound beforehand would need a pass over the keys, which costs as much as the join.
