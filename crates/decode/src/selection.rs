@@ -70,21 +70,13 @@ pub struct Place {
     pub explodes: bool,
     /// A second value here need not overwrite all that the first gave, so that has to be withdrawn.
     pub withdraws: bool,
-    /// The member is not wanted by its own name, but may stand in for one that is: see [`FieldNames`].
-    pub may_stand_in: bool,
     /// Set if all that a value here needs is to become a cell of this input, which is the usual case.
     pub only_input: Option<(u16, ColumnType)>,
 }
 
 impl Place {
-    pub const UNWANTED: Self = Self {
-        node: NodeId::NONE,
-        keeps_all: false,
-        explodes: false,
-        withdraws: false,
-        may_stand_in: false,
-        only_input: None,
-    };
+    pub const UNWANTED: Self =
+        Self { node: NodeId::NONE, keeps_all: false, explodes: false, withdraws: false, only_input: None };
     pub const ALL: Self = Self { keeps_all: true, ..Self::UNWANTED };
 
     #[inline(always)]
@@ -189,7 +181,6 @@ impl Selection {
             keeps_all: node.is_whole,
             explodes,
             withdraws,
-            may_stand_in: false,
             only_input: node.only_input.filter(|_| !explodes),
         }
     }
@@ -205,12 +196,14 @@ impl Selection {
         self.node(parent).members.exactly(key).map_or(Place::UNWANTED, |id| self.place(id))
     }
 
-    /// The place of a field in an object whose other fields are not known yet.
+    /// The place of a field in an object whose other fields are not known yet. `None` if it depends on those, since the field
+    /// may stand in for one that is spelled otherwise.
     #[inline]
-    pub fn field(&self, parent: NodeId, name: &[u8], buffer: &mut Vec<u8>) -> Place {
+    pub fn field(&self, parent: NodeId, name: &[u8], buffer: &mut Vec<u8>) -> Option<Place> {
         match self.node(parent).members.find(name, buffer) {
-            Some(Found::Exactly(id)) => self.place(id),
-            found => Place { may_stand_in: found.is_some(), ..Place::UNWANTED },
+            Some(Found::Exactly(id)) => Some(self.place(id)),
+            Some(Found::Folded(_)) => None,
+            None => Some(Place::UNWANTED),
         }
     }
 

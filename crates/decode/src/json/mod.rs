@@ -189,11 +189,9 @@ impl JsonDecoder {
                     cursor.at += known.len;
                     known.place
                 }
-                None => match learn(cursor, to, place, &mut leads, position, &mut self.folded_name) {
-                    Ok(Some(member)) => {
-                        has_stand_ins |= member.may_stand_in;
-                        member
-                    }
+                None => match learn(cursor, to, place, &mut leads, position, &mut self.folded_name, &mut has_stand_ins)
+                {
+                    Ok(Some(member)) => member,
                     Ok(None) => break,
                     Err(fault) => return Err(rejection(fault, cursor.at)),
                 },
@@ -245,13 +243,16 @@ fn learn(
     leads: &mut Vec<Lead>,
     position: usize,
     buffer: &mut Vec<u8>,
+    has_stand_ins: &mut bool,
 ) -> Step<Option<Place>> {
     let start = cursor.at;
     let Some(name) = name(cursor, position, to)? else { return Ok(None) };
     to.name_in_record(object, name);
-    let place = to.selection.field(object.node, to.bytes(name), buffer).under(object);
+    let found = to.selection.field(object.node, to.bytes(name), buffer);
+    let place = found.unwrap_or(Place::UNWANTED).under(object);
+    *has_stand_ins |= found.is_none();
     // A member that may stand in is not cached, so that the cached ones need no check for it.
-    let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES && !place.may_stand_in).unwrap_or(0);
+    let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES && found.is_some()).unwrap_or(0);
     let lead = Lead { bytes: Head::of(&cursor.record[start..], len), len, place };
     match leads.get_mut(position) {
         Some(old) => *old = lead,
