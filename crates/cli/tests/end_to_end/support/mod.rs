@@ -82,6 +82,8 @@ impl Site {
             "chunk": "2s", "sort_by": ["tenant", "small"], "indexes": ["name"],
             "summaries": [summary(&["tenant", "flag"]), summary(&[])],
         });
+        // Some rows are of about 1970, where a load takes no number for milliseconds unasked.
+        spec["columns"][0]["format"] = "epoch_ms".into();
         spec.as_object_mut().unwrap().extend(settings.as_object().unwrap().clone());
         let (cluster, dice, reference) = (start_cluster(flags), Dice::new(), Reference::new());
         let site = Self { cluster, dice, reference, spec, ends: BTreeMap::new(), seen: Map::new() };
