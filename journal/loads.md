@@ -1,0 +1,57 @@
+# A load obeys its table or refuses
+
+**The problem.** A load guessed three things from values: the unit of the times in a `long` column, whether a file was an export, and whether a bare number
+was milliseconds. Each fix of a guess brought its own counterexample, so that eleven scripts were about units alone, and the last of them had no fix:
+20,000 ms is as likely after 900 ms as 20 ms is. Now the table says these things, and what it leaves open is refused. The change removed 1,426 lines of the crates' sources and
+added 1,169, most of those for the further input below.
+
+## Units
+
+| Option | Why not, or why |
+|---|---|
+| Compare new and stored values | This was the old way. It refused sound files and let wrong ones pass |
+| Record each load's unit in the catalog | It must follow renames, replacements and rollbacks, and knows nothing of old rows. Not built |
+| Milliseconds by default | An existing column of microseconds would silently get milliseconds beside them. Not built |
+| **A `format` on the column, or a refusal** | Chosen. Such tables need one edit, and then take files in any unit |
+
+Streams without a format keep their schema's unit, since a refusal would stop running tables at an upgrade. So a schema that changes its unit still mixes two.
+
+## Bare numbers as times
+
+A load takes one only if it gives a time from 1990 to 2199. That replaced the weighing of a file's numbers against each other, and the analysis of what
+formulas do with them. A column with an `epoch_` format now also takes text, or a file with both could not be loaded at all.
+
+Numbers from -999 to 999 still pass, as placeholders. The first guess was that few tests load other small times. Eleven end-to-end tests did, and broke until their table had a format.
+
+## Exports
+
+Only names decide whether a file could be an export. That asks more often than before, for `LOWER(domain)` too, but a user can predict it. The marks in exported
+Parquet and JSON are gone. CSV keeps its mark, since `NaN` there is a double in an export and a missing value elsewhere.
+
+## Names
+
+Rejecting a record whose field differs from its column only by case would never store a wrong value. But at an upgrade, a table with one such column would begin to
+reject every event. So the field is read, and the very name wins where both are there. The price is a feed whose `e` and `E` mean different things and that sometimes omits `e`:
+its table must declare both.
+
+JSON reads an object a second time, and only if the lookup of a name has met such a field. Names that are in the decoder's cache cost nothing more.
+
+## Cost
+
+These are billions of instructions of `crates/decode/examples/speed` under Cachegrind. Its times varied by 10% and more on a busy machine, and showed nothing.
+
+| | All | JSON's objects | Protobuf's messages | Avro's records |
+|---|---|---|---|---|
+| Before | 77.4 | 9.88 | 11.84 | 6.30 |
+| With a flag for such names in each `Place` | 77.6 | 9.36 | 12.34 | 6.14 |
+| With the flag only in the lookup, as it is now | The count did not finish | | | 6.06 |
+
+A 32-bit float gets its shortest digits by trying powers of ten, and through text only if it is tiny or huge. Its cost was not measured by itself.
+
+## Files as people save them
+
+103 variants of a CSV and a JSON file were loaded into a declared and into an inferred table. No number or time was stored wrongly. Inference left whole numbers with no-break spaces or a
+typographic minus as text, and gave `12 kg` no note; those were fixed. A space after CSV's separator stays part of a string. Titles, footers and a spreadsheet's
+serial dates are refused.
+
+At first `1.250` became 1250 beside any column of decimal commas. A column of pairs such as `"3,17"` looks the same, so the file must now have semicolons too.
