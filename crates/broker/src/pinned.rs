@@ -209,7 +209,8 @@ impl Snapshot for Pinned {
 
     fn rough_rows(&self, table: &str) -> Option<u64> {
         let table = self.catalog.table(table)?;
-        Some(table.timeline.rows() + table.tails.iter().map(|it| it.saved.0.saturating_sub(it.cut.0)).sum::<u64>())
+        let unsealed: u64 = table.tails.iter().map(|it| it.saved.0.saturating_sub(it.cut.0)).sum();
+        Some((table.timeline.rows() + unsealed).saturating_add(table.timeline.rolled_up_rows()))
     }
 
     fn keeps_in(&self, table: &str, summary: &Summary, time: baton_types::Interval) -> bool {

@@ -108,6 +108,10 @@ impl SegmentEntry {
         }
     }
 
+    fn rolled_up_rows(&self) -> u64 {
+        if self.is_rolled_up() { self.rows() } else { 0 }
+    }
+
     pub fn is_shard(&self) -> bool {
         matches!(self.origin, Origin::Compacted { shard: true, .. })
     }
@@ -147,6 +151,7 @@ pub struct Timeline {
     by_id: OrdMap<FileId, Arc<SegmentEntry>>,
     by_place: OrdMap<Place, Arc<SegmentEntry>>,
     rows: u64,
+    rolled_up_rows: u64,
     bytes: u64,
     local_bytes: u64,
 }
@@ -163,6 +168,11 @@ impl Timeline {
     /// The number of rows in the raw segments, including hidden ones.
     pub fn rows(&self) -> u64 {
         self.rows
+    }
+
+    /// About how many raw rows the rolled-up segments stand for.
+    pub fn rolled_up_rows(&self) -> u64 {
+        self.rolled_up_rows
     }
 
     /// The size of one copy of every segment.
@@ -266,6 +276,7 @@ impl Timeline {
     pub(crate) fn insert(&mut self, segment: SegmentEntry) -> Result<(), Refusal> {
         require!(!self.by_id.contains_key(&segment.id()), Invalid, "{} is part of the table already", segment.id());
         self.rows += segment.file.rows();
+        self.rolled_up_rows = self.rolled_up_rows.wrapping_add(segment.rolled_up_rows());
         self.bytes += segment.file.file.bytes;
         self.local_bytes += segment.local_bytes();
         let segment = Arc::new(segment);
@@ -279,6 +290,7 @@ impl Timeline {
         self.by_id.remove(&id);
         self.by_place.remove(&segment.place());
         self.rows -= segment.file.rows();
+        self.rolled_up_rows = self.rolled_up_rows.wrapping_sub(segment.rolled_up_rows());
         self.bytes -= segment.file.file.bytes;
         self.local_bytes -= segment.local_bytes();
         Ok(segment)
