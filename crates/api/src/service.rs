@@ -32,10 +32,7 @@ use tokio::sync::mpsc::Sender;
 const SLOW_QUERY_THRESHOLD: Duration = Duration::from_secs(2);
 /// How long a scrape of the metrics waits to learn the caller's current rights. Prometheus allows 10 s for all of it.
 const SCRAPE_CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
-const ESTIMATE_ADVICE: &str =
-    ". Counts, sums and averages can be estimated from a sample: send \"estimate\": true, or write ESTIMATE(...)";
 const ASYNC_ADVICE: &str = ". It may take hours as an asynchronous query: POST /v1/queries, or `baton sql --async`";
-const EXPORT_ADVICE: &str = ". For a result of very many rows, without ORDER BY, use `baton export`";
 
 tokio::task_local! {
     /// The client's span, for the time of an HTTP request that came with a `traceparent` header.
@@ -110,14 +107,13 @@ impl<'a> Query<'a> {
         }
     }
 
-    /// Adds to an error what else its client could try.
+    /// Adds to an error what else its client could try. For a query that is too large the engine does that, by its plan.
     fn advise(&self, error: QueryError) -> ApiError {
         let mut error = ApiError::from(error);
         let is_interactive = self.lease.is_none();
         let advice = [
-            (ESTIMATE_ADVICE, !self.estimate && matches!(error.code, Code::Deadline | Code::TooLarge | Code::RowsGone)),
-            (ASYNC_ADVICE, is_interactive && matches!(error.code, Code::Deadline | Code::TooLarge)),
-            (EXPORT_ADVICE, is_interactive && error.code == Code::TooLarge),
+            (baton_sql::ESTIMATE_ADVICE, !self.estimate && matches!(error.code, Code::Deadline | Code::RowsGone)),
+            (ASYNC_ADVICE, is_interactive && error.code == Code::Deadline),
         ];
         error.message.extend(advice.into_iter().filter(|(_, applies)| *applies).map(|(text, _)| text));
         error

@@ -51,7 +51,8 @@ impl MergeMemory {
 }
 
 fn too_large(limit: u64) -> QueryError {
-    QueryError::TooLarge(format!("merging needs over {} MiB; group by less, filter, or approximate", limit >> 20))
+    let advice = "select fewer rows or columns, or group by less";
+    QueryError::TooLarge(format!("merging a scan's results needs over {} MiB of --merge-memory; {advice}", limit >> 20))
 }
 
 /// One step of a long scan, which holds its total so far while it waits for the step's memory. Such scans must not wait

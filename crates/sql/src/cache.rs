@@ -9,7 +9,7 @@ use crate::{
     plan::{Attempt, Planner, QueryPlan},
     shape::{self, Argument, Lift, Shape},
 };
-use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, work_budget};
+use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, in_flight::Reservation, work_budget};
 use datafusion::error::Result;
 use quick_cache::{Weighter, sync::Cache};
 use std::sync::{Arc, OnceLock};
@@ -23,7 +23,7 @@ pub struct BoundPlan {
     /// For each of the plan's sources, its scan, or `None` if the source is not a user's table.
     pub scans: Vec<Option<TableScan>>,
     /// The same scans with their key filters, once those are known. It is empty if the plan has none.
-    pub narrowed: Vec<OnceLock<TableScan>>,
+    pub narrowed: Vec<OnceLock<(TableScan, Reservation)>>,
     /// The steps of the work budget that making this value took. That is about the bytes that it holds outside the
     /// cache.
     pub steps: u64,
@@ -37,13 +37,14 @@ impl BoundPlan {
             _ => Ok(None),
         });
         let scans = scans.collect::<Result<_>>()?;
-        let narrowed = vec![OnceLock::new(); if plan.key_filters.is_empty() { 0 } else { plan.sources.len() }];
+        let places = if plan.key_filters.is_empty() { 0 } else { plan.sources.len() };
+        let narrowed = (0..places).map(|_| OnceLock::new()).collect();
         Ok(Self { plan, scans, narrowed, steps: before - work_budget::left() })
     }
 
     /// The scan of the source at `place`, as it is read.
     pub fn scan(&self, place: usize) -> Option<&TableScan> {
-        self.narrowed.get(place).and_then(OnceLock::get).or(self.scans[place].as_ref())
+        self.narrowed.get(place).and_then(OnceLock::get).map(|(scan, _)| scan).or(self.scans[place].as_ref())
     }
 
     /// The scans that running the plan is certain to read: none for a plain `EXPLAIN`, or if the answer may be

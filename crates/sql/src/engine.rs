@@ -21,6 +21,7 @@ use crate::{
     pg_catalog,
     plan::Attempt,
     process::{self, Prefetched},
+    refusal,
     rehearsed::{Purpose, Rehearsed},
     summary::Quotations,
     workers::Workers,
@@ -58,8 +59,8 @@ const OPERATOR_STEPS: u64 = 16 << 20;
 /// processes.
 pub struct Engine {
     pub(crate) plans: Arc<PlanCache>,
-    workers: Workers,
-    processes: Option<process::Pool>,
+    pub(crate) workers: Workers,
+    pub(crate) processes: Option<process::Pool>,
     rehearsed: Rehearsed,
     pub(crate) quotations: Quotations,
     /// The bytes that one query may hold: [`Limits::query_memory`].
@@ -122,6 +123,22 @@ impl Engine {
     /// Runs a query on `snapshot`. Dropping the future cancels the query. An error from the snapshot is returned
     /// unchanged.
     pub async fn run(
+        &self,
+        sql: &str,
+        parameters: &[Parameter],
+        options: Options,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        match self.run_as_planned(sql, parameters, options, snapshot.clone()).await {
+            Err(QueryError::TooLarge(why)) if refusal::is_for_memory(&why) => {
+                Box::pin(self.after_refusal(why, (sql, parameters, options), snapshot)).await
+            }
+            result => result,
+        }
+    }
+
+    /// [`Self::run`], without what [follows a refusal](crate::refusal).
+    pub(crate) async fn run_as_planned(
         &self,
         sql: &str,
         parameters: &[Parameter],
@@ -404,7 +421,7 @@ impl Engine {
                 Ok(rows) => {
                     let bytes = execute::bytes(&rows);
                     if held.bytes() + bytes > self.memory {
-                        return Err(error::out_of_memory());
+                        return Err(error::out_of_memory_for("holding what the scans return"));
                     }
                     held.grow(bytes)?;
                     Fetched::Whole(rows)
@@ -474,15 +491,16 @@ impl Engine {
         let read = async move {
             let keys = keys.await;
             if let Some(mut scan) = bound.scans[place].clone() {
+                let mut held = Reservation::default();
                 for (filter, rows) in filters().zip(keys) {
                     match rows {
-                        Ok(rows) => filter.apply(&rows, &mut scan),
+                        Ok(rows) => filter.apply(&rows, &mut scan, &mut held)?,
                         // It may yet be read in shares, which have far too many keys.
                         Err(QueryError::TooLarge(_)) => {}
                         Err(error) => return Err(error),
                     }
                 }
-                _ = bound.narrowed[place].set(scan);
+                _ = bound.narrowed[place].set((scan, held));
             }
             self.read(&bound.plan.sources[place], bound.scan(place), snapshot).await
         };

@@ -35,7 +35,22 @@ pub fn flow(result: Result<(), DataFusionError>) -> ControlFlow<DataFusionError>
 }
 
 pub fn out_of_memory() -> QueryError {
-    QueryError::TooLarge("the query needs more memory than one query may have; narrow it, group it or limit it".into())
+    out_of_memory_for("the query")
+}
+
+pub fn out_of_memory_for(operator: &str) -> QueryError {
+    QueryError::TooLarge(format!(
+        "{operator} needs more memory than --query-memory allows; select fewer rows or columns"
+    ))
+}
+
+/// DataFusion names the operator that was refused memory only in its message.
+fn exhausted(message: &str) -> QueryError {
+    let operators = [("Join", "a join"), ("Agg", "an aggregate"), ("Sort", "a sort"), ("TopK", "a sort")];
+    operators
+        .iter()
+        .find(|(theirs, _)| message.contains(theirs))
+        .map_or_else(out_of_memory, |it| out_of_memory_for(it.1))
 }
 
 /// Arrow has no error for a column with over 2 GiB of strings. It panics, and only the words of the panic tell why.
@@ -91,7 +106,7 @@ pub fn classify(error: DataFusionError) -> QueryError {
             }
             other => other.to_string(),
         }),
-        DataFusionError::ResourcesExhausted(_) => out_of_memory(),
+        DataFusionError::ResourcesExhausted(message) => exhausted(message),
         DataFusionError::NotImplemented(message) if message.contains("sliding") => QueryError::Unsupported(
             "this aggregate needs a frame that starts at UNBOUNDED PRECEDING; see docs/reference/sql.md".into(),
         ),

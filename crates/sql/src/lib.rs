@@ -37,6 +37,7 @@ mod pitfalls;
 mod plan;
 pub mod process;
 mod pushdown;
+mod refusal;
 mod rehearsed;
 mod relations;
 mod rewrite;
@@ -61,6 +62,7 @@ pub use functions::{
     kernel::{install_functions, scan_function_names},
 };
 pub use nested::lists::with_arrow_types;
+pub use refusal::ESTIMATE_ADVICE;
 
 use baton_types::{ColumnType, Millis, Value, Zone, ZoneRules};
 use datafusion::arrow::{

@@ -64,7 +64,9 @@ impl ExecutionPlan for Counted {
         let mut room = self.max_bytes;
         let counted = self.input.execute(partition, context)?.map(move |rows| {
             let rows = rows?;
-            room = room.checked_sub(execute::bytes(&rows)).ok_or_else(|| error::carry(error::out_of_memory()))?;
+            room = room
+                .checked_sub(execute::bytes(&rows))
+                .ok_or_else(|| error::carry(error::out_of_memory_for("a window function")))?;
             Ok(rows)
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), counted)))

@@ -10,7 +10,8 @@ use crate::{
     values,
 };
 use baton_types::{
-    TIME, TableScan, Value,
+    QueryError, TIME, TableScan, Value,
+    in_flight::Reservation,
     scan::{self, Output, Scan},
 };
 use datafusion::{
@@ -21,9 +22,14 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-/// A filter is sent to every node and is part of a cache's key, so keys beyond these limits are not used.
+/// A filter is sent to every node and is part of a cache's key, so one with more keys is not used.
 const MAX_KEYS: usize = 1 << 16;
-const MAX_KEY_BYTES: usize = 1 << 20;
+/// A plan's filters are made on a thread that serves other clients too, so they share this many keys.
+const MAX_KEYS_IN_PLAN: usize = 1 << 17;
+/// A filter may have so many bytes for each key that it may have.
+const KEY_BYTES: usize = 16;
+/// The scans that give keys may all run at once.
+const MAX_FILTERS: usize = 12;
 /// A table below this size is read whole, and then comes from the cache. A larger one is read only for the keys that occur.
 const TOO_LARGE_TO_READ_WHOLE: Magnitude = Magnitude::of(1 << 18);
 
@@ -34,24 +40,28 @@ pub struct KeyFilter {
     pub to: usize,
     pub column: usize,
     pub key: scan::Expr,
+    max_keys: usize,
 }
 
 impl KeyFilter {
-    /// Adds the filter to `scan`, given the other scan's `rows`.
-    pub fn apply(&self, rows: &RecordBatch, scan: &mut TableScan) {
+    /// Adds the filter to `scan`, given the other scan's `rows`, and its memory to `held`.
+    pub fn apply(&self, rows: &RecordBatch, scan: &mut TableScan, held: &mut Reservation) -> Result<(), QueryError> {
         let column = rows.column(self.column);
-        if column.len() > MAX_KEYS || column.to_data().get_slice_memory_size().is_ok_and(|it| it > MAX_KEY_BYTES) {
-            return;
+        let bytes = column.to_data().get_slice_memory_size().unwrap_or(usize::MAX);
+        if column.len() > self.max_keys || bytes > self.max_keys * KEY_BYTES {
+            return Ok(());
         }
+        held.grow(bytes + column.len() * size_of::<Value>())?;
         let value = |row| values::value(&ScalarValue::try_from_array(column, row).ok()?);
         let keys: Option<Vec<Value>> = (0..column.len()).filter(|row| column.is_valid(*row)).map(value).collect();
-        let Some(keys) = keys else { return };
+        let Some(keys) = keys else { return Ok(()) };
         let Scan { filter, output, top, sieve } = Scan::clone(&scan.scan);
         // A condition guards those after it.
         let is_guard = filter.can_fail() && !self.key.can_fail();
         let listed = template::one_of(self.key.clone(), keys);
         let filter = template::all(if is_guard { [listed, filter] } else { [filter, listed] });
         scan.scan = Arc::new(Scan { filter, output, top, sieve });
+        Ok(())
     }
 }
 
@@ -108,13 +118,16 @@ pub fn choose_key_filters(
     let mut chosen = Vec::new();
     let reasons: [Reason; 3] = [&guards, &narrows_large_side, &narrows_large_dimension];
     for is_useful in reasons {
-        while let Some(place) =
-            candidates.iter().position(|it| is_useful(it, &chosen) && !waits_for(it.filter.from, it.filter.to, &chosen))
+        while chosen.len() < MAX_FILTERS
+            && let Some(place) = candidates
+                .iter()
+                .position(|it| is_useful(it, &chosen) && !waits_for(it.filter.from, it.filter.to, &chosen))
         {
             chosen.push(candidates.remove(place).filter);
         }
     }
-    Ok(chosen)
+    let share = MAX_KEYS_IN_PLAN / chosen.len().max(1);
+    Ok(chosen.into_iter().map(|it| KeyFilter { max_keys: it.max_keys.min(share), ..it }).collect())
 }
 
 fn waits_for(scan: usize, other: usize, filters: &[KeyFilter]) -> bool {
@@ -153,7 +166,7 @@ fn add_candidates<'a>(join: &Join, sources: &'a [Arc<PlanSource>], found: &mut V
             found.extend(origins(taker.0, taker.1, Role::Takes).iter().filter_map(|(taker, place)| {
                 let ((from_place, from), (to_place, to)) = (template(&source)?, template(taker)?);
                 let key = to.filterable_output(*place).filter(|key| !reads_time(key))?.clone();
-                let filter = KeyFilter { from: from_place, to: to_place, column, key };
+                let filter = KeyFilter { from: from_place, to: to_place, column, key, max_keys: MAX_KEYS };
                 // Pushdown turns a semi join round, so that its subquery is on the left.
                 Some(Candidate { filter, from, to, is_from_right: is_right != (join.join_type == RightSemi), is_test })
             }));

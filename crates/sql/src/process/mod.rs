@@ -15,7 +15,7 @@ mod worker;
 pub use protocol::OUT_OF_MEMORY;
 pub use worker::serve;
 
-use crate::{Description, Limits, Rows, Statement, error, execute, pg_catalog};
+use crate::{Description, Limits, Rows, Statement, error, execute, pg_catalog, refusal::Diagnosis};
 use baton_types::{
     ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage,
     scan::{Expr, Filter},
@@ -136,6 +136,17 @@ impl Pool {
     ) -> Result<(Vec<TableScan>, Duration), QueryError> {
         match self.perform(Task::Rehearse(statement.borrowed()), &[], Some(snapshot)).await? {
             (Outcome::Rehearsed(scans, took), _) => Ok((scans, took)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn diagnose(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Diagnosis, QueryError> {
+        match self.perform(Task::Diagnose(statement.borrowed()), &[], Some(snapshot)).await? {
+            (Outcome::Diagnosed(diagnosis), _) => Ok(diagnosis),
             _ => Err(unexpected()),
         }
     }

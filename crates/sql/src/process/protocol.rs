@@ -47,6 +47,7 @@ pub enum Task<'a> {
     /// Plans the statement as if the plan cache were empty, to measure the cost of that. See [`crate::rehearsed`].
     Rehearse(Statement<'a>),
     Run(Statement<'a>),
+    Diagnose(Statement<'a>),
     FindRowWiseScan(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),
@@ -62,6 +63,7 @@ pub enum Outcome {
     Rehearsed(Vec<TableScan>, Duration),
     /// The frame has the result. The ends of an estimate's confidence intervals follow as further columns.
     Ran(Accuracy),
+    Diagnosed(crate::refusal::Diagnosis),
     FoundRowWiseScan(Option<TableScan>),
     /// The frame has the result's schema, and these are the rest of the [`crate::Description`].
     Described(Vec<Option<baton_pg_catalog::Type>>, std::collections::BTreeSet<usize>, Duration),

@@ -89,9 +89,10 @@ async fn perform(
             let bound = engine.plans.planned(&statement, &*snapshot).map_err(error::classify)?;
             (Outcome::Rehearsed(bound.scans_to_run(), took()), None)
         }
-        Task::Run(statement) => {
-            protocol::pack(engine.run(&statement.sql, &statement.parameters, statement.options, snapshot).await?)?
-        }
+        Task::Run(statement) => protocol::pack(
+            engine.run_as_planned(&statement.sql, &statement.parameters, statement.options, snapshot).await?,
+        )?,
+        Task::Diagnose(statement) => (Outcome::Diagnosed(engine.diagnose(&statement, &snapshot).await?), None),
         Task::FindRowWiseScan(statement) => {
             (Outcome::FoundRowWiseScan(engine.row_wise_scan(&statement, &snapshot).await?), None)
         }

@@ -13,6 +13,7 @@ mod kept;
 mod lowered;
 mod moving;
 mod path_columns;
+mod refusals;
 mod shares;
 mod subqueries;
 mod summaries;
