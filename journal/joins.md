@@ -29,3 +29,20 @@ Between two aggregates of one table there is no filter. Its keys would change as
 The bound on a join's cost was the product of its inputs, so 200 groups and 200 rows of a dimension went to a worker process, which planned the query again.
 Now each operator is priced by its own rows, and a join by keys alone is *allowed* a number of rows. If it gives more, it is stopped after that batch and
 the worker takes over. Finding the true bound beforehand would need a pass over the keys, which costs as much as the join.
+
+## What a review found
+
+`scripts/check-queries --families joins` compares each answer with DuckDB's and with that of the plan without rewrites. It has found no wrong answer.
+These showed there, or on tables of 5 million, 3 million and 60,000 rows with unique ids, on a busy machine:
+
+| What showed | Cause | Fix |
+|---|---|---|
+| Joins over rolled-up days got `rows_gone` | A table's size counted raw rows alone, so the dimension was the large side | Rolled-up rows count too |
+| Five aggregates over 5 million by 3 million ids were `too_large`. 0cc2578 took 0.7 s | Nothing shrinks, and a group is wider than a row | A query that is refused for memory runs again without rewrites (`refusal.rs`) |
+| A `UNION ALL` of 60 branches, joined by five keys, took 16 s and 440 MB of the broker that nothing reserved | 300 filters of 60,000 keys each | A plan has 12 filters, which share 131,072 keys and reserve their memory: 0.2 s |
+
+**Still slower:** grouping by a unique key takes 1.3 to 2.3 times as long as sending the rows, and far longer with dozens of aggregates. The catalog has no count
+of distinct values, so the planner cannot tell beforehand.
+
+A `too_large` used to advise an estimate, an asynchronous query and an export, whatever the query. Now it is planned once more after the refusal, to see which
+operator gets single rows, whether a sample would be read, and whether an export would stream. An asynchronous query has the same memory, so it is never advised.

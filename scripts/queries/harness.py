@@ -4,12 +4,15 @@ import collections
 import contextlib
 import dataclasses
 import datetime
+import decimal
 import itertools
 import json
 import math
+import os
 import pathlib
 import random
 import re
+import secrets
 import subprocess
 import sys
 import tempfile
@@ -40,36 +43,44 @@ def wait_until(what, is_done):
 
 @contextlib.contextmanager
 def start_cluster(baton, settings):
+    """The cluster has users if the settings name TOKEN_FILE, which stands for a file with the admin's token."""
     with tempfile.TemporaryDirectory() as name:
         folder = pathlib.Path(name)
+        token = secrets.token_hex(32) if "TOKEN_FILE" in settings else None
+        if token:
+            (folder / "admin.token").write_text(token)
+            settings = settings.replace("TOKEN_FILE", str(folder / "admin.token"))
         command = [baton, "up", "--dir", folder / "cluster", "--port", "0", "--pg-port", "0", *settings.split()]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as up:
             try:
                 description = folder / "cluster/cluster.json"
                 wait_until("the cluster starts", lambda: description.exists() or up.poll() is not None)
-                yield Cluster(baton, folder, json.loads(description.read_text())["nodes"])
+                yield Cluster(baton, folder, json.loads(description.read_text())["nodes"], token)
             finally:
                 up.terminate()
 
 
 class Cluster:
-    def __init__(self, baton, folder, nodes):
-        self.baton, self.folder, self.nodes = baton, folder, nodes
+    def __init__(self, baton, folder, nodes, token):
+        self.baton, self.folder, self.nodes, self.token = baton, folder, nodes, token
         self.url = next(node["url"] for node in nodes if node["role"] == "broker")
         self.table_numbers = itertools.count()
 
-    def request(self, path, body=None):
+    def request(self, path, body=None, token=None):
+        headers = {"Authorization": f"Bearer {token or self.token}"} if self.token else {}
         try:
-            return json.load(urllib.request.urlopen(self.url + path, body and body.encode()))
+            return json.load(urllib.request.urlopen(urllib.request.Request(self.url + path, body and body.encode(), headers)))
         except urllib.error.HTTPError as error:
             return json.load(error)
 
-    def ask(self, sql, **options):
-        return self.request("/v1/sql", json.dumps({"query": sql, "timeout_ms": QUERY_TIMEOUT_MS, **options}))
+    def ask(self, sql, token=None, **options):
+        return self.request("/v1/sql", json.dumps({"query": sql, "timeout_ms": QUERY_TIMEOUT_MS, **options}), token)
 
     def run(self, *words):
-        done = subprocess.run([self.baton, *words, "--url", self.url], capture_output=True, text=True)
+        env = os.environ | ({"BATON_TOKEN_FILE": str(self.folder / "admin.token")} if self.token else {})
+        done = subprocess.run([self.baton, *words, "--url", self.url], capture_output=True, text=True, env=env)
         assert done.returncode == 0, done.stderr
+        return done.stdout
 
     def file(self, name, text):
         (self.folder / name).write_text(text)
@@ -122,6 +133,12 @@ class Table:
         ours, theirs = condition
         self.cluster.run("table", "delete", self.name, "--where", ours, "--yes")
         self.oracle.execute(f"DELETE FROM {self.name} WHERE {theirs}")
+
+    def widen(self, name, kind):
+        next(it for it in self.spec["columns"] if it["name"] == name)["type"] = kind
+        self.cluster.run("table", "update", "--yes", self.cluster.file("table.json", json.dumps(self.spec)))
+        self.types[name] = DUCKDB_TYPES[kind]
+        self.oracle.execute(f"ALTER TABLE {self.name} ALTER {name} TYPE {self.types[name]}")
 
     def make_cold(self, local):
         """Leaves the rows that are older than the duration `local` in deep storage alone."""
@@ -186,6 +203,8 @@ def comparable(value):
         return (1, value.isoformat(timespec="milliseconds") + "Z")
     if isinstance(value, datetime.date):
         return (1, value.isoformat())
+    if isinstance(value, decimal.Decimal):
+        return (1, float(value))
     return (0, 0) if value is None else (1, value)
 
 
@@ -202,6 +221,7 @@ class Checker:
     def __init__(self, cluster):
         self.cluster, self.outcomes, self.used = cluster, collections.Counter(), collections.Counter()
         self.cold_reads_before = cluster.server_metric("baton_deep_range_requests_total")
+        self.mechanisms = dict(MECHANISMS)
         self.reset_oracle()
 
     def reset_oracle(self):
@@ -215,7 +235,7 @@ class Checker:
     def compare(self, phase, queries):
         for query in queries:
             if self.outcomes.total() % EXPLAIN_EVERY == 0:
-                self.note_mechanisms(query)
+                self.note_mechanisms(query.ours, query.options)
             outcome, detail = self.judge(query)
             self.outcomes[outcome] += 1
             if outcome in ("wrong", "failed"):
@@ -230,6 +250,9 @@ class Checker:
         arrange = list if query.is_ordered else sorted
         try:
             their_rows = self.oracle.execute(theirs).fetchall()
+        except duckdb.InternalException:
+            # It says nothing about Baton, and DuckDB must now be started again.
+            raise
         except duckdb.Error as error:
             return "failed", f"DuckDB cannot answer: {error}\n  DuckDB was asked: {theirs}"
         given, expected = (arrange(map(comparable, it)) for it in (reply["rows"], their_rows))
@@ -238,14 +261,14 @@ class Checker:
         first = next(pair for pair in itertools.zip_longest(given, expected) if not is_close(*pair))
         return "wrong", f"{len(given)} rows against DuckDB's {len(expected)}, first {first}\n  DuckDB was asked: {theirs}"
 
-    def note_mechanisms(self, query):
-        reply = self.cluster.ask(f"EXPLAIN ANALYZE {query.ours}", **query.options)
+    def note_mechanisms(self, sql, options):
+        reply = self.cluster.ask(f"EXPLAIN ANALYZE {sql}", **options)
         lines = [line.strip() for row in reply.get("rows", []) for line in row[0].splitlines()]
         self.used["explained"] += 1
-        self.used.update(name for start, name in MECHANISMS.items() if any(it.startswith(start) for it in lines))
+        self.used.update(name for start, name in self.mechanisms.items() if any(it.startswith(start) for it in lines))
 
     def coverage(self):
-        used = ", ".join(f"{self.used[name]} {name}" for name in MECHANISMS.values())
+        used = ", ".join(f"{self.used[name]} {name}" for name in self.mechanisms.values())
         cold_reads = self.cluster.server_metric("baton_deep_range_requests_total") - self.cold_reads_before
         return f"of {self.used['explained']} that were explained, these used: {used}; {cold_reads:.0f} reads of cold rows"
 

@@ -8,6 +8,7 @@ from .schedule import Step
 RELEASE = "--locked --release --workspace"
 # The tests run again with debug assertions and overflow checks, but for the crates that would build DataFusion a second time.
 DEBUG_TESTS = "cargo test --locked --workspace --no-fail-fast --exclude=baton{,-api,-fuzz,-sql}"
+QUERIES = "scripts/python scripts/check-queries target/release/baton"
 AUDIT = "testing/audit/run"
 BUGS = "scripts/python testing/bugs/run --fast --logs target/ci/bugs"
 BUILT = ["build", "python"]
@@ -42,8 +43,9 @@ STEPS = [
     Step("console", 4, ["kafka", "console-lints"], "npm --prefix console test"),
     Step("audit-drills", 4, BUILT, f"{AUDIT} --drills --short"),
     Step("audit-estimates", 4, BUILT, f"{AUDIT} --short --estimates"),
-    Step("queries", 2, BUILT, "scripts/python scripts/check-queries target/release/baton --families relational"),
-    Step("queries-dates", 2, BUILT, "scripts/python scripts/check-queries target/release/baton --families dates"),
+    Step("queries", 2, BUILT, f"{QUERIES} --families relational"),
+    Step("queries-joins", 2, BUILT, f"{QUERIES} --families joins --queries 600"),
+    Step("queries-dates", 2, BUILT, f"{QUERIES} --families dates"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
     Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka"),

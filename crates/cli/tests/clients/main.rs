@@ -107,5 +107,13 @@ fn the_jdbc_driver_works() {
 fn generated_queries_give_the_answers_of_duckdb() {
     let mut python = Command::new(install::python("duckdb", "duckdb==2.0.1\n"));
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-queries");
-    run(python.args([script, BATON, "--queries", "1000"]));
+    // The family `joins` has a step of its own in CI.
+    run(python.args([
+        script,
+        BATON,
+        "--queries",
+        "1000",
+        "--families",
+        "aggregates,dates,nested,relational,subqueries",
+    ]));
 }

@@ -1,0 +1,200 @@
+"""Aggregates over joins and subqueries. Each answer must be DuckDB's, and that of the plan without join rewrites.
+
+The plan goes by the tables' sizes, so those range from no row to more than a key filter may list. The facts have a summary, or
+nothing else. Some queries are asked under row filters, and some while rows arrive or a dimension is replaced.
+"""
+
+import concurrent.futures
+import datetime
+import functools
+import json
+import random
+import re
+import time
+from collections.abc import Callable
+from typing import Any
+
+import duckdb
+
+from .harness import Checker, Query, Table, comparable, is_close, wait_until
+from .joins_grammar import COLUMNS, Generator
+
+SETTINGS = "--servers 2 --ingesters 1 --threads 2 --summary-rows 300 --expiry-undo 2s --admin-token-file TOKEN_FILE"
+SUMMARY = {"by": ["k", "s", "b"], "aggregates": ["SUM(n)", "SUM(x)", "MAX(n)", "SUM(n * n)", "MIN(id)"]}
+START, DAYS = datetime.datetime(2024, 3, 1), 3
+START_MS, HOUR_MS = int(START.replace(tzinfo=datetime.UTC).timestamp() * 1000), 3_600_000
+FACT_ROWS = 3_000
+# The rows of each dimension, and the share of its values that are null. Only the last two are joined as further ones.
+DIMENSIONS = [(20, 0.2), (70, 0.1), (0, 0), (2, 0.6), (9, 0), (6, 0.2)]
+# From 262,144 rows on a dimension is read only for the facts' keys, and over 65,536 keys make no filter.
+LARGE_ROWS = 270_000
+LARGE_SHARE = 0.02
+ROW_FILTERS = ["s <> 'b'", "k < 4"]
+# So many queries are asked over and over during one change.
+PANELS = 8
+QUERIES_PER_CHANGE = 150
+REWRITES = {"rewrite: aggregated below": "aggregation below a join", "rewrite: only rows whose": "a key filter"}
+# The plan without rewrites is refused in the same way.
+REFUSALS = re.compile("a correlated subquery cannot have|a subquery cannot read this column|this subquery must be in")
+PARAMETER = re.compile(r"\?(\d+|'\w*')")
+
+# Sorted rows, or an error's code and message.
+Answer = list[Any] | str
+
+
+def events(draw: random.Random, ids: range, null_share: float) -> list[dict[str, Any]]:
+    def maybe(*values: object) -> object:
+        return None if draw.random() < null_share else draw.choice(values)
+
+    def event(number: int) -> dict[str, Any]:
+        key = maybe(0, 1, 1, 1, 2, 2, 3, 4, 5, draw.randrange(12))
+        return {
+            "__time": START_MS + draw.randrange(DAYS * 4) * 6 * HOUR_MS + draw.choice([0, 0, 1, 60_000]),
+            "id": number,
+            "ref": maybe(draw.randrange(LARGE_ROWS + 1000), draw.randrange(100)),
+            "k": key,
+            "s": maybe("a", "a", "A", "b", "", "1", "日本"),
+            "x": maybe(0.0, -0.0, 1.0, 2.0, 2.25, -2.25),
+            "b": maybe(True, False),
+            "d": maybe("2024-03-01", "2024-03-02", "2024-03-03", "1969-12-31"),
+            "t": maybe("2024-03-01T00:00:00", "2024-03-02T00:00:00", "2024-03-02T06:00:00", "1969-12-31T12:00:00"),
+            "j": maybe({"a": 1}, {"a": 1.0}, {"a": "1"}, {"a": [2]}, [1], []),
+            "w": maybe(0, 1, 2, 3, 7),
+            "n": maybe(0, 1, 2, 3, -3, 10),
+            # Only rows whose key is 0 overflow or fail, so a join may well drop them all.
+            "big": maybe(2**62, -(2**61)) if key == 0 else 1,
+            "txt": "z" if key == 0 else maybe("1", "2", "3"),
+            "tags": maybe([], [1], [1, 1, 2], [3, None]),
+        }
+
+    return [event(number) for number in ids]
+
+
+def is_same(first: Answer, second: Answer) -> bool:
+    return isinstance(first, list) and bool(first == second or is_close(first, second))
+
+
+class Case:
+    """A query, and how it is asked. `token` is that of the user with row filters, if it is that user who asks."""
+
+    def __init__(self, checker: Checker, draw: random.Random, query: Generator, token: str | None) -> None:
+        self.checker, self.query, self.token = checker, query, token
+        self.sql = query.text.replace("?", "")
+        self.options: dict[str, Any] = {"cache": draw.random() < 0.8}
+        if draw.random() < 0.3:
+            self.sql = PARAMETER.sub("?", query.text)
+            self.options["parameters"] = [json.loads(it.replace("'", '"')) for it in PARAMETER.findall(query.text)]
+
+    def ask(self, **options: object) -> Answer:
+        reply = self.checker.cluster.ask(self.sql, token=self.token, **self.options, **options)
+        return sorted(map(comparable, reply["rows"])) if "rows" in reply else f"{reply['code']}: {reply['message']}"
+
+    def expected(self) -> Answer:
+        # DuckDB compares JSON by its text.
+        sql = re.sub(r"\b(\w+\.j)\b", r"replace(\1, '1.0', '1')", self.query.text.replace("?", ""))
+        sql = re.sub(r"\bt\d+\b", r"filtered_\g<0>", sql) if self.token else sql
+        try:
+            return sorted(map(comparable, self.checker.oracle.execute(sql).fetchall()))
+        except duckdb.Error as error:
+            return str(error)
+
+    def judge(self) -> None:
+        given, plain, expected = self.ask(), self.ask(join_rewrites=False), self.expected()
+        others = [it for it in (plain, expected) if isinstance(it, list)]
+        if isinstance(given, list):
+            outcome = "right" if all(is_same(given, it) for it in others) else "wrong"
+            if isinstance(expected, str) and outcome == "right":
+                outcome = "DuckDB cannot answer"
+        elif isinstance(plain, list):
+            outcome = "failed"
+        elif given.startswith("invalid_query") and self.query.may_fail:
+            outcome = "fails in both plans"
+        elif given.startswith("rows_gone") and self.query.is_summarised:
+            outcome = "needs raw rows"
+        else:
+            outcome = "refused" if REFUSALS.search(given) else "failed"
+        self.record(outcome, given=given, without_rewrites=plain, duckdb=expected)
+
+    def record(self, outcome: str, **answers: object) -> None:
+        checker = self.checker
+        checker.outcomes[outcome] += 1
+        if outcome in ("wrong", "failed"):
+            print(f"{outcome}{', under row filters' * bool(self.token)}: {self.sql}\n  {self.options}")
+            print("".join(f"  {name}: {str(it)[:400]}\n" for name, it in answers.items()), end="", flush=True)
+        elif outcome == "right":
+            checker.note_mechanisms(self.sql, self.options | {"token": self.token})
+
+
+def judge_during(change: Callable[[], None], cases: list[Case]) -> None:
+    """Each answer must be that from before the change or from after it, and none may go back."""
+    before = {case: case.expected() for case in cases if not case.query.may_fail}
+    answers: dict[Case, list[Answer]] = {case: [] for case in before if is_same(case.ask(join_rewrites=False), before[case])}
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        changing, is_last = pool.submit(change), False
+        while not is_last:
+            is_last = changing.done()
+            for case, given in answers.items():
+                given.append(case.ask())
+            time.sleep(0.01)
+        changing.result()
+    for case, given in answers.items():
+        after = case.expected()
+        first_new = next((place for place, it in enumerate(given) if not is_same(it, before[case])), -1)
+        wrong = [it for it in given[first_new:] if not is_same(it, after)]
+        case.record("wrong" if wrong else "right during a change", given=wrong, before=before[case], after=after)
+
+
+def make_table(checker: Checker, draw: random.Random, rows: int, null_share: float, **settings: object) -> Table:
+    """Half of its rows are from before its column `w` was widened."""
+    table: Table = checker.table(COLUMNS, **settings)
+    if rows:
+        table.load(events(draw, range(rows // 2), null_share))
+    table.widen("w", "double")
+    if rows:
+        table.load(events(draw, range(rows // 2, rows), null_share))
+    return table
+
+
+def make_user(checker: Checker, draw: random.Random, tables: list[Table]) -> str:
+    """Returns the token of a user who has a row filter on every other table."""
+    token: str = checker.cluster.run("user", "create", "tenant").split()[-1]
+    for place, table in enumerate(tables, draw.randrange(2)):
+        condition = draw.choice(ROW_FILTERS) if place % 2 else None
+        checker.cluster.run("user", "grant", "tenant", table.name, "read", *(["--where", condition] if condition else []))
+        checker.oracle.execute(f"CREATE VIEW filtered_{table.name} AS FROM {table.name} WHERE {condition or 'TRUE'}")
+    return token
+
+
+def check(checker: Checker, draw: random.Random, count: int) -> None:
+    rolled_up = make_table(checker, draw, FACT_ROWS, 0.1, summaries=[SUMMARY], keep={"raw": "30d"})
+    facts = make_table(checker, draw, FACT_ROWS, 0.1, summaries=[SUMMARY], sort_by=[draw.choice("ks")], indexes=["txt"])
+    dimensions = [make_table(checker, draw, *shape) for shape in DIMENSIONS]
+    large = [make_table(checker, draw, LARGE_ROWS, 0.1) for _ in range(2)]
+    token = make_user(checker, draw, [rolled_up, facts, *dimensions, *large])
+    wait_until("days are rolled up", lambda: "rows" not in checker.cluster.ask(f"SELECT id FROM {rolled_up.name}"))
+    facts.settle()
+    checker.mechanisms |= REWRITES
+
+    def case(table: Table, others: list[Table], kind: str) -> Case:
+        query = Generator(draw, table.name, [it.name for it in others], kind)
+        return Case(checker, draw, query, token if draw.random() < 0.25 else None)
+
+    # The facts are the larger side, although none of their raw rows are left.
+    sql = f"SELECT d.s, SUM(f.n) FROM {dimensions[0].name} d JOIN {rolled_up.name} f ON f.k = d.k GROUP BY 1"
+    checker.compare("rolled-up days", [Query(sql, sql)])
+
+    small = [(facts, dimensions, "any")] * 6 + [(dimensions[0], dimensions, "any")] * 2
+    small += [(facts, dimensions, "summarised"), (rolled_up, dimensions, "summarised")]
+    for number in range(1, count + 1):
+        case(*((large[0], [*large, facts], "large") if draw.random() < LARGE_SHARE else draw.choice(small))).judge()
+        if number % QUERIES_PER_CHANGE == 0:
+            changed, first_id = draw.choice([dimensions[0], *dimensions[-2:]]), FACT_ROWS + number
+            rows, more = events(draw, range(draw.randint(3, 18)), 0.2), events(draw, range(first_id, first_id + 40), 0.1)
+            for change in (
+                functools.partial(changed.replace, START, START + datetime.timedelta(days=DAYS), rows),
+                functools.partial(changed.stream, more[:2]),
+                functools.partial(facts.stream, more),
+            ):
+                judge_during(change, [case(facts, [changed], draw.choice(["any", "summarised"])) for _ in range(PANELS)])
+    unused = [it for it in REWRITES.values() if not checker.used[it]]
+    assert count < 100 or not unused, f"no query used {unused}"
