@@ -8,6 +8,10 @@ the cast's usual error, and never a wrong answer.
 **Cause.** Only a subquery's uppermost aggregate or window is computed for each outer row. Inside another correlated subquery none is, since its rows
 cannot be numbered.
 
+**What no longer fails.** After a failure, the outer keys [filter the subquery's scan](../joins.md#keys-as-a-filter), ahead of the cast. That made the
+first script pass, but it is no fix. The keys come from the outer *scan*, so the cast still fails if that has over 65,536 rows, if a join drops the outer row later, if the
+outer rows are `VALUES`, or if the tie is not `=`.
+
 **Why it stays.** It was not tried. Each level would have to be kept apart, with the conditions between the levels. `TRY_CAST` gives the answer.
 
 **Test.** The script, which is expected to fail.

@@ -3,11 +3,18 @@
 
 Promise: docs/reference/sql.md, "a condition guards those after it". It advises TRY_CAST here.
 Cause: crates/sql/src/optimizer/detach.rs computes only a subquery's uppermost aggregate or window for each outer row.
+A key filter hides that if the outer rows are few, and come straight from a scan.
 Right: the answer of TRY_CAST.
 """
 from _sql import *
 
-QUERY = "SELECT k, (SELECT MAX(r) FROM (SELECT RANK() OVER (ORDER BY v) AS r FROM u WHERE j = k AND CAST(v AS BIGINT) > 5) w) FROM t"
+TWO_LEVELS = "SELECT DISTINCT k, (SELECT MAX(r) FROM (SELECT RANK() OVER (ORDER BY v) AS r FROM u WHERE j = k AND CAST(v AS BIGINT) > 5) w)"
+QUERIES = [
+    f"{TWO_LEVELS} FROM many",
+    f"{TWO_LEVELS} FROM (VALUES ('n')) t(k)",
+    f"{TWO_LEVELS} FROM (SELECT j AS k FROM u) o WHERE k NOT IN (SELECT j FROM u WHERE v = 'z')",
+    "SELECT k, 1 FROM t WHERE EXISTS (SELECT 1 FROM u a WHERE a.j = k AND (SELECT SUM(CAST(v AS BIGINT)) FROM u WHERE u.j = a.j) > 0)",
+]
 
 
 def main():
@@ -16,8 +23,12 @@ def main():
         c.create("u", {"j": "string", "v": "string"})
         c.load("t", [{"__time": START, "k": "n"}])
         c.load("u", [{"__time": START, "j": "n", "v": "6"}, {"__time": START, "j": "m", "v": "z"}])
-        control(c, QUERY.replace("CAST", "TRY_CAST"), [["n", 1]])
-        right(c, QUERY, [["n", 1]])
+        c.create("many", {"k": "string"})
+        c.load("many", [{"__time": START, "k": "n"}] * 70_000)
+        control(c, f"{TWO_LEVELS} FROM t", [["n", 1]])
+        for query in QUERIES:
+            control(c, query.replace("CAST", "TRY_CAST"), [["n", 1]])
+            right(c, query, [["n", 1]])
 
 
 run(main)
