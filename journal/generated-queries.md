@@ -50,3 +50,27 @@ differs is shrunk before it is shown. DuckDB is asked with its optimizer off, an
 
 Of the 3,000 queries of seed 1, 665e1bf answers 52 wrongly and fails or refuses 764 in other ways. With [the planner's own rules](bugs/sql_correlated_aggregates.md) none is wrong, and 3 are refused.
 The family also found three mistakes in those rules while they were written. 20,000 queries were run on a build whose operators pass on two rows at a time, to reach the borders of batches.
+
+## Dates, times, zones and JSON
+
+The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, so a million take five hours of one core. They have not been run.
+
+| Code | Queries | Wrong or failed |
+|---|---|---|
+| 0cc2578, by today's meanings | 1,500 | 487 |
+| The first version with real types | 12,000 | 510, of which 421 by a wrong guess about dates in JSON |
+| 7feb1cb, seeds 21 to 26 | 30,000 | 5, all `TIME_SHIFT` of a date by `P1DT1H` |
+| 7feb1cb, seeds 1 and 201 to 206 | 147,000 | 17, all `TIMESTAMPDIFF(DAY, ...)` |
+| 7feb1cb, seeds 301 to 308 with `--queries 10500`, stopped early | 73,000 | 1 |
+
+**Fixed:** a date plus days and hours was an hour late if the date had no midnight.
+
+**Open:** where midnight comes twice, a string with an offset that names the second one equals the date. In `Atlantic/Azores`, with `d` being 2024-10-27,
+`d = s` holds for `2024-10-27 01:00:00Z`, and so does `d < CAST(s AS TIMESTAMP)`.
+
+**The oracle was changed to follow Baton** in these, between the runs, so it is no independent witness of them:
+
+- JSON holds a date as milliseconds. `INTERSECT` and `EXCEPT` keep the left side's type. `VALUES` that mix dates and strings are refused, and no longer drawn.
+- A date that is moved by whole days goes on counting in days, and in a `RANGE` over it 24 hours are a day.
+- `TIME_SHIFT` of a date by days and hours starts from the time at which the date starts.
+- `TIMESTAMPDIFF` counts days on the wall clock, and takes the start of a day for its midnight even if the clocks skipped that.

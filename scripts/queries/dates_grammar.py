@@ -27,6 +27,9 @@ CREATE MACRO months_between(t, u, z) AS list_transform([[t, u]], lambda ends:
     list_transform([date_diff('month', wall(ends[1], z)::DATE, wall(ends[2], z)::DATE)], lambda k:
         k - IF(sign(epoch_ms(moved(ends[1], [1, 0, 0], k, z)) - epoch_ms(ends[2])) = sign(k), sign(k), 0))[1])[1];
 CREATE MACRO whole_days(unit, t, z) AS instant(date_trunc(unit, wall(t, z)), z);
+-- The start of a day counts as its midnight, even if the clocks skipped that.
+CREATE MACRO clock(t, z) AS list_transform([t], lambda u:
+    epoch_ms(IF(whole_days('day', u, z) = u, wall(u, z)::DATE, wall(u, z))))[1];
 CREATE MACRO day_ceiling(t, z) AS list_transform([t], lambda u:
     IF(whole_days('day', u, z) = u, u, instant(wall(u, z)::DATE + 1, z)))[1];
 CREATE MACRO whole_hour(t, z) AS list_transform([t], lambda h: list_transform([date_trunc('hour', wall(h, z))], lambda top:
@@ -224,7 +227,7 @@ GRAMMAR = {
         ("TIMESTAMPDIFF(HOUR, <moment>, <moment>)", "((epoch_ms({1}) - epoch_ms({0})) / 3600000)"),
         ("TIMESTAMPDIFF(DAY, <date>, <date>)", "({1} - {0})"),
         ("TIMESTAMPDIFF(DAY, <date>, DATE_TRUNC('day', <time>))", "(wall({1}, $ZONE)::DATE - {0})"),
-        ("TIMESTAMPDIFF(DAY, <time>, <moment>)", "((epoch_ms(wall({1}, $ZONE)) - epoch_ms(wall({0}, $ZONE))) / 86400000)"),
+        ("TIMESTAMPDIFF(DAY, <time>, <moment>)", "((clock({1}, $ZONE) - clock({0}, $ZONE)) / 86400000)"),
         ("TIMESTAMPDIFF(MONTH, <time>, <moment>)", "months_between({0}, {1}, $ZONE)"),
         ("TIMESTAMPDIFF(WEEK, <date>, <date>)", "(({1} - {0}) / 7)"),
     ],
