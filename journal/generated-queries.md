@@ -65,8 +65,8 @@ The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, s
 
 **Fixed:** a date plus days and hours was an hour late if the date had no midnight.
 
-**Open:** where midnight comes twice, a string with an offset that names the second one equals the date. In `Atlantic/Azores`, with `d` being 2024-10-27,
-`d = s` holds for `2024-10-27 01:00:00Z`, and so does `d < CAST(s AS TIMESTAMP)`.
+**The last difference:** where midnight comes twice, a string with an offset that names the second one equalled the date. In `Atlantic/Azores`, with `d` being 2024-10-27,
+`d = s` held for `2024-10-27 01:00:00Z`, and so did `d < CAST(s AS TIMESTAMP)`. Such a string now comes just after the date.
 
 **The oracle was changed to follow Baton** in these, between the runs, so it is no independent witness of them:
 

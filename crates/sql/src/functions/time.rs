@@ -32,7 +32,7 @@ pub const CALENDAR_DAY: &str = "calendar_day";
 pub const WRITTEN_DAY: &str = "written_day";
 /// Does so only for the text of a midnight.
 pub const WRITTEN_MIDNIGHT: &str = "written_midnight";
-/// See [`calendar::wall_time`].
+/// [`calendar::wall_time`] for a comparison with dates, of which only the start of a day may equal one.
 pub const WALL_TIME: &str = "wall_time";
 /// Like [`WALL_TIME`], but it refuses a time that the clocks have shown before, and so keeps the order of times.
 pub const WALL_ORDER: &str = "wall_order";
@@ -97,7 +97,7 @@ pub const FUNCTIONS: &[Definition] = &[
     define("calendar_bucket", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
         Ok(Value::Long(stride_grain(c, TIME_BUCKET_ORIGIN, c.query_zone())?.floor(c.time(1)?)))
     }),
-    define(WALL_TIME, &[Timestamp], 1..=1, Timestamp, |c| wall_time(c, 0).map(Value::Long)),
+    define(WALL_TIME, &[Timestamp], 1..=1, Timestamp, beside_dates),
     define(WALL_ORDER, &[Timestamp], 1..=1, Timestamp, wall_order),
     define(ZONED_TIME, &[Timestamp], 1..=1, Timestamp, zoned_time),
     define(CALENDAR_DAY, &[Timestamp], 1..=1, Timestamp, calendar_day),
@@ -149,6 +149,12 @@ pub const FUNCTIONS: &[Definition] = &[
 
 fn wall_time(call: &Call, place: usize) -> Result<Millis> {
     Ok(calendar::wall_time(call.time(place)?, call.query_zone()))
+}
+
+fn beside_dates(call: &Call) -> Result<Value> {
+    let (wall, zone) = (wall_time(call, 0)?, call.query_zone().unwrap_or_default());
+    let is_second_midnight = wall % DAY == 0 && zone.instant(wall) < call.time(0)?;
+    Ok(Value::Long(wall + i64::from(is_second_midnight)))
 }
 
 fn wall_order(call: &Call) -> Result<Value> {
