@@ -15,6 +15,13 @@ QUERY = """SELECT COUNT(*) FROM (SELECT v, COUNT(*) AS n FROM t GROUP BY v)
            WHERE REGEXP_REPLACE(CAST(v + n AS VARCHAR), '(.)(.)', '$2$1') <> 'x'"""
 
 
+def is_scanning(name_file):
+    try:
+        return open(name_file).read().startswith("scan")
+    except (FileNotFoundError, ProcessLookupError):  # A thread of another kind has just ended.
+        return False
+
+
 def main():
     never = "1000000000"
     flags = ["--servers", "3", "--compaction", "false", "--summary-rows", never, "--sample-rows", never, "--tuning-rows", never]
@@ -26,7 +33,7 @@ def main():
         servers = c.role("server")
         asked = pool.submit(c.sql, QUERY, timeout_ms=60_000)
         merging = need(until(lambda: next((it for it in servers if "reducing" in open(it["log"]).read()), None), pause=0.01), "no server merges")
-        threads = [int(path.split("/")[4]) for path in glob.glob(f"/proc/{merging['pid']}/task/*/comm") if open(path).read().startswith("scan")]
+        threads = [int(path.split("/")[4]) for path in glob.glob(f"/proc/{merging['pid']}/task/*/comm") if is_scanning(path)]
         ptrace = ctypes.CDLL(None).ptrace
         need(threads and all(ptrace(request, thread, 0, 0) == 0 for thread in threads for request in [PTRACE_SEIZE, PTRACE_INTERRUPT]), "cannot stop threads")
         code, reply = asked.result()
