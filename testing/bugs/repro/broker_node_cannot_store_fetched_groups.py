@@ -15,7 +15,7 @@ ROWS = 300_000
 def main():
     # At some of the sizes below, half of the groups fit in this memory, and three quarters do not.
     with Cluster("--threads", "2", "--memory", "1GiB", "--scan-memory", "8MiB", "--node-memory", "1MiB") as cluster:
-        cluster.create("t", {"n": "long"}, replicas=1, tuning="off")
+        cluster.create("t", {"__time": {"type": "timestamp", "format": "epoch_ms"}, "n": "long"}, replicas=1, tuning="off")
         cluster.cli("load", "t", cluster.file("rows.csv", "__time,n\n" + "".join(f"{n % 8 * 40 * DAY + n},{n}\n" for n in range(ROWS))))
         need(until(lambda: cluster.call("/v1/status")[1]["settled"], 60), "the cluster does not come to rest")
 
