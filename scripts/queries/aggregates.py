@@ -18,6 +18,7 @@ COLUMNS = {"id": "long", "country": "string", "device": "string", "status": "lon
 COLUMNS |= {"user_id": "long", "path": "string", "cost": "long", "price": "double", "token": "string"}
 SUMMARIES = [
     {"by": ["country", "device"], "aggregates": ["SUM(cost)", "SUM(price)", "MIN(price)", "MAX(cost)", "COUNT(path)"]},
+    {"by": ["country"], "aggregates": ["STDDEV(cost)", "VAR_POP(price)", "CORR(cost, price)", "LATEST(path)"]},
     {"by": ["status >= 500", "won"], "aggregates": ["SUM(cost * 2)", "COUNT(*) FILTER (WHERE cost > 20)", "SUM(cost)"]},
     {"by": ["status", "country"], "aggregates": ["SUM(cost)", "MAX(price)", "MAX(__time)"], "where": "device = 'phone'"},
     {"aggregates": ["SUM(cost)", "SUM(price)", "MIN(cost)", "MIN(__time)"]},
@@ -160,9 +161,19 @@ GRAMMAR = {
         "COUNT(DISTINCT user_id) FILTER (WHERE <condition>)",
         "SUM(cost) - COUNT(*)",
     ],
-    "summarised aggregate": [*["<summarised total>"] * 6, "AVG(cost)", "AVG(price)", "MAX(__time)", "MIN(__time)"],
+    "summarised aggregate": [*["<summarised total>"] * 6, "AVG(cost)", "AVG(price)", "MAX(__time)", "MIN(__time)",
+        "STDDEV_POP(cost)", "VARIANCE(price)", ("CORR(cost, price) + 2", "NULLIF(CORR(cost, price), 'NaN') + 2"), ("LATEST(path)", "FIRST(path ORDER BY __time DESC, path DESC NULLS LAST)"),
+        ("LATEST(status)", "FIRST(status ORDER BY __time DESC, status DESC NULLS LAST)")],
+    # A covariance that is all but zero has no digits to compare, so it is moved away from there.
+    "statistic": ["STDDEV(<number>)", "VAR_POP(<number>) FILTER (WHERE <condition>)", ("VARIANCE(price + 1e15)", "VARIANCE(price)"),
+        "ABS(COVAR_POP(price, status)) + 1", "ABS(COVAR_SAMP(cost, price)) + 1000"],
+    "picked": [
+        ("EARLIEST(<string>)", "FIRST({0} ORDER BY __time, {0} NULLS LAST)"),
+        ("LATEST(<number>) IGNORE NULLS", "FIRST({0} ORDER BY __time DESC, {0} DESC) FILTER (WHERE {0} IS NOT NULL)"),
+        ("LATEST_BY(<string>, cost)", "FIRST({0} ORDER BY cost DESC, {0} DESC NULLS LAST) FILTER (WHERE cost IS NOT NULL)"),
+    ],
     "aggregate": [*["<total>"] * 8, "AVG(<number>)", "MIN(<string>)", "MAX(<string>)", "BOOL_OR(<condition>)", "BOOL_AND(won)", "SUM(DISTINCT status)", "BIT_OR(status)",
-        ("LATEST_BY(<long>, MILLIS_TO_TIMESTAMP(id))", "arg_max_null({0}, id)"), "MEDIAN(<double>)", "COUNT(DISTINCT <bucket>)"],
+        ("LATEST_BY(<long>, MILLIS_TO_TIMESTAMP(id))", "arg_max_null({0}, id)"), "MEDIAN(<double>)", "COUNT(DISTINCT <bucket>)", *["<statistic>", "<picked>"] * 2],
     "direction": ["DESC", "DESC", "ASC", "DESC NULLS FIRST", "ASC NULLS LAST"],
     "limit": ["LIMIT 1", "LIMIT 10", "LIMIT 100", "LIMIT 10 OFFSET 25"],
     "summarised filter": ["TRUE", "<summarised condition>", "<summarised condition>"],

@@ -155,7 +155,7 @@ fn shape_hash(table: TableId, scan: &Scan) -> u64 {
     }
     for aggregate in aggregates {
         discriminant(&aggregate.function).hash(&mut hasher);
-        if let Some(argument) = aggregate.function.argument() {
+        for argument in aggregate.function.arguments() {
             argument.for_each_input(&mut |input| add_input(&mut hasher, input));
         }
         aggregate.filter.for_each_input(&mut |input| add_input(&mut hasher, input));

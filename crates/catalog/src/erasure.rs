@@ -258,7 +258,7 @@ fn lists_value_of(summary: &Summary, filter: &Filter) -> bool {
         lists_in(condition).into_iter().any(has_erased)
     };
     let mut lists = lists_erased(&summary.filter) || summary.aggregates().iter().any(|it| lists_erased(&it.filter));
-    for value in summary.keys().iter().chain(summary.aggregates().iter().filter_map(|it| it.function.argument())) {
+    for value in summary.keys().iter().chain(summary.aggregates().iter().flat_map(|it| it.function.arguments())) {
         value.walk(&mut |part| {
             lists |= matches!(part, Expr::Case(arms, _) if arms.iter().any(|arm| lists_erased(&arm.0)))
         });

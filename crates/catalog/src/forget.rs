@@ -143,7 +143,7 @@ fn can_forget(summary: &Summary, filter: &Filter, columns: &[String]) -> bool {
     let aggregate_can = |Aggregate { function, filter: own_filter }: &Aggregate| {
         let is_listed = |value: &Expr| value.as_column().is_some_and(|it| Some(&*it.name) == listed_column(filter));
         let is_sketch_of_listed = matches!(function, Function::ApproxDistinct(value) if is_listed(value));
-        !reads_any(own_filter, columns) && (is_sketch_of_listed || !function.argument().is_some_and(depends_on_them))
+        !reads_any(own_filter, columns) && (is_sketch_of_listed || !function.arguments().iter().any(depends_on_them))
     };
     !reads_any(&summary.filter, columns)
         && summary.keys().iter().all(key_can)
@@ -172,8 +172,12 @@ impl Closing {
         let Output::Groups { aggregates, .. } = &scan.output else { return false };
         // A summary with any other aggregate of the column is dropped wherever the column is forgotten.
         let has_only_sketch = |of: &Expr| {
-            let mut functions =
-                summary.aggregates().iter().map(|it| &it.function).filter(|it| it.argument() == Some(of)).peekable();
+            let mut functions = summary
+                .aggregates()
+                .iter()
+                .map(|it| &it.function)
+                .filter(|it| matches!(it.arguments(), [only] if only == of))
+                .peekable();
             functions.peek().is_some() && functions.all(|it| matches!(it, Function::ApproxDistinct(_)))
         };
         aggregates.iter().any(|it| match &it.function {

@@ -32,4 +32,4 @@ pub use frame::run_stage;
 pub use partial::{Partial, Reserve};
 pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};
 pub use select::{Input, fold_case, visible_rows};
-pub use sketch::Quantiles;
+pub use sketch::{Moments, Quantiles};

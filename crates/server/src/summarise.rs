@@ -207,7 +207,12 @@ fn buckets(spans: &Intervals, level: Level) -> i64 {
 }
 
 fn group_bytes_bound(definition: &Summary) -> usize {
-    GROUP_BYTES + AGGREGATE_BYTES * definition.aggregates().len()
+    let bytes = |it: &Aggregate| match it.function {
+        Function::Moments(..) | Function::Earliest(_) | Function::Latest(_) => 4 * AGGREGATE_BYTES,
+        Function::Comoments(..) => 9 * AGGREGATE_BYTES,
+        _ => AGGREGATE_BYTES,
+    };
+    GROUP_BYTES + definition.aggregates().iter().map(bytes).sum::<usize>()
 }
 
 fn worthwhile_bytes(definition: &Summary, groups: usize) -> u64 {

@@ -3,13 +3,14 @@
 
 use crate::{
     functions::{
-        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moving, quantile,
+        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moments, moving, quantile,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     pitfalls,
     pushdown::project_as,
     typing::{Calendar, Type, casts::CastKind, comparisons, copies, decimals, frames, intervals, map_keeping_names},
 };
+use baton_types::scan::Statistic;
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef},
     common::{
@@ -22,7 +23,7 @@ use datafusion::{
         AggregateUDF, BinaryExpr, Case, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union,
         WindowFrameBound::{Following, Preceding},
         WindowFrameUnits, WindowFunctionDefinition, cast,
-        expr::{WindowFunction, WindowFunctionParams},
+        expr::{AggregateFunctionParams, WindowFunction, WindowFunctionParams},
         expr_rewriter::NamePreserver,
         lit,
         utils::merge_schema,
@@ -240,7 +241,7 @@ fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
 }
 
 /// Corrects the aggregates and windows that were not pushed down. Longs are summed in 128 bits, distinct values are
-/// counted exactly, quantiles are sketched as in a scan, `STRING_AGG(DISTINCT ...)` sorts its strings, and windows are fixed by [`fix_window`].
+/// counted exactly, quantiles, moments and ties are as in a scan, `STRING_AGG(DISTINCT ...)` sorts its strings, and windows are fixed by [`fix_window`].
 pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
@@ -252,6 +253,15 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
                 let changed = match &mut expr {
                     Expr::AggregateFunction(it) if it.func.name() == quantile::NAME => {
                         it.func = quantile::sketched(&it.params.args, &std::mem::take(&mut it.params.order_by))?;
+                        true
+                    }
+                    Expr::AggregateFunction(it) if it.func.name() == "first_value" => break_ties(&mut it.params),
+                    Expr::AggregateFunction(it)
+                        if !it.params.distinct
+                            && it.params.args.iter().all(|it| is_double(it, &input))
+                            && let Some(statistic) = Statistic::named(it.func.name(), it.params.args.len()) =>
+                    {
+                        it.func = moments::aggregate(statistic, it.params.args.len());
                         true
                     }
                     Expr::AggregateFunction(it) => {
@@ -328,6 +338,16 @@ fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mu
         return false;
     }
     true
+}
+
+/// Makes `first_value` pick the same one of rows that tie as a scan does. Returns whether it changed anything.
+fn break_ties(call: &mut AggregateFunctionParams) -> bool {
+    let ([value], [order]) = (&call.args[..], &call.order_by[..]) else { return false };
+    let may_differ = value.any_column_refs() && *value != order.expr;
+    if may_differ {
+        call.order_by.push(value.clone().sort(order.asc, false));
+    }
+    may_differ
 }
 
 /// Widens the integer bounds of a `RANGE` frame, and replaces an aggregate that would be wrong over a moving frame.

@@ -67,6 +67,15 @@ fn is_sketch(aggregate: &&Aggregate) -> bool {
     )
 }
 
+/// How much more a summary keeps of an aggregate in each cell than its final value, which is what is measured.
+fn state_bytes(aggregate: &Aggregate) -> f64 {
+    match aggregate.function {
+        Function::Moments(..) | Function::Earliest(_) | Function::Latest(_) => 12.0,
+        Function::Comoments(..) => 40.0,
+        _ => 0.0,
+    }
+}
+
 /// How many plain values a scan computes for each row, and how many sketches or sets it feeds.
 fn outputs(scan: &Scan) -> (f64, f64) {
     match &scan.output {
@@ -224,6 +233,7 @@ impl Levels {
             Summary::groups(summary.filter.clone(), summary.keys().to_vec(), plain.into_iter().cloned());
         let measured = statistics.bytes_per_cell(without_sketches);
         let fixed = measured.map_or(assumed, |bytes| bytes * MEASURED_CELL_FACTOR + MEASURED_CELL_EXTRA_BYTES);
+        let fixed = fixed + summary.aggregates().iter().map(state_bytes).sum::<f64>();
         let sketches = sketches.len() as f64;
         let per_row = |level: &KeptLevel| {
             let sketch = SKETCH_BYTES + (self.rows_per_cell(level) * SKETCH_ENTRY_BYTES).min(MAX_SKETCH_BYTES);

@@ -3,10 +3,12 @@
 //! Whoever builds a scan has resolved its types: both sides of a comparison or of arithmetic have the same type, with
 //! timestamps counting as longs. A column that a file lacks reads as null.
 
+mod function;
 mod implies;
 mod text;
 mod zone_rules;
 
+pub use function::{Function, Precision, Statistic};
 pub use text::Sql;
 
 use crate::{Column, ColumnType, Grain, Value, Zone, ZoneRules};
@@ -133,34 +135,6 @@ pub struct Order {
 pub struct Aggregate {
     pub function: Function,
     pub filter: Filter,
-}
-
-/// An aggregate function. All of them skip nulls. Over no values the counts give 0 and the others null.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Function {
-    /// `COUNT(*)`.
-    Rows,
-    Count(Expr),
-    /// Longs are summed in 128 bits; a total outside 64 bits is an error.
-    Sum(Expr),
-    /// The result is a double. Longs are summed exactly first, and never overflow.
-    Avg(Expr),
-    Min(Expr),
-    Max(Expr),
-    CountDistinct(Expr),
-    ApproxDistinct(Expr),
-    /// The result is a double. The fraction is in millionths.
-    ApproxQuantile(Expr, u32, #[serde(with = "crate::format::Since0_3_1")] Precision),
-}
-
-/// How much a sketch of quantiles may keep of its values.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Precision {
-    /// 7 significant bits. Releases before 0.3.1 stored no other sketch.
-    #[default]
-    Coarse,
-    /// As many bits as it has room for, and the least and the greatest value.
-    Fine,
 }
 
 /// A scalar expression, which has one value for each row.
@@ -434,6 +408,11 @@ impl Expr {
         }
     }
 
+    /// Whether it is the column `__time`, which is never null.
+    pub fn is_time(&self) -> bool {
+        self.as_column().is_some_and(|column| column.name == crate::TIME)
+    }
+
     pub fn as_column(&self) -> Option<&Column> {
         if let Self::Column(column) = self { Some(column) } else { None }
     }
@@ -533,46 +512,6 @@ impl Expr {
     }
 }
 
-impl Function {
-    pub fn argument(&self) -> Option<&Expr> {
-        use Function::*;
-        match self {
-            Rows => None,
-            Count(it) | Sum(it) | Avg(it) | Min(it) | Max(it) | CountDistinct(it) | ApproxDistinct(it) => Some(it),
-            ApproxQuantile(it, ..) => Some(it),
-        }
-    }
-
-    pub fn argument_mut(&mut self) -> Option<&mut Expr> {
-        use Function::*;
-        match self {
-            Rows => None,
-            Count(it) | Sum(it) | Avg(it) | Min(it) | Max(it) | CountDistinct(it) | ApproxDistinct(it) => Some(it),
-            ApproxQuantile(it, ..) => Some(it),
-        }
-    }
-
-    /// Whether rows can be taken out of the function's state again. For a minimum or a maximum, that holds for all rows
-    /// but those with the extreme value. Taking a large value out of a sum of doubles would leave only its rounding
-    /// error.
-    pub fn is_subtractable(&self) -> bool {
-        match self {
-            Self::Rows | Self::Count(_) | Self::Sum(Expr::ToDouble(_)) | Self::Avg(Expr::ToDouble(_)) => true,
-            Self::Sum(value) | Self::Avg(value) => value.kind() != ColumnType::Double,
-            Self::Min(value) | Self::Max(value) => value.kind() != ColumnType::String,
-            Self::CountDistinct(_) | Self::ApproxDistinct(_) | Self::ApproxQuantile(..) => false,
-        }
-    }
-
-    pub fn kind(&self) -> ColumnType {
-        match self {
-            Self::Rows | Self::Count(_) | Self::CountDistinct(_) | Self::ApproxDistinct(_) => ColumnType::Long,
-            Self::Avg(_) | Self::ApproxQuantile(..) => ColumnType::Double,
-            Self::Sum(value) | Self::Min(value) | Self::Max(value) => value.kind(),
-        }
-    }
-}
-
 impl Output {
     /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
     pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
@@ -582,7 +521,7 @@ impl Output {
         };
         values.iter().for_each(|value| value.for_each_input(visit));
         for Aggregate { function, filter } in aggregates {
-            function.argument().into_iter().for_each(|value| value.for_each_input(visit));
+            function.arguments().iter().for_each(|value| value.for_each_input(visit));
             filter.for_each_input(visit);
         }
     }
@@ -620,7 +559,7 @@ impl Scan {
         match &self.output {
             Output::Rows(values) => values.iter().for_each(|value| value.walk(visit)),
             Output::Groups { keys, aggregates } => {
-                let arguments = aggregates.iter().filter_map(|it| it.function.argument());
+                let arguments = aggregates.iter().flat_map(|it| it.function.arguments());
                 keys.iter().chain(arguments).for_each(|value| value.walk(visit));
                 aggregates.iter().for_each(|it| it.filter.walk(visit));
             }
@@ -636,7 +575,7 @@ impl Scan {
                 let mut aggregates = aggregates.clone();
                 for aggregate in &mut aggregates {
                     aggregate.filter = filter(&aggregate.filter)?;
-                    if let Some(argument) = aggregate.function.argument_mut() {
+                    for argument in aggregate.function.arguments_mut() {
                         *argument = expr(argument)?;
                     }
                 }

@@ -54,7 +54,7 @@ def main():
             [plain] = c.rows(f"SELECT {quantiles} FROM t")
             promised([plain[0], plain[-1]] == [min(values), max(values)], f"the quantiles 0 and 1 of {name} are {plain[0]} and {plain[-1]}")
             promised(len(set(values)) > 2048 or set(plain) <= set(values), f"the quantiles {plain} are not all values of {name}")
-            for query in f"SELECT {quantiles} FROM rolled", f"SELECT {quantiles}, STDDEV({name}) FROM t":
+            for query in f"SELECT {quantiles} FROM rolled", f"SELECT {quantiles}, BIT_XOR(TIMESTAMP_TO_MILLIS(__time)) FROM t":
                 promised(c.rows(query)[0][:5] == plain, f"{query} gave {c.rows(query)}, and not {plain}")
 
 

@@ -51,6 +51,8 @@ enum AggregateInput<'a> {
     /// For `COUNT` of a column, which needs only to know which rows are null.
     Presence(&'a Column),
     Values(BoundExpr<'a>),
+    /// For a function of two arguments.
+    Pairs(Box<[BoundExpr<'a>; 2]>),
     /// For a sum of longs that are mostly 0. Only the other values are read.
     Nonzero(&'a Column),
     /// For `MIN` or `MAX` of longs. Only the blocks whose bounds beat the value so far are read.
@@ -165,7 +167,13 @@ impl<'a> Feed<'a> {
             None => None,
         };
         let source = match (operand(function), stored) {
-            (None, _) => AggregateInput::Rows,
+            (None, None) => match function.arguments() {
+                [first, second] => AggregateInput::Pairs(Box::new([
+                    BoundExpr::bind(first, columns)?,
+                    BoundExpr::bind(second, columns)?,
+                ])),
+                _ => AggregateInput::Rows,
+            },
             (_, Some((section, (nulls, state)))) => AggregateInput::Stored {
                 nulls: full_column(section, &nulls)?,
                 needs_state: state.is_some(),
@@ -183,7 +191,13 @@ impl<'a> Feed<'a> {
     /// Adds the most that one row can cost, in the aggregate of `function`.
     pub fn add_cost(&mut self, function: &Function, columns: Columns, cost: &mut RowCost) -> Result<()> {
         cost.add(AGGREGATE_NANOS, AGGREGATE_BYTES);
-        if matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..)) {
+        if matches!(
+            function,
+            Function::CountDistinct(_)
+                | Function::ApproxDistinct(_)
+                | Function::ApproxQuantile(..)
+                | Function::Moments(..)
+        ) {
             cost.add(SKETCH_NANOS, AGGREGATE_BYTES);
         }
         if let Some(filter) = &mut self.filter {
@@ -193,6 +207,14 @@ impl<'a> Feed<'a> {
             (AggregateInput::Values(bound_expr), _) => {
                 bound_expr.add_cost(cost);
                 cost.add_text(bound_expr.longest());
+            }
+            (AggregateInput::Pairs(pair), _) => {
+                for bound_expr in pair.iter_mut() {
+                    bound_expr.add_cost(cost);
+                    cost.add(SKETCH_NANOS, AGGREGATE_BYTES);
+                    // The state may keep a copy.
+                    cost.add_text(2 * bound_expr.longest());
+                }
             }
             (AggregateInput::ExtremeText(codes), _) => {
                 cost.add_value_of(codes.column);
@@ -293,6 +315,11 @@ impl<'a> AggregateInput<'a> {
                 bound_expr.eval(batch, values)?;
                 scratch.present = Some(values.drop_nulls(spare));
                 feed_values(state, rows, scratch);
+            }
+            Self::Pairs(pair) => {
+                pair[0].eval(batch, values)?;
+                pair[1].eval(batch, spare)?;
+                state.add_pairs(targets, [values, spare], rows.weights);
             }
             Self::SameAsPrevious => feed_values(state, rows, scratch),
             Self::Nonzero(column) => {

@@ -6,6 +6,7 @@
 pub(crate) mod ceilings;
 pub(crate) mod dictionary;
 mod keys;
+mod rowwise;
 pub(crate) mod state;
 pub(crate) mod top;
 pub(crate) mod totals;

@@ -3,11 +3,15 @@
 
 use super::{
     dictionary::{Dictionary, Pairs},
+    rowwise::{add_to_moments, add_to_picked, finish_moments, finish_picked},
     totals::{Counts, Sums, Targets, add_doubles, lowest, raise},
 };
 use crate::{
     codec::{Malformed, Reader, Writer},
-    sketch::{Distinct, ExtremeText, Quantiles, Sketch, Sketches, hash_of_entry, hash_text, hash_word, quantile_key},
+    sketch::{
+        Distinct, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, hash_of_entry, hash_text, hash_word,
+        quantile_key,
+    },
     vector::{Cell, Vector, to_double, to_word},
 };
 use baton_segment::{BLOCK, vectorized};
@@ -17,11 +21,17 @@ use baton_types::{
 };
 use std::ops::Add;
 
-/// The values that an aggregate is fed. Sums of longs cast to doubles take the longs, and so stay exact.
+/// The values that an aggregate of one argument is fed. Sums of longs cast to doubles take the longs, and so stay exact.
 pub(crate) fn operand(function: &Function) -> Option<&Expr> {
     match function {
         Function::Sum(Expr::ToDouble(long)) | Function::Avg(Expr::ToDouble(long)) => Some(long),
-        _ => function.argument(),
+        _ => {
+            if let [only] = function.arguments() {
+                Some(only)
+            } else {
+                None
+            }
+        }
     }
 }
 
@@ -55,6 +65,11 @@ enum Accumulator {
         of_doubles: bool,
         precision: Precision,
     },
+    /// With whether each argument is a double.
+    Moments(Sketches<Moments<1>>, [bool; 1]),
+    Comoments(Sketches<Moments<2>>, [bool; 2]),
+    Earliest(Sketches<Picked<false>>),
+    Latest(Sketches<Picked<true>>),
     /// Nothing, since the state at this position serves this aggregate too.
     SameAs(usize),
 }
@@ -67,6 +82,10 @@ macro_rules! match_accumulator {
             Accumulator::GreatestText($sketches) => $then,
             Accumulator::Distinct($sketches) => $then,
             Accumulator::Quantiles { sketches: $sketches, .. } => $then,
+            Accumulator::Moments($sketches, _) => $then,
+            Accumulator::Comoments($sketches, _) => $then,
+            Accumulator::Earliest($sketches) => $then,
+            Accumulator::Latest($sketches) => $then,
             $($arms)*
         }
     };
@@ -165,6 +184,12 @@ impl AggregateState {
             (Function::Max(_), _) => Accumulator::Extreme { words: Vec::new(), flip: 0 },
             (Function::CountDistinct(_), _) => Accumulator::Values(Box::new((Dictionary::new(kind), Pairs::default()))),
             (Function::ApproxDistinct(_), _) => Accumulator::Distinct(Sketches::default()),
+            (Function::Moments(..), _) => Accumulator::Moments(Sketches::default(), [kind == ColumnType::Double]),
+            (Function::Comoments(pair, _), _) => {
+                Accumulator::Comoments(Sketches::default(), pair.each_ref().map(|it| it.kind() == ColumnType::Double))
+            }
+            (Function::Earliest(_), _) => Accumulator::Earliest(Sketches::default()),
+            (Function::Latest(_), _) => Accumulator::Latest(Sketches::default()),
             (&Function::ApproxQuantile(.., precision), _) => Accumulator::Quantiles {
                 sketches: Sketches::default(),
                 of_doubles: kind == ColumnType::Double,
@@ -228,6 +253,20 @@ impl AggregateState {
             Accumulator::Quantiles { sketches, of_doubles: false, precision } => {
                 add_to_quantiles(sketches, targets, (words, |word| word as f64), weights, *precision);
             }
+            Accumulator::Moments(each, of_doubles) => add_to_moments(each, targets, ([values], *of_doubles), weights),
+            Accumulator::Comoments(..) | Accumulator::Earliest(_) | Accumulator::Latest(_) => {
+                unreachable!("it takes pairs")
+            }
+        }
+    }
+
+    /// As [`Self::add`] for a function of two arguments, which may be null. Such a function makes no use of `counted`.
+    pub fn add_pairs(&mut self, targets: Targets, pairs: [&Vector; 2], weights: Option<&[i64]>) {
+        match &mut self.accumulator {
+            Accumulator::Comoments(each, of_doubles) => add_to_moments(each, targets, (pairs, *of_doubles), weights),
+            Accumulator::Earliest(each) => add_to_picked(each, targets, pairs),
+            Accumulator::Latest(each) => add_to_picked(each, targets, pairs),
+            _ => unreachable!("it takes single values"),
         }
     }
 
@@ -276,21 +315,30 @@ impl AggregateState {
 
     /// Merges states that [`Self::stored`] made, none of which is null. The caller updates `counted`.
     pub fn add_stored(&mut self, groups: usize, targets: Targets, stored: &Vector) -> Result<(), Malformed> {
-        let mut outcome = Ok(());
-        match &mut self.accumulator {
-            Accumulator::Distinct(each) => {
-                targets
-                    .for_each(|row, group| outcome = outcome.and(each.merge_stored(group, stored.text(row), |_| ())));
-            }
-            Accumulator::Quantiles { sketches, precision, .. } => {
-                let limit = |sketch: &mut Quantiles| sketch.limit_to(*precision);
-                targets.for_each(|row, group| {
-                    outcome = outcome.and(sketches.merge_stored(group, stored.text(row), limit))
-                });
-            }
-            _ => self.add(groups, targets, stored, None),
+        fn merge<S: Sketch>(
+            each: &mut Sketches<S>,
+            targets: Targets,
+            stored: &Vector,
+            adapt: impl Fn(&mut S),
+        ) -> Result<(), Malformed> {
+            let mut outcome = Ok(());
+            targets.for_each(|row, group| outcome = outcome.and(each.merge_stored(group, stored.text(row), &adapt)));
+            outcome
         }
-        outcome
+        match &mut self.accumulator {
+            Accumulator::Distinct(each) => merge(each, targets, stored, |_| ()),
+            Accumulator::Quantiles { sketches, precision, .. } => {
+                merge(sketches, targets, stored, |it| it.limit_to(*precision))
+            }
+            Accumulator::Moments(each, _) => merge(each, targets, stored, |_| ()),
+            Accumulator::Comoments(each, _) => merge(each, targets, stored, |_| ()),
+            Accumulator::Earliest(each) => merge(each, targets, stored, |_| ()),
+            Accumulator::Latest(each) => merge(each, targets, stored, |_| ()),
+            _ => {
+                self.add(groups, targets, stored, None);
+                Ok(())
+            }
+        }
     }
 
     /// What a summary keeps for these groups: a sketch's bytes, or else the final value.
@@ -306,6 +354,10 @@ impl AggregateState {
         match &self.accumulator {
             Accumulator::Distinct(each) => Ok(encoded(each, groups)),
             Accumulator::Quantiles { sketches, .. } => Ok(encoded(sketches, groups)),
+            Accumulator::Moments(each, _) => Ok(encoded(each, groups)),
+            Accumulator::Comoments(each, _) => Ok(encoded(each, groups)),
+            Accumulator::Earliest(each) => Ok(encoded(each, groups)),
+            Accumulator::Latest(each) => Ok(encoded(each, groups)),
             _ => self.finish(aggregate, rows, groups.iter().copied()),
         }
     }
@@ -329,6 +381,10 @@ impl AggregateState {
             (Accumulator::Quantiles { sketches: mine, .. }, Accumulator::Quantiles { sketches, .. }) => {
                 mine.merge(sketches, targets)
             }
+            (Accumulator::Moments(mine, _), Accumulator::Moments(theirs, _)) => mine.merge(theirs, targets),
+            (Accumulator::Comoments(mine, _), Accumulator::Comoments(theirs, _)) => mine.merge(theirs, targets),
+            (Accumulator::Earliest(mine), Accumulator::Earliest(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::Latest(mine), Accumulator::Latest(theirs)) => mine.merge(theirs, targets),
             (Accumulator::Values(mine), Accumulator::Values(theirs)) => {
                 let mut ids = Vec::new();
                 mine.0.intern(theirs.0.values(), &mut ids);
@@ -406,6 +462,10 @@ impl AggregateState {
                 let estimate = |group| sketches.get(group).estimate(fraction).map(to_word);
                 groups.for_each(|group| out.push(estimate(group).map_or(Cell::Null, Cell::Word)));
             }
+            Accumulator::Moments(each, _) => finish_moments(each, function, groups, &mut out),
+            Accumulator::Comoments(each, _) => finish_moments(each, function, groups, &mut out),
+            Accumulator::Earliest(each) => finish_picked(each, groups, &mut out)?,
+            Accumulator::Latest(each) => finish_picked(each, groups, &mut out)?,
         }
         Ok(out)
     }

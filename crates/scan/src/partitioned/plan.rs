@@ -67,9 +67,11 @@ fn empty_like(aggregates: &[Aggregate]) -> Vec<Aggregate> {
 /// The same function of a null, which reads no column.
 fn of_null(original: &Function) -> Function {
     let mut function = original.clone();
-    let (Some(fed), Some(argument)) = (operand(original), function.argument_mut()) else { return function };
-    let null = Expr::Literal(Value::Null, fed.kind());
-    *argument = if fed.kind() == argument.kind() { null } else { Expr::ToDouble(Box::new(null)) };
+    for argument in function.arguments_mut() {
+        let fed = operand(original).unwrap_or(argument).kind();
+        let null = Expr::Literal(Value::Null, fed);
+        *argument = if fed == argument.kind() { null } else { Expr::ToDouble(Box::new(null)) };
+    }
     function
 }
 

@@ -104,6 +104,8 @@ impl<'a> CostModel<'a> {
         let price = |function: &Function| match function {
             Function::Rows => 0.2 * PER_VALUE,
             Function::CountDistinct(_) | Function::ApproxQuantile(..) => 2.0 * PER_SLOW_VALUE,
+            Function::Moments(..) => 2.0 * PER_VALUE,
+            Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => PER_SLOW_VALUE,
             _ => PER_VALUE,
         };
         let per_row = match &scan.output {
@@ -223,7 +225,7 @@ impl<'a> CostModel<'a> {
             Output::Rows(_) => Default::default(),
         };
         let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_)));
-        keys.iter().chain(sets.filter_map(|it| it.function.argument()))
+        keys.iter().chain(sets.flat_map(|it| it.function.arguments()))
     }
 
     /// A rough bound on the number of groups, from the ranges of the key columns that are already open.

@@ -1,14 +1,19 @@
 //! Aggregates whose state is more than a number. Their bytes are stored in summary files and must never change.
 //!
 //! Each is a function of the values alone, whatever the order in which they were added and merged, so that replicas,
-//! caches and summaries give the very same estimate. The exception is a summary's coarse sketch of [`quantiles`].
+//! caches and summaries give the very same estimate. The exceptions are a summary's coarse sketch of [`quantiles`], and
+//! the last digits of [`moments`].
 
 mod distinct;
 mod extreme;
+mod moments;
+mod picked;
 mod quantiles;
 
 pub(crate) use distinct::{Distinct, hash_of_entry, hash_text, hash_word, sparse_entry};
 pub(crate) use extreme::ExtremeText;
+pub use moments::Moments;
+pub(crate) use picked::Picked;
 pub use quantiles::Quantiles;
 pub(crate) use quantiles::key as quantile_key;
 

@@ -1,11 +1,12 @@
 //! Which scans a summary answers, how it is built, and how its columns are named.
 //!
 //! A summary's section has its keys, `__time`, `COUNT(*)`, and for each column `x` that it aggregates `NULLS(x)`
-//! and whichever of `SUM(x)`, `MIN(x)`, `MAX(x)`, `DISTINCT(x)` and `QUANTILES(x)` it keeps. No table's column has a
-//! bracket in its name. Counting nulls rather than values makes that column a constant, and free, when there are none.
+//! and whichever of `SUM(x)`, `MIN(x)`, `MAX(x)`, `DISTINCT(x)`, `QUANTILES(x)` and `MOMENTS(x)` it keeps. No table's column
+//! has a bracket in its name. Counting nulls rather than values makes that column a constant, and free, when there are none.
 //!
 //! A computed key is the column `KEY(n)`. An aggregate of an expression, or one with a filter, is stored as if it were
-//! of a column `VALUE(n)` that is null where the filter does not hold. A scan is rewritten to name those columns.
+//! of a column `VALUE(n)` that is null where the filter does not hold. So is a function of two arguments. A scan is
+//! rewritten to name those columns.
 
 mod forget;
 mod rewrite;
@@ -30,6 +31,9 @@ use std::sync::Arc;
 /// The column with the number of raw rows that each row of a summary stands for.
 pub(crate) const ROWS: &str = "COUNT(*)";
 
+/// How the name of a [`value_column`] begins that is not a column of the table.
+const VALUE: &str = "VALUE(";
+
 fn named(what: &str, column: &str) -> String {
     [what, "(", column, ")"].concat()
 }
@@ -49,6 +53,9 @@ fn state_field(function: &Function, column: &Column) -> Option<Field> {
         Function::Max(_) => ("MAX", column.kind.into()),
         Function::ApproxDistinct(_) => ("DISTINCT", Kind::Binary),
         Function::ApproxQuantile(..) => ("QUANTILES", Kind::Binary),
+        Function::Moments(..) | Function::Comoments(..) => ("MOMENTS", Kind::Binary),
+        Function::Earliest(_) => ("EARLIEST", Kind::Binary),
+        Function::Latest(_) => ("LATEST", Kind::Binary),
     };
     Some(Field { name: named(state, &column.name), kind })
 }
@@ -57,7 +64,11 @@ fn state_field(function: &Function, column: &Column) -> Option<Field> {
 /// section of raw rows, and for a function of one of the summary's keys.
 pub(crate) fn stored_in(section: &Section, function: &Function) -> Result<Option<(String, Option<Field>)>> {
     let can_be_stored = section.summary().is_some() && !matches!(function, Function::CountDistinct(_));
-    let Some(column) = operand(function).and_then(Expr::as_column).filter(|_| can_be_stored) else { return Ok(None) };
+    let column = match function.arguments() {
+        [Expr::Column(first), _] => Some(first).filter(|it| it.name.starts_with(VALUE)),
+        _ => operand(function).and_then(Expr::as_column),
+    };
+    let Some(column) = column.filter(|_| can_be_stored) else { return Ok(None) };
     let nulls = named("NULLS", &column.name);
     // Segments leave out columns that are all null. So a key may be absent too, but then it needs no state.
     let is_key = column.name != TIME && section.column(&column.name)?.is_some();
@@ -66,15 +77,17 @@ pub(crate) fn stored_in(section: &Section, function: &Function) -> Result<Option
 
 /// The column under whose name a summary stores an aggregate: the aggregate's own column, or else `VALUE(n)`.
 fn value_column(position: usize, aggregate: &Aggregate) -> Column {
-    match aggregate.function.argument() {
-        Some(Expr::Column(column)) if aggregate.filter.is_true() => column.clone(),
-        value => Column { name: format!("VALUE({position})"), kind: value.map_or(ColumnType::Long, Expr::kind) },
+    match aggregate.function.arguments() {
+        [Expr::Column(column)] if aggregate.filter.is_true() => column.clone(),
+        values => {
+            Column { name: format!("{VALUE}{position})"), kind: values.first().map_or(ColumnType::Long, Expr::kind) }
+        }
     }
 }
 
 /// Whether the summary's columns have the names that a scan of raw rows uses, so that scans need no rewriting.
 fn is_plain(summary: &Summary) -> bool {
-    let is_of_column = |it: &Aggregate| it.filter.is_true() && matches!(it.function.argument(), Some(Expr::Column(_)));
+    let is_of_column = |it: &Aggregate| it.filter.is_true() && matches!(it.function.arguments(), [Expr::Column(_)]);
     summary.filter.is_true()
         && summary.keys().iter().all(|key| key.as_column().is_some())
         && summary.aggregates().iter().all(is_of_column)
@@ -138,6 +151,8 @@ impl SharedScans {
 
 fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
     let mut scans = SharedScans::default();
+    // Even in a plain summary, these may read a column of another name. See `Rewriter::pick_among_cells`.
+    let picks = matches!(&scan.output, Output::Groups { aggregates, .. } if aggregates.iter().any(|it| it.function.picking_extreme().is_some()));
     let mut known = Vec::<(SummaryId, Option<Arc<Scan>>)>::new();
     for input in inputs {
         let Ok(section) = input.section() else { continue };
@@ -146,7 +161,7 @@ fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
             continue;
         };
         let position = known.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
-            let rewritten = if is_plain(summary) { None } else { rewrite::rewrite(summary, scan) };
+            let rewritten = if is_plain(summary) && !picks { None } else { rewrite::rewrite(summary, scan) };
             known.push((id, rewritten.map(Arc::new)));
             known.len() - 1
         });

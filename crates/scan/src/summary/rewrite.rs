@@ -4,7 +4,7 @@
 //! bucket. What the summary computed from raw rows is preferred to computing it again, which would see only the
 //! buckets' times.
 
-use super::value_column;
+use super::{state_field, value_column};
 use crate::partial::state::operand;
 use baton_types::{
     Column, Summary, Value,
@@ -88,6 +88,7 @@ impl Rewriter<'_> {
         let mut same_filter_first = stored().filter(|(_, it)| it.filter == wanted.filter).chain(stored());
         let found = same_filter_first.find_map(|it| self.stored_aggregate(wanted, it));
         let found = found.or_else(|| self.aggregate_of_keys(wanted));
+        let found = found.or_else(|| stored().find_map(|it| self.pick_among_cells(wanted, it)));
         let Aggregate { function, filter } = found?;
         // A partial counts the values of a filtered aggregate in another way, so a filter must remain one.
         let is_lost = filter.is_true() && !wanted.filter.is_true();
@@ -95,43 +96,61 @@ impl Rewriter<'_> {
     }
 
     fn aggregate_of_keys(self, wanted: &Aggregate) -> Option<Aggregate> {
-        let function = match operand(&wanted.function) {
-            Some(value) => with_operand(&wanted.function, self.expr(value)?),
-            None => Function::Rows,
-        };
+        let function = with_operands(&wanted.function, |value| self.expr(value))?;
         Some(Aggregate { function, filter: self.filter(&wanted.filter)? })
     }
 
     fn stored_aggregate(self, wanted: &Aggregate, (position, stored): (usize, &Aggregate)) -> Option<Aggregate> {
-        // Every stored aggregate counts its values too.
+        // Every stored aggregate of one argument counts its values too.
         let has_state = || {
             matches!(wanted.function, Function::Count(_)) || Summary::stored_form(&wanted.function) == stored.function
         };
         if operand(&wanted.function) != operand(&stored.function) || !has_state() {
             return None;
         }
+        let filter = self.remaining_filter(wanted, stored)?;
+        let value = Expr::Column(value_column(position, stored));
+        let function = match &wanted.function {
+            Function::Rows => Function::Count(value),
+            other => with_operands(other, |_| Some(value.clone()))?,
+        };
+        Some(Aggregate { function, filter })
+    }
+
+    /// The latest value of a key is that of the cell with the greatest time, so a stored `MAX` of the time serves it.
+    fn pick_among_cells(self, wanted: &Aggregate, (position, stored): (usize, &Aggregate)) -> Option<Aggregate> {
+        let extreme = wanted.function.picking_extreme().filter(|it| *it == stored.function)?;
+        let name = state_field(&extreme, &value_column(position, stored))?.name;
+        let mut function = wanted.function.clone();
+        let [value, time] = function.arguments_mut() else { return None };
+        (*value, *time) = (self.expr(value)?, Expr::Column(Column { name, kind: extreme.kind() }));
+        // A cell may have no row that passes the stored filter, and then its value must not be computed.
+        let has_time = Filter::Not(Box::new(Filter::IsNull(time.clone())));
+        let remaining = self.remaining_filter(wanted, stored)?;
+        let filter = if stored.filter.is_true() { remaining } else { has_time.and(remaining) };
+        Some(Aggregate { function, filter })
+    }
+
+    /// What is left to check of the wanted aggregate's filter, if it has all the conditions of the stored one's.
+    fn remaining_filter(self, wanted: &Aggregate, stored: &Aggregate) -> Option<Filter> {
         let (applied, mut remaining) = (stored.filter.conjuncts(), wanted.filter.conjuncts());
         if !applied.iter().all(|part| remaining.contains(part)) {
             return None;
         }
         remaining.retain(|part| !applied.contains(part));
-        let function = with_operand(&wanted.function, Expr::Column(value_column(position, stored)));
-        Some(Aggregate { function, filter: self.conjunction(remaining)? })
+        self.conjunction(remaining)
     }
 }
 
-/// The same function of another value. A count of rows becomes a count of that value.
-fn with_operand(function: &Function, value: Expr) -> Function {
-    match function {
-        Function::Rows | Function::Count(_) => Function::Count(value),
-        Function::Sum(Expr::ToDouble(_)) => Function::Sum(Expr::ToDouble(Box::new(value))),
-        Function::Avg(Expr::ToDouble(_)) => Function::Avg(Expr::ToDouble(Box::new(value))),
-        Function::Sum(_) => Function::Sum(value),
-        Function::Avg(_) => Function::Avg(value),
-        Function::Min(_) => Function::Min(value),
-        Function::Max(_) => Function::Max(value),
-        Function::CountDistinct(_) => Function::CountDistinct(value),
-        Function::ApproxDistinct(_) => Function::ApproxDistinct(value),
-        Function::ApproxQuantile(_, fraction, precision) => Function::ApproxQuantile(value, *fraction, *precision),
+/// The same function of other values. `None` if any replacement is.
+fn with_operands(function: &Function, replace: impl Fn(&Expr) -> Option<Expr>) -> Option<Function> {
+    let mut function = function.clone();
+    let operands = match &mut function {
+        Function::Sum(Expr::ToDouble(long)) | Function::Avg(Expr::ToDouble(long)) => std::slice::from_mut(&mut **long),
+        other => other.arguments_mut(),
+    };
+    for operand in operands {
+        *operand = replace(operand)?;
     }
+    Some(function)
 }

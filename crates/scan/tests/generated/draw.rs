@@ -7,7 +7,7 @@ use baton_segment::{Compression, Rows, Split};
 use baton_types::{
     Column, ColumnType, DRAW, Grain, HiddenRows, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
     sample::{DrawGenerator, Method, Sampling, Weight},
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, Statistic, Top},
     time::{DAY, HOUR, MINUTE, Period},
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -29,6 +29,18 @@ const WORDS: [&str; 12] =
 const PATTERNS: [&str; 12] = ["", "%", "a%", "_", "%a", "a\\%", "%\\_%", "é%", "_本%", "n1%5", "%%1_", "ab"];
 /// Two days before the clocks change in Berlin, and four before a month ends.
 const START: i64 = 1_805_932_800_000;
+
+const OF_VALUES: [Statistic; 4] = [
+    Statistic::SampleVariance,
+    Statistic::PopulationVariance,
+    Statistic::SampleDeviation,
+    Statistic::PopulationDeviation,
+];
+const OF_PAIRS: [Statistic; 3] = [Statistic::SampleVariance, Statistic::PopulationVariance, Statistic::Correlation];
+
+fn time_column() -> Expr {
+    Expr::Column(Column { name: TIME.into(), kind: ColumnType::Timestamp })
+}
 
 pub fn segment(spec: &TableSpec, rows: &[Row], compression: Compression, split: &Split) -> Input {
     let columns = COLUMNS.into_iter().chain([OFFSET, DRAW].map(|name| (name, ColumnType::Long)));
@@ -216,7 +228,7 @@ impl Draw {
                 _ => number,
             };
         }
-        match self.below(9) {
+        match self.below(13) {
             0 => Function::Rows,
             1 => Function::Count(any),
             2 => Function::Sum(number),
@@ -225,6 +237,16 @@ impl Draw {
             5 => Function::Max(any),
             6 => Function::CountDistinct(any),
             7 => Function::ApproxDistinct(any),
+            8 => Function::Moments(number, self.pick(&OF_VALUES)),
+            9 => Function::Comoments(
+                Box::new([number, self.expr(&[ColumnType::Long, ColumnType::Double], 1).0]),
+                self.pick(&OF_PAIRS),
+            ),
+            10 | 11 => {
+                // A summary may have the value as a key, and the extremes of the time.
+                let time = Some(any).filter(|it| it.kind() != ColumnType::String).unwrap_or_else(time_column);
+                self.picking(|it| [it.expr(&[], 1).0, time])
+            }
             _ => match self.pick(&[0, 250_000, 500_000, 990_000, 1_000_000]) {
                 250_000 => Function::ApproxQuantile(number, 250_000, Precision::Coarse),
                 fraction => Function::ApproxQuantile(number, fraction, Precision::Fine),
@@ -232,12 +254,18 @@ impl Draw {
         }
     }
 
+    fn picking(&mut self, arguments: impl FnOnce(&mut Self) -> [Expr; 2]) -> Function {
+        self.pick(&[Function::Earliest, Function::Latest])(Box::new(arguments(self)))
+    }
+
     pub fn scan(&mut self, measured: &[Column]) -> Scan {
         let maybe = |draw: &mut Self, odds| if draw.below(odds) == 0 { draw.filter(2) } else { Filter::TRUE };
         let keys = self.several(3, |it| it.expr(&[], 2).0);
         let mut aggregates = self.several(3, |it| Aggregate { function: it.function(measured), filter: maybe(it, 3) });
         if let Some(Aggregate { function, filter }) = aggregates.last().filter(|_| self.below(3) == 0).cloned() {
-            aggregates.extend(function.argument().map(|it| Aggregate { function: Function::Max(it.clone()), filter }));
+            aggregates.extend(
+                function.arguments().first().map(|it| Aggregate { function: Function::Max(it.clone()), filter }),
+            );
         }
         let output = if self.below(5) == 0 { Output::Rows(keys) } else { Output::Groups { keys, aggregates } };
         let mut scan = Scan {
@@ -268,7 +296,7 @@ impl Draw {
             let filter = if self.below(4) == 0 { self.filter(0) } else { Filter::TRUE };
             for _ in 0..1 + self.below(3) {
                 let (value, kind) = (value.clone(), value.kind());
-                let function = match self.below(7) {
+                let function = match self.below(9) {
                     0 => Function::Count(value),
                     1 => Function::ApproxDistinct(value),
                     2 | 3 if kind.is_number() => {
@@ -279,6 +307,8 @@ impl Draw {
                         Function::Sum(Expr::Arithmetic(Box::new(value), self.pick(&OPERATORS[..2]), constant))
                     }
                     5 => Function::Min(value),
+                    7 if kind.is_number() => Function::Moments(value, self.pick(&OF_VALUES)),
+                    8 => self.picking(|_| [value, time_column()]),
                     _ => Function::Max(value),
                 };
                 aggregates.push(Aggregate { function, filter: filter.clone() });
@@ -299,7 +329,7 @@ impl Draw {
         };
         let aggregates = self.several(12, |draw| {
             let (name, kind) = draw.pick(&[0, 2, 3, 4, 5, 6, 8].map(|i| COLUMNS[i]));
-            let measures: [fn(Expr) -> Function; 7] = [
+            let measures: [fn(Expr) -> Function; 8] = [
                 Function::Count,
                 Function::Min,
                 Function::Max,
@@ -307,8 +337,9 @@ impl Draw {
                 Function::Sum,
                 Function::Avg,
                 |value| Function::ApproxQuantile(value, 0, Precision::Fine),
+                |value| Function::Moments(value, Statistic::SampleDeviation),
             ];
-            let function = draw.pick(&measures[..if kind.is_number() { 7 } else { 4 }])(column(name));
+            let function = draw.pick(&measures[..if kind.is_number() { 8 } else { 4 }])(column(name));
             Aggregate { function, filter: Filter::TRUE }
         });
         let keys = by.iter().map(|name| column(name)).collect();
@@ -334,7 +365,7 @@ impl Draw {
             } else {
                 kept.push(Aggregate { function: function.clone(), filter: filter.clone() });
             }
-            keys.extend(function.argument().filter(|_| is_set).cloned());
+            keys.extend(function.arguments().first().filter(|_| is_set).cloned());
         }
         kept.retain(|it| !matches!(it.function, Function::CountDistinct(_)));
         let distinct = keys.iter().enumerate().filter(|(i, key)| !keys[..*i].contains(key));

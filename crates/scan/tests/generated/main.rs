@@ -265,7 +265,8 @@ fn summaries_agree_with_their_rows() {
         let window = Intervals::from(Interval::new(times().min().unwrap(), times().max().unwrap() + 1));
         let raw: Vec<_> = files.iter().map(|file| file.0.clone()).collect();
         let stored = stored_forms(&mut draw, &definition, level, &raw);
-        let measured = definition.aggregates().iter().filter_map(|it| it.function.argument()?.as_column().cloned());
+        let measured =
+            definition.aggregates().iter().filter_map(|it| it.function.arguments().first()?.as_column().cloned());
         let measured: Vec<_> = measured.collect();
         draw.columns.retain(|column| definition.keys().contains(&Expr::Column(column.clone())));
         let window = window.widen(&level.grain()).hull();

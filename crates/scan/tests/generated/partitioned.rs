@@ -26,7 +26,7 @@ use std::sync::{
 fn adds_doubles(scan: &Scan) -> bool {
     let Output::Groups { aggregates, .. } = &scan.output else { return false };
     let adds = |it: &Aggregate| matches!(&it.function, Function::Sum(value) | Function::Avg(value) if value.kind() == baton_types::ColumnType::Double);
-    aggregates.iter().any(adds)
+    aggregates.iter().any(|it| adds(it) || matches!(it.function, Function::Moments(..) | Function::Comoments(..)))
 }
 
 /// A `HAVING` with a top, or a second group-by with a distinct count, over the result of `scan`.

@@ -3,7 +3,7 @@
 use baton_types::{
     ColumnType, TIME, Value, sample,
     scan::SampleFunction,
-    scan::{Aggregate, Expr, Filter, Function, Operator, Output, Precision, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Operator, Output, Precision, Scan, Statistic, Top},
 };
 use std::{
     cmp::Ordering,
@@ -129,12 +129,13 @@ pub fn holds(filter: &Filter, row: &Row) -> Result<bool, Failure> {
 }
 
 fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Result<Expected, Failure> {
-    let mut values = Vec::new();
+    let mut arguments = Vec::new();
     for row in rows {
         if holds(filter, row)? {
-            values.push(function.argument().map_or(Ok(Value::Long(1)), |it| value(it, row))?);
+            arguments.push(function.arguments().iter().map(|it| value(it, row)).collect::<Result<Vec<_>, _>>()?);
         }
     }
+    let mut values: Vec<_> = arguments.iter().map(|it| it.first().cloned().unwrap_or(Value::Long(1))).collect();
     values.retain(|it| *it != Value::Null);
     values.sort();
     let (count, distinct) = (values.len(), values.iter().collect::<BTreeSet<_>>().len());
@@ -152,6 +153,9 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
         Function::Avg(it) if it.kind() == ColumnType::Double => total(count as f64),
         Function::Sum(_) => (Value::Long(exact().try_into().map_err(|_| Failure::Certain)?), 0.0),
         Function::Avg(_) => (double(exact() as f64 / count as f64), 0.0),
+        Function::Moments(_, statistic) | Function::Comoments(_, statistic) => moments(&arguments, *statistic),
+        Function::Earliest(_) => (picked(&arguments, Ord::min), 0.0),
+        Function::Latest(_) => (picked(&arguments, Ord::max), 0.0),
         Function::Min(_) => (values[0].clone(), 0.0),
         Function::Max(_) => (values[count - 1].clone(), 0.0),
         Function::ApproxQuantile(_, millionths, precision) => {
@@ -167,6 +171,36 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
             (double(at), if error == 0.0 { 0.0 } else { at.abs() * error })
         }
     })
+}
+
+fn picked(pairs: &[Vec<Value>], better: fn(Value, Value) -> Value) -> Value {
+    let is_known = |it: &Value| *it != Value::Null;
+    let time = pairs.iter().map(|it| it[1].clone()).filter(is_known).reduce(better);
+    let tied = pairs.iter().filter(|it| Some(&it[1]) == time.as_ref());
+    tied.map(|it| it[0].clone()).filter(is_known).reduce(better).unwrap_or(Value::Null)
+}
+
+/// By the textbook's two passes. A single column is paired with itself.
+fn moments(rows: &[Vec<Value>], statistic: Statistic) -> Expected {
+    let rows: Vec<_> = rows.iter().filter(|row| !row.contains(&Value::Null)).collect();
+    let (Some(first), count) = (rows.first(), rows.len() as f64) else { return (Value::Null, 0.0) };
+    let [x, y] = [0, first.len() - 1].map(|column| {
+        let values = rows.iter().map(|row| number(&row[column]) - number(&first[column]));
+        let mean = values.clone().sum::<f64>() / count;
+        values.map(|it| it - mean).collect::<Vec<_>>()
+    });
+    let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
+    let (both, lengths) = (dot(&x, &y), [dot(&x, &x).sqrt(), dot(&y, &y).sqrt()]);
+    let scale = lengths[0] * lengths[1];
+    let divisor = match statistic {
+        Statistic::SampleVariance | Statistic::SampleDeviation => count - 1.0,
+        Statistic::Correlation if lengths[0].is_nan() != lengths[1].is_nan() => 0.0,
+        Statistic::Correlation => scale,
+        _ => count,
+    };
+    let is_root = matches!(statistic, Statistic::SampleDeviation | Statistic::PopulationDeviation);
+    let [value, scale] = [both, scale].map(|it| if is_root { (it / divisor).sqrt() } else { it / divisor });
+    if divisor == 0.0 { (Value::Null, 0.0) } else { (double(value), scale * 1e-11) }
 }
 
 /// The result before `top`, sorted by its keys, or by all columns if it is of rows.

@@ -84,7 +84,8 @@ fn sifted_scans_agree_with_whole_ones() {
 
         let (definition, level) = draw.summary();
         let summaries: Vec<_> = inputs.iter().map(|it| summarise(&definition, level, it.clone())).collect();
-        let measured = definition.aggregates().iter().filter_map(|it| it.function.argument()?.as_column().cloned());
+        let measured =
+            definition.aggregates().iter().filter_map(|it| it.function.arguments().first()?.as_column().cloned());
         let measured: Vec<_> = measured.collect();
         draw.columns.retain(|column| definition.keys().contains(&Expr::Column(column.clone())));
         for _ in 0..200 {

@@ -41,6 +41,8 @@ use std::{collections::BTreeSet, sync::Arc};
 pub enum Obstacle {
     #[error("MIN and MAX cannot be estimated")]
     Extreme,
+    #[error("STDDEV, variances, covariances, CORR, EARLIEST and LATEST cannot be estimated")]
+    AlwaysExact,
     #[error("COUNT(DISTINCT) is always exact; APPROX_COUNT_DISTINCT of a column can be estimated")]
     ExactDistinct,
     #[error("APPROX_COUNT_DISTINCT can be estimated only for a long or string column")]
@@ -173,6 +175,9 @@ fn need(function: &Function) -> Result<Need, Obstacle> {
     match function {
         Function::Min(_) | Function::Max(_) | Function::ApproxQuantile(_, 0 | 1_000_000, _) => Err(Obstacle::Extreme),
         Function::CountDistinct(_) => Err(Obstacle::ExactDistinct),
+        Function::Moments(..) | Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => {
+            Err(Obstacle::AlwaysExact)
+        }
         Function::ApproxDistinct(value) => value
             .as_column()
             .filter(|it| Ladder::can_sample_values_of(it.kind))

@@ -8,6 +8,7 @@ pub mod conversion;
 mod java_pattern;
 pub mod json;
 pub mod kernel;
+pub mod moments;
 pub mod moving;
 mod numeric;
 mod printf;

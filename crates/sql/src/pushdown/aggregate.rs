@@ -7,12 +7,16 @@ use crate::{
     template,
 };
 use baton_types::{
-    ColumnType, TIME, Value,
-    scan::{self, Filter, Function},
+    ColumnType, Value,
+    scan::{self, Filter, Function, Statistic},
 };
 use datafusion::{
     common::{Column, tree_node::TreeNode},
-    logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when},
+    logical_expr::{
+        Aggregate, Expr,
+        expr::{AggregateFunction, AggregateFunctionParams, NullTreatment},
+        lit, when,
+    },
 };
 
 /// Adds `aggregate` to the chain. Returns `None` if a scan cannot compute one of its keys or aggregates.
@@ -39,7 +43,7 @@ pub fn push(chain: &mut OperatorChain, aggregate: &Aggregate) -> Option<()> {
     }
     for call in &aggregate.aggr_expr {
         let Expr::AggregateFunction(call) = chain.inline(call, schema)? else { return None };
-        let (function, filter) = translate(&call, table).filter(super::upgrade::is_known_to_all_nodes)?;
+        let (function, filter) = translate(&call, table)?;
         columns.push(outputs.simplest(function, filter)?);
     }
     if columns.is_empty() {
@@ -66,6 +70,10 @@ pub fn grouping(aggregate: &Aggregate) -> Option<(Vec<scan::Expr>, Vec<scan::Agg
 
 /// Translates an aggregate call into a scan's function and filter, if a scan can compute it.
 pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Function, Filter)> {
+    in_newest_format(call, table).filter(super::upgrade::is_known_to_all_nodes)
+}
+
+fn in_newest_format(call: &AggregateFunction, table: Translator) -> Option<(Function, Filter)> {
     let (name, call) = (call.func.name(), &call.params);
     let filter = call.filter.as_ref().map_or(Some(Filter::TRUE), |filter| table.filter(filter))?;
     let number = |expr| table.value(expr).filter(|value| value.kind().is_number());
@@ -85,10 +93,38 @@ pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Functio
             quantile::millionths(fraction, &call.order_by)?,
             scan::Precision::Fine,
         ),
+        ("first_value", _, false) => return pick(call, filter, table),
+        (_, [value], false) if let Some(statistic) = Statistic::named(name, 1) => {
+            Function::Moments(uncast(value)?, statistic)
+        }
+        (_, [x, y], false) if let Some(statistic) = Statistic::named(name, 2) => {
+            Function::Comoments(Box::new([uncast(x)?, uncast(y)?]), statistic)
+        }
         _ => return None,
     };
     let is_kept = call.args.first().and_then(Kept::of).is_some();
     Some(if is_kept { (function, filter) } else { without_case(function, filter) })
+}
+
+/// Translates the `first_value` that `EARLIEST`, `LATEST` or one of their `_BY` forms was rewritten to.
+fn pick(call: &AggregateFunctionParams, mut filter: Filter, table: Translator) -> Option<(Function, Filter)> {
+    let ([value], [order]) = (&call.args[..], &call.order_by[..]) else { return None };
+    let time = table.value(&order.expr).filter(|it| it.kind() != ColumnType::String)?;
+    let (value, has_time) = (table.value(value)?, table.filter(&order.expr.clone().is_not_null())?);
+    // A scan skips the rows without a time. That is the same only if they come last, and their value is null.
+    let value = match single_branch(&value) {
+        Some((when, then, Value::Null)) if *when == has_time && !order.nulls_first => then.clone(),
+        _ if time.is_time() => value,
+        _ => return None,
+    };
+    if value.can_fail() && !time.is_time() && !filter.implies(&has_time) {
+        filter = template::all([filter, has_time]);
+    }
+    if call.null_treatment == Some(NullTreatment::IgnoreNulls) {
+        filter = template::all([filter, template::not_null(&value)]);
+    }
+    let pair = Box::new([value, time]);
+    Some((if order.asc { Function::Earliest(pair) } else { Function::Latest(pair) }, filter))
 }
 
 /// Summaries serve a filtered aggregate of a column. So `SUM(CASE WHEN c THEN x END)` becomes `SUM(x) FILTER (WHERE c)`.
@@ -101,6 +137,7 @@ fn without_case(mut function: Function, mut filter: Filter) -> (Function, Filter
     | Max(value)
     | CountDistinct(value)
     | ApproxDistinct(value)
+    | Moments(value, _)
     | ApproxQuantile(value, ..) = &mut function
         && let Some((when, then, Value::Null)) = single_branch(value)
     {
@@ -108,7 +145,7 @@ fn without_case(mut function: Function, mut filter: Filter) -> (Function, Filter
     }
     match &function {
         Count(scan::Expr::Literal(value, _)) if *value != Value::Null => (Rows, filter),
-        Count(scan::Expr::Column(column)) if column.name == TIME => (Rows, filter),
+        Count(value) if value.is_time() => (Rows, filter),
         _ => (function, filter),
     }
 }

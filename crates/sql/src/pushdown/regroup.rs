@@ -1,21 +1,21 @@
 //! Two-step aggregation, for a `GROUP BY` that cannot be pushed down whole because it has grouping sets, an aggregate
-//! such as `LATEST`, a condition with a subquery, or [joins](super::joined) below it.
+//! such as `BIT_OR`, a condition with a subquery, or [joins](super::joined) below it.
 //!
 //! In the first step the scan groups by every value that those constructs need, which gives finer groups than the query
 //! asks for. In the second step DataFusion groups the finer groups again.
 
 use super::{OperatorChain, Regrouping, Translator, aggregate, column, place_in, project_as, totals::Total, translate};
-use crate::functions::APPROX_DISTINCT;
+use crate::functions::{APPROX_DISTINCT, moments};
 use crate::typing::Type;
 use baton_types::{
     ColumnType, json,
-    scan::{self, Filter, Function},
+    scan::{self, Filter, Function, Statistic},
 };
 use datafusion::{
     arrow::datatypes::DataType,
     common::tree_node::{Transformed, TreeNode},
     error::Result,
-    functions_aggregate::expr_fn::{max, min, sum},
+    functions_aggregate::expr_fn::{first_value, max, min, sum},
     logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, expr::AggregateFunction, lit, when},
 };
 use std::sync::Arc;
@@ -132,7 +132,9 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
     let sees_only_its_rows = chain.residual.is_empty() && above.is_none();
     if let Some((function, filter)) = aggregate::translate(&pushed, table)
         && pushed.params.args.iter().all(|it| chain.may_precede_joins(it))
-        && (sees_only_its_rows || !(filter.can_fail() || function.argument().is_some_and(scan::Expr::can_fail)))
+        // The rows that a join adds have no time, and must not come first.
+&& pushed.params.order_by.iter().all(|it| chain.may_precede_joins(&it.expr) && !(it.nulls_first && chain.may_be_absent()))
+        && (sees_only_its_rows || !(filter.can_fail() || function.arguments().iter().any(scan::Expr::can_fail)))
         && !matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
     {
         return Some(Step::Merge(function, filter, above));
@@ -211,6 +213,20 @@ impl SecondStep {
                 let edge = if order.asc { Function::Min(time) } else { Function::Max(time) };
                 order.expr = self.chain.outputs.aggregate(edge, Filter::TRUE);
                 Ok(self.add(Expr::AggregateFunction(call), None))
+            }
+            Step::Merge(Function::Moments(value, statistic), filter, above) => {
+                let states = self.chain.outputs.aggregate(Function::Moments(value, Statistic::State), filter);
+                Ok(self.add(moments::aggregate(statistic, 1).call(vec![states]), above))
+            }
+            Step::Merge(Function::Comoments(pair, statistic), filter, above) => {
+                let states = self.chain.outputs.aggregate(Function::Comoments(pair, Statistic::State), filter);
+                Ok(self.add(moments::aggregate(statistic, 2).call(vec![states]), above))
+            }
+            Step::Merge(function, filter, above) if let Some(extreme) = function.picking_extreme() => {
+                let is_earliest = matches!(function, Function::Earliest(_));
+                let value = self.chain.outputs.aggregate(function, filter.clone());
+                let time = self.chain.outputs.aggregate(extreme, filter);
+                Ok(self.add(first_value(value, vec![time.sort(is_earliest, false)]), above))
             }
             Step::Merge(function, filter, above) => {
                 let mut merge = |how: fn(Expr) -> Expr, function: Function| {

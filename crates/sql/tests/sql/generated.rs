@@ -87,7 +87,8 @@ const GRAMMAR: &[(&str, &str)] = &[
         "COUNT(*)\nCOUNT(dk)\nSUM(dn)\nAVG(dn)\nMIN(dv)\nCOUNT(DISTINCT {either})\nSUM({long} * dn)\nSUM(dr * price)
         SUM(cost * dr * 2)\nSUM(price * (1 / dr))\nSUM(CASE WHEN {across} THEN {long} ELSE 0 END)\nSUM({long} + dn)
         SUM(CASE WHEN dn > {n} THEN cost * dn WHEN {test} THEN dn END)\nSUM({long}) FILTER (WHERE {across})
-        SUM(cost * dn) FILTER (WHERE {test})\nAVG({long}) FILTER (WHERE {across})\nMAX({long} - dn)\nCOUNT(__time)",
+        SUM(cost * dn) FILTER (WHERE {test})\nAVG({long}) FILTER (WHERE {across})\nMAX({long} - dn)\nCOUNT(__time)
+        {statistic} FILTER (WHERE {across})\n{picked} FILTER (WHERE {across})\nCORR(cost, dn)\nLATEST(dv)\nEARLIEST_BY(cost, dn)",
     ),
     (
         "among",
@@ -214,7 +215,18 @@ const GRAMMAR: &[(&str, &str)] = &[
         "aggregate",
         "COUNT(*)\n{exact}\n{exact}\n{exact}\nAVG({long})\nAVG({double})\nSUM({double})\nMIN({value})\nMAX({value})
         MAX(big)\nAVG({long}) FILTER (WHERE {test})\nCOUNT(DISTINCT {key}) FILTER (WHERE {test})\nBOOL_OR({test})
-        MIN({string}) FILTER (WHERE {test})\nSAFE_DIVIDE(1.0 * {exact}, {exact})\nLATEST({floor})\nEARLIEST({floor})",
+        MIN({string}) FILTER (WHERE {test})\nSAFE_DIVIDE(1.0 * {exact}, {exact})\nLATEST({floor})\nEARLIEST({floor})
+        {statistic}\n{statistic} FILTER (WHERE {test})\n{picked}\n{picked} FILTER (WHERE {test})\n{picked} IGNORE NULLS",
+    ),
+    (
+        "statistic",
+        "STDDEV(cost)\nSTDDEV_POP({double})\nVARIANCE({double})\nVAR_POP({long})\nSTDDEV(1e15 + price)\nVAR_SAMP(big)
+        COVAR_POP({long}, price)\nCOVAR_SAMP(1e15 + price, cost)\nCORR(cost, {long})",
+    ),
+    (
+        "picked",
+        "LATEST(cost)\nLATEST({value})\nEARLIEST({value})\nLATEST_BY({value}, {time})\nEARLIEST_BY({value}, {long})
+        LATEST_BY({value}, {value})",
     ),
 ];
 

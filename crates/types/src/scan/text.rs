@@ -40,15 +40,23 @@ fn join(parts: impl IntoIterator<Item = String>, separator: &str) -> String {
 
 impl Style {
     fn aggregate(self, Aggregate { function, filter }: &Aggregate) -> String {
-        let argument = function.argument().map_or("*".into(), |value| self.expr(value));
+        let argument = join(function.arguments().iter().map(|value| self.expr(value)), ", ");
         let call = match function {
-            Function::Rows | Function::Count(_) => format!("COUNT({argument})"),
+            Function::Rows => "COUNT(*)".into(),
+            Function::Count(_) => format!("COUNT({argument})"),
             Function::Sum(_) => format!("SUM({argument})"),
             Function::Avg(_) => format!("AVG({argument})"),
             Function::Min(_) => format!("MIN({argument})"),
             Function::Max(_) => format!("MAX({argument})"),
             Function::CountDistinct(_) => format!("COUNT(DISTINCT {argument})"),
             Function::ApproxDistinct(_) => format!("APPROX_COUNT_DISTINCT({argument})"),
+            Function::Moments(_, statistic) | Function::Comoments(_, statistic) => {
+                format!("{}({argument})", statistic.name(function.arguments().len()).to_uppercase())
+            }
+            Function::Earliest(pair) if pair[1].is_time() => format!("EARLIEST({})", self.expr(&pair[0])),
+            Function::Latest(pair) if pair[1].is_time() => format!("LATEST({})", self.expr(&pair[0])),
+            Function::Earliest(_) => format!("EARLIEST_BY({argument})"),
+            Function::Latest(_) => format!("LATEST_BY({argument})"),
             Function::ApproxQuantile(_, millionths, _) => {
                 format!("APPROX_QUANTILE({argument}, {})", f64::from(*millionths) / 1e6)
             }

@@ -228,7 +228,7 @@ fn map_groups(
 ) -> Option<Summary> {
     for aggregate in &mut aggregates {
         aggregate.filter = condition(&aggregate.filter)?;
-        if let Some(argument) = aggregate.function.argument_mut() {
+        for argument in aggregate.function.arguments_mut() {
             *argument = value(argument)?;
         }
     }

@@ -3,7 +3,7 @@
 use super::{Summary, SummaryShape};
 use crate::{
     SpecError, TableSpec,
-    scan::{Aggregate, Expr, Filter, Function, Sql},
+    scan::{Aggregate, Expr, Filter, Function, Sql, Statistic},
     shaping::DeclaredColumn,
     table::require,
 };
@@ -39,7 +39,7 @@ impl DeclaredSummary {
             SummaryShape::Groups { keys, aggregates } => {
                 let key = |key: &Expr| key.as_column().map_or_else(|| Sql(key).to_string(), |it| it.name.clone());
                 let aggregate = |it: &Aggregate| {
-                    let is_plain = it.filter.is_true() && it.function.argument().and_then(Expr::as_column).is_some();
+                    let is_plain = it.filter.is_true() && matches!(it.function.arguments(), [Expr::Column(_)]);
                     if is_plain { it.to_string() } else { Sql(it).to_string() }
                 };
                 let aggregates = ["COUNT(*)".to_owned()].into_iter().chain(aggregates.iter().map(aggregate)).collect();
@@ -113,6 +113,10 @@ impl DeclaredSummary {
             "APPROX_COUNT_DISTINCT" => Function::ApproxDistinct,
             // The sketch serves every fraction.
             "APPROX_QUANTILE" => |value| Function::ApproxQuantile(value, 0, Default::default()),
+            // The moments serve every statistic.
+            _ if Statistic::named(&name.to_ascii_lowercase(), 1).is_some() => {
+                |value| Function::Moments(value, Statistic::SampleVariance)
+            }
             _ => return Ok(None),
         };
         let unquoted = argument.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(argument);

@@ -7,7 +7,7 @@ pub use declared::DeclaredSummary;
 use crate::{
     Column, ColumnType, Layout, SpecError, SummaryId, TIME, TableSpec, format,
     sample::Sampling,
-    scan::{Aggregate, Expr, Filter, Function, Scan},
+    scan::{Aggregate, Expr, Filter, Function, Scan, Statistic},
     table::require,
 };
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,10 @@ impl Summary {
         let is_row_count = |it: &Aggregate| it.function == Function::Rows && it.filter.is_true();
         let stored = |it: Aggregate| Aggregate { function: Self::stored_form(&it.function), filter: it.filter };
         let mut aggregates: Vec<_> = wanted.into_iter().map(stored).filter(|it| !is_row_count(it)).collect();
+        // Below a join or grouping sets, a scan asks for the time of each picked value too.
+        let time_of =
+            |it: &Aggregate| Some(Aggregate { function: it.function.picking_extreme()?, filter: it.filter.clone() });
+        aggregates.extend(aggregates.iter().filter_map(time_of).collect::<Vec<_>>());
         aggregates.sort_by_cached_key(format::encode);
         aggregates.dedup();
         Self { filter, shape: SummaryShape::Groups { keys, aggregates } }
@@ -73,7 +77,7 @@ impl Summary {
         if let SummaryShape::Sample { level, .. } = self.shape { Some(level) } else { None }
     }
 
-    /// The function whose state serves `function`. A sum serves averages, and one sketch serves every quantile.
+    /// The function whose state serves `function`. A sum serves averages, and one state every quantile or statistic.
     /// A definition has no say in the precision, so that a summary keeps its id from release to release.
     pub fn stored_form(function: &Function) -> Function {
         const MEDIAN_MILLIONTHS: u32 = 500_000;
@@ -85,6 +89,8 @@ impl Summary {
             Function::ApproxQuantile(value, ..) => {
                 Function::ApproxQuantile(value.clone(), MEDIAN_MILLIONTHS, Default::default())
             }
+            Function::Moments(value, _) => Function::Moments(value.clone(), Statistic::SampleVariance),
+            Function::Comoments(pair, _) => Function::Comoments(pair.clone(), Statistic::SampleVariance),
             other => other.clone(),
         }
     }
@@ -135,7 +141,7 @@ impl Summary {
     /// Whether its keys and aggregates hold a constant or a condition, which came from some query if tuning chose it.
     pub fn has_constants(&self) -> bool {
         let mut found = self.aggregates().iter().any(|it| !it.filter.is_true());
-        let values = self.keys().iter().chain(self.aggregates().iter().filter_map(|it| it.function.argument()));
+        let values = self.keys().iter().chain(self.aggregates().iter().flat_map(|it| it.function.arguments()));
         values.for_each(|value| value.walk(&mut |part| found |= matches!(part, Expr::Literal(..) | Expr::Case(..))));
         found
     }
@@ -164,7 +170,7 @@ impl Summary {
         self.filter.for_each_input(visit);
         self.keys().iter().for_each(|key| key.for_each_input(visit));
         for Aggregate { function, filter } in self.aggregates() {
-            function.argument().into_iter().for_each(|value| value.for_each_input(visit));
+            function.arguments().iter().for_each(|value| value.for_each_input(visit));
             filter.for_each_input(visit);
         }
     }
@@ -222,9 +228,22 @@ fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecEr
                     "{aggregate} cannot be kept; use APPROX_COUNT_DISTINCT, or make its argument a key"
                 )));
             }
-            Function::Sum(value) | Function::Avg(value) | Function::ApproxQuantile(value, ..) => {
-                let is_number = matches!(value.kind(), ColumnType::Long | ColumnType::Double);
-                require!(is_number, "{aggregate} needs a long or double column");
+            Function::Earliest(pair) | Function::Latest(pair) => {
+                require!(
+                    pair[1].kind() != ColumnType::String,
+                    "{aggregate} cannot be kept; order it by a time or a number"
+                );
+            }
+            Function::Sum(_)
+            | Function::Avg(_)
+            | Function::ApproxQuantile(..)
+            | Function::Moments(..)
+            | Function::Comoments(..) => {
+                let is_number = |value: &Expr| matches!(value.kind(), ColumnType::Long | ColumnType::Double);
+                require!(
+                    aggregate.function.arguments().iter().all(is_number),
+                    "{aggregate} needs a long or double column"
+                );
             }
             _ => {}
         }

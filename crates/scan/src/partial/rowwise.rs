@@ -1,0 +1,94 @@
+//! Adds rows to the states of moments and of picked values, and finishes those states.
+
+use super::totals::Targets;
+use crate::{
+    codec::Malformed,
+    sketch::{Moments, Picked, Sketches},
+    vector::{Cell, Vector, to_double, to_word},
+};
+use baton_segment::{BLOCK, vectorized};
+use baton_types::{
+    QueryError,
+    scan::{Function, Statistic},
+};
+use std::array::from_fn;
+
+/// Adds those of up to [`BLOCK`] rows that have no null. Each column is of doubles or of longs.
+// Inlined, its buffer would enlarge the stack frame of every other aggregate.
+#[inline(never)]
+pub(super) fn add_to_moments<const N: usize>(
+    each: &mut Sketches<Moments<N>>,
+    targets: Targets,
+    (columns, of_doubles): ([&Vector; N], [bool; N]),
+    weights: Option<&[i64]>,
+) {
+    let mut numbers = [[0.0; BLOCK]; N];
+    for ((numbers, column), of_doubles) in numbers.iter_mut().zip(columns).zip(of_doubles) {
+        let number = |word| if of_doubles { to_double(word) } else { word as f64 };
+        vectorized(
+            #[inline(always)]
+            || numbers.iter_mut().zip(&column.words).for_each(|(to, &word)| *to = number(word)),
+        );
+    }
+    if weights.is_none() && columns.iter().all(|column| column.nulls.is_empty()) {
+        return targets.for_each(
+            #[inline(always)]
+            |row, group| each.change(group, |it| it.add(from_fn(|i| numbers[i][row]))),
+        );
+    }
+    targets.for_each(|row, group| {
+        let values = from_fn(|i| numbers[i][row]);
+        match weights {
+            _ if columns.iter().any(|column| column.is_null(row)) => {}
+            Some(weights) => each.change(group, |it| it.add_times(values, weights[row] as u64)),
+            None => each.change(group, |it| it.add(values)),
+        }
+    });
+}
+
+pub(super) fn finish_moments<const N: usize>(
+    each: &Sketches<Moments<N>>,
+    function: &Function,
+    groups: impl Iterator<Item = u32>,
+    out: &mut Vector,
+) {
+    let (&Function::Moments(_, statistic) | &Function::Comoments(_, statistic)) = function else {
+        panic!("finished with another scan")
+    };
+    for moments in groups.map(|group| each.get(group)) {
+        match statistic {
+            Statistic::State => out.push(Cell::Text(moments.to_text().as_bytes())),
+            _ => out.push(moments.statistic(statistic).map(to_word).map_or(Cell::Null, Cell::Word)),
+        }
+    }
+}
+
+/// Adds the rows that have a time.
+pub(super) fn add_to_picked<const LATEST: bool>(
+    each: &mut Sketches<Picked<LATEST>>,
+    targets: Targets,
+    [values, times]: [&Vector; 2],
+) {
+    targets.for_each(
+        #[inline(always)]
+        |row, group| {
+            let time = times.words[row];
+            each.change_quickly(group, |it| it.beats(time) || times.is_null(row), |it| it.add(time, values.get(row)));
+        },
+    );
+}
+
+pub(super) fn finish_picked<const LATEST: bool>(
+    each: &Sketches<Picked<LATEST>>,
+    groups: impl Iterator<Item = u32>,
+    out: &mut Vector,
+) -> Result<(), QueryError> {
+    for value in groups.map(|group| each.get(group).value()) {
+        // A state is decoded without knowing its type.
+        if matches!((value, out.is_text), (Cell::Word(_), true) | (Cell::Text(_), false)) {
+            return Err(QueryError::Internal(Malformed.to_string()));
+        }
+        out.push(value);
+    }
+    Ok(())
+}

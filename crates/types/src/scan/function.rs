@@ -1,0 +1,150 @@
+//! The aggregate functions of a scan.
+
+use super::Expr;
+use crate::ColumnType;
+use serde::{Deserialize, Serialize};
+
+/// An aggregate function. Unless it says otherwise, it skips nulls. Over no values the counts give 0 and the others null.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Function {
+    /// `COUNT(*)`.
+    Rows,
+    Count(Expr),
+    /// Longs are summed in 128 bits; a total outside 64 bits is an error.
+    Sum(Expr),
+    /// The result is a double. Longs are summed exactly first, and never overflow.
+    Avg(Expr),
+    Min(Expr),
+    Max(Expr),
+    CountDistinct(Expr),
+    ApproxDistinct(Expr),
+    /// The result is a double. The fraction is in millionths.
+    ApproxQuantile(Expr, u32, #[serde(with = "crate::format::Since0_3_1")] Precision),
+    /// A statistic of the spread of numbers. Longs are taken as doubles.
+    Moments(Expr, Statistic),
+    /// A statistic of pairs of numbers, in the rows that have both.
+    Comoments(Box<[Expr; 2]>, Statistic),
+    /// The first argument, even if it is null, of the row in which the second is least. The second is not a string, and rows
+    /// in which it is null are skipped. Of rows that tie it gives the `Min`.
+    Earliest(Box<[Expr; 2]>),
+    /// As `Earliest`, of the row in which the second is greatest. Of rows that tie it gives the `Max`.
+    Latest(Box<[Expr; 2]>),
+}
+
+/// What is computed from moments. The variances of pairs are their covariances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Statistic {
+    SampleVariance,
+    PopulationVariance,
+    SampleDeviation,
+    PopulationDeviation,
+    Correlation,
+    /// The moments themselves as a string, for an operator above the scan that merges groups.
+    State,
+}
+
+impl Statistic {
+    /// What SQL's aggregate of this name, in lower case, computes from so many arguments.
+    pub fn named(name: &str, arguments: usize) -> Option<Self> {
+        Some(match (name, arguments) {
+            ("var" | "var_samp" | "variance", 1) | ("covar_samp", 2) => Self::SampleVariance,
+            ("var_pop", 1) | ("covar_pop", 2) => Self::PopulationVariance,
+            ("stddev" | "stddev_samp", 1) => Self::SampleDeviation,
+            ("stddev_pop", 1) => Self::PopulationDeviation,
+            ("corr", 2) => Self::Correlation,
+            _ => return None,
+        })
+    }
+
+    /// The inverse of [`Self::named`].
+    pub fn name(self, arguments: usize) -> &'static str {
+        match (self, arguments) {
+            (Self::SampleVariance, 1) => "variance",
+            (Self::SampleVariance, _) => "covar_samp",
+            (Self::PopulationVariance, 1) => "var_pop",
+            (Self::PopulationVariance, _) => "covar_pop",
+            (Self::SampleDeviation, _) => "stddev",
+            (Self::PopulationDeviation, _) => "stddev_pop",
+            (Self::Correlation, _) => "corr",
+            (Self::State, _) => "moments",
+        }
+    }
+}
+
+/// How much a sketch of quantiles may keep of its values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Precision {
+    /// 7 significant bits. Releases before 0.3.1 stored no other sketch.
+    #[default]
+    Coarse,
+    /// As many bits as it has room for, and the least and the greatest value.
+    Fine,
+}
+
+impl Function {
+    pub fn arguments(&self) -> &[Expr] {
+        use Function::*;
+        match self {
+            Rows => &[],
+            Count(it)
+            | Sum(it)
+            | Avg(it)
+            | Min(it)
+            | Max(it)
+            | CountDistinct(it)
+            | ApproxDistinct(it)
+            | ApproxQuantile(it, ..)
+            | Moments(it, _) => std::slice::from_ref(it),
+            Comoments(pair, _) | Earliest(pair) | Latest(pair) => &**pair,
+        }
+    }
+
+    pub fn arguments_mut(&mut self) -> &mut [Expr] {
+        use Function::*;
+        match self {
+            Rows => &mut [],
+            Count(it)
+            | Sum(it)
+            | Avg(it)
+            | Min(it)
+            | Max(it)
+            | CountDistinct(it)
+            | ApproxDistinct(it)
+            | ApproxQuantile(it, ..)
+            | Moments(it, _) => std::slice::from_mut(it),
+            Comoments(pair, _) | Earliest(pair) | Latest(pair) => &mut **pair,
+        }
+    }
+
+    /// For `Earliest` and `Latest`, the function that gives the second argument of the row that they pick.
+    pub fn picking_extreme(&self) -> Option<Self> {
+        match self {
+            Self::Earliest(pair) => Some(Self::Min(pair[1].clone())),
+            Self::Latest(pair) => Some(Self::Max(pair[1].clone())),
+            _ => None,
+        }
+    }
+
+    /// Whether rows can be taken out of the function's state again. For a minimum or a maximum, that holds for all rows
+    /// but those with the extreme value. Taking a large value out of a sum of doubles would leave only its rounding
+    /// error.
+    pub fn is_subtractable(&self) -> bool {
+        match self {
+            Self::Rows | Self::Count(_) | Self::Sum(Expr::ToDouble(_)) | Self::Avg(Expr::ToDouble(_)) => true,
+            Self::Sum(value) | Self::Avg(value) => value.kind() != ColumnType::Double,
+            Self::Min(value) | Self::Max(value) => value.kind() != ColumnType::String,
+            Self::CountDistinct(_) | Self::ApproxDistinct(_) | Self::ApproxQuantile(..) => false,
+            Self::Moments(..) | Self::Comoments(..) | Self::Earliest(_) | Self::Latest(_) => false,
+        }
+    }
+
+    pub fn kind(&self) -> ColumnType {
+        match self {
+            Self::Rows | Self::Count(_) | Self::CountDistinct(_) | Self::ApproxDistinct(_) => ColumnType::Long,
+            Self::Moments(_, Statistic::State) | Self::Comoments(_, Statistic::State) => ColumnType::String,
+            Self::Avg(_) | Self::ApproxQuantile(..) | Self::Moments(..) | Self::Comoments(..) => ColumnType::Double,
+            Self::Earliest(pair) | Self::Latest(pair) => pair[0].kind(),
+            Self::Sum(value) | Self::Min(value) | Self::Max(value) => value.kind(),
+        }
+    }
+}

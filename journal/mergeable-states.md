@@ -1,0 +1,40 @@
+# States that merge, for variances and for `LATEST`
+
+## The problem
+
+At 0cc2578, `STDDEV` over eight groups sent every row to the broker, and was refused from about 10 million rows. So were `CORR` and
+`MEDIAN`. `LATEST(x)` was a group-by of the keys and `x` with `MAX(__time)`, so it made a group of nearly every row: 8 s on 18 million rows,
+where DuckDB takes 0.7. No summary could keep the state of any of them.
+
+## Moments
+
+| State | Verdict |
+|---|---|
+| Sums of values and of squares | Not built. Near 1e15 a square's last digit is 1e14, so a spread of 1 is lost whole |
+| A running mean and the squares around it, as in DataFusion | Not built. It divides in each row, and near 1e15 the mean is rounded to eighths |
+| Exact sums of longs in 256 bits | Not built. It could be subtracted, and would not depend on the order. But doubles need a second state anyway |
+| **Sums of the distances from an origin near the mean** | Chosen |
+
+The origin starts as a group's first value. That alone would lose digits if the first value is an outlier. So whenever the count reaches a power of
+two, and after each merge, an origin that is over a standard deviation from the mean moves towards it. The step has five significant bits. Sums of
+small whole numbers therefore stay exact, and their variance is the same however the rows were split. That lets the generated queries compare plans with no new tolerance.
+
+Like a sum of doubles, the state cannot be subtracted. After a deletion, the buckets with a match are read from raw rows until they are rebuilt.
+
+Below a join or grouping sets, the scan gives each finer group's state as a short string, and an aggregate of our own merges those. The same aggregate takes
+rows where nothing can be pushed down, as during an upgrade. Windows and `DISTINCT` keep their former code.
+
+## Picked values
+
+The state is a time and a value. A tie goes to the greatest value for `LATEST` and the least for `EARLIEST`, and null loses. The offset would be a better
+judge of corrections, but loaded rows have none, and partitions' offsets do not compare. The price is that two calls may pick from different rows of a tie.
+
+The former plan could read `LATEST(key)` from a summary with `MAX(__time)`, and rolled-up days may have nothing else. So the new function is served by
+such a summary too. A summary with `LATEST(x)` also keeps `MAX(__time)`, which the step above a join needs.
+
+## What the tests found
+
+- The four new states had no arm in the merge of partials, whose last arm panics. The generated scans and queries both found it.
+- A covariance with an infinity was infinite or NaN, depending on the order of the rows. It is now always NaN.
+- The two-step plan did not ask whether all nodes know a function, since none had been new before. During an upgrade `STDDEV` was refused.
+  Only the script with real nodes of 0.3.1 found that. The check is now in the one function that translates aggregates.
