@@ -18,8 +18,7 @@ use datafusion::{
     },
     physical_plan::{
         DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning, PlanProperties,
-        coop::make_cooperative, execution_plan::replace_children_if_necessary, sorts::sort::SortExec,
-        stream::RecordBatchStreamAdapter,
+        execution_plan::replace_children_if_necessary, sorts::sort::SortExec, stream::RecordBatchStreamAdapter,
     },
 };
 use futures::{StreamExt, stream};
@@ -135,8 +134,13 @@ impl ExecutionPlan for Opaque {
                 .ok_or_else(|| too_large("a join gives too many rows"))?;
             rows
         };
-        let rows = RecordBatchStreamAdapter::new(self.schema(), stream::iter(partitions).flatten().map(count));
         // A join can make billions of rows from one batch. It must yield between them, or it could not be cancelled.
-        Ok(make_cooperative(Box::pin(rows)))
+        // DataFusion's own wrapper takes from tokio's budget before it polls, so it never gets to the bottom of 128 operators.
+        let pace = async |rows| {
+            tokio::task::coop::consume_budget().await;
+            rows
+        };
+        let rows = stream::iter(partitions).flatten().map(count).then(pace);
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows)))
     }
 }
