@@ -364,7 +364,11 @@ impl Engine {
         let processes = self.processes.as_ref().expect("only an engine with processes leaves work to them");
         let _held = Reservation::new(process::scan_bytes(&scans))?;
         let reads = scans.iter().map(|scan| (snapshot.scan(scan), Some(scan))).collect();
-        let (fetched, _held) = self.fetch(reads).await?;
+        let (fetched, _held) = match self.fetch(reads).await {
+            // Only the worker has the plan, which says whether another attempt may succeed.
+            Err(QueryError::Invalid(_)) => Default::default(),
+            fetched => fetched?,
+        };
         processes.run(statement, &prefetched(scans.iter().map(Some), fetched), snapshot).await
     }
 
