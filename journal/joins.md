@@ -14,7 +14,7 @@ be known about uniqueness.
 | The facts are on the side that an outer join makes null | Only expressions that are null for a row of nulls go into the scan, and a group counts as one row where it is absent | `COUNT(*)` and `COALESCE(x, 0)` must see the added row |
 | An argument can fail, as `a - b` can overflow | It goes into the scan, and a failure plans the query again without shortcuts | Otherwise `a` and `b` become keys, and nothing shrinks |
 | `SUM(e.cost * r.rate)` | The scan sums the costs | So does a sum of a `CASE` on the other side. With an infinite factor the two ways differ, so that case is planned again |
-| Which side is large | The table with more rows, in steps of a factor of four; then the one with a window of time; then the first | A cached plan lasts until a step is passed. A user with a row filter must not learn a table's size, so such plans go by the last two alone |
+| Which side is large | One with `keep.raw`; then that with more rows, in steps of a factor of four; then the one with a window of time; then the first | A cached plan lasts until a step is passed. A user with a row filter must not learn a table's size, so such plans leave the rows out |
 
 ## Keys as a filter
 
@@ -37,12 +37,16 @@ These showed there, or on tables of 5 million, 3 million and 60,000 rows with un
 
 | What showed | Cause | Fix |
 |---|---|---|
-| Joins over rolled-up days got `rows_gone` | A table's size counted raw rows alone, so the dimension was the large side | Rolled-up rows count too |
+| Joins over rolled-up days got `rows_gone` | A table's size counted raw rows alone, so the dimension was the large side | Rolled-up rows count too. A table with `keep.raw` is always the large side, since a user with a row filter is told no sizes |
 | Five aggregates over 5 million by 3 million ids were `too_large`. 0cc2578 took 0.7 s | Nothing shrinks, and a group is wider than a row | A query that is refused for memory runs again without rewrites (`refusal.rs`) |
 | A `UNION ALL` of 60 branches, joined by five keys, took 16 s and 440 MB of the broker that nothing reserved | 300 filters of 60,000 keys each | A plan has 12 filters, which share 131,072 keys and reserve their memory: 0.2 s |
+| Twelve subqueries above a join, each using a column twice, took 14 s. 0cc2578 took 0.04 | Their expressions were written out, and doubled at each level | No rewrite once a column has four times the plan's terms: 0.1 s |
+| `SUM(60 / k)` failed now and then on a row without a partner | If planning is slow, only the worker has the plan. The broker read its scans first, and took their error as final | The worker then reads them itself, and makes the next attempt |
+| A chain of 44 joins spun until its deadline, in 0cc2578 too, and now in the broker's own process | Each operator took from tokio's budget of 128 before it polled its input | It takes from the budget after a batch |
+| Users with and without a row filter evicted each other's plans of one panel (found by reading) | Their sizes differ, and the plans had one key | Each has an entry |
 
-**Still slower:** grouping by a unique key takes 1.3 to 2.3 times as long as sending the rows, and far longer with dozens of aggregates. The catalog has no count
-of distinct values, so the planner cannot tell beforehand.
+**Still slower:** grouping by a unique key takes 1.3 to 2.3 times as long as sending the rows, in single runs of a lightly optimised build. With 24 filtered aggregates over
+5 million ids it took 15 s against 0.8. The catalog has no count of distinct values, so the planner cannot tell beforehand.
 
 A `too_large` used to advise an estimate, an asynchronous query and an export, whatever the query. Now it is planned once more after the refusal, to see which
 operator gets single rows, whether a sample would be read, and whether an export would stream. An asynchronous query has the same memory, so it is never advised.

@@ -33,6 +33,8 @@ ROW_FILTERS = ["s <> 'b'", "k < 4"]
 # So many queries are asked over and over during one change.
 PANELS = 8
 QUERIES_PER_CHANGE = 150
+# One query in so many is also run asynchronously, and exported.
+LONG_QUERY_EVERY = 20
 REWRITES = {"rewrite: aggregated below": "aggregation below a join", "rewrite: only rows whose": "a key filter"}
 # The plan without rewrites is refused in the same way.
 REFUSALS = re.compile("a correlated subquery cannot have|a subquery cannot read this column|this subquery must be in")
@@ -70,6 +72,15 @@ def events(draw: random.Random, ids: range, null_share: float) -> list[dict[str,
     return [event(number) for number in ids]
 
 
+def under_row_filters(sql: str) -> str:
+    """The query for DuckDB, which has a view of the rows that the user may see of each table."""
+    return re.sub(r"\bt\d+\b", r"filtered_\g<0>", sql)
+
+
+def answer_in(reply: dict[str, Any]) -> Answer:
+    return sorted(map(comparable, reply["rows"])) if "rows" in reply else f"{reply['code']}: {reply['message']}"
+
+
 def is_same(first: Answer, second: Answer) -> bool:
     return isinstance(first, list) and bool(first == second or is_close(first, second))
 
@@ -86,13 +97,23 @@ class Case:
             self.options["parameters"] = [json.loads(it.replace("'", '"')) for it in PARAMETER.findall(query.text)]
 
     def ask(self, **options: object) -> Answer:
-        reply = self.checker.cluster.ask(self.sql, token=self.token, **self.options, **options)
-        return sorted(map(comparable, reply["rows"])) if "rows" in reply else f"{reply['code']}: {reply['message']}"
+        return answer_in(self.checker.cluster.ask(self.sql, token=self.token, **self.options, **options))
+
+    def ask_asynchronously(self) -> Answer:
+        request = functools.partial(self.checker.cluster.request, token=self.token)
+        path = f"/v1/queries/{request('/v1/queries', json.dumps({'query': self.sql, **self.options}))['id']}"
+        wait_until("the query ends", lambda: request(path)["state"] != "running")
+        return answer_in(request(f"{path}/result"))
+
+    def export(self) -> Answer:
+        file = self.checker.cluster.folder / "export.ndjson"
+        self.checker.cluster.run("export", self.query.text.replace("?", ""), file)
+        return sorted(comparable(list(json.loads(line).values())) for line in file.read_text().splitlines())
 
     def expected(self) -> Answer:
         # DuckDB compares JSON by its text.
         sql = re.sub(r"\b(\w+\.j)\b", r"replace(\1, '1.0', '1')", self.query.text.replace("?", ""))
-        sql = re.sub(r"\bt\d+\b", r"filtered_\g<0>", sql) if self.token else sql
+        sql = under_row_filters(sql) if self.token else sql
         try:
             return sorted(map(comparable, self.checker.oracle.execute(sql).fetchall()))
         except duckdb.Error as error:
@@ -114,6 +135,9 @@ class Case:
         else:
             outcome = "refused" if REFUSALS.search(given) else "failed"
         self.record(outcome, given=given, without_rewrites=plain, duckdb=expected)
+        if outcome == "right" and self.checker.outcomes[outcome] % LONG_QUERY_EVERY == 0:
+            for long in [self.ask_asynchronously()] + ([] if self.token else [self.export()]):
+                self.record("right as a long query" if is_same(long, given) else "wrong", long=long, given=given)
 
     def record(self, outcome: str, **answers: object) -> None:
         checker = self.checker
@@ -181,7 +205,11 @@ def check(checker: Checker, draw: random.Random, count: int) -> None:
 
     # The facts are the larger side, although none of their raw rows are left.
     sql = f"SELECT d.s, SUM(f.n) FROM {dimensions[0].name} d JOIN {rolled_up.name} f ON f.k = d.k GROUP BY 1"
-    checker.compare("rolled-up days", [Query(sql, sql)])
+    checker.compare("rolled-up days", [Query(sql, sql), Query(sql, under_row_filters(sql), {"token": token})])
+    # Only a worker process may plan so long a query. The first plan's scan fails, on rows that have no partner.
+    keys = ", ".join(f"({it} + 1)" for it in range(5_000))
+    sql = f"SELECT SUM(60 / f.k) FROM {facts.name} f JOIN (VALUES {keys}) d(k) ON f.k = d.k"
+    checker.compare("a second attempt in a worker", [Query(sql, sql)])
 
     small = [(facts, dimensions, "any")] * 6 + [(dimensions[0], dimensions, "any")] * 2
     small += [(facts, dimensions, "summarised"), (rolled_up, dimensions, "summarised")]

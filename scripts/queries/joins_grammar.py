@@ -176,7 +176,7 @@ class Generator:
             if form == "distinct" or self.is_summarised:
                 return f"SELECT DISTINCT {self.term(GROUPS[:5], scope)} AS g0, {self.term(GROUPS[:5], scope)} AS g1 {rows}"
             ids = ", ".join(f"{it}.id" for it in scope)
-            return f"SELECT {ids} {rows} ORDER BY {ids} LIMIT 50"
+            return f"SELECT {', '.join(f'{it}.id AS id_{it}' for it in scope)} {rows} ORDER BY {ids} LIMIT 50"
         if form == "groups":
             return self.groups(self.draw.choice([0, 1, 1, 2]), GROUPS[:5] if self.is_summarised else GROUPS)
         by = self.draw.choice([["@.k"], ["@.s"]])
@@ -184,7 +184,7 @@ class Generator:
         totals = f"SELECT {self.term(by, ['r'])} AS g0, COUNT(*) AS v0 FROM {self.facts} r{self.where('r')} GROUP BY 1"
         top = " ORDER BY 2 DESC, 1 LIMIT 2" * self.one_in(2)
         return {
-            "joined": f"SELECT p.*, q.v0 FROM ({first}) p {self.draw.choice(JOINS)} ({totals}{top}) q ON p.g0 = q.g0",
+            "joined": f"SELECT p.*, q.v0 AS total FROM ({first}) p {self.draw.choice(JOINS)} ({totals}{top}) q ON p.g0 = q.g0",
             "union": f"SELECT g0, COUNT(v0) FROM ({first}) p GROUP BY 1 UNION ALL {totals}",
             "window": f"SELECT *, COUNT(v0) OVER (ORDER BY g0) FROM ({first}) p",
             "scalar": f"SELECT *, (SELECT MAX(q.v0) FROM ({totals}) q WHERE q.g0 = p.g0) FROM ({first}) p",

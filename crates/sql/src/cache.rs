@@ -56,6 +56,13 @@ impl BoundPlan {
     }
 }
 
+/// Users who may know their tables' sizes get other plans than those who may not. If both had one entry, each would evict the other's.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    shape: Shape,
+    goes_by_sizes: bool,
+}
+
 #[derive(Clone)]
 struct Entry {
     /// `None` records that the shape cannot be planned without the values of its placeholders.
@@ -71,8 +78,8 @@ struct Entry {
 #[derive(Clone)]
 struct EstimatedBytes;
 
-impl Weighter<Shape, Entry> for EstimatedBytes {
-    fn weight(&self, shape: &Shape, Entry { plan, steps, .. }: &Entry) -> u64 {
+impl Weighter<Key, Entry> for EstimatedBytes {
+    fn weight(&self, Key { shape, .. }: &Key, Entry { plan, steps, .. }: &Entry) -> u64 {
         let known = |it: &Argument| {
             if let Argument::Known(parameter) = it { parameter.text_bytes() } else { 0 }
         };
@@ -93,7 +100,7 @@ enum Lookup {
 /// A planner, and the plans that it has made for shapes.
 pub struct PlanCache {
     pub planner: Planner,
-    entries: Cache<Shape, Entry, EstimatedBytes>,
+    entries: Cache<Key, Entry, EstimatedBytes>,
 }
 
 impl PlanCache {
@@ -156,10 +163,15 @@ impl PlanCache {
             slots.extend(parameters.iter().map(Parameter::value));
             let shape = shape::of(sql, parameters, *options, lift, &mut slots)?;
             slots.push(Value::Long(snapshot.now()));
-            let entry = match self.entries.get(&shape).filter(is_usable) {
+            let mut key = Key { shape, goes_by_sizes: false };
+            let found = [false, true].into_iter().find_map(|goes_by_sizes| {
+                key.goes_by_sizes = goes_by_sizes;
+                self.entries.get(&key).filter(is_usable)
+            });
+            let entry = match found {
                 Some(entry) => entry,
                 None if lookup == Lookup::CachedOnly => return None,
-                None => self.plan_and_keep(shape, snapshot)?,
+                None => self.plan_and_keep(key.shape, snapshot)?,
             };
             if let Some(plan) = entry.plan {
                 return BoundPlan::new(plan, &slots).ok();
@@ -174,7 +186,8 @@ impl PlanCache {
         // DataFusion swallows the errors of constants that it folds, so a plan made without a budget left is unfinished.
         work_budget::spend(0).ok()?;
         let entry = Entry { plan, steps: before - work_budget::left(), format: snapshot.format() };
-        self.entries.insert(shape, entry.clone());
+        let goes_by_sizes = entry.plan.as_ref().is_some_and(|it| it.sizes.has_magnitudes());
+        self.entries.insert(Key { shape, goes_by_sizes }, entry.clone());
         Some(entry)
     }
 }

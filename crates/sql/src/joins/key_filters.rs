@@ -3,7 +3,7 @@
 //! The join itself stays. So the keys need only include those that reach it, and they are taken straight from a scan's
 //! result, with no operator run first. Leaving a filter out changes no answer.
 
-use super::sizes::{Magnitude, Sizes, Weight};
+use super::sizes::{Magnitude, Sizes};
 use crate::{
     catalog::{PlanSource, SourceKind},
     template::{self, Template},
@@ -100,7 +100,7 @@ pub fn choose_key_filters(
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    let weight = |it: &Template| Weight { magnitude: sizes.magnitude(it.table()), has_window: it.has_window() };
+    let weight = |it: &Template| sizes.weight_of_table(it.table(), it.has_window());
     let is_narrowed =
         |it: &Candidate, chosen: &[KeyFilter]| it.from.has_condition() || chosen.iter().any(|c| c.to == it.filter.from);
     let guards =

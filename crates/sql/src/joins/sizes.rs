@@ -15,15 +15,22 @@ impl Magnitude {
     }
 }
 
-/// The magnitudes of a query's tables. It is empty if there is one table, or if the user may not know the size of one.
+/// What is known of a query's tables, if it has several.
 #[derive(Default, PartialEq)]
-pub struct Sizes(Vec<(String, Magnitude)>);
+pub struct Sizes {
+    /// Empty if the user may not know the size of one of them.
+    magnitudes: Vec<(String, Magnitude)>,
+    /// Those that keep only summaries of old days.
+    rolled_up: Vec<String>,
+}
 
 /// How many rows a side has, as far as planning can tell. Among tables of one magnitude, that with a window of time has the events.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Weight {
+    /// Such a side may have no single rows to give, so it must be the one that is aggregated.
+    is_rolled_up: bool,
     pub magnitude: Magnitude,
-    pub has_window: bool,
+    has_window: bool,
 }
 
 impl Sizes {
@@ -32,20 +39,30 @@ impl Sizes {
             return Self::default();
         }
         let size = |it: &Arc<TableSpec>| Some((it.name.clone(), Magnitude::of(snapshot.rough_rows(&it.name)?)));
-        Self(tables.iter().map(size).collect::<Option<_>>().unwrap_or_default())
+        Self {
+            magnitudes: tables.iter().map(size).collect::<Option<_>>().unwrap_or_default(),
+            rolled_up: tables.iter().filter(|it| it.keep.raw.is_some()).map(|it| it.name.clone()).collect(),
+        }
     }
 
-    pub fn magnitude(&self, table: &str) -> Magnitude {
-        self.0.iter().find(|(name, _)| name == table).map(|(_, it)| *it).unwrap_or_default()
+    pub fn has_magnitudes(&self) -> bool {
+        !self.magnitudes.is_empty()
+    }
+
+    pub fn weight_of_table(&self, table: &str, has_window: bool) -> Weight {
+        let magnitude = self.magnitudes.iter().find(|(name, _)| name == table).map(|(_, it)| *it).unwrap_or_default();
+        Weight { is_rolled_up: self.rolled_up.iter().any(|it| it == table), magnitude, has_window }
     }
 
     /// The weight of the largest table whose single rows reach the top of `plan`. `None` if all are aggregated or limited first.
     pub fn weight(&self, plan: &LogicalPlan) -> Option<Weight> {
         match plan {
             LogicalPlan::TableScan(scan) => match &PlanSource::of(scan)?.origin {
-                SourceKind::Table(table) => Some(Weight { magnitude: self.magnitude(&table.name), has_window: false }),
+                SourceKind::Table(table) => Some(self.weight_of_table(&table.name, false)),
                 // It has been chosen as the large side already.
-                SourceKind::Scan(_) => Some(Weight { magnitude: Magnitude(u32::MAX), has_window: true }),
+                SourceKind::Scan(_) => {
+                    Some(Weight { is_rolled_up: true, magnitude: Magnitude(u32::MAX), has_window: true })
+                }
                 SourceKind::System(_) | SourceKind::Information(_) => None,
             },
             LogicalPlan::Filter(filter) => self.weight(&filter.input).map(|it| Weight {

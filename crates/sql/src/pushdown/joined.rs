@@ -5,6 +5,7 @@
 
 use super::{OperatorChain, Translator, column, substitute, translate};
 use crate::{
+    bounds,
     functions::{CHECKED, canonical},
     joins::Sizes,
 };
@@ -29,6 +30,18 @@ pub enum Above {
 
 /// How the names of the columns that joins add begin. They cannot clash, since no table's column has brackets in its name.
 const JOINED: &str = "(side ";
+
+/// Subqueries that each use a column twice double its expression. It may have so many terms for each in the plan.
+const MAX_GROWTH: usize = 4;
+
+fn count_terms(expr: &Expr) -> usize {
+    let mut count = 0;
+    _ = expr.apply(|_| {
+        count += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    count
+}
 
 fn joined_name(step: usize, name: impl std::fmt::Display) -> String {
     format!("{JOINED}{step}: {name})")
@@ -72,7 +85,9 @@ impl OperatorChain {
                 let mut chain = Self::through_joins(&it.input, sizes)?;
                 chain.columns =
                     it.expr.iter().map(|expr| chain.inline(expr, it.input.schema())).collect::<Option<_>>()?;
-                Some(chain)
+                let mut written = 0;
+                bounds::for_each_term(plan, |_| written += 1).ok()?;
+                chain.columns.iter().all(|it| count_terms(it) <= MAX_GROWTH * written).then_some(chain)
             }
             LogicalPlan::Filter(it) => {
                 let mut chain = Self::through_joins(&it.input, sizes)?;

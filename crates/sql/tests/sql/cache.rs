@@ -123,3 +123,15 @@ async fn a_changed_table_is_planned_anew() {
     *fixture.spec.lock() = Arc::new(TableSpec { name: "renamed".into(), ..spec });
     assert!(width().await.is_err());
 }
+
+#[tokio::test]
+async fn users_who_may_and_may_not_know_sizes_both_keep_their_plans() {
+    let (fixture, sql) = (Fixture::sample(), "SELECT COUNT(*) FROM events JOIN copy_of_events USING (domain)");
+    for rows in [Some(9), None, Some(9), None] {
+        *fixture.rough_rows.lock() = rows;
+        fixture.run(sql, &[], Options::default()).await.unwrap();
+    }
+    let scans = fixture.scans.lock();
+    let (first, again) = scans.split_at(4);
+    assert!(again.len() == 4 && first.iter().zip(again).all(|(a, b)| Arc::ptr_eq(&a.scan, &b.scan)));
+}

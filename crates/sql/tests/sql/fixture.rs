@@ -49,6 +49,7 @@ pub struct Fixture {
     pub rolled_up: Mutex<Intervals>,
     pub format: Mutex<Format>,
     pub shares: Mutex<Shares>,
+    pub rough_rows: Mutex<Option<u64>>,
     pub undeclared_summaries: Mutex<Vec<Arc<Summary>>>,
     /// The time that summaries are taken to answer, for estimates.
     pub summarised: Mutex<Intervals>,
@@ -108,6 +109,7 @@ impl Fixture {
             rolled_up: Mutex::default(),
             format: Mutex::new(Format::NEWEST),
             shares: Mutex::default(),
+            rough_rows: Mutex::default(),
             undeclared_summaries: Mutex::default(),
         })
     }
@@ -168,7 +170,14 @@ impl Snapshot for Fixture {
     }
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
+        if name == "copy_of_events" {
+            return Some(Arc::new(TableSpec { name: name.into(), ..TableSpec::clone(&self.spec.lock()) }));
+        }
         self.tables().into_iter().find(|table| table.name == name)
+    }
+
+    fn rough_rows(&self, _: &str) -> Option<u64> {
+        *self.rough_rows.lock()
     }
 
     fn format(&self) -> Format {
