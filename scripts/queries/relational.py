@@ -422,10 +422,10 @@ def check(checker, draw, count):
         if number % QUERIES_PER_TABLES == 0 or outcome == ORACLE_BROKEN:
             tables = make_tables(checker, draw)
         generator, cache = Generator(tables, draw.choices(range(5040), k=1500)), number % 2 == 0
-        outcome, _ = judge(checker, generator, cache)
+        outcome, first_detail = judge(checker, generator, cache)
         checker.outcomes[outcome] += 1
         if outcome in ("wrong", "failed"):
             if checker.outcomes[outcome] <= SHRUNK_QUERIES:
                 generator = shrink(generator, lambda it: judge(checker, it, cache)[0] == outcome)
-            detail = judge(checker, generator, cache)[1] or "it was right the second time"
+            detail = judge(checker, generator, cache)[1] or f"it was right the second time, after: {first_detail}"
             print(f"{outcome}, query {number}: {generator.text}\n  {detail.splitlines()[0]}", flush=True)
