@@ -50,3 +50,15 @@ These showed there, or on tables of 5 million, 3 million and 60,000 rows with un
 
 A `too_large` used to advise an estimate, an asynchronous query and an export, whatever the query. Now it is planned once more after the refusal, to see which
 operator gets single rows, whether a sample would be read, and whether an export would stream. An asynchronous query has the same memory, so it is never advised.
+
+A repeated panel still costs several times a plain one, where the aim is 1.5. These are the CPU times of all nodes for `portal`'s panels at ebe3ad5: 30 million
+rows, a window of a week, no new events, one run of 100 repeats on a busy machine. All scans came from the cache, and none of these panels used a worker.
+
+| Panels | ms |
+|---|---|
+| The seven plain ones | 0.4 to 0.8 |
+| A window, a join of two aggregates, Superset's self-join, `NOT IN`, a join of customers | 1.7 to 2.6 |
+| The five that filter by a brand | 2.9 to 6.0 |
+| A left join of all 50,000 restaurants; `IN (SELECT ... LIMIT 5)` by hour | 4.1; 6.6 |
+
+Even the window over a few groups takes 1.7 ms, so the guess is that building DataFusion's operators for each query is most of the fixed cost. That has not been profiled.
