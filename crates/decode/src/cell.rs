@@ -83,9 +83,9 @@ impl Input {
         }
         if self.provenance == Provenance::Load
             && matches!(self.kind, ColumnType::Double | ColumnType::DoubleArray)
-            && tokens
-                .iter()
-                .any(|it| !matches!(it, Value::Double(_)) && is_rounded_as_double(&text_of(*it, record, scratch)))
+            && tokens.iter().filter(|it| !matches!(it, Value::Double(_))).any(|it| {
+                self.plain_number(*it, text_of(*it, record, scratch)).is_ok_and(|text| is_rounded_as_double(&text))
+            })
         {
             return Err(Rejection::new("a double would round this whole number; make the column a long or a string"));
         }

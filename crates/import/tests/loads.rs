@@ -3,7 +3,7 @@
 use arrow_array::*;
 use arrow_cast::display::array_value_to_string;
 use baton_import::{
-    infer::Hints,
+    infer::{Hints, Profile, propose},
     input::{self, Input, NullMarkers, Source},
     sample::Sample,
 };
@@ -71,6 +71,8 @@ fn a_double_column_rounds_no_whole_number() {
     ] {
         assert!(["x double", "x double[]"].iter().all(|it| stored(&file, it).contains("would round")));
     }
+    let grouped = sample("a.csv", "__time;x\n0;9,007,199,254,740,993");
+    assert!(stored(&grouped, "x double 1,234.5").contains("would round"));
     for of_a_double in ["1152921504606846976", "1152921504606847000", "1.152921504606846977e18"] {
         assert_eq!(stored(&sample("a.csv", format!("__time,x\n0,{of_a_double}")), "x double"), "1.152921504606847e18");
     }
@@ -117,6 +119,26 @@ fn amounts_that_stay_text_get_a_note() {
 }
 
 #[test]
+fn amounts_that_stay_text_are_told_from_codes() {
+    let is_doubted = |cells: &str| {
+        let lines: String = cells.split('|').map(|cell| format!("0\t{cell}\n")).collect();
+        sample("a.tsv", format!("__time\tx\n{lines}")).propose("t", &Hints::default()).unwrap().amounts_as_text == ["x"]
+    };
+    for cells in ["$1,249.50|$3", "12%|3%", "(1,249.50)|3", "3.25-|3", "1.5|2|-", "1,253|3", "1.250|980"] {
+        assert!(is_doubted(cells), "{cells}");
+    }
+    for cells in ["007|123", "1.2|1.2.3", "10.0.0.1", "555 123 456", "1|2|X", "{1,2}", "1,249.50|3", "1.253|3"] {
+        assert!(!is_doubted(cells), "{cells}");
+    }
+}
+
+#[test]
+fn a_nan_as_spark_writes_it_leaves_a_column_of_doubles() {
+    let file = sample("a.json", "{\"__time\": 0, \"x\": 9.5}\n{\"__time\": 1, \"x\": \"NaN\"}");
+    assert_eq!([inferred(&file), stored(&file, "x double")], ["double", "9.5|NaN"]);
+}
+
+#[test]
 fn a_header_may_spell_a_name_otherwise() {
     let numbers = |number| Arc::new(Int64Array::from(vec![number])) as ArrayRef;
     for file in [
@@ -131,11 +153,28 @@ fn a_header_may_spell_a_name_otherwise() {
 }
 
 #[test]
+fn files_that_spell_a_name_differently_give_one_column() {
+    let mut all = Profile::default();
+    for record in [r#"{"__time": 0, "Price": 1, "e": 1}"#, r#"{"__time": 0, "price": 2.5, "e": 1, "E": 1}"#] {
+        let mut of_file = Profile::default();
+        of_file.add_json(record.as_bytes()).unwrap();
+        all.merge(&of_file);
+    }
+    let table = propose("t", &all, Value::Null, &Hints::default()).unwrap().table;
+    let columns = [("Price", "double"), ("e", "long"), ("E", "long")];
+    for (place, (field, kind)) in columns.into_iter().enumerate() {
+        let column = &table["columns"][place + 1];
+        assert_eq!([column.get("from").unwrap_or(&column["name"]), &column["type"]], [field, kind]);
+    }
+}
+
+#[test]
 fn hives_folders_give_fields() {
     let folders = "lake/year=2024/city=K%C3%B6ln%2FBonn+/none=__HIVE_DEFAULT_PARTITION__/n=9";
     for (name, bytes) in [
         ("x=1.csv", "__time,n\n0,1".into()),
         ("a.json", r#"{"__time": 0, "n": 1}"#.into()),
+        ("b.json", r#"{"__time": 0, "N": 1}"#.into()),
         ("a.parquet", parquet(vec![("n", Arc::new(Int64Array::from(vec![1])))])),
     ] {
         let file = sample(&format!("{folders}/{name}"), bytes);

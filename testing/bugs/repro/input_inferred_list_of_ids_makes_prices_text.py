@@ -13,7 +13,7 @@ FILE = 'time,pumps,price\n2024-01-01,4,9.459\n2024-01-02,"3,17",10.129\n2024-01-
 def main():
     with Cluster("--servers", "1", "--ingesters", "1", "--threads", "2") as c:
         for table, text, holds in ("control", FILE.replace("3,17", "3 17"), need), ("t", FILE, promised):
-            c.cli("load", table, c.file("rows.csv", text))
+            c.load_inferred(table, c.file("rows.csv", text))
             holds((most := c.rows(f"SELECT MAX(price) FROM {table}")) == [[10.129]], f"the greatest of 9.459, 10.129 and 9.999 is {most}")
 
 

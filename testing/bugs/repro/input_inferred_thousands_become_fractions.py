@@ -20,7 +20,7 @@ def main():
         if done.returncode == 0:
             found = values("grouped")
             promised(found in ([1250, 980, 12000], ["1.250", "980", "12.000"]), f"1.250, 980 and 12.000 are stored as {found}; the load said {done.stderr.strip()!r}")
-        c.cli("load", "english", c.file("english.csv", "Datum;Preis;Menge\n2024-01-13;1,999;1.250\n2024-01-14;250;12.000\n"))
+        c.load_inferred("english", c.file("english.csv", "Datum;Preis;Menge\n2024-01-13;1,999;1.250\n2024-01-14;250;12.000\n"))
         promised(values("english") == [1.25, 12], f"beside commas that separate thousands, fractions are stored as {values('english')}")
 
 

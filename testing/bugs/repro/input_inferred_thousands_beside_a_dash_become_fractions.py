@@ -12,10 +12,10 @@ def main():
     with Cluster("--servers", "1", "--ingesters", "1", "--threads", "2") as c:
         for number, price in enumerate(["3,10", "-", "k.A.", "+3,10", "3,10 EUR", "3,-"]):
             text = f"Datum;Preis;Menge\n13.01.2024;19,99;1.250\n14.01.2024;2,50;980\n15.01.2024;{price};12.000\n"
-            if c.cli("load", f"t{number}", c.file("rows.csv", text), check=False).returncode == 0:
-                [[found]] = c.rows(f'SELECT "Menge" FROM t{number} ORDER BY __time LIMIT 1')
-                (promised if number else need)(found in (1250, "1.250"), f"beside the prices 19,99, 2,50 and {price}, 1.250 is stored as {found}")
-        c.cli("load", "whole", c.file("rows.csv", "Datum;Menge\n13.01.2024;1.250\n14.01.2024;980\n"))
+            c.load_inferred(f"t{number}", c.file("rows.csv", text))
+            [[found]] = c.rows(f'SELECT "Menge" FROM t{number} ORDER BY __time LIMIT 1')
+            (promised if number else need)(found in (1250, "1.250"), f"beside the prices 19,99, 2,50 and {price}, 1.250 is stored as {found}")
+        c.load_inferred("whole", c.file("rows.csv", "Datum;Menge\n13.01.2024;1.250\n14.01.2024;980\n"))
         promised((found := c.rows('SELECT "Menge" FROM whole ORDER BY __time')[0][0]) != 1.25, f"beside 980 and semicolons, 1.250 is stored as {found}")
 
 

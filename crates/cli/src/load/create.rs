@@ -41,6 +41,13 @@ async fn infer_table(args: &Args, inputs: &[Input]) -> anyhow::Result<Value> {
     let nulls = args.reading.null_markers();
     let proposal = infer::from_files(&args.table, inputs, &nulls, &args.hints).await?;
     ensure!(!proposal.lacks_times, "every row needs a time; correct the files, or name another --time-column");
+    ensure!(
+        proposal.amounts_as_text.is_empty(),
+        "the numbers in {} would be stored as text. Name any placeholder with --null, and save the file without currency \
+         signs, % or brackets. Or create the table from what `baton infer` prints, where a column can stay a string or \
+         become a double with the format 1,234.5 or 1.234,5",
+        proposal.amounts_as_text.join(", ")
+    );
     let (spec, first) = (with_formulas(TableSpec::from_json(&proposal.table.to_string())?).await?, inputs[0].clone());
     let preview = input::blocking(move || Sample::of_file(first, false, nulls)?.preview(&spec)).await?;
     if let Some(rejection) = preview.tally.rejections.first() {

@@ -35,6 +35,15 @@ fn a_load_creates_the_table_that_infer_prints() {
 }
 
 #[test]
+fn no_table_is_created_that_would_store_amounts_as_text() {
+    let cluster = Cluster::start(BATON, &[]);
+    let prices = file(&cluster, "a.csv", "day,price\n2027-01-04,9.5\n2027-01-04,19.99\n2027-01-04,-\n");
+    refused(cluster.command(), &["load", "t", &prices], &["price would be stored as text", "--null"]);
+    baton(&cluster, &["load", "t", &prices, "--null", "-"]);
+    assert_eq!(rows(cluster.command(), "SELECT MAX(price) FROM t"), json!([[19.99]]));
+}
+
+#[test]
 fn a_table_is_created_only_if_its_rows_have_times() {
     let cluster = Cluster::start(BATON, &[]);
     let (timeless, days) = (file(&cluster, "a.csv", "s,n\na,1\n"), file(&cluster, "b.csv", "day,n\n1/13/2027,1\n"));

@@ -3,6 +3,9 @@
 use super::profile::Scalar;
 use baton_types::{ColumnType, number_text::DecimalSign};
 
+/// What spreadsheets put around a number.
+const SIGNS_OF_AMOUNTS: [char; 8] = ['$', '€', '£', '¥', '₹', '%', '(', ')'];
+
 /// What the values of a column are if they have a certain decimal sign.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Reading {
@@ -20,6 +23,10 @@ pub struct Spelling {
     /// How many have digits, and otherwise only separators, symbols and a unit, as in `$1,249.50` or `12 kg`.
     amounts: u64,
     has_spaces: bool,
+    /// Some has digits, and is no number even without its [`SIGNS_OF_AMOUNTS`], as `007` and `1.2.3` are not.
+    has_code: bool,
+    /// Some is a number with a point, a comma or one of those signs.
+    has_written_number: bool,
     /// How many are numbers if the point separates thousands, as in `1.299,00`.
     comma_numbers: u64,
     /// How many of those have a comma that cannot separate thousands.
@@ -55,6 +62,10 @@ impl Spelling {
         }
         self.has_spaces = self.has_spaces || text.contains(' ');
         self.amounts += u64::from(is_amount(text));
+        if !self.has_code && text.bytes().any(|byte| byte.is_ascii_digit()) {
+            self.has_code = !is_number_within_signs(text);
+            self.has_written_number |= text.contains(['.', ',']) || text.contains(SIGNS_OF_AMOUNTS);
+        }
         match as_comma_number(text) {
             Some(has_decimal_comma) => {
                 self.comma_numbers += 1;
@@ -69,6 +80,8 @@ impl Spelling {
     pub fn merge(&mut self, other: &Self) {
         self.readings = [0, 1].map(|sign| self.readings[sign].max(other.readings[sign]));
         self.has_spaces |= other.has_spaces;
+        self.has_code |= other.has_code;
+        self.has_written_number |= other.has_written_number;
         self.amounts += other.amounts;
         self.comma_numbers += other.comma_numbers;
         self.decimal_commas += other.decimal_commas;
@@ -85,7 +98,7 @@ impl Spelling {
             Evidence::Certain
         } else if has_decimal_commas && self.decimal_commas * 2 >= cells {
             Evidence::Strong
-        } else if has_decimal_commas || delimiter == b';' {
+        } else if has_decimal_commas || delimiter != b',' {
             Evidence::Weak
         } else {
             Evidence::None
@@ -113,6 +126,11 @@ impl Spelling {
         self.amounts > 0 && self.amounts * 2 >= values
     }
 
+    /// Whether all values that have digits are written as only numbers are, so that text would surely sort them wrongly.
+    pub fn are_surely_amounts(&self) -> bool {
+        self.has_written_number && !self.has_code
+    }
+
     /// Whether the points of a column of so many `values` may separate thousands.
     pub fn may_group_by_points(&self, values: u64, evidence: Evidence) -> bool {
         let needed = if self.has_bare_number && self.has_last_zero { Evidence::Weak } else { Evidence::Strong };
@@ -128,6 +146,12 @@ fn is_amount(text: &str) -> bool {
     let before_unit = text.trim_end_matches(char::is_alphabetic).strip_suffix(char::is_whitespace);
     let number = before_unit.unwrap_or(text).trim_matches(|it: char| !it.is_alphanumeric());
     !number.is_empty() && number.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’".contains(it))
+}
+
+fn is_number_within_signs(text: &str) -> bool {
+    let bare = text.trim_matches(|it: char| it.is_whitespace() || it == '-' || SIGNS_OF_AMOUNTS.contains(&it));
+    let is_number = |text: &str| matches!(Scalar::of(text), Scalar::Integer | Scalar::Fraction);
+    is_number(bare) || DecimalSign::ALL.iter().any(|sign| sign.plain(bare).is_some_and(|it| is_number(&it)))
 }
 
 fn can_start_groups(text: &str) -> bool {

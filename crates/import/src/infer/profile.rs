@@ -4,6 +4,7 @@ use super::{
     points::{Evidence, Spelling},
     times::TimeFits,
 };
+use crate::input::folded;
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
@@ -12,7 +13,12 @@ use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
 use serde::de::{self, Deserializer};
 use serde_json::value::RawValue;
-use std::{borrow::Cow, collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 /// What lies deeper in objects and arrays is not looked at.
 const MAX_DEPTH: usize = 10;
@@ -40,7 +46,7 @@ impl Scalar {
         match digits {
             _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => Self::Boolean,
             _ if text == "t" || text == "f" => Self::Letter(text == "t"),
-            b"inf" | b"Inf" | b"Infinity" => Self::Fraction,
+            b"inf" | b"Inf" | b"Infinity" | b"NaN" => Self::Fraction,
             // A leading zero or plus makes it a code, such as a postal one or a telephone number.
             [b'0', b'0'..=b'9', ..] | [b'+', ..] | [] => Self::Text,
             _ if digits.iter().all(u8::is_ascii_digit) => match text.parse::<i64>() {
@@ -395,7 +401,12 @@ impl Field {
         self.pair_values.extend(&later.pair_values);
         self.times.merge(&later.times);
         later.declared.iter().for_each(|kind| self.declare(kind));
+        // A load takes `Price` for `price`, so files that have one each must not give two columns, each half null.
+        let unmatched = self.members.keys().filter(|name| !later.members.contains_key(*name));
+        let mut spellings: BTreeMap<_, _> = unmatched.map(|name| (folded(name), name.clone())).collect();
         for (position, (name, other)) in later.members.iter().enumerate() {
+            let earlier = if self.members.contains_key(name) { None } else { spellings.remove(&folded(name)) };
+            let name = earlier.as_ref().unwrap_or(name);
             if let Some(member) = self.member(name, position, depth, fields) {
                 member.merge(other, depth + 1, fields);
             }

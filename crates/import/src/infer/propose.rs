@@ -86,6 +86,8 @@ pub struct Proposal {
     pub notes: Vec<String>,
     /// Some of the records have no event time, as a note says.
     pub lacks_times: bool,
+    /// The fields that hold amounts and yet became text. A load creates no such table unasked.
+    pub amounts_as_text: Vec<String>,
 }
 
 /// A field that becomes a column.
@@ -219,6 +221,7 @@ struct Proposer<'a> {
     /// The arrays of keys and values, as OpenTelemetry has them, which are stored as objects.
     key_value_lists: Vec<String>,
     lacks_times: bool,
+    amounts_as_text: Vec<String>,
     decimal_commas: Evidence,
     notes: Vec<String>,
 }
@@ -240,6 +243,7 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
         is_exploded: false,
         key_value_lists: Vec::new(),
         lacks_times: false,
+        amounts_as_text: Vec::new(),
         decimal_commas: profile.evidence_of_decimal_commas(),
         notes: Vec::new(),
     };
@@ -280,7 +284,8 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
     if !source.is_null() {
         table["source"] = source;
     }
-    Ok(Proposal { table, notes: proposer.notes, lacks_times: proposer.lacks_times })
+    let Proposer { notes, lacks_times, amounts_as_text, .. } = proposer;
+    Ok(Proposal { table, notes, lacks_times, amounts_as_text })
 }
 
 fn column(name: &str, kind: ColumnType, from: Option<String>, format: Option<&str>) -> Value {
@@ -435,6 +440,9 @@ impl<'a> Proposer<'a> {
                     "{path} stays text and will sort as text, since its values are not all clearly numbers. If they are \
                      amounts, make it a double with the format 1,234.5 or 1.234,5, and name any placeholder with --null."
                 ));
+                if field.spelling.are_surely_amounts() {
+                    self.amounts_as_text.push(path);
+                }
                 (ColumnType::String, None)
             }
             _ => (kind, None),

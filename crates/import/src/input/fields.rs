@@ -46,7 +46,7 @@ impl Input {
     }
 }
 
-pub(super) fn folded(name: &str) -> Vec<u8> {
+pub(crate) fn folded(name: &str) -> Vec<u8> {
     let mut folded = Vec::new();
     fold_name(name.as_bytes(), &mut folded);
     folded

@@ -11,6 +11,7 @@ mod source;
 
 pub use self::csv::NullMarkers;
 pub use cells::Quoting;
+pub(crate) use fields::folded;
 pub use fields::{Binding, field_of, time_field};
 pub use json::OnRecord;
 pub use source::Source;
@@ -124,9 +125,14 @@ impl Input {
         };
         let mut folder_fields = folders::fields_of(&name)?;
         let input = Self { name, source, compression, layout, folder_fields: IndexMap::new() };
-        if !folder_fields.is_empty() && input.format() != Format::Ndjson {
-            let own: Vec<_> = input.fields()?.iter().map(|name| fields::folded(name)).collect();
-            folder_fields.retain(|name, _| !own.contains(&fields::folded(name)));
+        if !folder_fields.is_empty() {
+            let own = input.fields()?;
+            // Only some records of JSON may have the field, and theirs counts only if both are spelled alike.
+            let beside_own = |(name, value): (String, _)| match own.iter().find(|it| folded(it) == folded(&name)) {
+                Some(own) => (input.format() == Format::Ndjson).then(|| (own.clone(), value)),
+                None => Some((name, value)),
+            };
+            folder_fields = folder_fields.into_iter().filter_map(beside_own).collect();
         }
         Ok(Self { folder_fields, ..input })
     }
