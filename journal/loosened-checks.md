@@ -36,3 +36,63 @@ it nor the code that it checks. Either it is restored, or the line says why it i
 | A planted reuse of a zone's bucket for earlier times was missed | **No test can catch it, since it changes no answer.** `buckets_tile_the_days_around_changes_of_offset_in_every_zone` shows that all times in a bucket give that same bucket. It was planted again against a new scan of unordered rows around seven changes of the clocks, which stayed right |
 | The simulation has no forgetting and no replays, and it misses `old-definition-read-after-its-update` | **Still so, and other checks have them.** `scripts/plant-bugs --audit` holds the audit to that bug and to `replayed-records-are-kept`, and `life_sequences.py` compares forgetting with a model. All planted bugs still fit the code, but they were not planted again |
 | The simulation's deep storage outlasts a checkpoint by 100 ms | **Confirmed.** Without that, a leader dies and deep storage fails before any other node could have read the checkpoint. That is two faults at once, for which only an honest error is promised, and the run gave one |
+
+## The changes from 0cc2578 to ebe3ad52
+
+Each changed or removed test was read beside its former self, again by somebody who had written neither.
+
+| What had happened | What came of it |
+|---|---|
+| 57 scripts became cases of data | **Confirmed,** query by query. Several now pin whole rows where the script looked at one cell. On 665e1bf the same 49 fail and the same 8 pass either way. Each of the 455 expectations that get an answer was spoiled in a cell, and by an extra row, and the runner caught all 910 |
+| Cases may be `right_or_refused`, as their scripts were | **Confirmed,** but it hides a change. 0cc2578 refused 93 such queries, and two more are refused now: `(SELECT MAX(price) FROM ...) * n` of a fraction from `JSON_VALUE`, and `CASE ... THEN n ELSE (SELECT '0') END` |
+| `scripts/test` became steps that run side by side | **Confirmed.** Every former step is there with its flags, and a step that was not run fails the whole. Clippy sees the release profile, which hides nothing while no code has `cfg(debug_assertions)`. The audit upgrades from the last release, and not from the same binary |
+| 21 scripts of kept summaries became `_kept.py` | **Weaker without need, and restored.** See below |
+| `engine.rs` and `summaries.rs` lost their tests of earlier meanings to `kept.rs` | **Confirmed.** They tested the removed dialects. `kept.rs` has those kinds of text, and requires an error for each and an answer from the quoted query |
+| `upgrade_old_leader_commits_new_function` was removed | **Restored,** from 0.3.1, since a new broker can still meet an old leader. No condition is known that only format 9 can store, so it does not yet reach the broker's own check. Nor does the audit's `NEW_FUNCTIONS` use anything new |
+| The other scripts in [the list of older formats](older-formats.md) | **Confirmed.** What they lost is new code at work in format 6 or 7, which no longer exists. All were run. `finish_trusts_former_process` sleeps where it waited for a release's name, so on a slow machine it may pass without meeting its race. The samples keep every former question |
+| `upgrade_users_repeat_released_earlier_is_refused` accepts the refusal | **Weaker, and no fix.** The argument that none exists holds, and the events count once. But a stop of the producers does not excuse it, since a cluster that goes through 0.3.1 never stops. E4's exception now names the appends, and not the stop |
+| 11 scripts of times' units in loads were removed | **Confirmed.** They tested guesses that have gone. `input_unlike_durations_get_two_units` has their kinds of formula and their far times, and requires the exact values |
+| `durable_lone_log_prefers_stale_token` sends a repeat | **Confirmed** for its own bug, since only the log can answer that. It no longer shows that a restarted log takes new events without a coordinator. That was given up to end a silent loss, and the changelog says so |
+| The simulation's check of freshness was relaxed three times | The first is **confirmed:** those records count already. The other two are **wider than their reason.** They excuse every query near any broker's start, where only long queries and short timeouts cannot wait. Any refusal under a limit below 3.5 s is excused too, so nothing here requires that `max_lag_ms: 0` ever answers. A rule that excuses neither for a query that can wait passed seeds 0 to 119, and needs the other seeds before it replaces this one. The older check of visibility is as strict as it was |
+| The audit's tenants get no offsets | **Confirmed.** The admin's earlier offsets are a slightly older bound for `/v1/sql`, but now bind the other protocols too, and the last check requires every batch |
+| `promise_under_faults.py` skips a filtered answer whose offsets nobody saw | **Bounded.** Any number could be skipped. Over a tenth now fails the run, and a wrong count is planted in such an answer. Seed 612617 skipped none of 550 |
+| Expectations of SQL changed with the types | **Confirmed.** Each follows from a row of the changelog's table, but for a `RANGE` of months, which was refused and is now answered. `week_from_sunday` had expected the bug |
+| Tests of `--holds`, of bare numbers as times and of stray schemas | **Confirmed.** Each requires a refusal or a wait where a guess was accepted, and the changelog has the step |
+
+### What `_kept.py` had lost
+
+- Its run from 0.2 could not create its table, so it had never checked anything. CI leaves that run out.
+- Every text could get `rows_gone`, even `UPPER(path)`, and half of the summaries could be left out. Both numbers are now pinned for each release.
+  Texts still read 56 of 58 summaries of 0.3.1, 22 of 73 of 0.3.0, and 5 of 25 of 0.2. They were chosen for having changed.
+- No table had a raw day, though the wrong answer that it is named after needed one. Nor did the new binary roll up a day.
+- No query was near a summary's text, such as `= '1.0'` beside `= '1'`.
+- A number could pass for a string, and an internal error for an answer if the raw rows gave it too.
+- Any text that was answered needed no quoted query for its earlier answer. Only two keys of JSON need that excuse.
+
+All of that holds. One thing came to light: if a text's new meaning fails on a table's rows, as `SUM(TRIM(JSON_VALUE(j, '$.p')) * n)` of 0.3.0 does on 19.99,
+later days stay raw until its owner takes that text out. The table's `problem` says why.
+
+### The three limits
+
+| Limit | Verdict |
+|---|---|
+| An old copy with all folders empty | **No fix.** Every byte that a node can read is that of a lawful move. It remains a loss of confirmed data, so B3 and A14 stay marked as broken |
+| Kafka rewritten between landmarks | **No fix that is a net gain.** The bound on a summary's size holds. A consumer group's offset would tell, but would stop partitions for a far likelier and harmless cause |
+| The rank of a quantile | **No fix that keeps A8.** A sketch that depends on its values alone cannot resolve a late peak, and the others make a closed day's p99 move. The bound on the value is what the documents promise, and estimates widen their bounds by value too. The weakest case is a column of epoch times, where 0.2% is weeks. The choice rests on a model, and speed was not measured |
+
+### What trying the new loads found
+
+Files were written by pandas, Polars, DuckDB, Spark and PostgreSQL, and typed as Excel saves them. These were misread, and now have tests in `crates/import/tests/loads.rs`:
+
+- Two files with `Price` and `price` gave two columns, each half null.
+- A folder `country=DE/` overrode a JSON record's own `Country`.
+- A double with a `format` rounded `9,007,199,254,740,993`.
+- One `"NaN"`, as Spark writes it, made a column text. So did `$1,249.50`, and `1,253` between tabs was taken for 1253. A load now refuses to create
+  a table for the last two. Three scripts about inference therefore create theirs from `baton infer`, and assert what they did.
+
+These remain:
+
+- A whole number from -999 to 999 loads as a time of 1970. At least 14 files of tests write such times, each in its own way.
+- One file of JSON that spells a name in two ways gives two columns.
+- Spark's `\"` in CSV and PostgreSQL's `{a,b}` are refused, and nothing reads them. A folder's `_spark_metadata` is not consulted.
+- A new `baton load` reads a zone's name in a time by the new rules even before `baton upgrade finish`. Queries changed their rules only at the finish, in all of 244 forms.

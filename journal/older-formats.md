@@ -45,8 +45,8 @@ Each name is without its `upgrade_`. A script now names its release, and `script
 
 | What became of it | Scripts |
 |---|---|
-| Removed, since it needs new code at work in format 6 or 7 | `old_leader_commits_new_function`, `unfinished_drop_ignores_update`, `unfinished_loses_fine_fractions` |
-| Starts from 0.3.1 | `again_after_rollback_with_etcd`, `finish_trusts_former_process` |
+| Removed, since it needs new code at work in format 6 or 7 | `unfinished_drop_ignores_update`, `unfinished_loses_fine_fractions` |
+| Starts from 0.3.1 | `old_leader_commits_new_function`, `again_after_rollback_with_etcd`, `finish_trusts_former_process` |
 | Has 0.3.1 do what came before the finish, and then goes node by node | `earlier_replacement_holds_up_erasure`, `earlier_sketch_rounds_quantiles`, `needless_token_gets_repeat_refused`, `overtaken_append_counts_twice`, `repeat_of_released_append_is_refused`, `users_repeat_of_released_append_is_refused`, `replacement_across_finish_drops_rejected`, the three `restore_before_finish_*`, `unfinished_empties_repeated_extension`, and `quantiles_merge_with_earlier_sketches`, which has lost its mix of servers |
 | Stops and starts | `casts_of_dates_keep_their_meaning`, which has lost its new broker among old nodes, `finish_changes_values_under_row_filter`, `nameless_admin_append_is_dropped`, `refused_formula_changes_the_others`, `substring_fails_until_finish`, `twice_widened_values_differ`, `rolled_up_twice_widened_values_differ`, `users_repeat_released_earlier_is_refused`, and also `life_old_leaf_fixes_list_of_empty_days` and `life_replay_after_upgrade_brings_erased_back` |
 | Unchanged, since it needs no earlier release | `certificate_expires_unannounced`, `compose_open_to_rebinding`, `systemd_stop_kills_workers` |

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Later.** The script went with [the live mix of 0.2 or 0.3.0](../older-formats.md) that it needed.
+**Later.** The script starts from 0.3.1, since [0.2 can no longer run beside new nodes](../older-formats.md).

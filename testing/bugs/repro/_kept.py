@@ -1,17 +1,19 @@
 """Rolls up summaries of many texts with a released binary, and reads them after an upgrade.
 
 A text must give what it gives on raw rows now, or an error. If that is not the release's answer, the query that `rows_gone` quotes must give it.
+Each table has a day that the release rolls up, and one that stays raw until this binary does.
 """
 import json
 
-from _life import QUICK, TODAY, update
+from _life import QUICK, TODAY, origins, update
 from _upgrade import V0_2, OldCluster
 from harness import DAY, need, promised, until
 
 COLUMNS = {"n": "long", "s": "string", "d": "string", "path": "string", "nothing": "string", "day": "date", "t": "timestamp", "tags": "string[]", "j": "json", "k": "json"}
 ROWS = [
-    {"__time": TODAY - 99 * DAY, "n": n, "s": s, "d": "2024-01-31T00:00:00+01:00", "path": f"/a/{n}", "day": "2024-01-31", "t": "2024-03-10T01:00:00Z", "tags": ["ab", s, None], "j": {"k": 2, "p": 19.99, "a": a, "a - b": n % 3}, "k": k}
+    {"__time": TODAY - age * DAY, "n": n, "s": s, "d": "2024-01-31T00:00:00+01:00", "path": f"/a/{n}", "day": "2024-01-31", "t": "2024-03-10T01:00:00Z", "tags": ["ab", s, None], "j": {"k": 2, "p": 19.99, "a": a, "a - b": n % 3}, "k": k}
     for n, s, a, k in [(3, "1.5", 1, 9), (7, "2", 1.0, 10), (10, "1", 2, 1), (100, "2", "x", 1.0)]
+    for age in (99, 20)
 ]
 VALUE, PRICE, ODD, PART = "JSON_VALUE(j, '$.k')", "JSON_VALUE(j, '$.p')", "JSON_VALUE(j, '$.a - b')", "JSON_QUERY(j, '$.a')"
 QUOTED = "CASE WHEN n > 5 THEN n ELSE '0' END"
@@ -43,6 +45,17 @@ CASES = [  # A summary, and the query that it stands for.
     ({"by": ["1 < n < 5"], "aggregates": ["COUNT(*)"]}, "SELECT n, COUNT(*) FROM @ GROUP BY 1"),
     ({"aggregates": ["DS_HISTOGRAM(DS_QUANTILES_SKETCH(n), 8, 5)"]}, "SELECT COUNT(*) FILTER (WHERE n <= 8), COUNT(*) FILTER (WHERE n > 5) FROM @"),
 ]
+# 0.3.0 grouped JSON by its text. These summaries still serve their own queries, which now merge equal values.
+MERGED = [f"SELECT {it}, COUNT(*) FROM @ GROUP BY 1" for it in (PART, "JSON_QUERY_ARRAY(j, '$.a')")]
+# These are near to what some summary stored, which must not lend them its earlier meaning.
+NEIGHBOURS = [
+    *[f"SELECT COUNT(*), SUM(n) FROM @ WHERE {it}" for it in (f"{PART} = '1.0'", f"{PART} IN ('1', '1.0')", f"{PART} = '2'", f"{PART} <> '1'", "k = '1.0'")],
+    "SELECT MAX(n) FILTER (WHERE k IN ('1', '1.0')) FROM @",
+    "SELECT ARRAY_CONTAINS(JSON_QUERY_ARRAY(k, '$'), 1.0), COUNT(*) FROM @ GROUP BY 1",
+    "SELECT COUNT(*) FROM @ WHERE CAST(day AS VARCHAR) = '2024-01-31'",
+    r"SELECT SUBSTRING(x, 9) FROM (SELECT REGEXP_REPLACE(path, '\d+', 'N') AS x, COUNT(*) FROM @ GROUP BY 1)",
+    "SELECT COUNT(DISTINCT k) FROM @",
+]
 
 
 def stored(value):
@@ -55,13 +68,14 @@ def stored(value):
     return json.dumps(value)
 
 
-def check(release):
+def check(release, taken, least_answered):
+    """Of the `taken` summaries that the release accepts, `least_answered` must still answer their own texts. Otherwise errors alone would pass."""
     with OldCluster(release, *QUICK) as c:
-        def answer(query):
+        def answer(query, cell=stored):
             reply = c.sql(query)[1]
-            return sorted([stored(it) for it in row] for row in reply["rows"]) if "rows" in reply else reply["code"]
+            return sorted([cell(it) for it in row] for row in reply["rows"]) if "rows" in reply else reply["code"]
 
-        c.create("raw", {name: kind for name, kind in COLUMNS.items() if release != V0_2 or kind in ("long", "string", "timestamp")})
+        c.create("raw", {name: kind for name, kind in COLUMNS.items() if release != V0_2 or kind in ("long", "string")})
         c.load("raw", ROWS)
         table, queries = c.call("/v1/tables/raw")[1], {}
         for number, (summary, query) in enumerate(CASES):
@@ -69,29 +83,45 @@ def check(release):
                 c.load(f"t{number}", ROWS)
                 if isinstance(answer(query.replace("@", "raw")), list):
                     queries[f"t{number}"] = query
-        need(len(queries) > len(CASES) / 2, f"the release takes only {len(queries)} of the summaries")
+        need(len(queries) == taken, f"the release takes {len(queries)} of the summaries")
         need(until(lambda: all(answer(f"SELECT * FROM {it}") == "rows_gone" for it in queries), 120), "the days were not rolled up")
         before = {name: answer(query.replace("@", name)) for name, query in queries.items()}
 
-        def compare(when):
+        def is_answered(when, name, query):
+            own, right = (answer(query.replace("@", it), json.dumps) for it in (name, "raw"))
+            is_expected = isinstance(own, list) or own in ("rows_gone", "invalid_query", "syntax", "unsupported")
+            promised(is_expected and own in (right, "rows_gone"), f"{when}, {query} gave {own} on {name}, and {right} on raw rows")
+            return isinstance(own, list)
+
+        def compare(when, neighbours=()):
+            unanswered = [query for name, query in queries.items() if not is_answered(when, name, query)]
+            promised(len(queries) - len(unanswered) >= least_answered, f"{when}, {len(unanswered)} of {len(queries)} texts have no answer: {unanswered}")
             for name, query in queries.items():
-                own, right = answer(query.replace("@", name)), answer(query.replace("@", "raw"))
-                promised(own in (right, "rows_gone"), f"{when}, {query} gave {own}, and {right} on raw rows")
-                if own != before[name] and isinstance(before[name], list):
+                for neighbour in neighbours:
+                    is_answered(when, name, neighbour)
+                if (own := answer(query.replace("@", name))) != before[name] and isinstance(before[name], list):
+                    if isinstance(own, list) and query in MERGED:
+                        continue
                     reason = c.sql(f"SELECT * FROM {name}")[1]["missing"][0]["reason"]
                     given = {it: answer(it) for it in reason.split("; one summary is read by: ")[1:]}
-                    # A summary that groups JSON by its text still serves its own query, which now merges equal values.
-                    promised(before[name] in given.values() or isinstance(own, list), f"{when}, the quoted queries gave {given}, where {query} gave {before[name]}, and now {own}")
+                    promised(before[name] in given.values(), f"{when}, the quoted queries gave {given}, where {query} gave {before[name]}, and now {own}")
 
         c.upgrade(finish=False)
         compare("during the upgrade")
         c.finish()
-        compare("after the upgrade")
+        compare("after the upgrade", NEIGHBOURS)
         for name in queries:
             table = c.call(f"/v1/tables/{name}")[1]
             code, reply = c.call(f"/v1/tables/{name}", {**table, "columns": [*table["columns"], {"name": "more", "type": "long"}]}, method="PUT")
             promised(code == 200, f"an update beside {table['summaries']} got {code} {reply}")
         compare("after an update")
+        for name, query in queries.items():
+            table = c.call(f"/v1/tables/{name}")[1]
+            # A text that now fails on these rows would keep their day raw, so its owner leaves only the quoted form.
+            fails = answer(query.replace("@", "raw")) == "invalid_query"
+            update(c, table, keep={"raw": "10d"}, summaries=table["summaries"][-1:] if fails else table["summaries"])
+        promised(until(lambda: all(origins(c, it) == {"rollup"} for it in queries), 120), "the later days were not rolled up")
+        compare("after a roll-up by this binary")
         for name in queries:
             update(c, c.call(f"/v1/tables/{name}")[1], summaries=[{"by": ["path"], "aggregates": ["COUNT(*)"]}])
         compare("once they had left the table file")

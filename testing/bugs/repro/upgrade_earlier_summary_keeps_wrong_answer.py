@@ -8,4 +8,4 @@ from _kept import check
 from _upgrade import V0_3
 from harness import run
 
-run(lambda: check(V0_3))
+run(lambda: check(V0_3, taken=73, least_answered=22))

@@ -8,4 +8,4 @@ from _kept import check
 from _upgrade import V0_3_1
 from harness import run
 
-run(lambda: check(V0_3_1))
+run(lambda: check(V0_3_1, taken=58, least_answered=56))
