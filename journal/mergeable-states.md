@@ -1,4 +1,4 @@
-# States that merge, for variances and for `LATEST`
+# States that merge, for variances, `LATEST` and percentiles
 
 ## The problem
 
@@ -32,9 +32,37 @@ judge of corrections, but loaded rows have none, and partitions' offsets do not 
 The former plan could read `LATEST(key)` from a summary with `MAX(__time)`, and rolled-up days may have nothing else. So the new function is served by
 such a summary too. A summary with `LATEST(x)` also keeps `MAX(__time)`, which the step above a join needs.
 
+## Exact percentiles
+
+They have no bounded state. The scan groups by the value and counts, and an aggregate above it selects by those counts. That needs no new function in scans, and
+gets the cache, partitioning, and summaries that have the value as a key. It loses against sending rows when nearly all values differ, and the planner cannot tell.
+It is chosen all the same, since rows are refused from 10 million. Not tried: a first pass with a sketch, which would narrow the values that a second must count.
+
+## What each gains
+
+Milliseconds of CPU in all of a cluster's processes, as the range of three alternating runs without the cache. The machine was busy, with a load of 25 to 70 on 32 cores.
+There are 8 countries and 20,000 campaigns, both uneven. The answers agreed wherever both sides gave one.
+**The old side was fully optimised, and the new was not:** its scans had level 1, and its SQL crate level 0.
+
+| Query | 5 million rows, before | after | 18 million, before | after |
+|---|---|---|---|---|
+| `STDDEV` by country | 550–600 | 40–100 | refused | 170–240 |
+| `CORR` by country | 770–780 | 70–110 | refused | 230–240 |
+| `LATEST` of a long, by country | 400–470 | 50–80 | 1,070–1,150 | 210–290 |
+| `LATEST` of a long, by campaign | 1,740–2,050 | 80–140 | 10,190–10,950 | 260–380 |
+| `LATEST` of 8 strings, by campaign | 120–200 | **210–300** | 230–710 | 590–700 |
+| `MEDIAN` of 3,000 values, by country | 520–600 | 80–110 | refused | 210–240 |
+| `MEDIAN` of 160,000 values, by country | 560–590 | **940–1,000** | refused | 2,530–2,820 |
+| `MEDIAN` of 160,000 values, by campaign | 680–740 | **5,910–6,510** | refused | 39,270–43,620 |
+| `MEDIAN` of values that all differ, by country | 760–840 | **3,790–4,200** | refused | 24,790–25,520 |
+
+To see how much of the medians' loss is the build's, the old binary ran a plan of the same shape, written as a subquery that counts by value. For the last four rows
+it took 30–50, 490–530, 1,960–2,050 and 1,490–1,800 ms on 5 million rows. So the worst case should be about three times the former cost.
+
 ## What the tests found
 
 - The four new states had no arm in the merge of partials, whose last arm panics. The generated scans and queries both found it.
 - A covariance with an infinity was infinite or NaN, depending on the order of the rows. It is now always NaN.
 - The two-step plan did not ask whether all nodes know a function, since none had been new before. During an upgrade `STDDEV` was refused.
   Only the script with real nodes of 0.3.1 found that. The check is now in the one function that translates aggregates.
+- `MEDIAN(NULL)` panicked, because its argument is not cast to a double.

@@ -162,11 +162,12 @@ GRAMMAR = {
         "SUM(cost) - COUNT(*)",
     ],
     "summarised aggregate": [*["<summarised total>"] * 6, "AVG(cost)", "AVG(price)", "MAX(__time)", "MIN(__time)",
-        "STDDEV_POP(cost)", "VARIANCE(price)", ("CORR(cost, price) + 2", "NULLIF(CORR(cost, price), 'NaN') + 2"), ("LATEST(path)", "FIRST(path ORDER BY __time DESC, path DESC NULLS LAST)"),
+        "MEDIAN(status)", "STDDEV_POP(cost)", "VARIANCE(price)", ("CORR(cost, price) + 2", "NULLIF(CORR(cost, price), 'NaN') + 2"), ("LATEST(path)", "FIRST(path ORDER BY __time DESC, path DESC NULLS LAST)"),
         ("LATEST(status)", "FIRST(status ORDER BY __time DESC, status DESC NULLS LAST)")],
     # A covariance that is all but zero has no digits to compare, so it is moved away from there.
     "statistic": ["STDDEV(<number>)", "VAR_POP(<number>) FILTER (WHERE <condition>)", ("VARIANCE(price + 1e15)", "VARIANCE(price)"),
-        "ABS(COVAR_POP(price, status)) + 1", "ABS(COVAR_SAMP(cost, price)) + 1000"],
+        "ABS(COVAR_POP(price, status)) + 1", "ABS(COVAR_SAMP(cost, price)) + 1000", "MEDIAN(<long>) FILTER (WHERE <condition>)",
+        "PERCENTILE_CONT(0.75) WITHIN GROUP (ORDER BY <number>)", "PERCENTILE_CONT(0.125) WITHIN GROUP (ORDER BY <number> DESC)"],
     "picked": [
         ("EARLIEST(<string>)", "FIRST({0} ORDER BY __time, {0} NULLS LAST)"),
         ("LATEST(<number>) IGNORE NULLS", "FIRST({0} ORDER BY __time DESC, {0} DESC) FILTER (WHERE {0} IS NOT NULL)"),

@@ -34,7 +34,7 @@ const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cb
 /// The scalar functions that may compare each character of one argument with each character of another.
 const QUADRATIC_SCALARS: &str = "btrim ltrim rtrim translate";
 const LINEAR_AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop covar_samp \
-    first_value grouping last_value max median min stddev stddev_pop sum var var_pop variance";
+    first_value grouping last_value max median min percentile_of_counts stddev stddev_pop sum var var_pop variance";
 const LINEAR_WINDOWS: &str = "cume_dist dense_rank lag lead percent_rank rank row_number";
 
 /// The steps for each row that a `LIMIT` or a window function's offset names. An operator may allocate room for that

@@ -11,6 +11,7 @@ pub mod kernel;
 pub mod moments;
 pub mod moving;
 mod numeric;
+pub mod percentile;
 mod printf;
 pub mod quantile;
 mod regexp;

@@ -5,7 +5,7 @@
 //! asks for. In the second step DataFusion groups the finer groups again.
 
 use super::{OperatorChain, Regrouping, Translator, aggregate, column, place_in, project_as, totals::Total, translate};
-use crate::functions::{APPROX_DISTINCT, moments};
+use crate::functions::{APPROX_DISTINCT, moments, percentile};
 use crate::typing::Type;
 use baton_types::{
     ColumnType, json,
@@ -16,7 +16,9 @@ use datafusion::{
     common::tree_node::{Transformed, TreeNode},
     error::Result,
     functions_aggregate::expr_fn::{first_value, max, min, sum},
-    logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, expr::AggregateFunction, lit, when},
+    logical_expr::{
+        Aggregate, AggregateUDF, Expr, ExprSchemable, LogicalPlan, Projection, cast, expr::AggregateFunction, lit, when,
+    },
 };
 use std::sync::Arc;
 
@@ -31,6 +33,8 @@ enum Step {
     Sum(Total, Option<Expr>),
     /// A count, sum or average of something that a scan cannot compute: each value counts as often as it has rows.
     Weighted(AggregateFunction),
+    /// An exact percentile, and the aggregate that computes it from each value and its count of rows.
+    Percentile(AggregateFunction, AggregateUDF),
     /// The value in the earliest or latest row. It is taken from the finer group with the least or greatest time.
     ByTime(AggregateFunction),
 }
@@ -147,6 +151,7 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
         }
         ("count" | "sum" | "avg" | "string_agg" | "array_agg", true) => Step::Reapply(call),
         ("count" | "sum" | "avg", false) if call.params.args.len() == 1 => Step::Weighted(call),
+        (_, false) if let Some(of_counts) = percentile::of_counts(&call) => Step::Percentile(call, of_counts),
         _ => return None,
     })
 }
@@ -164,7 +169,9 @@ impl Step {
         let inputs: Vec<&mut Expr> = match &mut self {
             Self::Sum(..) => Vec::new(),
             Self::Merge(_, _, above) => above.iter_mut().collect(),
-            Self::ByTime(call) => call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).collect(),
+            Self::ByTime(call) | Self::Percentile(call, _) => {
+                call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).collect()
+            }
             Self::Reapply(call) | Self::Weighted(call) => {
                 let order = call.params.order_by.iter_mut().map(|order| &mut order.expr);
                 call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).chain(order).collect()
@@ -249,6 +256,11 @@ impl SecondStep {
             Step::Sum(total, filter) => {
                 let total = only_if(filter, total.into_expr(&kind, &mut self.chain)?)?;
                 Ok(self.add(sum(total), None))
+            }
+            Step::Percentile(mut call, of_counts) => {
+                let value = only_if(call.params.filter.map(|filter| *filter), call.params.args.remove(0))?;
+                let rows = self.chain.rows_in_group()?;
+                Ok(self.add(of_counts.call(vec![double(value), rows]), None))
             }
             Step::Weighted(mut call) => {
                 let rows = self.chain.rows_in_group()?;

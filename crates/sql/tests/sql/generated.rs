@@ -88,7 +88,7 @@ const GRAMMAR: &[(&str, &str)] = &[
         SUM(cost * dr * 2)\nSUM(price * (1 / dr))\nSUM(CASE WHEN {across} THEN {long} ELSE 0 END)\nSUM({long} + dn)
         SUM(CASE WHEN dn > {n} THEN cost * dn WHEN {test} THEN dn END)\nSUM({long}) FILTER (WHERE {across})
         SUM(cost * dn) FILTER (WHERE {test})\nAVG({long}) FILTER (WHERE {across})\nMAX({long} - dn)\nCOUNT(__time)
-        {statistic} FILTER (WHERE {across})\n{picked} FILTER (WHERE {across})\nCORR(cost, dn)\nLATEST(dv)\nEARLIEST_BY(cost, dn)",
+        {statistic} FILTER (WHERE {across})\n{picked} FILTER (WHERE {across})\nCORR(cost, dn)\nMEDIAN(dn)\nMEDIAN(cost * dr)\nLATEST(dv)\nEARLIEST_BY(cost, dn)",
     ),
     (
         "among",
@@ -221,7 +221,8 @@ const GRAMMAR: &[(&str, &str)] = &[
     (
         "statistic",
         "STDDEV(cost)\nSTDDEV_POP({double})\nVARIANCE({double})\nVAR_POP({long})\nSTDDEV(1e15 + price)\nVAR_SAMP(big)
-        COVAR_POP({long}, price)\nCOVAR_SAMP(1e15 + price, cost)\nCORR(cost, {long})",
+        COVAR_POP({long}, price)\nCOVAR_SAMP(1e15 + price, cost)\nCORR(cost, {long})\nMEDIAN(cost)\nMEDIAN({double})\nMEDIAN(big)
+        PERCENTILE_CONT(0.{digit}) WITHIN GROUP (ORDER BY {long})\nPERCENTILE_CONT(0.95) WITHIN GROUP (ORDER BY {double} DESC)",
     ),
     (
         "picked",
