@@ -11,7 +11,7 @@ where DuckDB takes 0.7. No summary could keep the state of any of them.
 | State | Verdict |
 |---|---|
 | Sums of values and of squares | Not built. Near 1e15 a square's last digit is 1e14, so a spread of 1 is lost whole |
-| A running mean and the squares around it, as in DataFusion | Not built. It divides in each row, and near 1e15 the mean is rounded to eighths |
+| A running mean and the squares around it, as in DataFusion | What ran before. Near 1e15 the mean is rounded to eighths: it gave a deviation of 2.853 for 2.829 |
 | Exact sums of longs in 256 bits | Not built. It could be subtracted, and would not depend on the order. But doubles need a second state anyway |
 | **Sums of the distances from an origin near the mean** | Chosen |
 
@@ -58,6 +58,9 @@ There are 8 countries and 20,000 campaigns, both uneven. The answers agreed wher
 
 To see how much of the medians' loss is the build's, the old binary ran a plan of the same shape, written as a subquery that counts by value. For the last four rows
 it took 30–50, 490–530, 1,960–2,050 and 1,490–1,800 ms on 5 million rows. So the worst case should be about three times the former cost.
+
+Two builds of the lighter kind, from before and after, ran five times each on 18 million rows. `SUM`, `MAX` and a distinct count by country took 440–630 and
+450–640 ms. `SUM`, `AVG` and `MIN` by campaign took 450–540 and 440–520. So the other aggregates show no change. `STDDEV` above a join went from refused to 520–620.
 
 ## What the tests found
 
