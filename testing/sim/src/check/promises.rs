@@ -157,9 +157,12 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
     }
     // A broker asks the log once a second, so it may take a table to be that much further behind than it is.
     let seems_within = within + ms(1_000);
+    // A query may spend a quarter of its timeout on waiting for a newer version, unless it is a long one.
+    let can_wait = !asked.options.is_long && within <= asked.options.timeout / 4;
     // A broker that has just started cannot know how old the records are that it first finds unsaved.
     let has_new_broker = history.broker_starts.iter().any(|at| (*at..*at + seems_within).contains(&asked.at));
     if matches!(asked.outcome, Err(QueryError::Stale(_)))
+        && !can_wait
         && (has_new_broker || asked.options.max_lag < Some(seems_within))
     {
         return Ok(());
@@ -170,7 +173,7 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
     for (partition, _, Logged { offset, at, .. }) in beyond(history, model, answered) {
         ensure!(*at + within > asked.at, FRESH, "it lacks offset {offset} of partition {partition}, logged at {at:?}");
     }
-    let alarm = answered.stale.as_ref().filter(|stale| stale.lag.is_some() || !has_new_broker);
+    let alarm = answered.stale.as_ref().filter(|stale| can_wait || stale.lag.is_some() || !has_new_broker);
     ensure!(alarm.is_none() || seems_within > STALE_AFTER, STALE, "a false alarm: {alarm:?}");
     Ok(())
 }
