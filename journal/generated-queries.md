@@ -34,7 +34,6 @@ were `--queries 32000` with the seeds 11 to 15, and the others `--queries 25000 
 | Family | Right | Wrong | Refused as `too_large` | As `not_estimable` |
 |---|---|---|---|---|
 | `aggregates` | 153,653 | 0 | 4,556 | 1,791 |
-| `dates` | 40 near one of 21 changes of the clocks, each 30 times, made anew every 2,500 queries at most | Dates, times, intervals, zones and JSON together, in scans, from summaries and above scans |
 | `nested` | 25,000 | 0 | 0 | 0 |
 | `subqueries` | 25,000 | 0 | 0 | 0 |
 
