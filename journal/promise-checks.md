@@ -279,6 +279,33 @@ Reading beside the runs found that B1, E3, E4, K9, K12, C3, D1, D5, D6 and P10 w
 
 Of the 194 promises, 158 held, 12 held in part, and 24 are broken, each by a script of `open.txt`. No long run with timings was made on a quiet machine.
 
+## ebe3ad5
+
+Parts of `scripts/check-promises 190000`, all of `--short 191000`, and the first runs of three new checks made 922 faults and judged 69,876 answers.
+None had wrong rows. The code was not read, and the machine was too busy for timings. The short form took 8 min 13 s, and 48 minutes of CPU.
+
+| Run | Faults | Answers | Outcome |
+|---|---|---|---|
+| `audit-services` twice, `audit-disks`, and two audits of the upgrade from 0cc2578 | 402 | 43,304 | Passed |
+| `faults-etcd` twice | 166 | 6,244 | Passed |
+| `upgrade`, from 0cc2578 | 142 | 5,194 | **Failed** P12 on 767 replies of old brokers, which still give offsets. The judge was wrong, and the same record passes the mended one |
+| `promise_under_stalls.py`, seeds 1 to 4 and three runs of the short form, two of them across an upgrade | 183 | 14,122 | Passed. Its 33 stalls were of 14 kinds |
+| `topics` | 29 | 1,012 | Passed |
+| `promise_join_rewrites.py`, three seeds | | | 5,117 joins were the same without the rewrites |
+| `promise_freshness_at_edges.py` | | | **Failed,** by a real bug: `front_table_moved_to_kafka_stays_stale`. It excuses that table for as long as `open.txt` lists the bug |
+| `life-1` and `life-2` | | | **Both failed,** since a load now refuses their times of 1970 without a `format`. `life-1` **failed** so again for `__time`. With both formats, the same seeds passed |
+| `second-reading`, `queries`, `clauses-upgrade`, and eight scripts of fixed bugs | | | Passed |
+| 6,700 seeds of the simulation, against an aim of 30,000: 1,400 each from 410,000, 1,410,000 and 2,410,000, 1,200 each from 3,410,000 and 3,930,000, and 100 from 3,191,000 | | | Passed |
+
+Reading the stalls' refusals, which their judge allows, found `front_long_query_does_not_wait_for_its_lag` and `plan_join_of_rolled_up_days_is_refused`.
+The second was fixed afterwards, by counting rolled-up rows towards a table's size. No run above had that fix.
+
+At 5c0a4ce its script was right, and so were 686 more joins. Seed 5 of the stalls had 2,980 right answers, but **failed** its wait for recovery. The check was wrong:
+a deletion took the last loaded row, which gave the loads a negative count, and that was compared as if it were a partition's. It now compares only partitions.
+
+The first cut of a broker made no answer stale, because each new connection worked until it was noticed. So seed 2 did not test that stall, and seed 3 had
+the same leak in its cut of the ingesters. Cuts now also drop new connections.
+
 ## Checks that changed with the system
 
 - The test of a widely spread sketch's size allows 1,925 bytes, where it allowed 629. **That is looser,** and the price of
@@ -293,3 +320,5 @@ Of the 194 promises, 158 held, 12 held in part, and 24 are broken, each by a scr
 - While a row filter hid offsets, `promise_under_faults.py` left a tenth of such users' answers uncompared. Offsets are given again, and
   its judge is as it was, except that it reads years beyond 9999.
 - The two mistakes of the checks at 8545908 were mended in 93ac178. K6 still requires the removed topic's event at once, and the other topic's in its next step.
+- In an upgrade, `promise_under_faults.py` lets a reply without `stale`, which only an old broker sends, have offsets under a row filter. A second reading found that as strict.
+- `life_sequences.py` gives its times the format `epoch_ms`. Its values and assertions are the same.

@@ -219,7 +219,7 @@ class Run(Cluster):
 
     def count(self, rng):
         reply = self.ask(rng, "admin", "v1", CENSUSES[-1])
-        return reply and collections.Counter({(table, p): last + 1 for table, p, last, *_ in reply["rows"]})
+        return reply and collections.Counter({(table, p): last + 1 for table, p, last, *_ in reply["rows"] if p >= 0})
 
     def follow(self, rng):
         while not self.over.wait(0.4):
