@@ -11,7 +11,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// How often a lease is renewed. This is also how stale a query's progress can be, and how long the query runs on after
 /// it was cancelled at another broker.
@@ -22,6 +22,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Lease {
     pub id: QueryId,
     pub catalog: Arc<Catalog>,
+    /// When the query came to this broker. Its lag is counted from then, and not from the later moment at which it runs.
+    pub(crate) arrived: Instant,
     /// What `NOW()` is, if the query was taken over from another broker.
     pub(crate) began_at: Option<Millis>,
     /// Progress tells how much a scan reads, which a user with a row filter may not know.
@@ -33,18 +35,24 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
-        Self::since(None, id, catalog, shows_progress)
+    pub fn new(arrived: Instant, id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
+        Self::since(arrived, None, id, catalog, shows_progress)
     }
 
     /// For a query that another broker `began_at`, and that starts again here.
     pub fn taken_over(began_at: Millis, id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
-        Self::since(Some(began_at), id, catalog, shows_progress)
+        Self::since(Instant::now(), Some(began_at), id, catalog, shows_progress)
     }
 
-    fn since(began_at: Option<Millis>, id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
+    fn since(
+        arrived: Instant,
+        began_at: Option<Millis>,
+        id: QueryId,
+        catalog: Arc<Catalog>,
+        shows_progress: bool,
+    ) -> Arc<Self> {
         let (planned_rows, read_rows, highest_progress) = Default::default();
-        Arc::new(Self { id, catalog, began_at, shows_progress, planned_rows, read_rows, highest_progress })
+        Arc::new(Self { id, catalog, arrived, began_at, shows_progress, planned_rows, read_rows, highest_progress })
     }
 
     pub(crate) fn note_planned(&self, rows: u64) {

@@ -158,6 +158,8 @@ pub struct QueryOptions {
     pub trace: Option<TraceContext>,
     /// Whether it asks what the table stores: see [`Table::plan_stored_rows`]. It then uses no cache.
     pub is_of_stored_rows: bool,
+    /// Whether it runs only to wait until its tables meet `max_lag`. Its scans then read no rows.
+    pub only_waits: bool,
 }
 
 impl QueryOptions {
@@ -184,6 +186,7 @@ impl QueryOptions {
             account: None,
             trace: None,
             is_of_stored_rows: false,
+            only_waits: false,
         }
     }
 
@@ -441,11 +444,13 @@ impl Broker {
             let now = began_at.unwrap_or_else(|| self.env.now());
             // A query that was taken over had arrived at another broker.
             let age = began_at.map_or(0, |began_at| (self.env.now() - began_at).max(0));
+            let arrived = lease.map_or(arrived, |lease| lease.arrived);
             let check = Arc::new(freshness::Check::new(arrived - Duration::from_millis(age as u64), &options));
             let mut missing: Vec<Missing> = Vec::new();
             let mut pilots = pinned::Pilots::default();
             loop {
-                let without: Intervals = missing.iter().map(|missing| missing.interval).collect();
+                let unread = options.only_waits.then_some(baton_types::Interval::ALL);
+                let without: Intervals = missing.iter().map(|missing| missing.interval).chain(unread).collect();
                 let is_new = |gap: &Missing| !Intervals::from(gap.interval).subtract(&without).is_empty();
                 let pinned = Arc::new(Pinned {
                     broker: self.clone(),

@@ -16,6 +16,14 @@ def main():
                 status, reply = until(lambda result=f"{path}/{reply['id']}/result": (got := cluster.call(result))[0] not in (202, 409) and got)
             is_answered = status == 200 and "may lack events" not in str(reply)
             (need if path == "/v1/sql" else promised)(is_answered, f"{path} got {status} {reply}")
+        cluster.create("u", {})
+        for count in range(1, 4):
+            cluster.append("t", [{"__time": now_ms()}])
+            cluster.append("u", [{"__time": now_ms()}])
+            _, reply = cluster.call("/v1/queries", {"query": "SELECT (SELECT COUNT(*) FROM t), COUNT(*) FROM u", "max_lag_ms": 0})
+            _, reply = until(lambda result=f"/v1/queries/{reply['id']}/result": (got := cluster.call(result))[0] not in (202, 409) and got)
+            promised(reply.get("rows") == [[9 + count, count]], f"a query of two tables got {reply}")
+
 
 
 run(main)

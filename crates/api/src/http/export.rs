@@ -29,7 +29,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// An export is cancelled if its client reads nothing for this long, which frees its lease and its memory.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
+pub async fn export(mut by: Known, body: Body) -> Result<Response, ApiError> {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (to_client, mut frames) = mpsc::channel(1);
     let (to_handler, started) = oneshot::channel();
@@ -43,7 +43,8 @@ pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
                     .because("an export has no place for bounds; write ESTIMATE(...) in the query instead"));
             }
             let parameters = request.parameters()?;
-            Ok::<_, ApiError>((request, held, parameters, long_queries::begin(&by).await?.0))
+            let (lease, _) = long_queries::begin(&mut by, &request, &parameters).await?;
+            Ok::<_, ApiError>((request, held, parameters, lease))
         };
         let (request, _held, parameters, lease) = match prepare.await {
             Ok(prepared) => prepared,

@@ -37,7 +37,18 @@ const RIGHTS_CHANGED: &str = "your rights have changed since the query began; ru
 
 /// Records a long query in the catalog, and pins the version that `by` was authenticated in. Returns the query's lease,
 /// and the reply for the client of an asynchronous query.
-pub async fn begin(by: &Known) -> Result<(Arc<Lease>, axum::Json<Value>), ApiError> {
+pub async fn begin(
+    by: &mut Known,
+    request: &Request<'_>,
+    parameters: &[Parameter],
+) -> Result<(Arc<Lease>, axum::Json<Value>), ApiError> {
+    let arrived = Instant::now();
+    // A lease cannot move to a fresher version, so the wait for one comes first. The query itself reports any error.
+    if let Some(wait) = request.waiting_query(&by.credential) {
+        _ = by.service.sql(&wait, parameters).await;
+        by.caller = by.service.identify(&by.credential).await?;
+    }
+
     let (id, catalog) = (QueryId(SystemEnv.random()), by.caller.catalog.clone());
     let owner = QueryOwner { token: by.credential.log_tag(), rights: by.caller.rights_tag() };
     catalog.require_room_for_query(owner, SystemEnv.now()).map_err(|refusal| Code::Overloaded.because(refusal))?;
@@ -46,10 +57,10 @@ pub async fn begin(by: &Known) -> Result<(Arc<Lease>, axum::Json<Value>), ApiErr
     // Other queries can take the last room between the check above and the commit, which is its only conflict.
     let is_full = |error: &ApiError| error.code == Code::Conflict;
     let reply = reply.map_err(|error| if is_full(&error) { Code::Overloaded.because(error.message) } else { error })?;
-    Ok((Lease::new(id, catalog, !by.caller.has_row_filter()), reply))
+    Ok((Lease::new(arrived, id, catalog, !by.caller.has_row_filter()), reply))
 }
 
-pub async fn start(by: Known, body: Body) -> Reply {
+pub async fn start(mut by: Known, body: Body) -> Reply {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (to_client, started) = oneshot::channel();
     // The query runs in a task of its own, so that once it is committed it runs even if its client has disconnected.
@@ -57,7 +68,8 @@ pub async fn start(by: Known, body: Body) -> Reply {
         let prepare = async {
             let (request, held) = message::parse::<Request>(&body, QUERY_COPIES)?;
             let parameters = request.parameters()?;
-            Ok((request, held, parameters, begin(&by).await?))
+            let begun = begin(&mut by, &request, &parameters).await?;
+            Ok((request, held, parameters, begun))
         };
         let (request, _held, parameters, (lease, reply)) = match prepare.await {
             Ok(prepared) => prepared,

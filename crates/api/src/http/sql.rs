@@ -81,6 +81,13 @@ impl Request<'_> {
         Query { lease: Some(lease), ..query }
     }
 
+    /// A query that waits until this one's tables meet its limit on the lag, if it has one.
+    pub fn waiting_query<'a>(&'a self, by: &'a Credential) -> Option<Query<'a>> {
+        let mut query = self.query(by);
+        query.options = QueryOptions { only_waits: true, is_logged: false, ..query.options };
+        self.max_lag_ms.map(|_| query)
+    }
+
     pub fn parameters(&self) -> Result<Vec<Parameter>, ApiError> {
         self.parameters.iter().map(parameter).collect()
     }

@@ -282,7 +282,7 @@ async fn run(
     let catalog = broker.head().await?;
     let begin = Op::Query(options.id, QueryOp::Begin { owner: QueryOwner::default(), pinned: catalog.version });
     broker.propose(begin).await.map_err(|error| QueryError::Unavailable(error.to_string()))?;
-    let lease = Lease::new(options.id, catalog, true);
+    let lease = Lease::new(tokio::time::Instant::now(), options.id, catalog, true);
     let answer = broker.query_with_catalog(options, Some(&lease), |_| None, |snapshot, _| query(snapshot)).await;
     _ = broker.propose(Op::Query(options.id, QueryOp::Forget)).await;
     answer
