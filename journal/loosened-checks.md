@@ -53,11 +53,25 @@ Each changed or removed test was read beside its former self, again by somebody 
 | `upgrade_users_repeat_released_earlier_is_refused` accepts the refusal | **Weaker, and no fix.** The argument that none exists holds, and the events count once. But a stop of the producers does not excuse it, since a cluster that goes through 0.3.1 never stops. E4's exception now names the appends, and not the stop |
 | 11 scripts of times' units in loads were removed | **Confirmed.** They tested guesses that have gone. `input_unlike_durations_get_two_units` has their kinds of formula and their far times, and requires the exact values |
 | `durable_lone_log_prefers_stale_token` sends a repeat | **Confirmed** for its own bug, since only the log can answer that. It no longer shows that a restarted log takes new events without a coordinator. That was given up to end a silent loss, and the changelog says so |
-| The simulation's check of freshness was relaxed three times | The first is **confirmed:** those records count already. The other two are **wider than their reason.** They excuse every query near any broker's start, where only long queries and short timeouts cannot wait. Any refusal under a limit below 3.5 s is excused too, so nothing here requires that `max_lag_ms: 0` ever answers. A rule that excuses neither for a query that can wait passed seeds 0 to 299 and the three that had failed, and needs the other seeds before it replaces this one. The older check of visibility is as strict as it was |
+| The simulation's check of freshness was relaxed three times | The first is **confirmed:** those records count already. The other two were **wider than their reason, and are narrowed.** They excused every query near any broker's start, where only long queries and short timeouts cannot wait. Any refusal under a limit below 3.5 s was excused too, so nothing required that `max_lag_ms: 0` ever answers. Neither is now excused for a query that can wait. The older check of visibility is as strict as it was |
 | The audit's tenants get no offsets | **Confirmed.** The admin's earlier offsets are a slightly older bound for `/v1/sql`, but now bind the other protocols too, and the last check requires every batch |
 | `promise_under_faults.py` skips a filtered answer whose offsets nobody saw | **Bounded.** Any number could be skipped. Over a tenth now fails the run, and a wrong count is planted in such an answer. Seed 612617 skipped none of 550 |
 | Expectations of SQL changed with the types | **Confirmed.** Each follows from a row of the changelog's table, but for a `RANGE` of months, which was refused and is now answered. `week_from_sunday` had expected the bug |
 | Tests of `--holds`, of bare numbers as times and of stray schemas | **Confirmed.** Each requires a refusal or a wait where a guess was accepted, and the changelog has the step |
+
+
+These came after ebe3ad52, and were confirmed by reading alone:
+
+| What had happened | What came of it |
+|---|---|
+| Two scripts use `BIT_XOR` where they had `STDDEV` | They need an aggregate that stays at the broker, which `STDDEV` no longer does. Their assertions are the same |
+| `relational` does not fail on an internal error of DuckDB | It always had an outcome for that, which the harness hid. Baton's own error is judged first. Such queries are counted, but their number has no bound |
+| `life_sequences.py` gives `epoch_ms` to its times | It loads the same instants as before |
+| The stalls' wait for recovery leaves out loaded rows | Those have no partition or offset to wait for. The answers' judge is unchanged |
+
+No second reader has seen these: c6dc66c and 13da255 mend the set-ups of four scripts,
+ `promise_freshness_at_edges.py` excuses one table while `front_table_moved_to_kafka_stays_stale` is open, and three scripts
+about inference create their table from `baton infer`.
 
 ### What `_kept.py` had lost
 

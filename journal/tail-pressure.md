@@ -45,5 +45,9 @@ The old build failed no query here, where it had more cores than in the first so
 queries with the new build. Its tails levelled at 5.2 to 5.8 million rows from 150 s on, none was shorter than 30 s, and the rows of a refresh stayed within
 111,000 to 125,000. Visibility was at most 1.4 s.
 
+
+`scripts/soak BATON 1200` at ebe3ad5, with nodes of 3 GiB, failed none of 740,217 queries while 48.5 million events arrived. The 61 checked answers were right, and
+visibility was at most 2.0 s. The machine's load was 25 to 70 from other work, so the run says little about latency: the dashboards' p99 was 132 ms, above the limit of 100.
+
 **Left as it is.** A merged checkpoint has the age of its oldest row. Early seals allow for that, but a seal that is due by `chunk` can take rows of half the
 lag's age. That is probably the 17 s above.
