@@ -38,8 +38,18 @@ A killed cluster's nodes are orphans, whose CPU time no parent collects. So each
 build and the downloads use all cores. Beside that build run the debug build, the lints and the documents. Then the debug tests, the release
 tests, the timed scripts and the other scripts get eight cores each, and the rest take what becomes free. Each timed script has four to itself.
 
-With `sleep` in place of each command, the times above, and guesses of 7 minutes for each build and 14 for each run of the tests, the schedule
-ends after about 25 minutes. That is a forecast: the whole has not been timed here.
+At 910ef65 the whole took **1,332 s**, and 24,851 s of CPU. That is one run, from a fresh clone without a `target/`, on 32 cores. Downloads, mdBook and
+the last release's binary were cached. For about five minutes a second build ran beside it.
+
+| Step | Start, s | Wall, s | CPU, s |
+|---|---|---|---|
+| The release build, with all tests | 0 | 459 | 9,847 |
+| The debug build | 0 | 532 | 3,275 |
+| The release tests | 459 | 850 | 3,578 |
+| The debug tests | 532 | 605 | 3,532 |
+| The scripts of fixed bugs; those that judge time | 533; 532 | 513; 460 | 1,827; 550 |
+| Clippy; `find-miscompiled` | 992; 1,125 | 133; 206 | 506; 512 |
+| The other 22 | | 162 at most | 1,223 |
 
 | Considered | Why not |
 |---|---|
