@@ -52,7 +52,7 @@ The family also found three mistakes in those rules while they were written. 20,
 
 ## Dates, times, zones and JSON
 
-The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, so a million take five hours of one core. They have not been run.
+The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, so a million take five hours of one core.
 
 | Code | Queries | Wrong or failed |
 |---|---|---|
@@ -61,6 +61,7 @@ The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, s
 | 7feb1cb, seeds 21 to 26 | 30,000 | 5, all `TIME_SHIFT` of a date by `P1DT1H` |
 | 7feb1cb, seeds 1 and 201 to 206 | 147,000 | 17, all `TIMESTAMPDIFF(DAY, ...)` |
 | 7feb1cb, seeds 301 to 308 with `--queries 10500`, stopped early | 73,000 | 1 |
+| Seeds 1001 to 1200 with `--queries 5000`: 60 at 5c0a4ce, and the rest at 910ef65 | 1,000,000 | 0 |
 
 **Fixed:** a date plus days and hours was an hour late if the date had no midnight.
 

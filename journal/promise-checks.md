@@ -322,3 +322,5 @@ the same leak in its cut of the ingesters. Cuts now also drop new connections.
 - The two mistakes of the checks at 8545908 were mended in 93ac178. K6 still requires the removed topic's event at once, and the other topic's in its next step.
 - In an upgrade, `promise_under_faults.py` lets a reply without `stale`, which only an old broker sends, have offsets under a row filter. A second reading found that as strict.
 - `life_sequences.py` gives its times the format `epoch_ms`. Its values and assertions are the same.
+
+At 15f554b, where long queries wait for their limit on the lag, all nine runs of `scripts/check-promises --short 880100` held, with the upgrade from 0cc2578.
