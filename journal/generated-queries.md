@@ -61,7 +61,7 @@ The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, s
 | 7feb1cb, seeds 21 to 26 | 30,000 | 5, all `TIME_SHIFT` of a date by `P1DT1H` |
 | 7feb1cb, seeds 1 and 201 to 206 | 147,000 | 17, all `TIMESTAMPDIFF(DAY, ...)` |
 | 7feb1cb, seeds 301 to 308 with `--queries 10500`, stopped early | 73,000 | 1 |
-| Seeds 1001 to 1200 with `--queries 5000`: 60 at 5c0a4ce, and the rest at 910ef65 | 1,000,000 | 0 |
+| Seeds 1001 to 1200 with `--queries 5000`: 80 at 5c0a4ce, and 120 at 910ef65 | 1,000,000 | 0 |
 
 **Fixed:** a date plus days and hours was an hour late if the date had no midnight.
 
