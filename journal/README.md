@@ -85,6 +85,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [estimates](estimates.md) | Bounds that hold: heavy tails, ratios, and the winners of a top-N |
 | [console](console.md) | The console |
 | [ci](ci.md) | Where CI's time went, how its steps share the cores, and which scripts became cases |
+| [build-time](build-time.md) | From a changed line to a release binary: shared walks of the syntax tree, and what is still slow |
 | [release](release.md) | What a build costs, why it was not halved, and how the binary is made portable |
 | [documents](documents.md) | Documents by task, the site, and what is checked in them |
 | [first-use](first-use.md) | What stopped someone who followed the README |
