@@ -28,7 +28,7 @@ Each change adds one to a constant, and gave another binary: `MAX_RELATIONS` in 
 The host held up the first and third runs of 55912e7: their cores waited for 54 s and 901 s in all, against about 1 s in each other run.
 The binary, not stripped, shrank from 288 to 259 MB. The commits differ in much else, and the visitors' gain was not measured by itself.
 
-## Where the time goes now
+## Where the time goes
 
 Each cell has a unit's seconds, and in brackets the second at which it began. The changes are those of the second run of 55912e7, and the first of 0cc2578.
 
@@ -41,5 +41,6 @@ Each cell has a unit's seconds, and in brackets the second at which it began. Th
 The other slow units of the cold build are the build scripts of `libsqlite3-sys` (91 s) and `openssl-sys` (75), `datafusion-physical-plan` (67),
 `datafusion-optimizer` (65), `sqlparser` (63) and `baton-broker` (55).
 
-The guess that the visitors were all that stood in the way of 90 s was wrong. `baton-api` now ends last, and the binary's own crate begins only then, since Cargo
-starts a binary once all its libraries are complete. Not tried: moving that crate's code into a library, which could compile beside the other two, and splitting `baton-api`.
+The guess that the visitors were all that stood in the way of 90 s was wrong. At 55912e7 `baton-api` ends last, and the binary's own crate begins only then, since Cargo
+starts a binary once all its libraries are complete. So 3e13e45 moves that crate's code into a library, which compiles beside the other two.
+Its gain has not been timed on a quiet machine. `baton-api` ends after 82 s, which leaves 8 s for the link. Splitting `baton-api` has not been tried.

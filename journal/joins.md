@@ -62,3 +62,55 @@ rows, a window of a week, no new events, one run of 100 repeats on a busy machin
 | A left join of all 50,000 restaurants; `IN (SELECT ... LIMIT 5)` by hour | 4.1; 6.6 |
 
 Even the window over a few groups takes 1.7 ms, so the guess is that building DataFusion's operators for each query is most of the fixed cost. That has not been profiled.
+
+## `portal`, before and after
+
+0cc2578 and 910ef65 took turns, three times each, on 16 of 32 EPYC cores that ran nothing else but the driver. Both had 30 million rows over 90 days, the bare table,
+and three minutes of tuning at 50 queries/s. That is a tenth of the aims' size, and steps of 12 s are noisy. ClickHouse was not run. With 910ef65's script for both:
+
+```sh
+export WORKLOAD=portal TUNING_S=180 STEP_S=12 WARMUP_S=6 REPEATS=3
+scripts/compare history 30e6 1 && scripts/compare load CHECKOUT
+SEED=1 STEPS=all scripts/compare round CHECKOUT single mixed:25,100,400,1000 dashboards:1000    # and seeds 2 and 3
+```
+
+**0cc2578 refused 7 of the 24 templates, and 910ef65 none.** No checked answer was wrong: 177 and 498. These are the ten that join, each alone over 90 days
+with the cache off, in ms. Each figure is one run's median of three, and each run has other literals.
+
+| Template | 0cc2578 | 910ef65 | From raw rows: 0cc2578 | 910ef65 |
+|---|---|---|---|---|
+| restaurant/diners-by-tier | 244; 138; 174 | 48; 14; 16 | 174; 177; 205 | 62; 47; 46 |
+| chain/sales-series | refused | 16; 25; 21 | refused | 19; 35; 23 |
+| chain/league-table | refused | 15; 12; 16 | refused | 24; 22; 21 |
+| chain/share-by-country | refused | 20; 16; 25 | refused | 26; 24; 21 |
+| chain/best-dishes-by-region | refused | 21; 41; 17 | refused | 21; 51; 20 |
+| chain/uneven-kitchens | refused | 17; 14; 15 | refused | 26; 23; 22 |
+| city/cuisines | 54; 36; 21 | 17; 10; 14 | 41; 25; 27 | 20; 15; 14 |
+| analyst/reach-by-cuisine | 1,229; 869; 1,135 | **1,328; 1,093; 2,100** | 671; 801; 1,177 | **1,296; 1,049; 1,795** |
+| analyst/commission-star | refused | 109; 256; 903 | refused | 113; 389; 994 |
+| analyst/nested-question | refused | 25; 18; 28 | refused | 52; 42; 57 |
+
+`reach-by-cuisine`, an exact distinct count, became slower in every run. So did the plain `hours-by-status` from raw rows: 30, 24 and 28 ms against 20, 20 and 17,
+perhaps because the sort key differs.
+
+The mix ran beside 25,000 events/s. 0cc2578 was stopped after its first step, which failed each time.
+
+| Queries/s | Errors | p99, ms | Analysts' p99 | The worst dashboard class's | Cores |
+|---|---|---|---|---|---|
+| 0cc2578: 25 | 41; 25; 18 | errors | errors | errors | 6.0; 4.9; 5.3 |
+| 910ef65: 25 | none | 334; 130; **2,215** | 1,090; 564; 2,289 | 59; 29; 49 | 1.2; 0.8; 1.7 |
+| 100 | 0; 1; 0 | **1,222; 1,350**; 581 | 4,442; a timeout; 2,048 | 28; 65; 44 | 4.3; 5.0; 4.0 |
+| 400 | 58; 58; 54 | errors | errors | 109; 65; 83 | 14.7; 11.2; 13.3 |
+| 1,000 | 197; 200; 210 | errors | errors | 140; 99; 113 | 15.6; 15.3; 15.5 |
+| Dashboards alone, 1,000 | none | 25; 26; 30 | | 31; 30; 35 | 2.7; 3.2; 3.6 |
+
+**The aim for the whole mix is missed by far.** A rate counts only if every lower one passed, so 910ef65 passed 25, 25 and none, and was within the class limits once, at 25.
+ClickHouse had passed 100 on six cores of another machine, and the aim is 20 times its rate. The analysts set the limit: dashboards alone take 3 ms of CPU each, which leaves
+about half a second for each analyst's query. The errors include timeouts and 429s for the broker's memory. The likely cause is `reach-by-cuisine`, and then `commission-star`; that has not been profiled.
+
+Tuning gave 910ef65 the sort key `restaurant_id, dish`, an index of `city`, ten summaries, a second copy and two levels of samples: 32.2 bytes a row, of which 24.2 are raw.
+The summaries include ones by `restaurant_id`, alone and with `city` and `dish`, which are the joins' keys. 0cc2578 got an index of `restaurant_id`, seven summaries and two levels: 27.3 and 22.7.
+
+`adx`, with 30 million rows and each commit's hand-made table, ran in turns too: 20 s at 3,000 queries/s and 100,000 events/s. 0cc2578 used 3.49, 3.21 and 3.65 cores,
+and 910ef65 3.93, 3.37 and 3.68. That is more in each pair and 5% more in the median, though the gap is less than the spread of either. The host held up some of these runs.
+All were within the limits, and none of 126 checked answers was wrong.
