@@ -38,9 +38,13 @@ pub struct TableSpec {
     pub retention: Option<Span>,
     #[serde(default, skip_serializing_if = "Keep::is_everything")]
     pub keep: Keep,
+    /// The column whose values belong to different customers, if the table file names one. One that Baton finds from the
+    /// grants is never put here, since a declared one may change which rows are stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
     // This speeds up filters on its first column. The entry has no figure for a key alone; with an index and five
     // summaries, a workload took 5.7 s of CPU time instead of 9.2. It is empty because tuning chooses one from the
-    // queries. Declare one when tuning is off, or to put a row filter's column first. See journal/tuning.md.
+    // queries. Declare one when tuning is off. See journal/tuning.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sort_by: Vec<String>,
     // In 20 million rows, an index took a filter that matches 27 from 12 ms to 1.1, for 64 MB, and gained nothing for
@@ -270,6 +274,7 @@ impl TableSpec {
             time == TIME || (1..=128).contains(&time.len()) && self.column(time).is_none(),
             "source.time_field: {time:?} will not do; name a field of the events, and leave it out of columns"
         );
+        self.validate_tenant()?;
         self.validate_dimensions("sort_by", &self.sort_by)?;
         self.validate_dimensions("indexes", &self.indexes)?;
         self.samples.validate(self)?;
@@ -298,6 +303,19 @@ impl TableSpec {
             require!(name != TIME || *kind == ColumnType::Timestamp, "columns[{i}]: __time has the type timestamp");
         }
         Ok(())
+    }
+
+    fn validate_tenant(&self) -> Result<(), SpecError> {
+        let Some(name) = &self.tenant else { return Ok(()) };
+        self.known("tenant", name)?;
+        require!(self.may_be_tenant(name), "tenant: {name:?} will not do; name a column of the type string or long");
+        Ok(())
+    }
+
+    /// Whether the stored column of this name can tell tenants apart.
+    pub fn may_be_tenant(&self, stored: &str) -> bool {
+        let column = self.columns.owner_of(stored).filter(|it| it.only_stored_column().is_ok());
+        column.is_some_and(|it| matches!(it.kind, ColumnType::String | ColumnType::Long))
     }
 
     /// Checks that `names` are distinct columns other than `__time`. `place` names their option in an error.

@@ -330,7 +330,7 @@ impl TableSpec {
             columns.push(DeclaredColumn { sql: Some("0".into()), ..time.into() });
             source.time_field = None;
         }
-        Self { columns, source, formulas, sort_by: Vec::new(), indexes: Vec::new(), ..self.clone() }
+        Self { columns, source, formulas, tenant: None, sort_by: Vec::new(), indexes: Vec::new(), ..self.clone() }
     }
 
     /// Whether both make the same rows of a loaded file.
