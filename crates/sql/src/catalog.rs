@@ -9,7 +9,7 @@ use crate::{
     template::Template,
     typing::planned_schema,
 };
-use baton_types::{Snapshot, TableSpec, Zone, sample::draw_column};
+use baton_types::{Snapshot, TableSpec, Zone, sample::draw_column, scan::Output};
 use datafusion::{
     arrow::datatypes::{DataType, SchemaRef},
     common::{TableReference, config::ConfigOptions},
@@ -48,6 +48,11 @@ impl PlanSource {
     /// The source behind one of DataFusion's scan nodes, if it is ours.
     pub fn of(scan: &TableScan) -> Option<Arc<Self>> {
         (scan.source.clone() as Arc<dyn Any + Send + Sync>).downcast().ok()
+    }
+
+    /// Whether it is a scan that gives a table's rows, and not groups.
+    pub fn is_rows_of_a_table(&self) -> bool {
+        matches!(&self.origin, SourceKind::Scan(it) if matches!(it.first().output, Output::Rows(_)))
     }
 }
 

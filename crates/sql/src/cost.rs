@@ -4,12 +4,11 @@
 //! known beforehand to be small. The lists here name what has been checked. Whatever they leave out, such as a function
 //! that was added later, has no bound, and runs in a [worker process](crate::process).
 
-use crate::{catalog::PlanSource, functions::CHECKED, optimizer::physical::MaxJoinRows};
+use crate::{
+    catalog::PlanSource, error::spend, execute::longest_string, functions::CHECKED, optimizer::physical::MaxJoinRows,
+};
 use datafusion::{
-    arrow::{
-        array::{AsArray, RecordBatch},
-        datatypes::DataType,
-    },
+    arrow::{array::RecordBatch, datatypes::DataType},
     common::{
         ScalarValue,
         tree_node::{TreeNode, TreeNodeRecursion},
@@ -118,6 +117,13 @@ impl Cost {
     fn add(&mut self, node: &LogicalPlan, sources: &[Arc<PlanSource>]) -> Result<usize> {
         node.apply_subqueries(|subquery| self.add(subquery, sources).map(|_| TreeNodeRecursion::Continue))?;
         let inputs = node.inputs().into_iter().map(|input| self.add(input, sources)).collect::<Result<_>>()?;
+        let terms = self.count_terms(node)?;
+        self.check_operator(node);
+        self.operators.push(OperatorCost { inputs, rows: RowBound::of(node, sources), terms });
+        Ok(self.operators.len() - 1)
+    }
+
+    fn count_terms(&mut self, node: &LogicalPlan) -> Result<Terms> {
         let mut terms = Terms::default();
         for field in node.schema().fields() {
             terms.values += 1;
@@ -129,9 +135,7 @@ impl Cost {
                 Ok(TreeNodeRecursion::Continue)
             })
         })?;
-        self.check_operator(node);
-        self.operators.push(OperatorCost { inputs, rows: RowBound::of(node, sources), terms });
-        Ok(self.operators.len() - 1)
+        Ok(terms)
     }
 
     fn check_operator(&mut self, node: &LogicalPlan) {
@@ -238,9 +242,7 @@ impl Cost {
         if self.is_unbounded || values as u64 * VALUE_STEPS > limit {
             return None;
         }
-        let strings = inputs.flat_map(|rows| rows.columns()).filter_map(|column| column.as_string_opt::<i32>());
-        let longest = strings.filter_map(|column| column.offsets().lengths().max()).max().unwrap_or(0) as u64;
-        let width = longest.max(self.longest_literal).max(CAST_BYTES) as f64 * self.string_growth as f64;
+        let width = self.width(inputs);
         // A join to a dimension gives about as many rows as it gets.
         let ample = 2 * counts.iter().sum::<usize>() + 4 * MIN_BATCH_ROWS;
         std::iter::successors(Some(ample), |rows| Some(rows / 2).filter(|it| *it >= MIN_BATCH_ROWS)).find_map(
@@ -251,8 +253,13 @@ impl Cost {
         )
     }
 
+    /// The bytes of the longest string that the plan can meet or make.
+    fn width<'a>(&self, inputs: impl Iterator<Item = &'a RecordBatch>) -> f64 {
+        let longest = inputs.flat_map(RecordBatch::columns).map(longest_string).max().unwrap_or(0) as u64;
+        longest.max(self.longest_literal).max(CAST_BYTES) as f64 * self.string_growth as f64
+    }
+
     fn steps(&self, counts: &[usize], width: f64, join_rows: f64) -> f64 {
-        let value_steps = VALUE_STEPS as f64 + width / COMPARED_BYTES as f64;
         let mut given = Vec::<f64>::with_capacity(self.operators.len());
         let mut steps = self.named_rows as f64 * NAMED_ROW_STEPS as f64;
         for OperatorCost { inputs, rows, terms } in &self.operators {
@@ -270,15 +277,44 @@ impl Cost {
                     (inputs().sum::<f64>() + if sees_all_pairs { pairs } else { pairs.min(made) }, pairs.min(join_rows))
                 }
             };
-            let row_steps = terms.values as f64 * value_steps
-                + terms.strings as f64 * width
-                + (terms.calls * CALL_STEPS) as f64
-                + terms.quadratic_calls as f64 * width * width
-                + terms.window_frames as f64 * worked_on * value_steps;
-            steps += worked_on * row_steps;
+            steps += terms.steps(worked_on, width);
             given.push(gives);
         }
         steps
+    }
+}
+
+impl Terms {
+    fn steps(&self, rows: f64, width: f64) -> f64 {
+        let value_steps = VALUE_STEPS as f64 + width / COMPARED_BYTES as f64;
+        let row_steps = self.values as f64 * value_steps
+            + self.strings as f64 * width
+            + (self.calls * CALL_STEPS) as f64
+            + self.quadratic_calls as f64 * width * width
+            + self.window_frames as f64 * rows * value_steps;
+        rows * row_steps
+    }
+}
+
+/// The cost of one operator's expressions, for a [step](crate::direct) that pays once it has its rows.
+#[derive(Default)]
+pub struct RowCost(Cost, Terms);
+
+impl RowCost {
+    /// Returns `None` if no bound is known.
+    pub fn of(node: &LogicalPlan) -> Option<Self> {
+        let mut cost = Cost { string_growth: 1, ..Cost::default() };
+        let terms = cost.count_terms(node).ok()?;
+        (!cost.is_unbounded).then_some(Self(cost, terms))
+    }
+
+    /// Spends the thread's work budget.
+    pub fn pay_for(&self, rows: &RecordBatch) -> Result<()> {
+        let Self(cost, terms) = self;
+        // Finding the longest string is itself work for each value.
+        spend(rows.num_rows() * rows.num_columns())?;
+        let steps = terms.steps(rows.num_rows() as f64 + 1.0, cost.width([rows].into_iter()));
+        spend((steps + cost.named_rows as f64 * NAMED_ROW_STEPS as f64) as usize)
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! | Place | What runs there | What bounds it |
 //! |---|---|---|
-//! | The caller's thread | Binding a cached plan; computing a few columns from a few rows | A [`work_budget`]; the plan's [`Cost`](crate::cost::Cost) |
-//! | The engine's threads | Planning what a worker process has planned quickly; operators on few rows | The same |
+//! | The caller's thread | Binding a cached plan; [operators](crate::direct) on a few thousand rows | A [`work_budget`] |
+//! | The engine's threads | Planning what a worker process has planned quickly; operators on tens of thousands | The same; the plan's [`Cost`](crate::cost::Cost) |
 //! | A worker process | Everything else | It is killed |
 //!
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
@@ -12,6 +12,7 @@ use crate::{
     Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
     cache::{BoundPlan, PlanCache},
     catalog::{PlanSource, SourceKind},
+    direct::{KeyIndexes, Run},
     error,
     estimate::{self, Decision, Reading},
     execute::{self, Input},
@@ -19,7 +20,7 @@ use crate::{
     optimizer::physical::MaxJoinRows,
     parse::Mode,
     pg_catalog,
-    plan::Attempt,
+    plan::{Attempt, QueryPlan},
     process::{self, Prefetched},
     refusal,
     rehearsed::{Purpose, Rehearsed},
@@ -44,7 +45,7 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-/// The plan cache has this many bytes, or fewer on a broker with little memory.
+/// The plan cache has this many bytes, or fewer on a broker with little memory. The indexes of dimensions have a quarter as many.
 const PLAN_CACHE_BYTES: usize = 64 << 20;
 /// How many of one query's scans run at a time.
 const CONCURRENT_SCANS: usize = 8;
@@ -61,6 +62,7 @@ pub struct Engine {
     pub(crate) plans: Arc<PlanCache>,
     pub(crate) workers: Workers,
     pub(crate) processes: Option<process::Pool>,
+    indexes: Arc<KeyIndexes>,
     rehearsed: Rehearsed,
     pub(crate) quotations: Quotations,
     /// The bytes that one query may hold: [`Limits::query_memory`].
@@ -105,6 +107,7 @@ impl Engine {
             plans: Arc::new(PlanCache::new(bytes)),
             workers: Workers::new(limits.threads),
             processes: None,
+            indexes: Arc::new(KeyIndexes::new(bytes / 4)),
             rehearsed: Rehearsed::new(),
             quotations: Quotations::default(),
             memory: limits.query_memory,
@@ -437,8 +440,7 @@ impl Engine {
         Ok((fetched, held))
     }
 
-    /// Reads the plan's sources and computes its rows: on the caller's thread if the plan is a cheap projection, on the
-    /// engine's threads if its cost is within [`OPERATOR_STEPS`], and otherwise in a worker process, if there is one.
+    /// Reads the plan's sources and computes its rows.
     async fn execute(
         &self,
         statement: &Statement<'_>,
@@ -446,13 +448,9 @@ impl Engine {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         let BoundPlan { plan, scans, .. } = bound;
-        let (fetched, _held) = if let Some(direct) = &plan.direct {
+        let (fetched, _held) = if plan.is_projection {
+            // Shares would be of no use, since the result is as large as the scan's.
             let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
-            if !direct.computes() || plan.cost.within([&rows].into_iter(), CALLER_STEPS).is_some() {
-                let apply = AssertUnwindSafe(|| direct.apply(rows, &plan.schema));
-                let batch = catch_unwind(apply).map_err(error::panicked)?.map_err(error::classify)?;
-                return Ok(Rows::exact(plan.schema.clone(), vec![batch]));
-            }
             let held = Reservation::new(execute::bytes(&rows))?;
             (vec![Fetched::Whole(rows)], held)
         } else if !plan.key_filters.is_empty() {
@@ -463,6 +461,44 @@ impl Engine {
             let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
             self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot), scan)).collect()).await?
         };
+        match self.run_directly(plan, &fetched).await? {
+            Some(rows) => Ok(Rows::exact(plan.schema.clone(), vec![rows])),
+            None => Box::pin(self.run_on_datafusion(statement, bound, fetched, snapshot)).await,
+        }
+    }
+
+    /// Runs the plan's [direct](crate::direct) form: on the caller's thread, and from where its budget ends on one of the engine's.
+    /// Gives `None` if DataFusion's operators must do it. They also decide about errors, since under a `LIMIT` they may not
+    /// get to the row that fails.
+    async fn run_directly(
+        &self,
+        plan: &Arc<QueryPlan>,
+        fetched: &[Fetched],
+    ) -> Result<Option<RecordBatch>, QueryError> {
+        let sources = fetched.iter().map(|it| it.whole().cloned()).collect::<Option<_>>();
+        let Some(mut run) = sources.map(Run::new) else { return Ok(None) };
+        let memory = self.memory as u64;
+        let mut go_on = move |plan: &QueryPlan, indexes: &KeyIndexes, steps: u64| {
+            work_budget::within(steps.min(memory), || run.finish(plan.direct.as_ref()?, &plan.schema, indexes).ok())
+        };
+        let here = AssertUnwindSafe(|| go_on(plan, &self.indexes, CALLER_STEPS));
+        if let Ok(rows) = catch_unwind(here).map_err(error::panicked)? {
+            return Ok(rows);
+        }
+        let Ok(_working_memory) = Reservation::new(OPERATOR_STEPS as usize) else { return Ok(None) };
+        let (plan, indexes) = (plan.clone(), self.indexes.clone());
+        Box::pin(self.workers.execute(async move { Ok(go_on(&plan, &indexes, OPERATOR_STEPS).ok().flatten()) })).await
+    }
+
+    /// Runs DataFusion's operators: on the engine's threads if their cost is within [`OPERATOR_STEPS`], and otherwise in a worker
+    /// process, if there is one.
+    async fn run_on_datafusion(
+        &self,
+        statement: &Statement<'_>,
+        bound @ BoundPlan { plan, scans, .. }: &BoundPlan,
+        fetched: Vec<Fetched>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
         let Some(processes) = &self.processes else { return self.operators(bound, &fetched, None, snapshot).await };
         let is_whole = fetched.iter().all(|input| input.whole().is_some());
         let cost = plan.cost.within(fetched.iter().filter_map(Fetched::whole), OPERATOR_STEPS).filter(|_| is_whole);

@@ -20,8 +20,7 @@ use datafusion::{
         memory_pool::{GreedyMemoryPool, MemoryConsumer, MemoryPool},
         runtime_env::RuntimeEnvBuilder,
     },
-    logical_expr::{Expr, FetchType, LogicalPlan, SkipType, execution_props::ExecutionProps},
-    physical_expr::{PhysicalExpr, create_physical_expr},
+    logical_expr::LogicalPlan,
     physical_plan::execute_stream,
     physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner},
 };
@@ -39,50 +38,7 @@ pub enum Input {
     Shares(Receiver<RecordBatch>),
 }
 
-/// A plan that only picks or computes columns from one source's rows, after an optional `OFFSET`. It is evaluated
-/// directly, without building DataFusion's operators.
-pub struct DirectProjection {
-    skip: usize,
-    columns: Vec<Arc<dyn PhysicalExpr>>,
-    computes: bool,
-}
-
-impl DirectProjection {
-    /// Compiles `plan`, if it has that simple form.
-    pub fn of(plan: &LogicalPlan) -> Option<Self> {
-        let LogicalPlan::Projection(projection) = plan else { return None };
-        let (skip, input) = match &*projection.input {
-            LogicalPlan::Limit(limit) => match (limit.get_skip_type().ok()?, limit.get_fetch_type().ok()?) {
-                (SkipType::Literal(skip), FetchType::Literal(None)) => (skip, &*limit.input),
-                _ => return None,
-            },
-            other => (0, other),
-        };
-        if !matches!(input, LogicalPlan::TableScan(scan) if scan.projection.is_none()) {
-            return None;
-        }
-        let compile =
-            |expr| create_physical_expr(expr, input.schema(), &ExecutionProps::new(), &Default::default()).ok();
-        let computes = projection.expr.iter().any(|expr| !matches!(expr.clone().unalias(), Expr::Column(_)));
-        Some(Self { skip, columns: projection.expr.iter().map(compile).collect::<Option<_>>()?, computes })
-    }
-
-    /// Whether any column is computed. If none is, the projection only picks columns, which costs nothing for each row.
-    pub fn computes(&self) -> bool {
-        self.computes
-    }
-
-    pub fn apply(&self, mut rows: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-        if self.skip > 0 {
-            let skip = self.skip.min(rows.num_rows());
-            rows = rows.slice(skip, rows.num_rows() - skip);
-        }
-        let column = |column: &Arc<dyn PhysicalExpr>| column.evaluate(&rows)?.into_array(rows.num_rows());
-        batch(schema, self.columns.iter().map(column).collect::<Result<_>>()?, rows.num_rows())
-    }
-}
-
-fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+pub fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     Ok(RecordBatch::try_new_with_options(
         schema.clone(),
         columns,
@@ -92,22 +48,29 @@ fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<Reco
 
 /// The bytes that the rows take, not counting what else their buffers hold.
 pub fn bytes(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(column_bytes).sum()
+}
+
+pub fn column_bytes(column: &ArrayRef) -> usize {
     // Every result is measured, so the usual types are measured without an allocation.
-    let size = |column: &ArrayRef| match (column.as_string_opt::<i32>(), column.data_type().primitive_width()) {
+    match (column.as_string_opt::<i32>(), column.data_type().primitive_width()) {
         (Some(strings), _) => {
             let offsets = strings.value_offsets();
             size_of_val(offsets) + (offsets[column.len()] - offsets[0]) as usize
         }
         (None, Some(width)) => column.len() * width,
         (None, None) => column.to_data().get_slice_memory_size().unwrap_or(column.get_buffer_memory_size()),
-    };
-    rows.columns().iter().map(size).sum()
+    }
+}
+
+/// The bytes of a column's longest string, or 0 if it has another type.
+pub fn longest_string(column: &ArrayRef) -> usize {
+    column.as_string_opt::<i32>().and_then(|it| it.offsets().lengths().max()).unwrap_or(0)
 }
 
 /// An upper bound on the bytes of one row's strings: the sum of each column's longest string.
 pub fn widest_row(rows: &RecordBatch) -> usize {
-    let strings = rows.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
-    strings.filter_map(|column| column.offsets().lengths().max()).sum()
+    rows.columns().iter().map(longest_string).sum()
 }
 
 /// Runs the plan on DataFusion, in at most `memory` bytes and with no disk. `inputs` go with `plan.sources`.

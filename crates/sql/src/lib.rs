@@ -16,6 +16,7 @@ mod buckets;
 mod cache;
 mod catalog;
 mod cost;
+mod direct;
 mod engine;
 mod error;
 mod estimate;

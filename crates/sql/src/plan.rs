@@ -7,10 +7,10 @@ use crate::{
     Description, Dialect, aggregate_names, bounds,
     catalog::{NameResolver, PlanSource},
     cost::Cost,
+    direct::{self, DirectPlan},
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
     exact,
-    execute::DirectProjection,
     from_clause::{self, Relations},
     functions::Library,
     input_names,
@@ -43,7 +43,7 @@ use datafusion::{
     },
     error::Result,
     execution::{SessionState, SessionStateBuilder},
-    logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, Projection, cast},
+    logical_expr::{EmptyRelation, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Projection, SkipType, cast},
     optimizer::{Analyzer, OptimizerContext, OptimizerRule, simplify_expressions::SimplifyExpressions},
     prelude::SessionConfig,
     sql::{
@@ -74,7 +74,9 @@ pub struct QueryPlan {
     pub sources: Vec<Arc<PlanSource>>,
     pub key_filters: Vec<KeyFilter>,
     /// Set if the result can be computed without DataFusion's operators.
-    pub direct: Option<DirectProjection>,
+    pub direct: Option<DirectPlan>,
+    /// See [`is_projection`].
+    pub is_projection: bool,
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
     pub cost: Cost,
@@ -373,12 +375,12 @@ impl Planner {
 
     /// The fast path for a plain query. Returns its plan if that is one scan and a projection. The optimizer's other
     /// rules have nothing to add to such a plan, and running them would take a third of the planning time.
-    fn push_whole(&self, plan: LogicalPlan) -> Option<(LogicalPlan, DirectProjection)> {
+    fn push_whole(&self, plan: LogicalPlan) -> Option<LogicalPlan> {
         let (plan, _) = pushdown::push_down(self.simplify(plan).ok()?, Regrouping::None).ok()?;
         let plan = plan.transform_up_with_subqueries(exact::fold_cases).ok()?.data;
         let mut has_subquery = false;
         bounds::for_each_term(&plan, |term| has_subquery |= matches!(term, Expr::ScalarSubquery(_))).ok()?;
-        DirectProjection::of(&plan).filter(|_| !has_subquery).map(|direct| (plan, direct))
+        (is_projection(&plan) && !has_subquery).then_some(plan)
     }
 
     /// Takes a resolved query through analysis, optimization and pushdown.
@@ -401,8 +403,8 @@ impl Planner {
         };
         let (may_take_shortcuts, per_outer_row) = (attempt == Attempt::Shortcuts, attempt == Attempt::PerOuterRow);
         let mut is_correlated = false;
-        let (logical, direct, takes_shortcuts) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
-            Some((logical, direct)) => (logical, Some(direct), false),
+        let (logical, takes_shortcuts) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
+            Some(logical) => (logical, false),
             None => {
                 bounds::for_each_term(&logical, |term| {
                     is_correlated |= matches!(term, Expr::OuterReferenceColumn(..))
@@ -423,8 +425,7 @@ impl Planner {
                 };
                 let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, regrouping)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(logical)?)?;
-                let direct = DirectProjection::of(&logical);
-                (logical, direct, regroups || may_need_guards)
+                (logical, regroups || may_need_guards)
             }
         };
         let next_attempt = match takes_shortcuts && may_take_shortcuts {
@@ -438,10 +439,14 @@ impl Planner {
             (true, false) => joins::choose_key_filters(&logical, &sources, &sizes, joins::Use::SpeedAndGuards)?,
         };
         let row_bytes = bounds::row_bytes(&logical)?;
+        let is_projection = is_projection(&logical);
+        // The plan without rewrites is there to check the others, so it shares no operators with them either.
+        let direct = (query.join_rewrites || is_projection).then(|| DirectPlan::of(&logical, &sources)).flatten();
         Ok(QueryPlan {
             mode,
             schema,
             direct,
+            is_projection,
             row_bytes,
             cost: Cost::of(&logical, &sources)?,
             key_filters,
@@ -453,6 +458,20 @@ impl Planner {
             tables,
         })
     }
+}
+
+/// Whether a plan only picks or computes columns from one source's rows, after an optional `OFFSET`.
+fn is_projection(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Projection(projection) = plan else { return false };
+    let input = match &*projection.input {
+        LogicalPlan::Limit(limit) => match (limit.get_skip_type(), limit.get_fetch_type()) {
+            (Ok(SkipType::Literal(_)), Ok(FetchType::Literal(None))) => &*limit.input,
+            _ => return false,
+        },
+        other => other,
+    };
+    matches!(input, LogicalPlan::TableScan(scan) if scan.projection.is_none())
+        && projection.expr.iter().all(|it| direct::expression(it, input.schema()).is_some())
 }
 
 /// The leaves of `plan`, those of its subqueries included.

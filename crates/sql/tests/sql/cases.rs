@@ -14,12 +14,12 @@ fn type_name(field: &Field) -> String {
     if kind == kind.stored() { field.data_type().to_string() } else { kind.to_string() }
 }
 
-async fn answer(file: &Path, case: &str, sql: &str, plan_cache: bool) -> String {
+async fn answer(file: &Path, case: &str, sql: &str, options: Options) -> String {
     let time_zone = case.lines().find_map(|line| parse_zone(line.strip_prefix("# zone ")?).unwrap());
     let fixture =
         if file.ends_with("nested.txt") || file.ends_with("types.txt") { Fixture::nested() } else { Fixture::sample() };
     let dialect = if case.lines().any(|line| line == "# druid") { Dialect::DRUID } else { Dialect::BATON };
-    match fixture.run(sql, &[], Options { time_zone, plan_cache, dialect, ..Options::default() }).await {
+    match fixture.run(sql, &[], Options { time_zone, dialect, ..options }).await {
         Ok(rows) => {
             let names: Vec<_> =
                 rows.schema.fields().iter().map(|it| format!("{}: {}", it.name(), type_name(it))).collect();
@@ -36,22 +36,27 @@ async fn answer(file: &Path, case: &str, sql: &str, plan_cache: bool) -> String 
 #[tokio::test]
 async fn give_what_their_files_say() {
     let mut failures = Vec::new();
+    let uncached = Options { plan_cache: false, ..Options::default() };
     for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sql/cases")).unwrap() {
         let (path, mut updated) = (file.unwrap().path(), Vec::new());
         for case in fs::read_to_string(&path).unwrap().trim_end().split("\n\n") {
             let question = case.split("\n----").next().unwrap();
             let sql = question.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
-            let given = answer(&path, question, &sql, false).await;
+            let given = answer(&path, question, &sql, uncached).await;
             let mut expect = |other: &str, source: &str| {
                 failures.extend((other != given).then(|| format!("{sql}\ngives\n{given}but {source}\n{other}")));
             };
-            expect(&answer(&path, question, &sql, true).await, "through the plan cache");
+            expect(&answer(&path, question, &sql, Options::default()).await, "through the plan cache");
+            if !sql.starts_with("EXPLAIN") {
+                let plain = answer(&path, question, &sql, Options { join_rewrites: false, ..uncached }).await;
+                expect(&plain, "with DataFusion's operators");
+            }
             if sql.starts_with("SELECT")
                 && sql.contains("FROM events")
                 && !question.contains("# no system table")
                 && !sql.contains("APPROX")
             {
-                let plain = answer(&path, question, &sql.replace("FROM events", "FROM sys.plain"), false).await;
+                let plain = answer(&path, question, &sql.replace("FROM events", "FROM sys.plain"), uncached).await;
                 let both_fail = [&plain, &given].iter().all(|it| it.starts_with("Invalid"));
                 expect(if both_fail { &given } else { &plain }, "without pushdown");
             }
