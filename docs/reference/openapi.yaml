@@ -156,9 +156,15 @@ paths:
           content:
             application/json:
               schema:
-                type: object
-                required: [partition, from, to]
-                properties: {partition: *integer, from: *integer, to: *integer}
+                oneOf:
+                  - &appended
+                    type: object
+                    required: [partition, from, to]
+                    properties: {partition: *integer, from: *integer, to: *integer}
+                  - type: object
+                    description: For a table with dedupe, if no partition was named
+                    required: [partitions, logged_at]
+                    properties: {partitions: {type: array, items: *appended}, logged_at: *string}
         default: *error
   /v1/tables/{table}/timeline:
     parameters: [*table]
@@ -263,7 +269,7 @@ paths:
       responses:
         "200":
           description: Its id, and the most that one of its files may take in memory
-          content: {application/json: {schema: {type: object, properties: {load: *string, version: *integer, max_file_bytes: *integer}}}}
+          content: {application/json: {schema: {type: object, properties: {load: *string, version: *integer, max_file_bytes: *integer, note: *string}}}}
         default: *error
   /v1/tables/{table}/loads/{load}:
     parameters: &load [*table, {name: load, in: path, required: true, schema: *string}]
@@ -322,6 +328,7 @@ paths:
                   deleted: *integer
                   filtered: *integer
                   too_old: *integer
+                  note: *string
                   rejected: *integer
                   reason: {type: [string, "null"]}
                   lost: *integer
@@ -613,6 +620,7 @@ components:
               rejecting: {type: boolean}
               filtered: *integer
               too_old: *integer
+              duplicates: *integer
               expired_before: *optional
               deleted_before: *optional
               closed_before: *optional

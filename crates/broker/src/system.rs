@@ -265,6 +265,7 @@ fn ingestion(catalog: &Catalog) -> RecordBatch {
         .time("last_rejected", |(table, _)| table.last_rejected_at())
         .long("filtered", |(table, _)| table.filtered)
         .long("too_old", |(table, _)| table.too_old)
+        .long("duplicates", |(table, _)| table.duplicates)
         .done()
 }
 

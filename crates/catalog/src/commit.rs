@@ -271,6 +271,12 @@ pub enum TableOp {
         outputs: Vec<SegmentMeta>,
     },
     RecordRun(crate::NewRun),
+    /// Merges a partition's files of ids, or hands ids on to a new partition.
+    ChangeIds {
+        partition: Partition,
+        epoch: Epoch,
+        change: crate::IdChange,
+    },
 }
 
 /// Why an op changed nothing.
@@ -378,6 +384,10 @@ impl Catalog {
         }
     }
 
+    fn step<'a>(&self, retired: &'a mut Vec<FileRef>) -> Step<'a> {
+        Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired }
+    }
+
     /// Applies one op. A refusal may leave `self` half changed, so callers work on a clone.
     fn perform(&mut self, op: Op, nonce: u64, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
@@ -436,7 +446,9 @@ impl Catalog {
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
                 self.last_table = id;
                 let spec = crate::source::with_decoding(spec, self.format);
-                self.tables.insert(id, Arc::new(Table::new(id, spec, self.version)?));
+                let mut table = Table::new(id, spec, self.version)?;
+                table.fit_id_windows(nonce, &mut self.step(retired));
+                self.tables.insert(id, Arc::new(table));
             }
             Op::DropTable(id) => {
                 let table = self.tables.remove(&id).ok_or_else(no_table)?;
@@ -454,8 +466,7 @@ impl Catalog {
                 self.perform(Op::DropTable(table), nonce, retired)?;
             }
             Op::StartClocks(wall) => {
-                let mut step =
-                    Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
+                let mut step = self.step(retired);
                 for (id, mut table) in self.tables.clone() {
                     if table.expiry.clock.is_none() {
                         Arc::make_mut(&mut table).start_clock(wall, &mut step)?;
@@ -474,8 +485,7 @@ impl Catalog {
                 }
                 self.format = self.format.max(format);
                 self.upgrade_row_filters();
-                let mut step =
-                    Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
+                let mut step = self.step(retired);
                 for (id, mut table) in self.tables.clone() {
                     if table.spec.decoding < Decoding::of(self.format) {
                         Arc::make_mut(&mut table).upgrade_decoding(&step);
@@ -488,9 +498,10 @@ impl Catalog {
             }
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
-                let mut step =
-                    Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
-                Arc::make_mut(self.tables.get_mut(&id).ok_or_else(no_table)?).perform(op, &mut step)?;
+                let mut step = self.step(retired);
+                let table = Arc::make_mut(self.tables.get_mut(&id).ok_or_else(no_table)?);
+                table.perform(op, &mut step)?;
+                table.fit_id_windows(nonce, &mut step);
             }
         }
         Ok(())

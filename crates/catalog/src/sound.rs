@@ -52,7 +52,7 @@ fn table(table: &Table) -> Result<(), Refusal> {
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
     let in_tails = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
     in_tails.chain(table.loads.values().flat_map(|load| load.files.values())).try_for_each(file)?;
-    table.reject_files().try_for_each(|file| size(&file))?;
+    table.reject_files().chain(table.id_files()).try_for_each(|file| size(&file))?;
     let mut appended = table.changes.partitions();
     require!(appended.all(|it| (it.0 as usize) < table.tails.len()), Invalid, "a change names no partition");
     // A segment that no root leads to would be left out of every answer, or be its own ancestor.

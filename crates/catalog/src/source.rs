@@ -166,7 +166,7 @@ impl Table {
     /// afterwards: either the epochs change, or the number of columns, which each checkpoint states.
     pub(crate) fn redefine(&mut self, next: &TableSpec, step: &Step) {
         let is_reshaped = self.spec.is_reshaped_by(next);
-        if next.source != self.spec.source || is_reshaped {
+        if next.source != self.spec.source || is_reshaped || next.dedupe != self.spec.dedupe {
             self.restart_readers();
         }
         let makes_other_rows = is_reshaped || next.columns != self.spec.columns;

@@ -1,8 +1,8 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, EarlierDefinition, Expiry, KeptRejects, Origin, Physical, RecordFile, Refusal, RequestKey, SampledLoad,
-    SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Origin, Physical, RecordFile, Refusal, RequestKey, RoutingCheck,
+    SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
     removal::{FormerReading, Removal},
@@ -10,7 +10,7 @@ use crate::{
 use baton_types::{
     Content, FileId, FileRef, Format, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta,
     TableId, TableSpec, Version,
-    format::{Since0_3, Since0_3_1},
+    format::{Since0_3, Since0_3_1, Since0_4},
     sample::ValueRanges,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
@@ -52,6 +52,11 @@ pub struct Table {
     /// The records that gave no row, by the table's `explode` or `where`.
     #[serde(with = "Since0_3")]
     pub filtered: u64,
+    /// The rows that were not stored because the table's `dedupe` took them for repeats.
+    #[serde(with = "Since0_4")]
+    pub duplicates: u64,
+    #[serde(with = "Since0_4")]
+    pub(crate) routing_check: RoutingCheck,
     /// The files with the newest of the `rejected`, oldest first.
     pub rejects: Vector<KeptRejects>,
     /// The files with the `rejected` records that can still be replayed, oldest first.
@@ -136,6 +141,8 @@ impl Table {
             too_old: 0,
             rejected: 0,
             filtered: 0,
+            duplicates: 0,
+            routing_check: RoutingCheck::default(),
             earlier_definitions: Vec::new(),
             rejects: Vector::new(),
             record_files: Vector::new(),
@@ -191,11 +198,11 @@ impl Table {
         self.timeline.iter().map(|segment| segment.file.file).chain(self.files_outside_timeline())
     }
 
-    /// The files of tails, of loads under way and of rejected events.
+    /// The files of tails, of loads under way, of rejected events and of ids.
     pub fn files_outside_timeline(&self) -> impl Iterator<Item = FileRef> + '_ {
         let tails = self.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
         let staged = self.loads.values().flat_map(|load| load.files.values());
-        tails.chain(staged).map(|file| file.file).chain(self.reject_files())
+        tails.chain(staged).map(|file| file.file).chain(self.reject_files()).chain(self.id_files())
     }
 
     pub(crate) fn reject_files(&self) -> impl Iterator<Item = FileRef> + '_ {
@@ -266,6 +273,7 @@ impl Table {
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
             TableOp::RecordRun(run) => self.record_run(run),
+            TableOp::ChangeIds { partition, epoch, change } => self.change_ids(partition, epoch, change, step),
             TableOp::Identify { partitions, log } => self.identify(&partitions, log),
             TableOp::Stop { partition, epoch, saved, stop } => self.stop(partition, epoch, saved, stop),
             TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),

@@ -5,12 +5,13 @@
 //! ```
 
 use crate::{
-    Bookmarks, KeptRejects, LandmarkChange, Landmarks, LogPartition, Origin, Refusal, RejectFile, SegmentEntry, Table,
+    Bookmarks, CheckpointIds, DroppedRows, IdWindow, KeptRejects, LandmarkChange, Landmarks, LogPartition, Origin,
+    Refusal, RejectFile, SegmentEntry, Table,
     commit::{Step, require},
 };
 use baton_types::{
     Content, Epoch, FileId, Format, Interval, Intervals, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta,
-    format::{Since0_3, Since0_3_1},
+    format::{Since0_3, Since0_3_1, Since0_4},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
@@ -56,6 +57,9 @@ pub struct Tail {
     /// Landmarks of Kafka's records before `saved`.
     #[serde(with = "Since0_3_1")]
     pub landmarks: Landmarks,
+    /// `None` unless the table has `dedupe`.
+    #[serde(with = "Since0_4")]
+    pub ids: Option<Box<IdWindow>>,
     #[serde(skip)]
     outline: Outline,
 }
@@ -105,6 +109,8 @@ pub struct TailEntry {
     /// Where events were left out as too old. With these, the log's events give the same files again.
     pub cutoffs: Vec<Cutoff>,
     pub digest: RowDigest,
+    #[serde(with = "Since0_4")]
+    pub dropped: DroppedRows,
 }
 
 /// A hash of some rows' values, however they are ordered or encoded. The digests of two sets of rows add up to the
@@ -172,6 +178,9 @@ pub struct Checkpoint {
     pub digest: RowDigest,
     #[serde(with = "Since0_3_1")]
     pub landmarks: Option<Box<LandmarkChange>>,
+    /// `None` unless the table has `dedupe`.
+    #[serde(with = "Since0_4")]
+    pub ids: Option<Box<CheckpointIds>>,
 }
 
 impl Checkpoint {
@@ -257,6 +266,11 @@ const FORMER_LOGS_KEPT: usize = 8;
 const SKIPS_KEPT: usize = 32;
 
 impl Tail {
+    /// Orders any two versions of a tail, since none of its parts ever decreases within an epoch.
+    pub fn progress(&self) -> impl Ord + use<> {
+        (self.epoch, self.saved, self.sealed, self.cut, self.merges, self.ids.as_ref().map(|it| it.revision))
+    }
+
     /// Converts one of our offsets to the log's. See [`Self::shift`].
     pub fn log_offset(&self, ours: Offset) -> Offset {
         Offset(ours.0.saturating_sub_signed(self.shift))
@@ -385,17 +399,18 @@ impl Tail {
         step.retired.extend(old.iter().map(|old| old.file));
         let cutoffs = self.cutoffs_in(&offsets);
         let digest = self.entries[replaced.clone()].iter().map(|entry| entry.digest).sum();
-        self.entries.splice(replaced, [Arc::new(TailEntry { offsets, files, at, cutoffs, digest })]);
+        let stored = |entry: &TailEntry| entry.files.iter().map(SegmentMeta::rows).sum();
+        let dropped = DroppedRows::joined(self.entries[replaced.clone()].iter().map(|it| (&it.dropped, stored(it))));
+        self.entries.splice(replaced, [Arc::new(TailEntry { offsets, files, at, cutoffs, digest, dropped })]);
         Ok(())
     }
 
-    /// Appends a tail entry from `saved` to `to`, and moves `saved` there.
-    fn extend(&mut self, to: Offset, file: Option<SegmentMeta>, cutoffs: Vec<Cutoff>, digest: RowDigest, at: Millis) {
-        assert!(self.saved < to, "`saved` never goes back, and no tail entry is empty");
-        let offsets = self.saved..to;
-        let files = Vec::from_iter(file);
-        self.entries.push(Arc::new(TailEntry { offsets, files, at, cutoffs, digest }));
-        self.saved = to;
+    /// Appends a tail entry that starts at `saved`, and moves `saved` to its end.
+    fn extend(&mut self, entry: TailEntry) {
+        assert_eq!(entry.offsets.start, self.saved, "tail entries leave no gap");
+        assert!(self.saved < entry.offsets.end, "`saved` never goes back, and no tail entry is empty");
+        self.saved = entry.offsets.end;
+        self.entries.push(Arc::new(entry));
     }
 }
 
@@ -408,7 +423,7 @@ fn raw_rows<'a>(files: impl IntoIterator<Item = &'a SegmentMeta>) -> Result<u64,
 }
 
 impl Table {
-    fn tail_mut(&mut self, partition: Partition) -> Result<&mut Tail, Refusal> {
+    pub(crate) fn tail_mut(&mut self, partition: Partition) -> Result<&mut Tail, Refusal> {
         let tail = self.tails.get_mut(partition.0 as usize);
         let tail =
             tail.map(Arc::make_mut).ok_or_else(|| Refusal::NotFound(format!("there is no partition {partition}")))?;
@@ -417,7 +432,7 @@ impl Table {
     }
 
     /// The tail of a partition, for a sender that leads it in `epoch`. A former leader is fenced here.
-    fn owned_tail(&mut self, partition: Partition, epoch: Epoch) -> Result<&mut Tail, Refusal> {
+    pub(crate) fn owned_tail(&mut self, partition: Partition, epoch: Epoch) -> Result<&mut Tail, Refusal> {
         let tail = self.tail_mut(partition)?;
         if tail.epoch != epoch {
             return Err(Refusal::Fenced);
@@ -465,6 +480,7 @@ impl Table {
             accepted_from,
             digest,
             landmarks,
+            ids,
         } = checkpoint;
         // Promise 7: which events are too old is decided by the retention in force, not by one that has been replaced.
         let dropped_too_many = too_old > 0 && accepted_from > self.expiry.accepted_from;
@@ -477,12 +493,15 @@ impl Table {
         require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");
         require!(columns as usize == current_columns, Stale, "the table has new columns; parse the events again");
         require!(!dropped_too_many && !dropped_too_few, Stale, "the retention has changed; parse the events again");
+        require!(ids.is_some() == tail.ids.is_some(), Stale, "the table's dedupe has changed; parse the events again");
         step.admit_checkpoint(file.as_ref())?;
         raw_rows(&file)?;
         let spans = file.as_ref().map(|file| file.spans.clone());
         let ranges = file.as_mut().and_then(|file| file.ranges.take());
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
-        tail.extend(offsets.end, file, Vec::from_iter(cutoff), digest, step.at);
+        let (files, cutoffs) = (Vec::from_iter(file), Vec::from_iter(cutoff));
+        let dropped = ids.as_ref().map(|ids| ids.dropped.clone()).unwrap_or_default();
+        tail.extend(TailEntry { offsets: offsets.clone(), files, at: step.at, cutoffs, digest, dropped });
         tail.log = Some(log);
         if bookmarks.as_slice().iter().any(|bookmark| bookmark.follows_unverified) {
             tail.unverified_at = Some(step.at);
@@ -491,6 +510,7 @@ impl Table {
             tail.bookmarks.push(*bookmark);
         }
         tail.landmarks.apply(landmarks);
+        ids.map_or(Ok(()), |ids| self.save_ids(partition, &ids, &offsets, step))?;
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets.clone());
         }
@@ -668,7 +688,9 @@ impl Table {
             // A rebuild must leave out the gap's events, even if the log can give them by then.
             let gap = Cutoff { offsets: saved..tail.our_offset(resume), accepted_from: Millis::MAX };
             let cutoffs = Vec::from_iter(keeps_history.then_some(gap));
-            tail.extend(tail.our_offset(resume), None, cutoffs, RowDigest::default(), step.at);
+            let (offsets, files) = (saved..tail.our_offset(resume), Vec::new());
+            let (digest, dropped) = Default::default();
+            tail.extend(TailEntry { offsets, files, at: step.at, cutoffs, digest, dropped });
         } else {
             let shift = saved.0.checked_signed_diff(resume.0);
             tail.shift = shift.ok_or_else(|| Refusal::Invalid(format!("offset {resume} is out of range")))?;

@@ -94,6 +94,7 @@ impl Fixture {
             accepted_from,
             digest: Default::default(),
             landmarks: None,
+            ids: None,
         })
     }
 

@@ -39,6 +39,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         accepted_from: Interval::ALL.from,
         digest: Default::default(),
         landmarks: None,
+        ids: None,
     })
 }
 

@@ -109,6 +109,7 @@ impl World {
             accepted_from: self.table().expiry.accepted_from,
             digest: Default::default(),
             landmarks: None,
+            ids: None,
         })
     }
 

@@ -136,6 +136,7 @@ fn earlier_definitions_are_limited() {
             accepted_from: 0,
             digest: Default::default(),
             landmarks: None,
+            ids: None,
         };
         fixture.commit(Op::Table(table, TableOp::Checkpoint(checkpoint))).unwrap();
         Op::Table(table, TableOp::Update(with_schema(1 + n as usize).into()))

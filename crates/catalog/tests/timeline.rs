@@ -169,6 +169,7 @@ impl World {
                     accepted_from,
                     digest: Default::default(),
                     landmarks: None,
+                    ids: None,
                 };
                 assert!(self.change(TableOp::Checkpoint(checkpoint.clone())));
                 assert!(!self.change(TableOp::Checkpoint(checkpoint)), "rule 1");

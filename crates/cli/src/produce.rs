@@ -21,7 +21,7 @@ const MAX_LINE_BYTES: usize = 8 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
-    /// Without it, batches go to each partition in turn
+    /// Without it, batches go to each partition in turn, or events go by their ids if the table has dedupe
     #[arg(long)]
     partition: Option<u32>,
     /// How long to go on sending one batch again
@@ -36,7 +36,8 @@ pub struct Producer {
     client: Client,
     table: String,
     id: String,
-    partitions: Vec<u32>,
+    /// `None` leaves the choice to the broker.
+    partitions: Vec<Option<u32>>,
     batches: usize,
     time_limit: Duration,
 }
@@ -47,7 +48,8 @@ impl Producer {
         let Some(count) = spec.source.builtin_partitions() else {
             bail!("table {table} reads from Kafka; produce to its topic {} instead", spec.topic());
         };
-        let partitions = only.map_or_else(|| (0..count).collect(), |only| vec![only]);
+        let partitions =
+            if only.is_none() && spec.dedupe.is_none() { (0..count).map(Some).collect() } else { vec![only] };
         let id = format!("baton-{:016x}", rand::random::<u64>());
         Ok(Self { client, table: table.into(), id, partitions, batches: 0, time_limit })
     }
@@ -56,14 +58,15 @@ impl Producer {
     pub async fn send(&mut self, lines: Bytes) -> anyhow::Result<u64> {
         let turns = self.partitions.len();
         let (partition, sequence) = (self.partitions[self.batches % turns], self.batches / turns);
-        let query = [("partition", partition.to_string()), ("producer", self.id.clone())];
+        let query = [("partition", partition.map(|it| it.to_string())), ("producer", Some(self.id.clone()))];
         let request = || {
             let request = self.client.request(reqwest::Method::POST, &["tables", &self.table, "events"]);
             request.query(&query).query(&[("sequence", sequence)]).body(lines.clone()).timeout(Duration::from_secs(30))
         };
         let reply = self.client.append_with_retries(self.time_limit, request).await?;
         self.batches += 1;
-        Ok(reply["to"].as_u64().unwrap_or(0) - reply["from"].as_u64().unwrap_or(0))
+        let ranges = reply["partitions"].as_array().map_or(std::slice::from_ref(&reply), Vec::as_slice);
+        Ok(ranges.iter().map(|it| it["to"].as_u64().unwrap_or(0) - it["from"].as_u64().unwrap_or(0)).sum())
     }
 }
 

@@ -56,5 +56,8 @@ fn report(batches: &[Value]) -> String {
     for (field, noun, what) in others.into_iter().filter(|(field, ..)| total(field) > 0) {
         text += &format!("{} {what}\n", count(total(field), noun));
     }
+    if let Some(note) = batches.iter().find_map(|batch| batch.get("note")) {
+        text += &format!("{}\n", terminal::cell(note));
+    }
     text
 }

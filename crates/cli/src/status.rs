@@ -40,7 +40,8 @@ fn describe(status: &Value) -> String {
         text += "An upgrade is under way. When every node runs the new release, run `baton upgrade finish`.\n";
     }
     text += &section("Nodes", items(&status["nodes"]), "name role state release address zone segments bytes problem");
-    let columns = "name segments rows bytes lag rejected filtered too_old under_replicated jobs_due loads problem";
+    let columns =
+        "name segments rows bytes lag rejected filtered too_old duplicates under_replicated jobs_due loads problem";
     text += &section("Tables", items(&status["tables"]), columns);
     if items(&status["tables"]).any(|table| table["rejected"] != 0) {
         text += "To see why events were rejected: baton sql \"SELECT * FROM sys.rejected\"\n";

@@ -155,6 +155,7 @@ impl Leadership {
             TableOp::MergeCheckpoints(merge) if merge.partition == partition => {}
             TableOp::Rewrite(rewrite) if rewrite.partition == partition => {}
             TableOp::Seal { partition: its, .. }
+            | TableOp::ChangeIds { partition: its, .. }
             | TableOp::Stop { partition: its, .. }
             | TableOp::Skip { partition: its, .. }
                 if *its == partition => {}

@@ -63,7 +63,15 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             let mut report =
                 reports.find(|it| (it.table, it.partition) == (table.id, partition)).cloned().unwrap_or_else(|| {
                     let state = Ingestion::Slowed("no ingester reads it at the moment".into());
-                    PartitionReport { table: table.id, partition, held: tail.saved, lag: None, state, lost: Vec::new() }
+                    PartitionReport {
+                        table: table.id,
+                        partition,
+                        held: tail.saved,
+                        lag: None,
+                        state,
+                        lost: Vec::new(),
+                        problem: None,
+                    }
                 });
             // The catalog says whether it has stopped. A report can be older, and there may be none.
             if let Some(stopped) = Ingestion::stopped(tail) {
@@ -74,6 +82,10 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             }
             report
         });
+        let partitions: Vec<_> = partitions.collect();
+        let of_partition =
+            partitions.iter().find_map(|it| Some(format!("partition {}: {}", it.partition, it.problem.as_ref()?)));
+        let of_producers = table.dedupe_problems(term.env.now());
         let problems = term.problems.lock();
         let unreadable = cold_scrub::problem(table);
         let problems: Vec<_> = problems
@@ -82,12 +94,13 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             .map(|(_, it)| &**it)
             .chain(jobs.problems(table.id))
             .chain(unreadable.as_deref())
+            .chain(of_partition.iter().chain(&of_producers).map(String::as_str))
             .collect();
         TableStatus {
             id: table.id,
             under_replicated: placement.under_replicated(table.id),
             jobs_due: jobs.due(table.id),
-            partitions: partitions.collect(),
+            partitions,
             problem: (!problems.is_empty()).then(|| problems.join("; ")),
         }
     };

@@ -137,6 +137,7 @@ impl World {
             accepted_from: 0,
             digest: Default::default(),
             landmarks: None,
+            ids: None,
         };
         let to = offsets.end;
         let seal = TableOp::Seal { partition, epoch, offsets, files: vec![sealed] };

@@ -5,6 +5,7 @@ use crate::{
     arrow::{self, BatchReader},
     cell::{Cell, Input, Provenance},
     formulas::{Formulas, Located},
+    ids::{RowGate, id_of},
     json::JsonDecoder,
     rejection::{Rejection, Result},
     schema,
@@ -18,6 +19,7 @@ use baton_segment::{Head, RowBuffer, RowValue, Rows};
 use baton_types::{
     Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
+    dedupe::{EventId, IdKey},
     shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
 };
 
@@ -48,7 +50,7 @@ impl<'a> Record<'a> {
 /// What became of a record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// `rows` of the record's rows were stored, and `too_old` were left out as too old. The sum is at least one.
+    /// `rows` of the record's rows were stored or put to the gate, and `too_old` were left out as too old. The sum is at least one.
     Kept { rows: u32, too_old: u32 },
     /// The record had no value or nothing to explode, or none of its rows met the `where`.
     Filtered,
@@ -94,6 +96,10 @@ struct Table {
     accepted: RowBuffer,
     /// If not, all rows of a record have its offset.
     is_numbered: bool,
+    /// The key and the columns of the rows' ids, if those are wanted.
+    identity: Option<(IdKey, Vec<Located>)>,
+    /// By staged row. It is empty without an `identity`.
+    ids: Vec<Option<EventId>>,
 }
 
 impl Shaper {
@@ -124,6 +130,16 @@ impl Shaper {
         self
     }
 
+    /// Tells the gate each row's id, which is a hash of these `columns`. `spec` is the one that the shaper was made for.
+    pub fn identifying(mut self, spec: &TableSpec, columns: &[&DeclaredColumn], key: IdKey) -> Self {
+        let locate = |column: &&DeclaredColumn| {
+            let input = spec.columns.declared().iter().position(|it| it.name == column.name);
+            self.table.formulas.locate(input.expect("the definition has the columns of its ids"))
+        };
+        self.table.identity = Some((key, columns.iter().map(locate).collect()));
+        self
+    }
+
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
     pub fn push(&mut self, rows: &mut Rows, record: Record) -> Outcome {
         let mut only = Outcome::Filtered;
@@ -139,7 +155,7 @@ impl Shaper {
 
     /// As [`Self::push_all`], but the last rows reach `rows` only with [`Self::flush`]. It suits records that come singly.
     pub fn push_buffered(&mut self, rows: &mut Rows, records: &[Record], report: impl FnMut(usize, Outcome)) {
-        self.push_buffered_until(rows, records, &|| false, report);
+        self.push_buffered_until(rows, records, &|| false, None, report);
     }
 
     /// As [`Self::push_buffered`], but it gives up once `is_late`, which must then stay true. Returns how many of the
@@ -149,6 +165,7 @@ impl Shaper {
         rows: &mut Rows,
         records: &[Record],
         is_late: &dyn Fn() -> bool,
+        gate: Option<&mut (dyn RowGate + '_)>,
         mut report: impl FnMut(usize, Outcome),
     ) -> usize {
         let Self { decoder, table } = self;
@@ -156,7 +173,7 @@ impl Shaper {
             0..=MAX_RECORD_BYTES => decoder.decode(0, to),
             bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
         };
-        table.push_all(rows, records, None, is_late, &mut decode, &mut report)
+        table.push_all(rows, records, None, is_late, gate, &mut decode, &mut report)
     }
 
     /// Appends to `rows` the rows that [`Self::push_buffered`] has held back.
@@ -174,7 +191,7 @@ impl Shaper {
         let mut reader = BatchReader::new(batch)?;
         let (records, mut decode) =
             (vec![Record::of(&[]); batch.num_rows()], |row, to: &mut Writer| reader.row(row, to));
-        self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &|| false, &mut decode, &mut report);
+        self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &|| false, None, &mut decode, &mut report);
         self.flush(rows);
         Ok(())
     }
@@ -240,16 +257,20 @@ impl Table {
             stage: Stage::default(),
             accepted: RowBuffer::for_rows(rows),
             is_numbered: false,
+            identity: None,
+            ids: Vec::new(),
         })
     }
 
     /// `decode` is given a record's position. `record_bytes` stands for the size of records that have no payload.
+    #[expect(clippy::too_many_arguments)]
     fn push_all(
         &mut self,
         rows: &mut Rows,
         records: &[Record],
         record_bytes: Option<usize>,
         is_late: &dyn Fn() -> bool,
+        mut gate: Option<&mut (dyn RowGate + '_)>,
         decode: &mut dyn FnMut(usize, &mut Writer) -> Result<()>,
         report: &mut dyn FnMut(usize, Outcome),
     ) -> usize {
@@ -274,8 +295,13 @@ impl Table {
                     break;
                 }
             }
+            if let Some(gate) = &gate {
+                self.identify(staged);
+                gate.prefetch(&self.ids);
+            }
             for (position, record) in staged.iter().enumerate() {
-                report(first + position, self.accept(rows, position, record).unwrap_or_else(Outcome::Rejected));
+                let accepted = self.accept(rows, position, record, gate.as_deref_mut());
+                report(first + position, accepted.unwrap_or_else(Outcome::Rejected));
             }
             first += staged.len();
             if self.accepted.rows() >= BATCH_ROWS || self.stage.scratch.len() >= BATCH_BYTES {
@@ -283,6 +309,16 @@ impl Table {
             }
         }
         first
+    }
+
+    /// Computes the ids of the staged rows.
+    fn identify(&mut self, records: &[Record]) {
+        let Self { identity: Some((key, columns)), ids, stage, formulas, .. } = self else { return };
+        ids.clear();
+        ids.extend(stage.rows.iter().enumerate().map(|(row, staged)| {
+            let cells = columns.iter().map(|column| formulas.cell(stage, row, *column));
+            id_of(*key, cells, records[staged.record].payload, &stage.scratch)
+        }));
     }
 
     fn flush(&mut self, rows: &mut Rows) {
@@ -313,7 +349,13 @@ impl Table {
     /// Accepts all the rows of the staged record at `position`, or none, unless the stage spares the readable ones. They
     /// are to be appended to `rows`.
     #[inline(never)]
-    fn accept(&mut self, rows: &Rows, position: usize, record: &Record) -> Result<Outcome> {
+    fn accept(
+        &mut self,
+        rows: &Rows,
+        position: usize,
+        record: &Record,
+        mut gate: Option<&mut (dyn RowGate + '_)>,
+    ) -> Result<Outcome> {
         self.stage.records[position].rejection.take().map_or(Ok(()), Err)?;
         let mut checked = self.stage.records[position].spared_from.take().map_or(Ok(()), Err);
         let record_at = self.stage.scratch.len() as u32;
@@ -351,6 +393,10 @@ impl Table {
                 too_old += 1;
                 continue;
             }
+            rows += 1;
+            if gate.as_mut().is_some_and(|gate| !gate.admits(record.offset, self.ids.get(row).copied().flatten())) {
+                continue;
+            }
             for (input, cell) in stage.cells_of(row) {
                 if let Some(field) = self.fields[*input] {
                     to.set(field as usize, value_of(*cell));
@@ -361,7 +407,6 @@ impl Table {
             }
             let element = (row - staged.start) as u64;
             to.end_row(Offset(record.offset.0 + if self.is_numbered { element } else { 0 }), element);
-            rows += 1;
         }
         checked.map(|()| if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
     }

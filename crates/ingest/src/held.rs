@@ -160,9 +160,7 @@ impl HeldTail {
 
     /// Takes note of a committed tail, unless a later one is known. Returns whether anything changed.
     pub fn learn(&mut self, tail: &Arc<Tail>, now: Clock) -> bool {
-        // None of these five ever decreases, so they order any two versions of a tail.
-        let progress = |tail: &Tail| (tail.epoch, tail.saved, tail.sealed, tail.cut, tail.merges);
-        if progress(tail) <= progress(&self.tail) {
+        if tail.progress() <= self.tail.progress() {
             return false;
         }
         if self.cuts.is_empty() {

@@ -6,21 +6,23 @@
 use crate::{
     config::RETRY_PAUSE,
     context::Context,
+    dedupe::{reader::IdError, upkeep::IdKeeper},
     held::{HeldTail, WriteKind},
     pack::UnwrittenFile,
     partition::PartitionState,
     policy::Packing,
-    read::{Checkpointer, UnsavedCheckpoint},
+    read::{Checkpointer, ReadError, UnsavedCheckpoint},
     save::{SaveError, Saver},
     seal::Sealer,
     source::LogSource,
     stop::Stopper,
     write::UnstoredRecords,
 };
-use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
+use baton_catalog::{Checkpoint, CheckpointIds, RejectFile, Stop, TableOp};
 use baton_log::{LogError, Stream};
 use baton_types::{Epoch, FileId, Millis, Offset};
-use baton_wire::ReleaseLogLater;
+use baton_wire::{Ingestion, ReleaseLogLater};
+use bytes::Bytes;
 use metrics::counter;
 use serde::Serialize;
 use std::{sync::Arc, time::Duration};
@@ -34,12 +36,16 @@ const RELEASES_PER_DELAY: u32 = 8;
 /// The longest pause between two of those requests, and their timeout. Each new epoch begins with such a pause.
 const LONGEST_RELEASE_PAUSE: Duration = Duration::from_secs(15);
 
+/// The pause before another attempt at ids that could be neither fetched nor rebuilt.
+const LOST_IDS_PAUSE: Duration = Duration::from_secs(2);
+
 /// The duties of a leader, shared by all the partitions that this node leads.
 pub struct PartitionLeader {
     pub context: Arc<Context>,
     pub source: Arc<LogSource>,
     pub checkpointer: Checkpointer,
     pub sealer: Sealer,
+    pub id_keeper: IdKeeper,
     pub saver: Arc<Saver>,
 }
 
@@ -49,10 +55,18 @@ impl PartitionLeader {
         loop {
             let epoch = state.until(HeldTail::epoch_led).await;
             tracing::info!(table = %state.table, partition = %state.partition, %epoch, "leading");
+            let this_node = state.held.borrow().tail.leader;
             let stopper = Stopper { source: &self.source, saver: &self.saver, state, epoch };
             let work = async {
                 let sealing = self.sealer.run(state, epoch);
-                tokio::join!(self.ingest(state, epoch, &stopper), sealing, self.release(state), stopper.watch_history())
+                let keeping_ids = self.id_keeper.run(state, epoch);
+                tokio::join!(
+                    self.ingest(state, epoch, &stopper),
+                    sealing,
+                    keeping_ids,
+                    self.release(state),
+                    stopper.watch_history()
+                )
             };
             tokio::select! {
                 biased;
@@ -60,6 +74,12 @@ impl PartitionLeader {
                 _ = work => {}
             }
             state.status.lock().end_leading();
+            // Most new epochs have the same leader, which then need not fetch its ids again.
+            let leads_on =
+                |held: &HeldTail| held.epoch_led().map(|_| true).or((held.tail.leader != this_node).then_some(false));
+            if !state.until(leads_on).await {
+                *state.ids.lock().await = None;
+            }
         }
     }
 
@@ -77,9 +97,16 @@ impl PartitionLeader {
                 stopper.review(&tail, stop).await;
                 continue;
             }
+            if let Some(window) = tail.ids.as_ref().filter(|window| window.awaits_ids) {
+                let parent = window.routing.parent_of(state.partition);
+                let why = format!("it is new, and waits until partition {parent} has caught up and handed it its ids");
+                state.status.lock().reading = Some(Ingestion::Full(why));
+                state.until(|held| (held.tail.ids != tail.ids).then_some(())).await;
+                continue;
+            }
             let (made, mut to_save) = mpsc::channel(1);
             let reading = async {
-                let error = self.checkpointer.read(state, &tail, &made).await;
+                let Err(error) = self.checkpointer.read(state, &tail, &made).await;
                 // What the log gave before it failed is still saved.
                 drop(made);
                 error
@@ -91,7 +118,7 @@ impl PartitionLeader {
                 Ok(())
             };
             match tokio::try_join!(biased; saving, async { Ok::<_, SaveError>(reading.await) }) {
-                Ok(((), LogError::Lost { reason, resume, log, bookmarks, is_expired }))
+                Ok(((), ReadError::Log(LogError::Lost { reason, resume, log, bookmarks, is_expired })))
                     if state.held.borrow().tail.saved == tail.saved =>
                 {
                     if is_expired && tail.saved == Offset::default() && tail.may_start_late(&spec, state.partition) {
@@ -101,6 +128,10 @@ impl PartitionLeader {
                     } else {
                         stopper.stop(&tail, Stop { reason, resume, log, bookmarks }).await;
                     }
+                }
+                Ok(((), ReadError::Ids(error @ IdError::Lost(..)))) => {
+                    state.status.lock().note_lost_ids(error.to_string());
+                    sleep(LOST_IDS_PAUSE).await;
                 }
                 Ok(((), error)) => state.status.lock().cannot_read(error.to_string()),
                 Err(error) => {
@@ -126,14 +157,14 @@ impl PartitionLeader {
             file,
             digest,
             landmarks,
+            ids,
             unstored,
             charge: _until_saved,
         } = unsaved;
         let rows = file.as_ref().map_or(0, |(file, _)| file.rows());
         let UnstoredRecords { rejected, samples, records, filtered, too_old } = unstored;
         let segments = self.saver.store_segments(state, WriteKind::Checkpoint, Packing::ThisTick, Vec::from_iter(file));
-        let (files, rejects, records) =
-            tokio::join!(biased; segments, self.store_rejects(state, samples), self.store_rejects(state, records));
+        let (files, ids, rejects, records) = tokio::join!(biased; segments, self.store_ids(state, ids), self.store_rejects(state, samples), self.store_rejects(state, records));
         let checkpoint = |mut files: Vec<_>| {
             TableOp::Checkpoint(Checkpoint {
                 partition: state.partition,
@@ -151,6 +182,7 @@ impl PartitionLeader {
                 accepted_from,
                 digest,
                 landmarks,
+                ids,
             })
         };
         self.saver.save(state, WriteKind::Checkpoint, &offsets, files, checkpoint).await?;
@@ -160,6 +192,19 @@ impl PartitionLeader {
         counter!("baton_ingest_filtered_total").increment(filtered);
         counter!("baton_ingest_too_old_total").increment(too_old);
         Ok(())
+    }
+
+    async fn store_ids(
+        &self,
+        state: &PartitionState,
+        ids: Option<(Box<CheckpointIds>, Bytes)>,
+    ) -> Option<Box<CheckpointIds>> {
+        let (mut ids, bytes) = ids?;
+        if let Some(stored) = &mut ids.stored {
+            let file = UnwrittenFile { checksum: stored.file.checksum, bytes };
+            stored.file = self.saver.store(state, WriteKind::Checkpoint, Packing::WithIds, file).await;
+        }
+        Some(ids)
     }
 
     async fn store_rejects(&self, state: &PartitionState, rejects: Vec<impl Serialize>) -> Option<RejectFile> {

@@ -14,11 +14,14 @@
 //! follow, scrub ► repair ─────────────┴─► source, write │
 //! answer, bundle, pressure, probe ──────────────────────┘
 //! ```
+//!
+//! In `dedupe`, `upkeep` and `reader` lie to the left of `repair`, and the other modules to the right of `partition`.
 
 mod answer;
 mod bundle;
 mod config;
 mod context;
+mod dedupe;
 mod follow;
 mod held;
 mod landmarks;
@@ -55,6 +58,7 @@ use baton_wire::{
 use bytes::Bytes;
 use config::RETRY_PAUSE;
 use context::Context;
+use dedupe::{reader::IdReader, upkeep::IdKeeper};
 use follow::Follower;
 use lead::PartitionLeader;
 use pack::Packer;
@@ -66,7 +70,7 @@ use save::Saver;
 use seal::Sealer;
 use source::LogSource;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 
 /// The timeout of one long poll for this node's assignments.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -107,10 +111,18 @@ impl Ingester {
         let packer = Arc::new(Packer::new(context.clone()));
         let saver = Arc::new(Saver::new(context.clone(), coordinator.clone(), packer.clone()));
         let repairer = Arc::new(Repairer::new(context.clone(), source.clone(), saver.clone()));
+        let id_reader = Arc::new(IdReader { context: context.clone(), repairer: repairer.clone() });
         let ingester = Arc::new(Self {
             responder: Responder { context: context.clone(), pool, exchange: exchange.clone() },
             partition_leader: PartitionLeader {
-                checkpointer: Checkpointer::new(context.clone(), source.clone(), packer.clone()),
+                checkpointer: Checkpointer::new(context.clone(), source.clone(), packer.clone(), id_reader.clone()),
+                id_keeper: IdKeeper {
+                    context: context.clone(),
+                    source: source.clone(),
+                    saver: saver.clone(),
+                    reader: id_reader,
+                    scrub_turns: Semaphore::new(1),
+                },
                 sealer: Sealer { context: context.clone(), saver: saver.clone() },
                 context: context.clone(),
                 source,
@@ -194,6 +206,7 @@ fn report(context: &Context, deep_storage: Reach, store: &dyn Store) -> Report {
     let partitions = context.partitions.read().clone();
     let usage = context.memory.usage();
     metrics::gauge!("baton_ingest_memory_bytes").set((usage.led + usage.followed) as f64);
+    metrics::gauge!("baton_ingest_id_bytes").set(context.memory.ids.bytes() as f64);
     let cut_off = || (deep_storage == Reach::CutOff).then(|| "it cannot reach deep storage".into());
     Report {
         partitions: partitions.values().map(|state| state.report()).collect(),

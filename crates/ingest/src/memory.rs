@@ -5,12 +5,12 @@ use baton_types::{Budget, Reservation};
 use parking_lot::{Mutex, MutexGuard};
 use std::sync::{
     Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 /// All of a node's accounts of memory.
 pub struct Memory {
-    /// The most bytes for the tails, and for what is on its way into them.
+    /// The most bytes for the tails, for what is on its way into them, and for the ids of tables with `dedupe`.
     limit: usize,
     /// The bytes on their way into tails that this node leads: events that have been read, and files being fetched.
     unsaved_bytes: AtomicUsize,
@@ -18,6 +18,7 @@ pub struct Memory {
     /// The bytes of the files that are being fetched for tails that this node follows.
     following_bytes: AtomicUsize,
     pub held_bytes: Arc<HeldBytes>,
+    pub ids: Arc<IdMemory>,
     pub budgets: Budgets,
 }
 
@@ -29,6 +30,7 @@ impl Memory {
             inheriting_bytes: AtomicUsize::default(),
             following_bytes: AtomicUsize::default(),
             held_bytes: Arc::default(),
+            ids: Arc::new(IdMemory { limit: config.memory_bytes as u64 / 3 * 2, ..IdMemory::default() }),
             budgets: Budgets::new(config.work_bytes),
         }
     }
@@ -51,7 +53,7 @@ impl Memory {
     pub fn usage(&self) -> MemoryUsage {
         let inheriting = self.inheriting_bytes.load(Relaxed);
         MemoryUsage {
-            limit: self.limit,
+            limit: self.limit - self.ids.bytes().min(self.ids.limit) as usize,
             led: self.unsaved_bytes.load(Relaxed) + inheriting + self.held_bytes.led.load(Relaxed),
             followed: self.following_bytes.load(Relaxed) + self.held_bytes.followed.load(Relaxed),
             backlog: inheriting + self.held_bytes.backlog.load(Relaxed),
@@ -75,6 +77,9 @@ pub struct Budgets {
     pub unsaved_seals: Budget,
     /// Files that have been fetched only to be checked.
     pub checks: Budget,
+    /// Files of ids that have been fetched, and those that are being written.
+    pub id_files: Budget,
+    pub id_merges: Budget,
 }
 
 impl Budgets {
@@ -87,6 +92,9 @@ impl Budgets {
             seals: share(35),
             unsaved_seals: share(15),
             checks: share(5),
+            // These two go beyond the whole, but a partition encodes no checkpoint while it fetches ids.
+            id_files: share(10),
+            id_merges: share(3),
         }
     }
 }
@@ -166,6 +174,57 @@ impl Drop for TailCharge {
     fn drop(&mut self) {
         self.set(false, 0);
         self.set_backlog(0);
+    }
+}
+
+/// The memory for the ids of all the partitions that this node leads. They may take two thirds of the tails', since a tail
+/// that is short of memory is only sealed sooner, while a window that is spilled is read again for each checkpoint.
+#[derive(Default)]
+pub struct IdMemory {
+    limit: u64,
+    bytes: AtomicU64,
+    windows: AtomicU64,
+}
+
+impl IdMemory {
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+}
+
+/// One window's share of [`IdMemory`], which counts until this is dropped.
+pub struct IdCharge {
+    memory: Arc<IdMemory>,
+    bytes: u64,
+}
+
+impl IdCharge {
+    pub fn new(memory: Arc<IdMemory>) -> Self {
+        memory.windows.fetch_add(1, Relaxed);
+        Self { memory, bytes: 0 }
+    }
+
+    pub fn set(&mut self, bytes: u64) {
+        // One step, so that no other thread sees both sizes counted and spills for that.
+        self.memory.bytes.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)), Relaxed);
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.memory.limit.saturating_sub(self.memory.bytes())
+    }
+
+    /// When the windows are too large together, those that have more than an equal share give way.
+    pub fn must_shrink_to(&self) -> Option<u64> {
+        let excess = self.memory.bytes().saturating_sub(self.memory.limit);
+        let share = self.memory.limit / self.memory.windows.load(Relaxed);
+        Some(self.bytes.saturating_sub(excess).max(share)).filter(|bytes| *bytes < self.bytes)
+    }
+}
+
+impl Drop for IdCharge {
+    fn drop(&mut self) {
+        self.set(0);
+        self.memory.windows.fetch_sub(1, Relaxed);
     }
 }
 

@@ -1,7 +1,7 @@
 //! Writes the checkpoints of one tick, of all the partitions that this node leads, to deep storage as one pack.
 //!
-//! Each checkpoint is still committed by itself, and only after the whole pack has been written. Rejected events are kept
-//! much longer than checkpoints, so they go into a second pack, where they keep no rows from being deleted.
+//! Each checkpoint is still committed by itself, and only after the whole pack has been written. Rejected events and ids are
+//! kept longer than checkpoints, so each go into a pack of their own, where they keep no rows from being deleted.
 
 use crate::{context::Context, policy::Packing};
 use baton_holder::Pack;
@@ -39,10 +39,18 @@ impl UnwrittenFile {
     }
 }
 
+/// What the files of one pack hold.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Contents {
+    Rows,
+    Rejects,
+    Ids,
+}
+
 /// A file that waits for its pack.
 struct Queued {
     file: UnwrittenFile,
-    has_rejects: bool,
+    contents: Contents,
     written: oneshot::Sender<Result<FileRef, StoreError>>,
 }
 
@@ -58,7 +66,7 @@ struct Demand {
 /// Writes files to deep storage, and gathers the small ones into packs.
 pub struct Packer {
     context: Arc<Context>,
-    /// The queue is bounded: a partition has at most one checkpoint, its rejected events and one merge here.
+    /// The queue is bounded: a partition has at most one checkpoint, its rejected events and ids, and two merges here.
     queue: Mutex<Vec<Queued>>,
     demand: watch::Sender<Demand>,
 }
@@ -86,11 +94,16 @@ impl Packer {
         if packing == Packing::Alone || file.bytes.len() > MAX_PACKED_BYTES {
             return self.write_alone(file).await;
         }
+        let contents = match packing {
+            Packing::WithRejects => Contents::Rejects,
+            Packing::WithIds | Packing::WithNextIds => Contents::Ids,
+            _ => Contents::Rows,
+        };
         let (written, outcome) = oneshot::channel();
-        self.queue.lock().push(Queued { file: file.clone(), has_rejects: packing == Packing::WithRejects, written });
+        self.queue.lock().push(Queued { file: file.clone(), contents, written });
         self.demand.send_modify(|demand| {
             demand.has_files = true;
-            demand.is_urgent |= packing != Packing::NextPack;
+            demand.is_urgent |= !matches!(packing, Packing::NextPack | Packing::WithNextIds);
         });
         outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("this node is stopping".into())))
     }
@@ -116,12 +129,12 @@ impl Packer {
             });
             let mut queued = std::mem::take(&mut *self.queue.lock());
             queued.retain(|file| !file.written.is_closed());
-            queued.sort_by_key(|file| file.has_rejects);
+            queued.sort_by_key(|file| file.contents);
             while !queued.is_empty() {
                 let mut bytes = 0;
                 let fitting = queued.iter().take_while(|next| {
                     bytes += next.file.bytes.len();
-                    bytes <= FULL_PACK_BYTES && next.has_rejects == queued[0].has_rejects
+                    bytes <= FULL_PACK_BYTES && next.contents == queued[0].contents
                 });
                 let rest = queued.split_off(fitting.count());
                 // A write that hangs must not hold up the next tick's.

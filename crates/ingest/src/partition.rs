@@ -1,6 +1,7 @@
 //! The state of one partition that this node leads or follows, which all the partition's tasks share.
 
 use crate::{
+    dedupe::window::HeldIds,
     held::{HeldTail, WriteKind},
     memory::HeldBytes,
 };
@@ -26,6 +27,11 @@ const MAX_LOST_REPORTED: usize = 1_024;
 /// The lag counts as unknown when the log has not been heard from for this long.
 const LOG_END_MAX_AGE: Duration = Duration::from_secs(5);
 
+/// A spilled window is reported for this long after a checkpoint has read it.
+const SPILL_SHOWN_FOR: Duration = Duration::from_secs(60);
+const SPILLED: &str = "its dedupe window has outgrown the ingester's memory, so each checkpoint reads the older ids from \
+    deep storage; add ingesters or memory, or shorten dedupe.within";
+
 /// One partition that is assigned to this node.
 pub struct PartitionState {
     pub table: TableId,
@@ -33,6 +39,8 @@ pub struct PartitionState {
     /// The rows in memory. Tasks wait on this channel for changes of the tail.
     pub held: watch::Sender<HeldTail>,
     pub status: Mutex<PartitionStatus>,
+    /// The ids in memory, while this node leads a partition of a table with `dedupe`. It is locked before `held`.
+    pub ids: Arc<tokio::sync::Mutex<Option<HeldIds>>>,
     /// The rows before this offset are to be sealed now, to free their memory.
     pub seal_until: watch::Sender<Offset>,
     /// The files that the scrub has last chosen to check in deep storage.
@@ -62,6 +70,12 @@ pub struct PartitionStatus {
     pub failed_seals: u32,
     /// The files that could be neither fetched nor written again, and why. Some may have left the tail since.
     pub lost: BTreeMap<FileId, String>,
+    /// The files of ids that are damaged in deep storage.
+    pub damaged_ids: BTreeSet<FileId>,
+    /// Why the partition has no way to get some of its ids.
+    pub lost_ids: Option<String>,
+    /// When a checkpoint last had to read spilled ids.
+    pub spilled_at: Option<Instant>,
 }
 
 impl PartitionStatus {
@@ -79,6 +93,12 @@ impl PartitionStatus {
         self.log_end = None;
     }
 
+    /// Notes why the partition's ids cannot be had. Another leader would fare no better.
+    pub fn note_lost_ids(&mut self, why: String) {
+        self.reading = Some(Ingestion::Full(why.clone()));
+        self.lost_ids = Some(why);
+    }
+
     /// Forgets what only a leader reports.
     pub fn end_leading(&mut self) {
         self.log_end = None;
@@ -86,6 +106,13 @@ impl PartitionStatus {
         self.saving = None;
         self.sealing = None;
         self.seal_from = None;
+        self.lost_ids = None;
+        self.spilled_at = None;
+    }
+
+    fn problem_with_ids(&self) -> Option<String> {
+        let is_spilled = self.spilled_at.is_some_and(|at| at.elapsed() < SPILL_SHOWN_FOR);
+        self.lost_ids.clone().or_else(|| is_spilled.then(|| SPILLED.into()))
     }
 
     /// The lost files that are still in the tail, oldest first.
@@ -104,6 +131,7 @@ impl PartitionState {
             partition,
             held,
             status: Mutex::default(),
+            ids: Arc::default(),
             seal_until: watch::Sender::default(),
             to_check,
             log_unwatched: Notify::new(),
@@ -156,6 +184,7 @@ impl PartitionState {
             None => (Ingestion::Following, None),
             Some(_) => {
                 let state = status.saving.clone().map(Ingestion::Slowed).or_else(|| status.reading.clone());
+                let state = state.or_else(|| status.problem_with_ids().map(Ingestion::Full));
                 let log_end = status.log_end.filter(|(_, heard)| heard.elapsed() < LOG_END_MAX_AGE);
                 let lag = log_end.map(|(end, _)| end.0.saturating_sub(held.tail.saved.0));
                 (Ingestion::stopped(&held.tail).or(state).unwrap_or(Ingestion::Reading), lag)
@@ -163,7 +192,15 @@ impl PartitionState {
         };
         let lost = status.lost(&held.tail).map(|(file, _)| *file).take(MAX_LOST_REPORTED).collect();
         let held = held.reach(held.tail.cut);
-        PartitionReport { table: self.table, partition: self.partition, held, lag, state, lost }
+        PartitionReport {
+            table: self.table,
+            partition: self.partition,
+            held,
+            lag,
+            state,
+            lost,
+            problem: status.problem_with_ids(),
+        }
     }
 
     /// The partition's most serious problem, worded for an operator.

@@ -87,6 +87,9 @@ pub enum Packing {
     NextPack,
     /// The file is written as promptly as a checkpoint, in a pack that has only rejected events.
     WithRejects,
+    /// As [`Self::ThisTick`] and [`Self::NextPack`], in a pack that has only ids.
+    WithIds,
+    WithNextIds,
 }
 
 /// Consecutive checkpoints that are to become one.

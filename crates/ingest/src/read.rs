@@ -3,6 +3,10 @@
 use crate::{
     config::RETRY_PAUSE,
     context::Context,
+    dedupe::{
+        gate::Deduplicator,
+        reader::{IdError, IdReader},
+    },
     held::WriteKind,
     landmarks::LandmarkKeeper,
     memory::{Charge, Headroom},
@@ -10,15 +14,19 @@ use crate::{
     partition::PartitionState,
     policy,
     source::{Cursor, FETCH_TIMEOUT, LogSource},
-    write::{self, Parser, UnstoredRecords},
+    write::{self, ENCODING_COPIES, Parser, UnstoredRecords},
 };
-use baton_catalog::{Bookmarks, Cutoff, LandmarkChange, LogIdentity, LogPartition, RowDigest, Tail};
-use baton_decode::Schemas;
+use baton_catalog::{Bookmarks, CheckpointIds, Cutoff, LandmarkChange, LogIdentity, LogPartition, RowDigest, Tail};
+use baton_decode::{EachId, RowGate, Schemas};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, Millis, Offsets, Partition, Reservation, SegmentMeta, Source, TableSpec};
+use baton_types::{
+    EnvExt, FileId, Millis, Offsets, Partition, Reservation, SegmentMeta, Source, TableSpec,
+    dedupe::{EventId, IdKey},
+};
 use baton_wire::Ingestion;
-use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use bytes::Bytes;
+use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, sleep, timeout, timeout_at},
@@ -37,8 +45,6 @@ const SLOW_SCHEMAS_AFTER: Duration = Duration::from_secs(3);
 const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(500);
 /// A log that has not been heard from for this long may have been restored meanwhile, so its history is checked again.
 const UNWATCHED_AFTER: Duration = Duration::from_secs(5);
-/// Parsing and encoding events takes up to this many times the bytes that they are charged, beside the events themselves.
-pub const ENCODING_COPIES: u64 = 4;
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
 /// with the fetch that takes it beyond that.
 const EXPECTED_GROWTH: usize = 2;
@@ -62,8 +68,21 @@ pub struct UnsavedCheckpoint<'a> {
     pub file: Option<(SegmentMeta, Segment)>,
     pub digest: RowDigest,
     pub landmarks: Option<Box<LandmarkChange>>,
+    /// For a table with `dedupe`, with the bytes of the file of ids.
+    pub ids: Option<(Box<CheckpointIds>, Bytes)>,
     pub unstored: UnstoredRecords,
     pub charge: Charge<'a>,
+}
+
+/// Why reading cannot go on from where it is.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Ids(#[from] IdError),
+    #[error(transparent)]
+    Encoding(#[from] baton_segment::Error),
 }
 
 /// Makes the checkpoints of all the partitions that this node leads.
@@ -71,21 +90,24 @@ pub struct Checkpointer {
     context: Arc<Context>,
     source: Arc<LogSource>,
     packer: Arc<Packer>,
+    id_reader: Arc<IdReader>,
     parsers: Arc<Semaphore>,
 }
 
 impl Checkpointer {
-    pub fn new(context: Arc<Context>, source: Arc<LogSource>, packer: Arc<Packer>) -> Self {
-        Self { context, source, packer, parsers: Arc::new(Semaphore::new(PARSERS)) }
+    pub fn new(context: Arc<Context>, source: Arc<LogSource>, packer: Arc<Packer>, id_reader: Arc<IdReader>) -> Self {
+        Self { context, source, packer, id_reader, parsers: Arc::new(Semaphore::new(PARSERS)) }
     }
 
-    /// Sends checkpoints from `tail.saved` on to `made`, until reading cannot go on from where it is. Returns the reason.
+    /// Sends checkpoints from `tail.saved` on to `made`, until reading cannot go on from where it is.
     pub async fn read<'a>(
         &'a self,
         state: &PartitionState,
         tail: &Tail,
         made: &mpsc::Sender<UnsavedCheckpoint<'a>>,
-    ) -> LogError {
+    ) -> Result<Infallible, ReadError> {
+        self.id_reader.hold(state, tail.ids.as_deref()).await?;
+        let mut log_time = tail.ids.as_ref().map(|window| window.clock);
         let spec = state.held.borrow().spec.clone();
         let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
         let log = tail.log_partition(&spec, state.partition);
@@ -98,23 +120,50 @@ impl Checkpointer {
             landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
             let schemas = self.wait_for_schemas(state, &spec.source, &log, fetches.make_contiguous()).await;
             while !fetches.is_empty() {
+                let mut gate = None;
+                if let Some(now) = log_time {
+                    let their_ids = |key| self.ids_in(state, &log, &schemas, fetches.clone(), key);
+                    gate = Some(self.id_reader.deduplicator(state, now, &fetches, their_ids).await?);
+                }
                 let expected = self.packer.expect();
-                let encoded = self.checkpoint(state, &log, &schemas, &mut fetches, &mut charge).await;
+                let mut unsaved = self.checkpoint(state, &log, &schemas, gate, &mut fetches, &mut charge).await?;
                 drop(expected);
-                match encoded {
-                    Ok(mut unsaved) => {
-                        unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
-                        let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
-                        state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
-                        _ = made.send(unsaved).await;
-                    }
-                    Err(error) => return LogError::Invalid(error.to_string()),
+                log_time = unsaved.ids.as_ref().map(|(ids, _)| ids.clock);
+                unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
+                let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
+                state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
+                _ = made.send(unsaved).await;
+            }
+            gathered?;
+        }
+    }
+
+    /// The ids of all the rows that the fetched records give, each once.
+    async fn ids_in(
+        &self,
+        state: &PartitionState,
+        log: &LogPartition,
+        schemas: &Schemas,
+        fetches: VecDeque<Fetched>,
+        key: IdKey,
+    ) -> Vec<EventId> {
+        let (spec, partition, log, schemas) =
+            (state.held.borrow().spec.clone(), state.partition, log.clone(), schemas.clone());
+        let thread = self.parsers.clone().acquire_owned().await;
+        let parse = move || {
+            let (_until_done, mut rows, mut ids) = (thread, Rows::of_partition(&spec, partition), Vec::new());
+            // If the definition gives no parser, the checkpoint fails for the same reason.
+            if let Ok(mut parser) = Parser::new(&spec, &rows, &schemas, (partition, &log), Vec::new(), Some(key)) {
+                let mut note = EachId(|_, id| ids.push(id));
+                for fetched in &fetches {
+                    parser.parse(&mut rows, fetched, &fetched.offsets, None, Some(&mut note), |_, _| {});
                 }
             }
-            if let Err(error) = gathered {
-                return error;
-            }
-        }
+            ids.sort_unstable();
+            ids.dedup();
+            ids
+        };
+        self.context.env.compute(parse).await
     }
 
     /// Adds to `fetches` until a checkpoint is due: it is large, memory is full, or a tick has come and the saver is `ready`.
@@ -239,6 +288,7 @@ impl Checkpointer {
         state: &PartitionState,
         log: &LogPartition,
         schemas: &Schemas,
+        gate: Option<Deduplicator>,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
     ) -> Result<UnsavedCheckpoint<'a>, baton_segment::Error> {
@@ -252,8 +302,8 @@ impl Checkpointer {
         let reserved_bytes = ENCODING_COPIES * expected_bytes as u64;
         let budgets = self.context.memory.budgets.clone();
         let most_bytes = if may_grow { expected_bytes.max(self.context.config.checkpoint_bytes) } else { usize::MAX };
-        let (fetched_bytes, mut draft) = (charge.bytes(), Draft::new(&spec, partition, std::mem::take(fetches)));
-        let (file, digest, left_bytes) = loop {
+        let (fetched_bytes, mut draft) = (charge.bytes(), Draft::new(&spec, partition, std::mem::take(fetches), gate));
+        let (file, digest, ids, left_bytes) = loop {
             let memory = budgets.checkpoints.reserve(reserved_bytes).await;
             let thread = self.parsers.clone().acquire_owned().await;
             let (spec, log, schemas, budgets) = (spec.clone(), log.clone(), schemas.clone(), budgets.clone());
@@ -262,7 +312,8 @@ impl Checkpointer {
                 let mut headroom = Headroom::new(&budgets, reserved_bytes);
                 if draft.parser.is_none() {
                     let cutoffs = vec![Cutoff { offsets: draft.unparsed.clone(), accepted_from }];
-                    draft.parser = Some(Parser::new(&spec, &draft.rows, &schemas, (partition, &log), cutoffs)?);
+                    let key = draft.gate.as_ref().map(|gate| gate.key);
+                    draft.parser = Some(Parser::new(&spec, &draft.rows, &schemas, (partition, &log), cutoffs, key)?);
                 }
                 let turn_ends = spec.has_sql().then(|| Instant::now() + TURN);
                 let is_whole = draft.parse(most_bytes, turn_ends, |rows, step_bytes| {
@@ -279,7 +330,8 @@ impl Checkpointer {
                 assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
                 let file = segments.pop().map(described).transpose()?;
                 let left_bytes: usize = draft.left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
-                Ok((draft, Some((file, RowDigest(rows.digest()), left_bytes))))
+                let ids = draft.gate.take().map(|gate| gate.finish(draft.taken.offsets.end));
+                Ok((draft, Some((file, RowDigest(rows.digest()), ids, left_bytes))))
             });
             let encoded;
             (draft, encoded) = turn.await?;
@@ -293,7 +345,8 @@ impl Checkpointer {
         *fetches = left;
         charge.set(left_bytes);
         let mut charge = self.context.memory.charge();
-        charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + unstored.memory());
+        let id_bytes = ids.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + id_bytes + unstored.memory());
         Ok(UnsavedCheckpoint {
             offsets,
             log,
@@ -303,6 +356,7 @@ impl Checkpointer {
             file,
             digest,
             landmarks: None,
+            ids,
             unstored,
             charge,
         })
@@ -314,6 +368,7 @@ struct Draft {
     rows: Rows,
     /// It is made in the first turn, off the network's threads.
     parser: Option<Parser>,
+    gate: Option<Deduplicator>,
     /// The fetches that have been parsed whole, and the others.
     taken: CheckpointRange,
     left: VecDeque<Fetched>,
@@ -321,10 +376,10 @@ struct Draft {
 }
 
 impl Draft {
-    fn new(spec: &TableSpec, partition: Partition, left: VecDeque<Fetched>) -> Self {
+    fn new(spec: &TableSpec, partition: Partition, left: VecDeque<Fetched>, gate: Option<Deduplicator>) -> Self {
         let unparsed = left[0].offsets.start..left[left.len() - 1].offsets.end;
         let taken = CheckpointRange { offsets: unparsed.start..unparsed.start, ..CheckpointRange::default() };
-        Self { rows: Rows::of_partition(spec, partition), parser: None, taken, left, unparsed }
+        Self { rows: Rows::of_partition(spec, partition), parser: None, gate, taken, left, unparsed }
     }
 
     /// Parses whole fetches until the rows have `most_bytes`. Returns `false` if the turn has ended before that.
@@ -337,10 +392,12 @@ impl Draft {
         let parser = self.parser.as_mut().expect("the first turn has made it");
         while let Some(fetched) = self.left.front() {
             let is_begun = self.unparsed.start > fetched.offsets.start;
-            if !is_begun && !self.taken.offsets.is_empty() && self.rows.memory() >= most_bytes {
+            let is_full = self.rows.memory() >= most_bytes || self.gate.as_ref().is_some_and(Deduplicator::is_full);
+            if !is_begun && !self.taken.offsets.is_empty() && is_full {
                 break;
             }
-            if let Some(next) = parser.parse(&mut self.rows, fetched, &self.unparsed, turn_ends, &mut make_room) {
+            let gate = self.gate.as_mut().map(|gate| gate as &mut dyn RowGate);
+            if let Some(next) = parser.parse(&mut self.rows, fetched, &self.unparsed, turn_ends, gate, &mut make_room) {
                 self.unparsed.start = next;
                 return false;
             }

@@ -7,22 +7,25 @@
 
 use crate::{
     context::Context,
+    dedupe::{
+        gate::{LostIds, RecordedGate},
+        list::IdList,
+    },
     held::WriteKind,
     memory::Headroom,
     pack::UnwrittenFile,
     partition::PartitionState,
-    read::ENCODING_COPIES,
     save::Saver,
     source::LogSource,
-    write::{self, Parser},
+    write::{self, ENCODING_COPIES, Parser},
 };
-use baton_catalog::{Refusal, Rewrite, RowDigest, TableOp, Tail, TailEntry};
+use baton_catalog::{IdFile, Refusal, Rewrite, RowDigest, TableOp, Tail, TailEntry};
 use baton_decode::RegistryError;
 use baton_holder::{FetchError, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_storage::StoreError;
-use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, Partition, SegmentMeta, TableSpec};
+use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, Partition, SegmentMeta, TableSpec, dedupe::IdKey};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -182,8 +185,50 @@ impl Repairer {
             return Ok(compare(written.await?, true));
         }
         let _turn = self.rereaders.acquire().await;
-        let definitions = state.held.borrow().definitions_of(state.partition, offsets);
-        let mut reread = Reread::new(spec.clone(), state.partition);
+        let mut reread = self.reread_entry(state, tail, entry, spec, None).await?;
+        let gap = reread.gap.take();
+        let (segments, digest) =
+            self.context.encode(reread.size().writing_memory(), move || reread.encode(kind)).await?;
+        match (compare(segments, digest == entry.digest), gap) {
+            (Rebuilt::OtherRows, Some(gap)) => Err(gap),
+            (rebuilt, _) => Ok(rebuilt),
+        }
+    }
+
+    /// Finds the ids of a lost file in the log again. That works only while the tail says which of their rows were stored.
+    pub async fn rebuild_ids(&self, state: &PartitionState, key: IdKey, file: &IdFile) -> Result<IdList, RepairError> {
+        let _turn = self.rereaders.acquire().await;
+        let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
+        if file.offsets.is_empty() || file.offsets.start < tail.cut {
+            return Err(RepairError::NotInTail);
+        }
+        let mut lost = Some(LostIds::of(file, key));
+        for entry in tail.entries_in(&file.offsets).iter().filter(|entry| !entry.files.is_empty()) {
+            let mut reread = self.reread_entry(state, &tail, entry, spec.clone(), lost).await?;
+            lost = reread.gate.lost.take();
+            let gap = reread.gap.take();
+            let digest = move || [reread.digest, RowDigest(reread.rows.digest())].into_iter().sum::<RowDigest>();
+            if self.context.env.compute(digest).await != entry.digest {
+                return Err(gap.unwrap_or(RepairError::OtherRows));
+            }
+        }
+        let is_whole = |ids: &IdList| {
+            ids.count() == file.numbers.end - file.numbers.start && ids.span() == Some((file.oldest, file.newest))
+        };
+        lost.map(|lost| lost.found).filter(is_whole).ok_or(RepairError::OtherRows)
+    }
+
+    /// Reads a tail entry's rows from the log again, and on the way looks for any `lost` ids.
+    async fn reread_entry(
+        &self,
+        state: &PartitionState,
+        tail: &Tail,
+        entry: &TailEntry,
+        spec: Arc<TableSpec>,
+        lost: Option<LostIds>,
+    ) -> Result<Reread, RepairError> {
+        let definitions = state.held.borrow().definitions_of(state.partition, &entry.offsets);
+        let mut reread = Reread::new(spec.clone(), state.partition, RecordedGate::new(&entry.dropped, lost));
         for (mut share, definition) in definitions {
             let definition = Arc::new(definition.connected_as(&spec));
             while !share.is_empty() {
@@ -193,13 +238,7 @@ impl Repairer {
                 share.start = end;
             }
         }
-        let gap = reread.gap.take();
-        let (segments, digest) =
-            self.context.encode(reread.size().writing_memory(), move || reread.encode(kind)).await?;
-        match (compare(segments, digest == entry.digest), gap) {
-            (Rebuilt::OtherRows, Some(gap)) => Err(gap),
-            (rebuilt, _) => Ok(rebuilt),
-        }
+        Ok(reread)
     }
 
     /// Adds the rows that the log's records at `offsets` give by one `definition`.
@@ -235,10 +274,20 @@ impl Repairer {
                         (self.context.memory.budgets.clone(), self.context.config.checkpoint_bytes);
                     let parse = move || {
                         let mut headroom = Headroom::new(&budgets, 0);
-                        let mut parser = Parser::new(&definition, &reread.rows, &schemas, (partition, &log), cutoffs)?;
-                        parser.parse(&mut reread.rows, &fetched, &offsets, None, |rows, step_bytes| {
-                            headroom.cover(ENCODING_COPIES * rows.memory() as u64 + step_bytes as u64);
-                        });
+                        let key = reread.gate.lost.as_ref().map(|lost| lost.key);
+                        let mut parser =
+                            Parser::new(&definition, &reread.rows, &schemas, (partition, &log), cutoffs, key)?;
+                        reread.gate.expect(&fetched, &offsets);
+                        parser.parse(
+                            &mut reread.rows,
+                            &fetched,
+                            &offsets,
+                            None,
+                            Some(&mut reread.gate),
+                            |rows, step_bytes| {
+                                headroom.cover(ENCODING_COPIES * rows.memory() as u64 + step_bytes as u64);
+                            },
+                        );
                         if reread.rows.memory() >= piece_bytes {
                             reread.pack()?;
                         }
@@ -276,12 +325,13 @@ struct Reread {
     rows: Rows,
     /// Why the log did not give some of the offsets. That matters only if they had rows.
     gap: Option<RepairError>,
+    gate: RecordedGate,
 }
 
 impl Reread {
-    fn new(spec: Arc<TableSpec>, partition: Partition) -> Self {
+    fn new(spec: Arc<TableSpec>, partition: Partition, gate: RecordedGate) -> Self {
         let (rows, packed) = (Rows::of_partition(&spec, partition), FileLimits { rows: 0, bytes: 0 });
-        Self { spec, partition, pieces: Vec::new(), packed, digest: RowDigest::default(), rows, gap: None }
+        Self { spec, partition, pieces: Vec::new(), packed, digest: RowDigest::default(), rows, gap: None, gate }
     }
 
     fn size(&self) -> FileLimits {

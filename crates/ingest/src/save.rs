@@ -160,7 +160,7 @@ impl Saver {
 }
 
 /// Awaits `work`, and calls `note` if it takes longer than [`SLOW_AFTER`].
-async fn noting_delay<T>(work: impl Future<Output = T>, note: impl FnOnce()) -> T {
+pub async fn noting_delay<T>(work: impl Future<Output = T>, note: impl FnOnce()) -> T {
     let mut work = std::pin::pin!(work);
     match timeout(SLOW_AFTER, &mut work).await {
         Ok(done) => done,

@@ -85,6 +85,7 @@ impl Cursor {
         self.end = self.our_offset(fetched.end);
         self.caught_up = (self.position >= self.end).then(Instant::now);
         fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.our_offset(*offset));
+        fetched.times.iter_mut().for_each(|(offset, _)| *offset = self.our_offset(*offset));
         Ok(fetched)
     }
 }

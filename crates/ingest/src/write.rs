@@ -3,15 +3,17 @@
 
 use crate::held::WriteKind;
 use baton_catalog::{Checkpoint, Cutoff, LogPartition, RejectedRecord};
-use baton_decode::{Outcome, Record, Schemas, Shaper};
+use baton_decode::{Outcome, Record, RowGate, Schemas, Shaper};
 use baton_holder::tail::{TailBatch, known_section};
 use baton_log::Fetched;
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
-use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
+use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec, dedupe::IdKey};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
+/// Parsing and encoding events takes up to this many times the bytes that they are charged, beside the events themselves.
+pub const ENCODING_COPIES: u64 = 4;
 /// Records are parsed in steps of this size, so that little memory need be set aside for the worst that they could grow to.
 const STEP_BYTES: usize = 64 << 10;
 /// In a turn, steps start with one record and double up to this many, so that costly records overrun it by little.
@@ -58,13 +60,17 @@ impl Parser {
         schemas: &Schemas,
         (partition, log): (Partition, &LogPartition),
         cutoffs: Vec<Cutoff>,
+        id_key: Option<IdKey>,
     ) -> Result<Self, Error> {
         // A table that has moved to Kafka reads what is left in the built-in log as it would a file, in JSON.
         let shaper = match log {
             LogPartition::Builtin => Shaper::for_files(spec, rows),
             LogPartition::Kafka { .. } => Shaper::new(spec, rows, schemas),
         };
-        let shaper = shaper.map_err(|error| Error::Input(error.0))?;
+        let mut shaper = shaper.map_err(|error| Error::Input(error.0))?;
+        if let Some(key) = id_key {
+            shaper = shaper.identifying(spec, &spec.id_columns(), key);
+        }
         Ok(Self {
             shaper,
             partition,
@@ -83,6 +89,7 @@ impl Parser {
         fetched: &'a Fetched,
         offsets: &Offsets,
         turn_ends: Option<Instant>,
+        mut gate: Option<&mut dyn RowGate>,
         mut make_room: impl FnMut(&Rows, usize),
     ) -> Option<Offset> {
         let cutoffs = &self.cutoffs;
@@ -106,7 +113,7 @@ impl Parser {
             }
             make_room(rows, baton_decode::most_memory(bytes));
             let is_late = || count > 1 && turn_ends.is_some_and(|end| Instant::now() >= end + MOST_OVERRUN);
-            rest = &rest[self.parse_records(rows, &rest[..count], &is_late)..];
+            rest = &rest[self.parse_records(rows, &rest[..count], &is_late, gate.as_deref_mut())..];
             if let Some(end) = turn_ends {
                 if Instant::now() >= end {
                     return rest.first().map(|next| next.offset);
@@ -118,9 +125,15 @@ impl Parser {
     }
 
     /// Returns how many of the records it has taken before it was late.
-    fn parse_records(&mut self, rows: &mut Rows, records: &[Record], is_late: &dyn Fn() -> bool) -> usize {
+    fn parse_records(
+        &mut self,
+        rows: &mut Rows,
+        records: &[Record],
+        is_late: &dyn Fn() -> bool,
+        gate: Option<&mut (dyn RowGate + '_)>,
+    ) -> usize {
         let Self { shaper, partition, is_from_kafka, unstored, .. } = self;
-        let taken = shaper.push_buffered_until(rows, records, is_late, |position, outcome| match outcome {
+        let taken = shaper.push_buffered_until(rows, records, is_late, gate, |position, outcome| match outcome {
             Outcome::Kept { too_old, .. } => unstored.too_old += u64::from(too_old),
             Outcome::Filtered => unstored.filtered += 1,
             Outcome::Rejected(reason) => {

@@ -13,8 +13,10 @@ pub use logs::Logs;
 
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, Digest, Landmarks, LogIdentity, LogPartition, NewRun, Tail};
-use baton_types::{Credentials, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope};
-use baton_wire::{LogContents, ReleaseLogLater};
+use baton_types::{
+    Credentials, Millis, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope,
+};
+use baton_wire::{LogContents, ReleaseLogLater, RoutedReply};
 use bytes::Bytes;
 use divergence::Evidence;
 
@@ -112,6 +114,14 @@ pub struct AppendOptions {
     pub refusal: Option<String>,
 }
 
+/// The records of one partition in [`Log::append_routed`].
+pub struct RoutedRecords {
+    pub partition: Partition,
+    /// See [`baton_wire::RoutedPart::saved`].
+    pub saved: Option<(LogIdentity, Offset)>,
+    pub records: Vec<Bytes>,
+}
+
 /// Why a call to the log failed.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LogError {
@@ -151,6 +161,8 @@ pub struct Fetched {
     pub log: LogIdentity,
     pub offsets: Offsets,
     pub records: Vec<(Offset, Bytes)>,
+    /// The log's timestamps, each with the first of the consecutive records that have it. One that is unknown is not positive.
+    pub times: Vec<(Offset, Millis)>,
     /// The key, headers and timestamp of each record if the stream asks for them, and otherwise empty.
     pub envelopes: Vec<Envelope>,
     /// The offsets, in order, of the records that have no value: Kafka's tombstones. Their payloads are empty.
@@ -233,6 +245,18 @@ pub trait Log: Send + Sync + 'static {
         options: AppendOptions,
         records: &[Bytes],
     ) -> Result<Offsets, LogError>;
+
+    /// Durably appends to several of a table's `partitions` in the built-in log, all or nothing: see
+    /// [`baton_wire::AppendRouted`]. Of the `options`, only those that this request has count.
+    async fn append_routed(
+        &self,
+        _table: TableId,
+        _partitions: u32,
+        _options: AppendOptions,
+        _parts: Vec<RoutedRecords>,
+    ) -> Result<RoutedReply, LogError> {
+        Err(LogError::Invalid("there is no built-in log".into()))
+    }
 
     /// Tells the built-in log that the records before `offset` are not needed any more, if it is the `expected` log. Kafka is
     /// left alone. The caller must repeat it now and then, since a log that restarts may forget. `Offset(u64::MAX)` says that

@@ -1,12 +1,13 @@
 //! The real [`Log`], which passes each call to Kafka or to the built-in log.
 
 use crate::{
-    AppendOptions, FoundLandmarks, Log, LogError, Place, Reader, Stream, builtin::client::Client, kafka::Topics,
+    AppendOptions, FoundLandmarks, Log, LogError, Place, Reader, RoutedRecords, Stream, builtin::client::Client,
+    kafka::Topics,
 };
 use async_trait::async_trait;
 use baton_catalog::{Digest, LogIdentity};
 use baton_types::{Budget, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
-use baton_wire::{LogContents, ReleaseLogLater, Transport};
+use baton_wire::{LogContents, ReleaseLogLater, RoutedReply, Transport};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -115,6 +116,16 @@ impl Log for Logs {
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         self.builtin.append(table, partition, options, records).await
+    }
+
+    async fn append_routed(
+        &self,
+        table: TableId,
+        partitions: u32,
+        options: AppendOptions,
+        parts: Vec<RoutedRecords>,
+    ) -> Result<RoutedReply, LogError> {
+        self.builtin.append_routed(table, partitions, options, parts).await
     }
 
     async fn release(

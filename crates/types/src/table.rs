@@ -2,6 +2,7 @@
 
 use crate::{
     ColumnType, DeclaredSummary, Format, Layout, Millis, Offset, Source, Summary, TIME, TuningMode,
+    dedupe::Dedupe,
     format::{Since0_3, Since0_3_1},
     sample::{self, Ladder},
     shaping::{Columns, DeclaredColumn, Decoding, Formula},
@@ -25,6 +26,11 @@ pub struct TableSpec {
     pub columns: Columns,
     #[serde(default)]
     pub source: Source,
+    // This keeps an event that a producer sends again from counting twice. It is off because only the table's owner
+    // knows what identifies an event, and each id takes 20 bytes of an ingester's memory. Set it whenever producers may
+    // retry. See journal/deduplication.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dedupe: Option<Dedupe>,
     /// The unit of replacement and of missing intervals, and the longest that a row waits to be sealed.
     #[serde(default = "default_chunk")]
     pub chunk: Span,
@@ -269,6 +275,7 @@ impl TableSpec {
         );
         self.source.validate()?;
         self.validate_shaping()?;
+        self.validate_dedupe()?;
         let time = self.field_of(TIME);
         require!(
             time == TIME || (1..=128).contains(&time.len()) && self.column(time).is_none(),
@@ -351,7 +358,7 @@ impl TableSpec {
             ),
             (_, None) => {}
         }
-        Ok(())
+        self.validate_dedupe_change(next)
     }
 
     /// The Kafka topics. There is one, of the table's name, unless the source names any.

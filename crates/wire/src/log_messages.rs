@@ -1,7 +1,10 @@
 //! The requests to the built-in log. Records travel as the log stores them, each preceded by its length.
 
-use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition, TableId, format::Since0_3_1};
+use baton_catalog::{LogIdentity, NewRun};
+use baton_types::{
+    Millis, Offset, Offsets, Partition, TableId,
+    format::{Since0_3_1, Since0_4},
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -37,6 +40,44 @@ pub struct AppendLog {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendInRun(pub AppendLog);
 
+/// Appends to several partitions of a table with `dedupe`, all or nothing. It needs format 9.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendRouted {
+    pub table: TableId,
+    /// How many partitions the records were shared out among. From now on the log refuses fewer.
+    pub partitions: u32,
+    pub parts: Vec<RoutedPart>,
+    /// This and the fields after it are as in [`AppendLog`], but a producer belongs to the whole table.
+    pub once: Option<(String, u64)>,
+    pub user: String,
+    pub user_mark: u32,
+    pub refusal: Option<String>,
+}
+
+/// One partition's share of an [`AppendRouted`]. One without records only asks where the partition ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoutedPart {
+    pub partition: Partition,
+    /// As in an [`AppendInRun`].
+    pub saved: Option<(LogIdentity, Offset)>,
+    pub records: Bytes,
+}
+
+/// The reply to [`AppendRouted`]. Nothing was appended unless it is the first of these.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RoutedReply {
+    Appended {
+        ranges: Vec<(Partition, Offsets)>,
+        logged_at: Millis,
+    },
+    /// The catalog must record these first.
+    NewRuns(Vec<NewRun>),
+    /// The table has more partitions than the sender knows of.
+    MorePartitions,
+    /// Sending it again will not help.
+    Refused(String),
+}
+
 /// Reads records from `from` on. The reply comes when there are any, or in about 100 ms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchLog {
@@ -58,6 +99,9 @@ pub enum LogReply {
         first: Offset,
         batches: Vec<Bytes>,
         end: Offset,
+        /// When each batch was appended. It is empty if all are from before format 9, and otherwise has 0 for those.
+        #[serde(with = "Since0_4")]
+        times: Vec<Millis>,
     },
     /// The log does not have the offset that was asked for. Reading could go on at `resume`.
     Lost { log: LogIdentity, reason: String, resume: Offset },

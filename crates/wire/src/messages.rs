@@ -1,15 +1,16 @@
 //! Every request that one node can send to another.
 
 use crate::{
-    AppendInRun, AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, CopyUnsaved, FetchLog,
-    FetchRuns, FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListLog, ListQueries, ListedQuery, LogContents, LogReply,
-    Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater, SharedFilters, Striping, Usage,
+    AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
+    CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListLog, ListQueries, ListedQuery,
+    LogContents, LogReply, Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping,
+    Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
     Offsets, Partition, QueryId, SegmentMeta, Summary, TableId, TableSpec, Version,
-    format::{Since0_3, Since0_3_1},
+    format::{Since0_3, Since0_3_1, Since0_4},
     scan::{Grouping, Precision, Priority, Scan, Trial},
 };
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,7 @@ requests! {
     ListAppended -> Option<std::collections::BTreeSet<TableId>>;
     // To the built-in log
     AppendInRun -> Result<Result<Offsets, String>, baton_catalog::NewRun>;
+    AppendRouted -> RoutedReply;
 }
 
 impl Request {
@@ -191,6 +193,9 @@ pub struct PartitionReport {
     pub state: Ingestion,
     /// The first few files of the tail that the node can neither fetch nor write again.
     pub lost: Vec<FileId>,
+    /// What the table's status should say of the partition.
+    #[serde(with = "Since0_4")]
+    pub problem: Option<String>,
 }
 
 /// What an ingester is doing for one partition.

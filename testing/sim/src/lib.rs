@@ -14,7 +14,7 @@ mod swapped_log;
 mod world;
 
 pub use deadly::nodes_killed_by_a_deadly_scan;
-pub use scenario::{FIRST_BUSY_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED};
+pub use scenario::{FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED};
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
 
@@ -80,6 +80,8 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = if rolls_up { scenario.rolling_up() } else { scenario };
     let scenario = Scenario { busy: seed % FIRST_ROLL_UP_SEED >= FIRST_BUSY_SEED, ..scenario };
     let scenario = if seed >= FIRST_SHAPED_SEED { scenario.shaping() } else { scenario };
+    let scenario =
+        if seed % (2 * FIRST_DEDUPE_SEED) >= FIRST_DEDUPE_SEED { scenario.deduplicating() } else { scenario };
     let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);

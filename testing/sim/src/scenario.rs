@@ -41,6 +41,8 @@ pub enum Change {
     Settings,
     /// The retention alone, so that it is often shortened and lengthened again within [`EXPIRY_UNDO`].
     Retention,
+    /// The table's `dedupe`, or the partitions that ids are routed over.
+    Dedupe,
     Drain,
     /// Creates another table, or drops it.
     OtherTable,
@@ -78,6 +80,8 @@ pub struct Scenario {
     pub busy: bool,
     /// Each record is exploded into none or several rows, and the table has a `where`.
     pub shaped: bool,
+    /// Events have ids, many of them repeats, and the table has `dedupe`.
+    pub dedupes: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -91,6 +95,9 @@ pub const FIRST_SHAPED_SEED: u64 = 3_000_000;
 
 /// In each million of seeds, those from this one on have busy tables.
 pub const FIRST_BUSY_SEED: u64 = 900_000;
+
+/// In each hundred thousand seeds, those from this one on have tables with `dedupe`.
+pub const FIRST_DEDUPE_SEED: u64 = 50_000;
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
@@ -151,6 +158,7 @@ impl Scenario {
             samples: false,
             busy: false,
             shaped: false,
+            dedupes: false,
         }
     }
 
@@ -162,6 +170,11 @@ impl Scenario {
     pub fn shaping(mut self) -> Self {
         self.changes.push(Change::Condition);
         Self { shaped: true, ..self }
+    }
+
+    pub fn deduplicating(mut self) -> Self {
+        self.changes.extend([Change::Dedupe; 2]);
+        Self { dedupes: true, ..self }
     }
 
     /// Whether the log can always give a tail's files again, byte for byte.

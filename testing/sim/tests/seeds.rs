@@ -1,4 +1,6 @@
-use baton_sim::{FIRST_BUSY_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, run, run_all};
+use baton_sim::{
+    FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, run, run_all,
+};
 use std::{collections::BTreeMap, ops::Range};
 
 const SEEDS: u64 = 1_050;
@@ -92,6 +94,17 @@ fn the_promises_hold_when_records_are_exploded_and_filtered() {
     assert_promises_hold(FIRST_SHAPED_SEED..FIRST_SHAPED_SEED + SHAPED_SEEDS, &must_happen, 20);
 }
 
+#[test]
+fn exactly_the_repeats_within_the_window_are_dropped() {
+    let must_happen = ["repeats dropped", "late repeats kept", "ops: merges of ids", "deep files restored"];
+    for (first, seeds) in [(FIRST_ROLL_UP_SEED + FIRST_BUSY_SEED, 50), (FIRST_SHAPED_SEED, 50)] {
+        assert_promises_hold(first + FIRST_DEDUPE_SEED..first + FIRST_DEDUPE_SEED + seeds, &must_happen, 1);
+    }
+    let must_happen =
+        [&must_happen[..], &["ops: ids handed to new partitions", "windows reported as spilled"]].concat();
+    assert_promises_hold(FIRST_DEDUPE_SEED..FIRST_DEDUPE_SEED + 200, &must_happen, 20);
+}
+
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
     let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
     run_all(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
@@ -109,7 +122,7 @@ fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
 fn a_seed_gives_the_same_run_every_time() {
     let ranges = [0, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED];
     std::thread::scope(|threads| {
-        for first in ranges.into_iter().flat_map(|first| [first, first + FIRST_BUSY_SEED]) {
+        for first in ranges.into_iter().flat_map(|first| [first, first + FIRST_BUSY_SEED, first + FIRST_DEDUPE_SEED]) {
             threads.spawn(move || {
                 for seed in first..first + 12 {
                     assert_eq!(run(seed), std::thread::spawn(move || run(seed)).join().unwrap());

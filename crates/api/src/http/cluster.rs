@@ -106,6 +106,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "rejecting": table.last_rejected_at().is_some_and(|at| SystemEnv.now() - at < REJECTING_WINDOW),
         "filtered": table.filtered,
         "too_old": table.too_old,
+        "duplicates": table.duplicates,
         "expired_before": horizon(table.expiry.visible_from),
         "deleted_before": horizon(table.expiry.kept_from),
         "closed_before": horizon(table.closing.end()),
@@ -204,6 +205,7 @@ pub async fn gauges(service: Arc<Service>) -> String {
         "rejected",
         "filtered",
         "too_old",
+        "duplicates",
         "under_replicated",
         "jobs_due",
     ] {

@@ -7,10 +7,12 @@ use super::{
 };
 use crate::{ApiError, Code, Service};
 use axum::{body::Body, http::HeaderMap};
-use baton_catalog::{Op, RequestKey, Table, TableOp};
-use baton_log::{AppendOptions, LogError};
-use baton_types::{Env, Format, Offsets, Partition, SystemEnv};
+use baton_catalog::{LogIdentity, Op, RequestKey, Table, TableOp};
+use baton_log::{AppendOptions, LogError, RoutedRecords};
+use baton_types::{Env, EnvExt, Format, Millis, Offset, Offsets, Partition, SystemEnv, time};
+use baton_wire::RoutedReply;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::Deserialize;
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
@@ -47,26 +49,31 @@ pub async fn append(
     let refusal = (table.spec.source.kafka.is_some())
         .then(|| format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
     let count = table.builtin_partitions().unwrap_or(0);
+    let is_routed = target.partition.is_none() && table.spec.dedupe.is_some() && count > 0;
+    let has_place = is_routed || target.partition.is_some();
     if let Some(why) = refusal.clone() {
         // An append may have been made before the table moved to Kafka. Only the log can tell.
         let is_named = target.producer.is_some() || bare_key(&headers)?.is_some();
-        if !is_named || target.partition.is_none_or(|partition| partition >= count) {
+        if !is_named || !has_place || target.partition.is_some_and(|partition| partition >= count) {
             return refuse(why);
         }
     }
     let producer_of = |key: RequestKey| format!("key-{:032x}", u128::from_le_bytes(key.0));
     let own_producer = if target.producer.is_none() { bare_key(&headers)?.map(producer_of) } else { None };
-    let once = match (target.producer, target.sequence, target.partition) {
-        (None, None, partition) => match (request_key(&headers, &by)?, partition) {
+    let once = match (target.producer, target.sequence) {
+        (None, None) => match (request_key(&headers, &by)?, has_place) {
             (None, _) => None,
             // The log deduplicates by producer and sequence, so an idempotency key becomes a producer that appends
             // once.
-            (Some(key), Some(_)) => Some((producer_of(key), 0)),
-            (Some(_), None) => {
+            (Some(key), true) => Some((producer_of(key), 0)),
+            (Some(_), false) => {
                 return refuse("give a partition with an Idempotency-Key, since each has its own keys".into());
             }
         },
-        (Some(id), Some(sequence), Some(_)) if (1..=MAX_PRODUCER_BYTES).contains(&id.len()) => Some((id, sequence)),
+        (Some(id), Some(sequence)) if has_place && (1..=MAX_PRODUCER_BYTES).contains(&id.len()) => Some((id, sequence)),
+        _ if is_routed => {
+            return refuse(format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes) and sequence together"));
+        }
         _ => {
             return refuse(format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes), sequence and partition together"));
         }
@@ -85,8 +92,29 @@ pub async fn append(
     // With a refusal, the log only answers repeats.
     let in_saved_run = by.caller.catalog.format >= Format::V0_4 && refusal.is_none();
     let options = AppendOptions { once, user, user_mark, own_producer, saved: None, in_saved_run, refusal };
+    if is_routed {
+        let (ranges, logged_at) = send_routed(&by.service, table, options, events.into()).await?;
+        let ranges: Vec<_> = ranges.into_iter().map(describe).collect();
+        return Ok(json!({"partitions": ranges, "logged_at": time::format(logged_at)}).into());
+    }
     let offsets = send(&by.service, table, Partition(partition), options, &events).await?;
-    Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())
+    Ok(describe((Partition(partition), offsets)).into())
+}
+
+fn describe((partition, offsets): (Partition, Offsets)) -> serde_json::Value {
+    json!({"partition": partition, "from": offsets.start, "to": offsets.end})
+}
+
+/// What the log must go on from to take a partition's appends.
+fn saved_in_log(table: &Table, partition: Partition) -> Result<Option<(LogIdentity, Offset)>, ApiError> {
+    let tail = &table.tails[partition.0 as usize];
+    // The log's own check goes by the run that was recorded last, and the partition's reader may have seen a later one.
+    if tail.has_stopped_for_divergence() {
+        return Err(Code::Unavailable.because(format!(
+            "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
+        )));
+    }
+    Ok(tail.saved_in_log())
 }
 
 /// Sends the events to the log, once the catalog has recorded the run of the log that is to take them.
@@ -101,14 +129,7 @@ async fn send(
         table = identify(service, &table).await?;
     }
     for _ in 0..MAX_ATTEMPTS {
-        let tail = &table.tails[partition.0 as usize];
-        // The log's own check goes by the run that was recorded last, and the partition's reader may have seen a later one.
-        if tail.has_stopped_for_divergence() {
-            return Err(Code::Unavailable.because(format!(
-                "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
-            )));
-        }
-        let options = AppendOptions { saved: tail.saved_in_log(), ..options.clone() };
+        let options = AppendOptions { saved: saved_in_log(&table, partition)?, ..options.clone() };
         service.broker.note_append(table.id);
         match service.log.append(table.id, partition, options, events).await {
             Err(LogError::NewRun(run)) => table = commit(service, &table, TableOp::RecordRun(run)).await?,
@@ -116,6 +137,38 @@ async fn send(
         }
     }
     Err(Code::Unavailable.because("the built-in log has restarted, and nothing was appended; send the events again"))
+}
+
+/// As [`send`], but each event goes to the partition that its id belongs to.
+async fn send_routed(
+    service: &Service,
+    mut table: Arc<Table>,
+    options: AppendOptions,
+    events: Arc<[Bytes]>,
+) -> Result<(Vec<(Partition, Offsets)>, Millis), ApiError> {
+    if options.refusal.is_none() {
+        table = identify(service, &table).await?;
+    }
+    for _ in 0..MAX_ATTEMPTS {
+        let (Some(window), Some(partitions)) = (&table.tails[0].ids, table.builtin_partitions()) else { break };
+        let (spec, by, events) = (table.spec.clone(), (window.key, window.routing), events.clone());
+        let routed = SystemEnv.compute(move || baton_decode::route(&spec, by, partitions, &events)).await;
+        let mut parts = Vec::new();
+        for (partition, records) in routed.map_err(|error| Code::BadRequest.because(error.0))? {
+            parts.push(RoutedRecords { partition, saved: saved_in_log(&table, partition)?, records });
+        }
+        service.broker.note_append(table.id);
+        match service.log.append_routed(table.id, partitions, options.clone(), parts).await? {
+            RoutedReply::Appended { ranges, logged_at } => return Ok((ranges, logged_at)),
+            RoutedReply::Refused(why) => return Err(LogError::Invalid(why).into()),
+            RoutedReply::NewRuns(runs) => {
+                try_join_all(runs.into_iter().map(|run| commit(service, &table, TableOp::RecordRun(run)))).await?;
+            }
+            RoutedReply::MorePartitions => {}
+        }
+        table = newest(service, &table).await?;
+    }
+    Err(Code::Unavailable.because("the table or its log has changed, and nothing was appended; send the events again"))
 }
 
 /// A random one of the table's `count` partitions, and one that has not stopped if there is any.
@@ -151,6 +204,10 @@ async fn commit(service: &Service, table: &Table, op: TableOp) -> Result<Arc<Tab
     service.broker.propose(Op::Table(table.id, op)).await.map_err(|error| {
         Code::Unavailable.because(format!("nothing was appended, since the log's start cannot be recorded: {error}"))
     })?;
+    newest(service, table).await
+}
+
+async fn newest(service: &Service, table: &Table) -> Result<Arc<Table>, ApiError> {
     let head = service.broker.head().await?;
     head.tables.get(&table.id).cloned().ok_or_else(|| Code::NotFound.because("the table has been dropped"))
 }

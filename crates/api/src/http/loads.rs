@@ -9,7 +9,7 @@ use crate::{ApiError, Code};
 use axum::{body::Body, http::HeaderMap};
 use baton_broker::UPLOAD_COPIES;
 use baton_catalog::{Right, SampledLoad, TableOp};
-use baton_types::{Env, LoadId, SystemEnv};
+use baton_types::{Env, LoadId, SystemEnv, TableSpec, dedupe::Dedupe};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -59,7 +59,8 @@ fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiError> {
 pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
     check_right(&access, replace.is_some() || begin.sampled.is_some())?;
-    let reply = json!({"load": load.to_string(), "max_file_bytes": access.service.broker.max_upload_bytes()});
+    let mut reply = json!({"load": load.to_string(), "max_file_bytes": access.service.broker.max_upload_bytes()});
+    note_if_deduplicated(&access.table.spec, &mut reply);
     let op = match begin.sampled {
         None => TableOp::BeginLoad { load, replace },
         Some(Sampled { one_in, interval }) => {
@@ -68,6 +69,13 @@ pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
         }
     };
     access.change_with_reply("the start of a load", op, reply).await
+}
+
+/// Tells whoever adds rows to a table with `dedupe`, other than through its log, that those are not deduplicated.
+pub(super) fn note_if_deduplicated(spec: &TableSpec, reply: &mut serde_json::Value) {
+    if spec.dedupe.is_some() {
+        reply["note"] = Dedupe::NOTE_FOR_LOADS.into();
+    }
 }
 
 pub async fn upload(access: TableWriter, load: Name, headers: HeaderMap, body: Body) -> Reply {

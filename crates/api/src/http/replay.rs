@@ -43,7 +43,7 @@ pub async fn replay(access: TableAdmin, Json(Batch { up_to, confirm }): Json<Bat
         return Ok(json!({"done": true, "up_to": up_to}).into());
     };
     let StagedReplay { replay, rows, deleted, lost, reason, .. } = &staged;
-    let reply = json!({
+    let mut reply = json!({
         "done": false,
         "up_to": up_to,
         "accepted": replay.accepted,
@@ -55,6 +55,7 @@ pub async fn replay(access: TableAdmin, Json(Batch { up_to, confirm }): Json<Bat
         "reason": reason,
         "lost": lost,
     });
+    super::loads::note_if_deduplicated(&access.table.spec, &mut reply);
     let started = Instant::now();
     loop {
         let finish = TableOp::FinishReplay(staged.replay.clone());

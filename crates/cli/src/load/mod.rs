@@ -193,6 +193,9 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     if let filtered @ 1.. = context.filtered.load(Relaxed) {
         terminal::note(&format!("the table's explode or where left no row of {}", terminal::count(filtered, "record")));
     }
+    if context.spec.dedupe.is_some() {
+        infer::note(baton_types::dedupe::Dedupe::NOTE_FOR_LOADS);
+    }
     if let Some(interval) = args.replace {
         terminal::note(&format!("they replace {interval}; `baton table rollback {table} {version}` undoes that"));
     }

@@ -356,6 +356,7 @@ impl Rig {
             accepted_from: 0,
             digest: Default::default(),
             landmarks: None,
+            ids: None,
         };
         self.leader.call(Save { table: TABLE, partition, op: TableOp::Checkpoint(checkpoint) }, seconds(10)).await
     }
@@ -401,6 +402,7 @@ async fn ingest(process: Arc<Process>) {
         };
         after = told.version;
         let held = told.tables.iter().flat_map(|table| &table.partitions).map(|it| PartitionReport {
+            problem: None,
             table: TABLE,
             partition: it.partition,
             held: it.tail.saved,

@@ -2,15 +2,15 @@
 
 use super::{bookmarks, format, node::MAX_APPEND_BYTES};
 use crate::{
-    AppendOptions, Fetched, LogError, Place, Reader,
+    AppendOptions, Fetched, LogError, Place, Reader, RoutedRecords,
     divergence::{Evidence, ReadPosition},
 };
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
 use baton_wire::{
-    AppendInRun, AppendLog, Call, CallError, FetchLog, IdentifyLog, ListLog, LogContents, LogReply, ReleaseLog,
-    ReleaseLogLater, Transport, TransportExt,
+    AppendInRun, AppendLog, AppendRouted, Call, CallError, FetchLog, IdentifyLog, ListLog, LogContents, LogReply,
+    ReleaseLog, ReleaseLogLater, RoutedPart, RoutedReply, Transport, TransportExt,
 };
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
@@ -61,6 +61,22 @@ impl Client {
         reply.map_err(unavailable)?.map_err(LogError::NewRun)?.map_err(LogError::Invalid)
     }
 
+    pub async fn append_routed(
+        &self,
+        table: TableId,
+        partitions: u32,
+        AppendOptions { once, user, user_mark, refusal, .. }: AppendOptions,
+        parts: Vec<RoutedRecords>,
+    ) -> Result<RoutedReply, LogError> {
+        let packed = |RoutedRecords { partition, saved, records }| RoutedPart {
+            partition,
+            saved,
+            records: format::pack(&records),
+        };
+        let (parts, user) = (parts.into_iter().map(packed).collect(), user.unwrap_or_default());
+        self.call(AppendRouted { table, partitions, parts, once, user, user_mark, refusal }, APPEND_TIMEOUT).await
+    }
+
     pub async fn release(
         &self,
         table: TableId,
@@ -104,8 +120,12 @@ struct BuiltinReader {
 #[async_trait]
 impl Reader for BuiltinReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
-        let (log, writer, mut next, batches, end) = match self.client.call(self.next.clone(), TIMEOUT).await? {
-            LogReply::Batches { log, writer, first, batches, end } => (log, writer, first, batches, end),
+        let (log, writer, mut next, batches, end, batch_times) = match self
+            .client
+            .call(self.next.clone(), TIMEOUT)
+            .await?
+        {
+            LogReply::Batches { log, writer, first, batches, end, times } => (log, writer, first, batches, end, times),
             LogReply::Lost { log, reason, resume } => {
                 return Err(LogError::Lost {
                     reason,
@@ -124,7 +144,9 @@ impl Reader for BuiltinReader {
         let mut records = Vec::new();
         // The first batch may start before `from`, but a start after it would leave records out.
         let mut well_formed = next <= from;
-        for batch in &batches {
+        let mut times = Vec::new();
+        for (position, batch) in batches.iter().enumerate() {
+            times.extend(batch_times.get(position).map(|time| (next.max(from), *time)));
             let unpacked = format::unpack(batch, |record| {
                 if next >= from {
                     records.push((next, batch.slice_ref(record)));
@@ -147,6 +169,7 @@ impl Reader for BuiltinReader {
             log,
             offsets: from..next,
             records,
+            times,
             envelopes: Vec::new(),
             valueless: Vec::new(),
             bookmark,

@@ -25,7 +25,7 @@ const FULL_DISK_STEP_BYTES: usize = RESERVE_SLACK_BYTES / 2;
 /// A new group ends with the batch that passes this size. Appends wait while it is written.
 const GROUP_BYTES: usize = 4 << 20;
 /// What a batch adds to a group beside its own bytes, at most: its entry in both heads.
-const ENTRY_BYTES: usize = 112;
+const ENTRY_BYTES: usize = 128;
 
 type Batches = Vec<(TablePartition, StoredBatch)>;
 

@@ -180,7 +180,7 @@ impl Disk {
         let group = {
             let index = self.index.lock();
             let moved = moved.into_iter().map(|(id, batch)| (id, batch, index.writer_of(id, batch.first))).collect();
-            Group { run: index.run, entries: Vec::new(), moved, has_users: false }
+            Group { run: index.run, moved, ..Group::default() }
         };
         self.write(group, batches).await
     }

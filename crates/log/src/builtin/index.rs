@@ -5,9 +5,16 @@
 //! offset. If that run is unknown here, or ended below the offset, the disk was wiped or rolled back, and the same
 //! offsets may now name other records. The reader's bookmarks then tell from which offset on (see `bookmarks.rs`).
 
-use super::receipts::{AppendId, Checksums, Receipts};
+use super::{
+    format,
+    receipts::{AppendId, Checksums, Receipts, RoutedReceipt, RoutedReceipts},
+};
 use baton_catalog::{Age, LogIdentity};
-use baton_types::{Millis, Offset, Partition, TableId, format::Since0_3_1};
+use baton_types::{
+    Millis, Offset, Offsets, Partition, TableId,
+    format::{Since0_3_1, Since0_4},
+};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -31,7 +38,7 @@ const DELAYED_RELEASES_KEPT: Millis = 64;
 pub type TablePartition = (TableId, Partition);
 
 /// The head of a group file.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Group {
     pub run: LogIdentity,
     pub entries: Vec<GroupEntry>,
@@ -42,6 +49,53 @@ pub struct Group {
     /// Whether one of the `entries` has a receipt that names its user.
     #[serde(with = "Since0_3_1")]
     pub has_users: bool,
+    /// The receipts of the routed appends among the `entries`.
+    #[serde(with = "Since0_4")]
+    pub routed: Vec<RoutedReceipt>,
+    /// What this group raises [`Index::routed_over`] to.
+    #[serde(with = "Since0_4")]
+    pub routed_over: BTreeMap<TableId, u32>,
+}
+
+/// A group that is being planned.
+pub struct GroupDraft {
+    pub group: Group,
+    pub batches: Vec<Bytes>,
+    pub logged_at: Millis,
+    /// The partitions' ends, as the earlier appends of this group have changed them.
+    ends: BTreeMap<TablePartition, Offset>,
+}
+
+impl GroupDraft {
+    pub fn new(index: &Index, logged_at: Millis) -> Self {
+        let group = Group { run: index.run, ..Group::default() };
+        Self { group, batches: Vec::new(), logged_at, ends: BTreeMap::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty() && self.group.routed.is_empty() && self.group.routed_over.is_empty()
+    }
+
+    pub fn end(&self, index: &Index, partition: TablePartition) -> Offset {
+        self.ends.get(&partition).copied().unwrap_or_else(|| index.end(partition))
+    }
+
+    /// Adds a batch of so many records, and returns their offsets.
+    pub fn add(
+        &mut self,
+        index: &Index,
+        partition: TablePartition,
+        once: Option<AppendId>,
+        records: u32,
+        bytes: &Bytes,
+    ) -> Offsets {
+        let (first, checksum) = (self.end(index, partition), format::checksum(bytes));
+        let batch = BatchMeta { first, records, bytes: bytes.len() as u32, checksum, logged_at: self.logged_at };
+        self.ends.insert(partition, batch.end());
+        self.group.entries.push(GroupEntry { partition, once, batch });
+        self.batches.push(bytes.clone());
+        first..batch.end()
+    }
 }
 
 /// One append in a group.
@@ -59,6 +113,9 @@ pub struct BatchMeta {
     pub records: u32,
     pub bytes: u32,
     pub checksum: u64,
+    /// The log's clock at the append, or 0 before format 9.
+    #[serde(with = "Since0_4")]
+    pub logged_at: Millis,
 }
 
 impl BatchMeta {
@@ -100,6 +157,14 @@ pub struct Index {
     /// Whether a receipt has ever named its user. It stays set if a restore gives the catalog an earlier format.
     #[serde(with = "Since0_3_1")]
     pub has_users: bool,
+    #[serde(with = "Since0_4")]
+    pub routed_receipts: RoutedReceipts,
+    /// The time of the newest append.
+    #[serde(with = "Since0_4")]
+    pub logged_at: Millis,
+    /// By table: the most partitions that an append has been routed over.
+    #[serde(with = "Since0_4")]
+    pub routed_over: BTreeMap<TableId, u32>,
     /// The runs whose offsets still mean what they did, in ascending order.
     runs: VecDeque<LogIdentity>,
     partitions: BTreeMap<TablePartition, PartitionIndex>,
@@ -185,6 +250,8 @@ impl Index {
     pub fn add_file(&mut self, group: Group, mut at: usize) {
         self.run.0 = self.run.0.max(group.run.0);
         self.has_users |= group.has_users;
+        self.routed_over.extend(group.routed_over);
+        group.routed.into_iter().for_each(|receipt| self.routed_receipts.note(receipt));
         for GroupEntry { partition: id, once, batch } in group.entries {
             let partition = self.partitions.entry(id).or_default();
             if partition.runs.back().is_none_or(|(last, _)| last.0 < group.run.0) {
@@ -195,6 +262,7 @@ impl Index {
                 partition.batches.push_back(StoredBatch { batch, file: self.next_file, at });
             }
             partition.end = batch.end();
+            self.logged_at = self.logged_at.max(batch.logged_at);
             at += batch.bytes as usize;
             if let Some(once) = once {
                 self.receipts.note(once, batch.first..batch.end());
@@ -345,7 +413,12 @@ impl Index {
     pub fn partition_counts(&self) -> Vec<(TableId, u32)> {
         let written = self.partitions.iter().filter(|(_, partition)| partition.end.0 > 0);
         // A table's last partition comes last, so its entry stays.
-        written.map(|((table, number), _)| (*table, number.0 + 1)).collect::<BTreeMap<_, _>>().into_iter().collect()
+        let mut counts: BTreeMap<_, _> = written.map(|((table, number), _)| (*table, number.0 + 1)).collect();
+        for (table, routed_over) in &self.routed_over {
+            let count = counts.entry(*table).or_default();
+            *count = *routed_over.max(count);
+        }
+        counts.into_iter().collect()
     }
 
     /// The end of the batch `lost`, and of those right after it whose files do not exist either.
@@ -372,8 +445,8 @@ mod tests {
     #[test]
     fn moved_batches_have_their_writers_after_the_snapshot_is_lost() {
         let (mut index, id) = (Index::default(), TablePartition::default());
-        let batch = |first| BatchMeta { first: Offset(first), records: 10, bytes: 1, checksum: 0 };
-        let group = |entries, moved| Group { run: LogIdentity(3), entries, moved, has_users: false };
+        let batch = |first| BatchMeta { first: Offset(first), records: 10, bytes: 1, checksum: 0, logged_at: 0 };
+        let group = |entries, moved| Group { run: LogIdentity(3), entries, moved, ..Group::default() };
         index.add_file(group(vec![GroupEntry { partition: id, once: None, batch: batch(40) }], Vec::new()), 0);
         for (first, writer) in [(20, 2), (0, 1), (30, 3), (10, 2)] {
             index.add_file(group(Vec::new(), vec![(id, batch(first), LogIdentity(writer))]), 0);

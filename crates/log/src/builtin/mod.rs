@@ -13,5 +13,6 @@ mod format;
 mod index;
 pub mod node;
 mod receipts;
+mod routed;
 
 pub use index::is_same_disk;

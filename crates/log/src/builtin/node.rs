@@ -4,17 +4,18 @@ use super::{
     compaction::Compactor,
     disk::Disk,
     format,
-    index::{BatchMeta, Group, GroupEntry, Index, Located, Loss, TablePartition},
+    index::{GroupDraft, Index, Located, Loss, StoredBatch, TablePartition},
     receipts::{AppendId, Seen},
+    routed::RoutedAppend,
 };
 use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
-use baton_catalog::{NewRun, Refusal};
+use baton_catalog::{LogIdentity, NewRun, Refusal};
 use baton_storage::{Store, StoreError};
-use baton_types::{Budget, Env, EnvExt, Millis, Offsets};
+use baton_types::{Budget, Env, EnvExt, Millis, Offset, Offsets};
 use baton_wire::{
-    ADMIN, AppendInRun, AppendLog, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents, LogReply, Ping,
-    ReleaseLog, ReleaseLogLater, Request, answer,
+    ADMIN, AppendInRun, AppendLog, AppendRouted, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents,
+    LogReply, Ping, ReleaseLog, ReleaseLogLater, Request, RoutedPart, RoutedReply, answer,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ pub const MAX_APPEND_BYTES: usize = 128 << 20;
 const QUEUE_BYTES: usize = 2 * MAX_APPEND_BYTES;
 /// The bytes that an append counts for in the queue beside its records, so that tiny appends are bounded too.
 const APPEND_OVERHEAD_BYTES: usize = 1024;
+/// What each part of a routed append counts for beside its records, for its entries in the group's heads.
+const ROUTED_PART_BYTES: usize = 128;
 /// A group ends with the batch that passes this size.
 const GROUP_BYTES: usize = 16 << 20;
 /// The most bytes of batches that are being read for fetches. Further fetches wait.
@@ -48,11 +51,16 @@ const FIRST_TIDY_PAUSE: Duration = Duration::from_millis(2_500);
 /// The step in which delayed releases age. Steps are counted, so a clock that leaps hastens nothing.
 const AGE_EVERY: Duration = Duration::from_secs(1);
 
+const MALFORMED: &str = "the batch of events is malformed or too large";
+
 /// A failed append is reported for this long, unless a later one succeeds.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 
 /// The log role, which serves the built-in log from its own disk.
 pub struct LogNode {
+    /// When the node started, and the log's time then. That time decides which events are repeats, so it goes on by measured
+    /// time and never goes back. A wall clock that leaps would empty the windows of ids, and then keep them from ever ending.
+    started: (Instant, Millis),
     disk: Disk,
     /// The appends that wait for their group. `room` bounds their bytes.
     queue: mpsc::UnboundedSender<Queued>,
@@ -68,9 +76,15 @@ pub struct LogNode {
 type AppendOutcome = Result<Result<Offsets, String>, CallError>;
 
 struct Queued {
-    append: Append,
-    reply: oneshot::Sender<AppendOutcome>,
+    append: AnyAppend,
+    bytes: usize,
+    reply: oneshot::Sender<Result<RoutedReply, CallError>>,
     _room: OwnedSemaphorePermit,
+}
+
+enum AnyAppend {
+    Single(Append),
+    Routed(RoutedAppend),
 }
 
 struct Append {
@@ -80,6 +94,8 @@ struct Append {
     shared_id: Option<AppendId>,
     /// Whether it comes from a cluster that has no users.
     is_anonymous: bool,
+    /// Whether it comes from a cluster whose format lets its time be written.
+    is_timed: bool,
     records: u32,
     batch: Bytes,
     /// The answer, unless it is a repeat.
@@ -90,8 +106,10 @@ impl LogNode {
     /// Recovers the log from `store`, which is the node's own disk, and starts serving it.
     pub async fn start(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
         let disk = Disk::recover(&*env, store).await?;
+        let started = (Instant::now(), env.now().max(disk.index.lock().logged_at));
         let (queue, queued) = mpsc::unbounded_channel();
         let node = Arc::new(Self {
+            started,
             disk,
             queue,
             room: Semaphore::new(QUEUE_BYTES).into(),
@@ -114,6 +132,10 @@ impl LogNode {
         ))
     }
 
+    fn now(&self) -> Millis {
+        self.started.1.saturating_add(self.started.0.elapsed().as_millis() as Millis)
+    }
+
     fn note_failure(&self, written: Result<(), StoreError>) -> Result<(), StoreError> {
         *self.failure.lock() = written.clone().err().map(|error| (error, Instant::now()));
         written
@@ -121,7 +143,11 @@ impl LogNode {
 
     /// Fails unless this log has all that the append's partition has saved. The right disk may yet come back, and the events
     /// would be left behind on this one.
-    fn require_same_history(&self, &AppendLog { table, partition, saved, .. }: &AppendLog) -> Result<(), CallError> {
+    fn require_same_history(
+        &self,
+        (table, partition): TablePartition,
+        saved: Option<(LogIdentity, Offset)>,
+    ) -> Result<(), CallError> {
         match saved.and_then(|(log, saved)| self.disk.index.lock().divergence((table, partition), log, saved)) {
             None => Ok(()),
             Some(why) => Err(CallError::Failed(format!(
@@ -134,65 +160,115 @@ impl LogNode {
     async fn append_in_run(&self, append: AppendLog) -> Result<Result<Result<Offsets, String>, NewRun>, CallError> {
         let run = self.disk.index.lock().run;
         if append.saved.is_some_and(|(log, _)| log == run) {
-            return self.append(append).await.map(Ok);
+            return self.append(append, true).await.map(Ok);
         }
-        self.require_same_history(&append)?;
+        self.require_same_history((append.table, append.partition), append.saved)?;
         // A repeat stores nothing, so it is answered at once.
         if append.once.is_some()
-            && let Ok(offsets) = self.append(AppendLog { refusal: Some(String::new()), ..append.clone() }).await?
+            && let Ok(offsets) = self.append(AppendLog { refusal: Some(String::new()), ..append.clone() }, true).await?
         {
             return Ok(Ok(Ok(offsets)));
         }
-        // A recorded run that a crash makes this disk forget would stop the partition. Any write makes it durable.
-        if self.disk.index.lock().durable_run() != run {
-            self.note_failure(self.disk.write_moved(Vec::new(), &[]).await).map_err(failed)?;
-        }
+        self.make_durable(run).await?;
         Ok(Err(NewRun { partition: append.partition, saved: append.saved, run }))
     }
 
-    async fn append(&self, append: AppendLog) -> AppendOutcome {
-        self.require_same_history(&append)?;
+    /// A recorded run that a crash makes this disk forget would stop the partition. Any write makes it durable.
+    async fn make_durable(&self, run: LogIdentity) -> Result<(), CallError> {
+        if self.disk.index.lock().durable_run() != run {
+            self.note_failure(self.disk.write_moved(Vec::new(), &[]).await).map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    async fn append_routed(&self, append: AppendRouted) -> Result<RoutedReply, CallError> {
+        let AppendRouted { table, partitions, parts: sent, once, user, user_mark, refusal } = append;
+        let run = self.disk.index.lock().run;
+        let bytes = sent.iter().map(|part| part.records.len() + ROUTED_PART_BYTES).sum();
+        let (mut parts, mut new_runs, mut checksum) = (Vec::new(), Vec::new(), 0u64);
+        for RoutedPart { partition, saved, records: batch } in sent {
+            self.require_same_history((table, partition), saved)?;
+            let counted = format::unpack(&batch, |record| checksum = checksum.wrapping_add(format::checksum(record)));
+            let Some(records) = counted.filter(|_| bytes <= MAX_APPEND_BYTES) else {
+                return Ok(RoutedReply::Refused(MALFORMED.into()));
+            };
+            if records > 0 && saved.is_none_or(|(log, _)| log != run) {
+                new_runs.push(NewRun { partition, saved, run });
+            }
+            parts.push((partition, records, batch));
+        }
+        let mut refusal = refusal.map(RoutedReply::Refused);
+        if refusal.is_none() && !new_runs.is_empty() {
+            self.make_durable(run).await?;
+            refusal = Some(RoutedReply::NewRuns(new_runs));
+        }
+        let once = once.map(|(producer, sequence)| {
+            AppendId::new((table, Default::default()), Some(owner_of(&user)), &producer, sequence).marked(user_mark)
+        });
+        self.enqueue(AnyAppend::Routed(RoutedAppend { table, partitions, once, checksum, parts, refusal }), bytes).await
+    }
+
+    /// Returns the append's outcome, once its group is durable.
+    async fn enqueue(&self, append: AnyAppend, bytes: usize) -> Result<RoutedReply, CallError> {
+        let _room = self.room.clone().try_acquire_many_owned((bytes + APPEND_OVERHEAD_BYTES) as u32);
+        let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
+        let (reply, replied) = oneshot::channel();
+        _ = self.queue.send(Queued { append, bytes, reply, _room });
+        replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
+    }
+
+    async fn append(&self, append: AppendLog, is_timed: bool) -> AppendOutcome {
+        self.require_same_history((append.table, append.partition), append.saved)?;
         let AppendLog { table, partition, once, records: batch, user, user_mark, own_producer, refusal, .. } = append;
         let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= MAX_APPEND_BYTES) else {
-            return Ok(Err("the batch of events is malformed or too large".into()));
+            return Ok(Err(MALFORMED.into()));
         };
-        let _room = self.room.clone().try_acquire_many_owned((batch.len() + APPEND_OVERHEAD_BYTES) as u32);
-        let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
-        let partition = (table, partition);
-        let (reply, replied) = oneshot::channel();
+        let (partition, bytes) = ((table, partition), batch.len());
         let id = |user, own: Option<&String>| {
             once.as_ref().map(|(shared, sequence)| AppendId::new(partition, user, own.unwrap_or(shared), *sequence))
         };
-        // Without users everybody is the admin, so a repeat is still known once the brokers ask for the admin's token.
-        let owner = user.as_deref().map(|user| if user.is_empty() { ADMIN } else { user });
+        let owner = user.as_deref().map(owner_of);
         let once = id(owner, own_producer.as_ref()).map(|id| if owner.is_some() { id.marked(user_mark) } else { id });
         let shared_id = user.as_ref().and_then(|_| id(None, None));
-        let append =
-            Append { partition, once, shared_id, is_anonymous: user.as_deref() == Some(""), records, batch, refusal };
-        _ = self.queue.send(Queued { append, reply, _room });
-        replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
+        let append = Append {
+            partition,
+            once,
+            shared_id,
+            is_anonymous: user.as_deref() == Some(""),
+            is_timed,
+            records,
+            batch,
+            refusal,
+        };
+        Ok(match self.enqueue(AnyAppend::Single(append), bytes).await? {
+            RoutedReply::Appended { mut ranges, .. } => Ok(ranges.swap_remove(0).1),
+            RoutedReply::Refused(why) => Err(why),
+            other => unreachable!("only a routed append gets {other:?}"),
+        })
     }
 
     /// Writes the queued appends in groups, and replies to each once its group is durable.
     async fn commit_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Queued>) {
         while let Some(first) = queue.recv().await {
             let next_at = Instant::now() + MIN_GROUP_INTERVAL;
-            let mut bytes = first.append.batch.len();
+            let mut bytes = first.bytes;
             let mut waiting = vec![first];
             while bytes < GROUP_BYTES
                 && let Ok(queued) = queue.try_recv()
             {
-                bytes += queued.append.batch.len();
+                bytes += queued.bytes;
                 waiting.push(queued);
             }
+            let is_timed =
+                waiting.iter().any(|it| !matches!(it.append, AnyAppend::Single(Append { is_timed: false, .. })));
             let (outcomes, written) = loop {
                 let _writing = self.disk.writing.lock().await;
-                let appends = waiting.iter().map(|it| &it.append);
-                let (group, batches, outcomes) = plan(&self.disk.index.lock(), appends);
-                if batches.is_empty() {
+                let mut draft = GroupDraft::new(&self.disk.index.lock(), if is_timed { self.now() } else { 0 });
+                let outcomes = plan(&self.disk.index.lock(), &mut draft, waiting.iter().map(|it| &it.append));
+                if draft.is_empty() {
                     break (outcomes, Ok(()));
                 }
-                match self.note_failure(self.disk.write(group, &batches).await) {
+                match self.note_failure(self.disk.write(draft.group, &draft.batches).await) {
                     // An earlier group turns out to have been written, so this one needs other offsets.
                     Err(StoreError::Exists(_)) => {}
                     written => break (outcomes, written.map_err(failed)),
@@ -247,7 +323,8 @@ impl LogNode {
                 Some(batch) if fitting == 0 => {
                     let excerpt =
                         format::excerpt(&batch, from.0 - stored.batch.first.0, FETCH_RECORDS as u64, FETCH_BYTES);
-                    return Ok(LogReply::Batches { log, writer, first: from, batches: vec![excerpt], end });
+                    let times = times_of(&located);
+                    return Ok(LogReply::Batches { log, writer, first: from, batches: vec![excerpt], end, times });
                 }
                 Some(batch) => batches.push(batch),
                 None if batches.is_empty() => {
@@ -266,6 +343,7 @@ impl LogNode {
             log,
             writer,
             first: located.first().map_or(from, |stored| stored.batch.first),
+            times: times_of(&located[..batches.len()]),
             batches,
             end,
         })
@@ -298,18 +376,19 @@ impl LogNode {
     }
 }
 
-/// Gives offsets to the appends that are new. Returns the group's head, its batches, and each append's outcome, which holds
-/// once the group is durable.
-fn plan<'a>(index: &Index, appends: impl Iterator<Item = &'a Append>) -> (Group, Vec<Bytes>, Vec<AppendOutcome>) {
-    let mut has_users = false;
-    let mut entries = Vec::new();
-    let mut batches = Vec::new();
-    // The partitions' ends and the receipts, as the earlier appends of this group have changed them.
-    let mut ends = BTreeMap::new();
+/// Gives offsets to the appends that are new. Returns each append's outcome, which holds once the group is durable.
+fn plan<'a>(
+    index: &Index,
+    draft: &mut GroupDraft,
+    appends: impl Iterator<Item = &'a AnyAppend>,
+) -> Vec<Result<RoutedReply, CallError>> {
+    // The receipts of the earlier appends of this group.
     let mut planned = BTreeMap::new();
-    let outcomes = appends.map(|append @ &Append { partition, once, records, batch: ref bytes, .. }| {
+    let mut plan_single = |append @ &Append { partition, once, records, batch: ref bytes, .. }: &Append,
+                           draft: &mut GroupDraft|
+     -> AppendOutcome {
         // The append may have been made under its user's name, by a repeat that overtook it at the catalog's migration.
-        if once.is_some() && append.shared_id.is_none() && (has_users || index.has_users) {
+        if once.is_some() && append.shared_id.is_none() && (draft.group.has_users || index.has_users) {
             let why = "it knows producers by their users, which only a broker of 0.3.1 or later names";
             return Err(Refusal::Stale(why.into()).into());
         }
@@ -323,22 +402,23 @@ fn plan<'a>(index: &Index, appends: impl Iterator<Item = &'a Append>) -> (Group,
             Seen::TooLongAgo => Err("this producer's sequence is too old to tell whether it was appended".into()),
             Seen::Never if let Some(why) = &append.refusal => Err(why.clone()),
             Seen::Never => {
-                let end = ends.entry(partition).or_insert_with(|| index.end(partition));
-                let batch =
-                    BatchMeta { first: *end, records, bytes: bytes.len() as u32, checksum: format::checksum(bytes) };
-                *end = batch.end();
-                if let Some(once) = once {
-                    planned.insert(once, batch.first..batch.end());
-                }
-                has_users |= append.shared_id.is_some();
-                entries.push(GroupEntry { partition, once, batch });
-                batches.push(bytes.clone());
-                Ok(batch.first..batch.end())
+                let offsets = draft.add(index, partition, once, records, bytes);
+                planned.extend(once.map(|once| (once, offsets.clone())));
+                draft.group.has_users |= append.shared_id.is_some();
+                Ok(offsets)
             }
         }))
+    };
+    let outcomes = appends.map(|append| match append {
+        AnyAppend::Routed(routed) => Ok(routed.plan(index, draft)),
+        AnyAppend::Single(single) => Ok(match plan_single(single, draft)? {
+            Ok(offsets) => {
+                RoutedReply::Appended { ranges: vec![(single.partition.1, offsets)], logged_at: draft.logged_at }
+            }
+            Err(why) => RoutedReply::Refused(why),
+        }),
     });
-    let outcomes = outcomes.collect();
-    (Group { run: index.run, entries, moved: Vec::new(), has_users }, batches, outcomes)
+    outcomes.collect()
 }
 
 /// What follows for an append from the receipts that may be its user's or another's. One is `shared`, from before the upgrade, and
@@ -374,6 +454,17 @@ fn if_same_events(index: &Index, append: &Append, seen: Seen, occasion: &str) ->
     ))
 }
 
+/// See [`LogReply::Batches`]. A reader of the previous release could not decode any times.
+fn times_of(batches: &[StoredBatch]) -> Vec<Millis> {
+    let times: Vec<_> = batches.iter().map(|stored| stored.batch.logged_at).collect();
+    if times.iter().all(|time| *time == 0) { Vec::new() } else { times }
+}
+
+/// Without users everybody is the admin, so a repeat is still known once the brokers ask for the admin's token.
+fn owner_of(user: &str) -> &str {
+    if user.is_empty() { ADMIN } else { user }
+}
+
 fn failed(error: StoreError) -> CallError {
     CallError::Failed(format!("the log's disk failed: {error}"))
 }
@@ -382,8 +473,9 @@ fn failed(error: StoreError) -> CallError {
 impl Handler for LogNode {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
-            Request::AppendLog(append) => answer::<AppendLog>(self.append(append).await?),
+            Request::AppendLog(append) => answer::<AppendLog>(self.append(append, false).await?),
             Request::AppendInRun(AppendInRun(append)) => answer::<AppendInRun>(self.append_in_run(append).await?),
+            Request::AppendRouted(append) => answer::<AppendRouted>(self.append_routed(append).await?),
             Request::FetchLog(fetch) => answer::<FetchLog>(self.fetch(fetch).await?),
             Request::ReleaseLog(ReleaseLog { table, partition, before, expected }) => {
                 self.disk.index.lock().release((table, partition), before, expected);

@@ -1,9 +1,9 @@
 //! Makes appends idempotent, by keeping a *receipt* for each recent one: the offsets that its producer and sequence got.
 
 use super::index::{BatchMeta, TablePartition};
-use baton_types::{Offset, Offsets};
+use baton_types::{Millis, Offset, Offsets, Partition};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// At least this many of the newest appends are remembered, and at most twice as many.
@@ -40,7 +40,7 @@ pub enum Seen {
 }
 
 /// The receipts of recent appends. Each field has two generations, the newer first. When the newer is full, the older is dropped.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Receipts {
     offsets: [BTreeMap<AppendId, Offsets>; 2],
     /// Each producer's highest sequence whose receipt has been dropped.
@@ -55,6 +55,8 @@ pub struct Receipts {
 pub type Checksums = [BTreeMap<(TablePartition, Offset), u64>; 2];
 
 impl Receipts {
+    pub const TOO_OLD: &str = "this producer's sequence is too old to tell whether it was appended";
+
     pub fn seen(&self, once: AppendId) -> Seen {
         match self.offsets.iter().find_map(|offsets| offsets.get(&once)) {
             Some(offsets) => Seen::At(offsets.clone()),
@@ -65,14 +67,19 @@ impl Receipts {
 
     /// As [`Self::seen`], for any user who has the name of this one.
     pub fn seen_with_any_mark(&self, once: AppendId) -> Seen {
+        self.with_any_mark(once).map(|it| self.seen(it)).find(|it| *it != Seen::Never).unwrap_or(Seen::Never)
+    }
+
+    /// The ids that the append would have for each known producer of its name, whose user has the name of this one.
+    pub fn with_any_mark(&self, once: AppendId) -> impl Iterator<Item = AppendId> {
         let (first, last) = (once.marked(0).0, once.marked(u32::MAX).0);
-        let next_from = |from: u128| {
+        let next_from = move |from: u128| {
             let kept = self.offsets.iter().filter_map(|it| Some(it.range(AppendId(from, 0)..).next()?.0.0));
             let dropped = self.dropped.iter().filter_map(|it| Some(*it.range(from..).next()?.0));
             kept.chain(dropped).min().filter(|producer| *producer <= last)
         };
-        let producers = std::iter::successors(next_from(first), |it| next_from(it.checked_add(1)?));
-        producers.map(|it| self.seen(AppendId(it, once.1))).find(|it| *it != Seen::Never).unwrap_or(Seen::Never)
+        let producers = std::iter::successors(next_from(first), move |it| next_from(it.checked_add(1)?));
+        producers.map(move |it| AppendId(it, once.1))
     }
 
     pub fn checksum(&self, partition: TablePartition, first: Offset) -> Option<u64> {
@@ -94,6 +101,42 @@ impl Receipts {
             *highest = sequence.max(*highest);
         }
         self.offsets[0].insert(once, offsets);
+    }
+}
+
+/// The offsets that a routed append got, and a checksum of its records.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct RoutedReceipt {
+    pub once: AppendId,
+    pub checksum: u64,
+    pub logged_at: Millis,
+    pub ranges: Vec<(Partition, Offsets)>,
+}
+
+/// The receipts of recent routed appends. One may have thousands of ranges, so those are forgotten before the append is.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct RoutedReceipts {
+    /// Which appends have been made. Its offsets mean nothing.
+    pub made: Receipts,
+    /// Oldest first. They have `ranges` ranges together.
+    newest: VecDeque<RoutedReceipt>,
+    ranges: usize,
+}
+
+impl RoutedReceipts {
+    pub fn get(&self, once: AppendId) -> Option<&RoutedReceipt> {
+        self.newest.iter().rfind(|receipt| receipt.once == once)
+    }
+
+    pub fn note(&mut self, receipt: RoutedReceipt) {
+        self.made.note(receipt.once, Offsets::default());
+        while self.ranges >= 2 * RECEIPTS_PER_GENERATION
+            && let Some(oldest) = self.newest.pop_front()
+        {
+            self.ranges -= oldest.ranges.len().max(1);
+        }
+        self.ranges += receipt.ranges.len().max(1);
+        self.newest.push_back(receipt);
     }
 }
 

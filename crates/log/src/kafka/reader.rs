@@ -21,7 +21,7 @@ use super::{
 use crate::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, divergence::Evidence};
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Budget, Offset, Offsets, Partition, shaping::Envelope};
+use baton_types::{Budget, Millis, Offset, Offsets, Partition, shaping::Envelope};
 use bytes::Bytes;
 use std::{
     sync::{Arc, LazyLock},
@@ -142,6 +142,8 @@ struct Arrived {
     payloads: Vec<u8>,
     /// Each record's offset, and where its payload ends.
     ends: Vec<(Offset, usize)>,
+    /// See [`Fetched::times`].
+    times: Vec<(Offset, Millis)>,
     /// The records' envelopes, or `None` if they are not wanted.
     envelopes: Option<Vec<Envelope>>,
     envelope_bytes: usize,
@@ -174,6 +176,9 @@ impl Arrived {
                 }
                 if !message.has_value() {
                     self.valueless.push(record.offset);
+                }
+                if self.times.last().is_none_or(|(_, time)| *time != record.timestamp) {
+                    self.times.push((record.offset, record.timestamp));
                 }
                 self.payloads.extend_from_slice(record.payload);
                 self.ends.push((record.offset, self.payloads.len()));
@@ -404,6 +409,7 @@ impl ReaderTask {
             log,
             offsets,
             records,
+            times: arrived.times,
             envelopes: arrived.envelopes.unwrap_or_default(),
             valueless: arrived.valueless,
             bookmark,

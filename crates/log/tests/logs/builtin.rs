@@ -1,10 +1,10 @@
 //! The node runs on a paused clock, behind a transport that calls it directly.
 
 use super::*;
-use baton_log::{AppendOptions, LogNode, Logs};
+use baton_log::{AppendOptions, LogNode, Logs, RoutedRecords};
 use baton_storage::{DirStore, MemoryStore, Store, StoreError};
 use baton_types::{Env, Format, Millis, Offsets, SystemEnv, TableId};
-use baton_wire::{CallError, Handler, ReleaseLogLater, Transport};
+use baton_wire::{CallError, Handler, ReleaseLogLater, RoutedReply, Transport};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use std::{
@@ -75,6 +75,21 @@ impl Builtin {
 
     async fn append(&self, partition: u32, sequence: u64, records: Vec<Bytes>) -> Result<Offsets, LogError> {
         self.logs.append(TABLE, Partition(partition), once_as(Some("user"), "producer", sequence), &records).await
+    }
+
+    /// Appends three records to each of `partitions`, once the run has been recorded.
+    async fn append_to_all(&self, partitions: u32, options: AppendOptions) -> RoutedReply {
+        let attempt = async |saved| {
+            let part = |partition| RoutedRecords { partition: Partition(partition), saved, records: events(0..3) };
+            self.logs
+                .append_routed(TABLE, partitions, options.clone(), (0..partitions).map(part).collect())
+                .await
+                .unwrap()
+        };
+        match attempt(None).await {
+            RoutedReply::NewRuns(runs) => attempt(Some((runs[0].run, Offset(0)))).await,
+            reply => reply,
+        }
     }
 
     async fn files(&self, kind: &str) -> Vec<String> {
@@ -489,6 +504,55 @@ async fn only_the_same_events_repeat_the_append_of_a_namesake_that_a_restore_has
     assert_eq!(log.append_with(ann(7, 1), events(1..4)).await, Ok(first));
     assert!(matches!(log.append_with(ann(7, 1), events(4..7)).await, Err(LogError::Invalid(_))));
     assert_eq!(log.append_with(ann(7, 2), events(4..7)).await, Ok(Offset(4)..Offset(7)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routed_append_is_made_once_and_never_over_fewer_partitions_than_an_earlier_one() {
+    let (mut log, once) = (Builtin::start().await, |sequence| once_as(Some("ann"), "p", sequence));
+    let first = log.append_to_all(2, once(0)).await;
+    log.append_to_all(3, once(1)).await;
+    // The first start reads the groups, and the second a snapshot.
+    for _ in 0..2 {
+        log.crash_and_restart().await;
+        assert_eq!(log.append_to_all(3, once(0)).await, first);
+        assert_eq!(log.append_to_all(2, once(2)).await, RoutedReply::MorePartitions);
+    }
+    let namesake = || AppendOptions { user_mark: 7, ..once(0) };
+    assert_eq!(log.append_to_all(2, namesake()).await, first);
+    assert!(matches!(log.append_to_all(3, namesake()).await, RoutedReply::Refused(_)));
+    for sequence in 2..5 {
+        log.append_to_all(3, once(sequence)).await;
+    }
+    let ends = log.logs.builtin_contents().await.unwrap().ends;
+    assert_eq!(Vec::from_iter(ends.iter().map(|(.., end)| end.0)), [15, 15, 12]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routed_append_reaches_no_partition_if_one_refuses_it() {
+    let log = Builtin::start().await;
+    let run = log.logs.builtin_identity().await.unwrap();
+    let part =
+        |(partition, saved)| RoutedRecords { partition, saved: Some((run, Offset(saved))), records: events(0..3) };
+    let parts = [(Partition(0), 0), (Partition(1), 5)].map(part).into();
+    assert!(log.logs.append_routed(TABLE, 2, AppendOptions::default(), parts).await.is_err());
+    assert_eq!(log.logs.builtin_contents().await.unwrap().ends, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_logs_time_is_measured_and_never_goes_back() {
+    let mut log = Builtin::start().await;
+    let time = async |log: &Builtin| match log.append_to_all(1, AppendOptions::default()).await {
+        RoutedReply::Appended { logged_at, .. } => logged_at,
+        other => panic!("{other:?}"),
+    };
+    let first = time(&log).await;
+    log.machine.clock.store(1 << 50, Ordering::Relaxed);
+    sleep(Duration::from_secs(60)).await;
+    let second = time(&log).await;
+    assert!((60_000..61_000).contains(&(second - first)), "{first} and {second}");
+    log.machine.clock.store(0, Ordering::Relaxed);
+    log.crash_and_restart().await;
+    assert!((second..second + 1_000).contains(&time(&log).await));
 }
 
 #[tokio::test(start_paused = true)]

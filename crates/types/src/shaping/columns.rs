@@ -59,7 +59,7 @@ impl DeclaredColumn {
     }
 
     /// The column as its owner would write it.
-    pub(super) fn as_written(&self) -> Self {
+    pub(crate) fn as_written(&self) -> Self {
         Self { stored_as: Vec::new(), cast_in_steps: false, ..self.clone() }
     }
 

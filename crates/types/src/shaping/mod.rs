@@ -232,7 +232,7 @@ impl TableSpec {
     }
 
     /// The fields that a column's value is read or computed from, and the paths and positions that are looked up in them.
-    fn origins_of(&self, column: &str) -> (Vec<Origin>, Vec<&Expr>) {
+    pub(crate) fn origins_of(&self, column: &str) -> (Vec<Origin>, Vec<&Expr>) {
         let (mut read, mut places) = (vec![column], Vec::new());
         for formula in self.formulas.iter().rev() {
             if let Some(computed) = formula.column.as_deref().filter(|it| read.contains(it)) {
@@ -330,7 +330,16 @@ impl TableSpec {
             columns.push(DeclaredColumn { sql: Some("0".into()), ..time.into() });
             source.time_field = None;
         }
-        Self { columns, source, formulas, tenant: None, sort_by: Vec::new(), indexes: Vec::new(), ..self.clone() }
+        Self {
+            columns,
+            source,
+            formulas,
+            dedupe: None,
+            tenant: None,
+            sort_by: Vec::new(),
+            indexes: Vec::new(),
+            ..self.clone()
+        }
     }
 
     /// Whether both make the same rows of a loaded file.

@@ -40,6 +40,7 @@ fn ops() -> Result<Vec<Op>> {
             accepted_from: Interval::ALL.from,
             digest: Default::default(),
             landmarks: None,
+            ids: None,
         })
     };
     let load = |nonce, replace| {

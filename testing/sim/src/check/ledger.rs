@@ -3,7 +3,7 @@
 use super::{Violation, ensure, horizons::Horizons};
 use crate::{clients::TABLE, world::World};
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Commit, Op, Table, TableOp};
+use baton_catalog::{Catalog, Commit, IdChange, Op, Table, TableOp};
 use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
 use baton_types::{FileId, Interval, Intervals, QueryId, Version};
 use bytes::Bytes;
@@ -160,6 +160,8 @@ fn name(op: &Op) -> &'static str {
             }
             TableOp::MergeCheckpoints(_) => "ops: merges of checkpoints",
             TableOp::Checkpoint(_) => "ops: checkpoints",
+            TableOp::ChangeIds { change: IdChange::Merge { .. }, .. } => "ops: merges of ids",
+            TableOp::ChangeIds { .. } => "ops: ids handed to new partitions",
             TableOp::Seal { .. } => "ops: seals",
             TableOp::Handoff { .. } => "ops: handoffs",
             TableOp::Assign { .. } => "ops: assignments",

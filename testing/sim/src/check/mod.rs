@@ -5,6 +5,7 @@ mod horizons;
 mod ledger;
 mod model;
 pub mod promises;
+mod repeats;
 pub mod settling;
 
 pub use ledger::Ledger;
@@ -54,6 +55,8 @@ pub struct Logged {
     pub offset: Offset,
     /// `None` if it is malformed.
     pub rows: Option<Vec<Row>>,
+    /// Its timestamp in the log, if the table has `dedupe`.
+    pub timestamp: baton_types::Millis,
     /// When the log acknowledged it.
     pub at: Duration,
     /// Tells it from other records that Kafka has had at this offset. Zero in the built-in log.

@@ -2,9 +2,9 @@
 //! the clients' changes, and from the catalog where the horizons of expiry stand, which `horizons` checks.
 //! It knows nothing of files, seals, handoffs, compaction or summaries.
 
-use super::{History, Logged};
+use super::{History, Logged, repeats::Repeats};
 use crate::clients::{TABLE, admin::left_out_key, events::Row, queries::key_is};
-use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, Op, TableOp};
+use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, IdChange, Op, TableOp};
 use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version, sample::DrawGenerator};
 use std::collections::BTreeMap;
 
@@ -46,6 +46,7 @@ pub struct Model {
     pub rejected: u64,
     /// The records among those that were saved which gave no row.
     pub filtered: u64,
+    pub repeats: Repeats,
     left_out_key: Option<i64>,
     has_extra: bool,
     /// For each replacement under way, its interval and how many rows there were when it began.
@@ -59,7 +60,9 @@ fn read_by(checkpoint: &Checkpoint, log: &[Logged], has_diverged: bool, offsets:
         return (0..log.len()).filter(|index| offsets.contains(&log[*index].offset)).collect();
     }
     let bookmark = checkpoint.bookmarks.as_slice().last();
-    let last = bookmark.and_then(|it| log.iter().position(|logged| logged.fingerprint == it.fingerprint));
+    let last = bookmark.and_then(|it| {
+        log.iter().position(|logged| (logged.offset, logged.fingerprint) == (it.offset, it.fingerprint))
+    });
     let backwards = std::iter::successors(last, |index| log[*index].previous);
     let mut read: Vec<_> = backwards.take_while(|index| offsets.contains(&log[*index].offset)).collect();
     read.reverse();
@@ -80,7 +83,10 @@ impl Model {
                     model.rolled_up_before = model.rolled_up_before.max(due_before);
                 }
                 match op {
-                    Op::CreateTable(spec) if spec.name == TABLE => model.left_out_key = left_out_key(spec),
+                    Op::CreateTable(spec) if spec.name == TABLE => {
+                        model.left_out_key = left_out_key(spec);
+                        model.repeats.declare(spec);
+                    }
                     Op::Table(id, op) if table.is_some_and(|table| table.id == *id) => {
                         model.apply(history, commit.version, op)
                     }
@@ -116,6 +122,7 @@ impl Model {
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
                     let drawer = DrawGenerator::of_partition(TABLE, checkpoint.partition);
+                    self.repeats.pass(checkpoint.partition, logged.timestamp);
                     let Some(rows) = &logged.rows else {
                         self.rejected += 1;
                         continue;
@@ -125,15 +132,18 @@ impl Model {
                     self.filtered += u64::from(kept.is_empty());
                     for (row, position) in kept {
                         let draw = drawer.draw_of_row(offset, position);
-                        if row.time >= checkpoint.accepted_from.min(self.accepted_from) {
+                        if row.time < checkpoint.accepted_from.min(self.accepted_from) {
+                            self.too_old += 1;
+                        } else if !self.repeats.drops(checkpoint.partition, row) {
                             self.rows
                                 .push(life(Row { extra: row.extra.filter(|_| self.has_extra), draw, ..*row }, None));
-                        } else {
-                            self.too_old += 1;
                         }
                     }
                 }
                 self.saved.entry(checkpoint.partition).or_default().insert(version, new.end.max(new.start));
+            }
+            TableOp::ChangeIds { change: IdChange::Bequeath { heir, files }, .. } => {
+                files.iter().for_each(|file| self.repeats.pass(*heir, file.newest));
             }
             TableOp::Skip { partition, resume, .. } => {
                 // Our offsets leap over a gap, and stay where they are when the log's go back.
@@ -143,6 +153,7 @@ impl Model {
                 self.shifts.entry(*partition).or_default().insert(version, saved.0 as i64 - resume.0 as i64);
             }
             TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => {
+                self.repeats.declare(spec);
                 self.has_extra = spec.column("extra").is_some();
                 self.left_out_key = left_out_key(spec);
             }

@@ -63,6 +63,15 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     ensure!(filtered == model.filtered, ACCOUNTED, "{filtered} records count as filtered, not {}", model.filtered);
     let too_old = cluster.table().too_old;
     ensure!(too_old == model.too_old, ACCOUNTED, "{too_old} events count as too old, not {}", model.too_old);
+    let (counted, dropped) = (cluster.table().duplicates, model.repeats.dropped);
+    ensure!(counted == dropped, ACCOUNTED, "{counted} rows count as duplicates, not {dropped}");
+    if cluster.scenario.dedupes {
+        cluster
+            .world
+            .tally
+            .lock()
+            .extend([("repeats dropped", dropped), ("late repeats kept", model.repeats.kept_as_late)]);
+    }
     skips_only_what_was_lost(cluster, &history, &commits)?;
     misses_nothing_after_a_divergence(cluster, &history, &model)?;
     requests_happen_once(cluster, &history, &commits)

@@ -59,6 +59,12 @@ pub async fn create_table(cluster: &Cluster) {
         spec.source.explode = Some(ITEMS.into());
         leave_out(&mut spec, FIRST_LEFT_OUT_KEY);
     }
+    if scenario.dedupes {
+        let id = cluster.declare(Column { name: "id".into(), kind: ColumnType::Long });
+        spec.columns.push(DeclaredColumn { stored: dice.chance(0.5), ..id });
+        spec.dedupe = Some(cluster.any_dedupe());
+        spec.tenant = dice.chance(0.3).then(|| "key".into()).or(spec.tenant);
+    }
     let spec = Arc::new(spec);
     while cluster.ledger.catalog().tables.is_empty() {
         sleep(ms(200)).await;
@@ -109,6 +115,9 @@ pub async fn keep_skipping(cluster: Arc<Cluster>) {
     loop {
         sleep(ms(1_500)).await;
         for report in cluster.status().await.into_iter().flat_map(|it| it.tables).flat_map(|it| it.partitions) {
+            if report.problem.is_some() {
+                cluster.world.count("windows reported as spilled");
+            }
             if let Ingestion::Stopped { saved, resume, resume_at_most_once, log, .. } = report.state {
                 let began_new_epochs = cluster.history.lock().divergences.get(&report.partition).cloned();
                 let has_reused_an_epoch = began_new_epochs.is_some_and(|began| began.contains(&false));
@@ -155,6 +164,11 @@ impl Cluster {
                 } else {
                     self.change_settings(&mut spec)
                 }
+                self.alter(TableOp::Update(spec.into())).await
+            }
+            Change::Dedupe => {
+                let mut spec = TableSpec::clone(&table.spec);
+                self.change_dedupe(&mut spec);
                 self.alter(TableOp::Update(spec.into())).await
             }
             Change::Condition => {

@@ -29,13 +29,15 @@ pub struct Row {
     pub extra: Option<i64>,
     /// It is known only once the row has an offset, or a place in a loaded file.
     pub draw: i64,
+    pub id: Option<i64>,
 }
 
 impl Row {
     pub fn json(&self) -> Bytes {
         let Self { time, origin, key, value, extra, .. } = self;
         let extra = extra.map_or("null".into(), |extra| extra.to_string());
-        format!(r#"{{"__time":{time},"origin":{origin},"key":"{key}","value":{value},"extra":{extra}}}"#).into()
+        let id = self.id.map_or_else(String::new, |id| format!(r#","id":{id}"#));
+        format!(r#"{{"__time":{time},"origin":{origin},"key":"{key}","value":{value},"extra":{extra}{id}}}"#).into()
     }
 }
 
@@ -56,6 +58,7 @@ impl Cluster {
             value: random(),
             extra: dice.chance(0.8).then(random),
             draw: 0,
+            id: self.any_id(),
         }
     }
 
@@ -124,29 +127,42 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
     for sequence in (1..).take_while(|_| !stop.is_cancelled()) {
         sleep(dice.duration(100, longest_gap)).await;
         let partitions = if cluster.scenario.kafka { cluster.kafka.kept().len() } else { cluster.table().tails.len() };
-        if partition.0 as usize >= partitions {
+        // One producer reaches all partitions then, and keeps their histories in the order of their offsets.
+        let is_routed = cluster.scenario.dedupes && !cluster.scenario.kafka;
+        if partition.0 as usize >= if is_routed { 1 } else { partitions } {
             continue;
         }
-        let (records, rows): (Vec<_>, Vec<_>) = (0..dice.spread(1, 12)).map(|_| cluster.record()).unzip();
-        let offsets: Vec<_> = if cluster.scenario.kafka {
+        let (records, rows): (Vec<_>, Vec<_>) =
+            (0..dice.spread(1, if is_routed { 40 } else { 12 })).map(|_| cluster.record()).unzip();
+        let places: Vec<_> = if cluster.scenario.kafka {
             let hole = || if dice.chance(0.1) { dice.spread(1, 20) } else { 0 };
-            records.into_iter().map(|record| cluster.kafka.append(partition, record, hole())).collect()
+            let append = |record| {
+                let timestamp = cluster.scenario.dedupes.then(|| world.now() - dice.spread(1, 3_000) as Millis);
+                timestamp.inspect(|timestamp| cluster.kafka.stamp_next(partition, *timestamp));
+                let (offset, fingerprint) = cluster.kafka.append(partition, record, hole());
+                ((partition, offset, timestamp.unwrap_or(0)), fingerprint)
+            };
+            records.into_iter().map(append).collect()
+        } else if is_routed {
+            cluster.append_routed(&*log, sequence, &records).await.into_iter().map(|place| (place, 0)).collect()
         } else {
-            loop {
+            let offsets = loop {
                 match cluster.append(&*log, partition, sequence, &records).await {
-                    Some(offsets) => break (offsets.start.0..offsets.end.0).map(|at| (Offset(at), 0)).collect(),
+                    Some(offsets) => break offsets,
                     None => sleep(ms(200)).await,
                 }
-            }
+            };
+            (offsets.start.0..offsets.end.0).map(|at| ((partition, Offset(at), 0), 0)).collect()
         };
         let mut history = cluster.history.lock();
-        let log = history.log.entry(partition).or_default();
-        for ((offset, fingerprint), rows) in offsets.into_iter().zip(rows) {
+        for (((partition, offset, timestamp), fingerprint), rows) in places.into_iter().zip(rows) {
+            let log = history.log.entry(partition).or_default();
             let previous = log.iter().rposition(|logged| !logged.is_lost);
             let reuses_offset = cluster.kafka.is_reused(partition, offset);
             log.push(Logged {
                 offset,
                 fingerprint,
+                timestamp,
                 rows,
                 at: world.elapsed(),
                 previous,

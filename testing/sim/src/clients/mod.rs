@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod events;
 pub mod queries;
+mod repeats;
 pub mod samples;
 pub mod tuning;
 

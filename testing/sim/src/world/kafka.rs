@@ -79,6 +79,11 @@ impl Kafka {
         (offset, record.bookmark().fingerprint)
     }
 
+    /// The next record gets this timestamp, as from a producer that sets its own.
+    pub fn stamp_next(&self, partition: Partition, timestamp: Millis) {
+        self.0.lock()[partition.0 as usize].timestamp = timestamp - 1;
+    }
+
     /// Loses up to `offsets` of the newest, which later records get again. Returns the first of them.
     pub fn lose_tail(&self, partition: Partition, offsets: u64, starts_new_epoch: bool) -> Offset {
         let lane = &mut self.0.lock()[partition.0 as usize];
@@ -191,6 +196,7 @@ impl Reader for KafkaReader {
             log: IDENTITY,
             offsets,
             records,
+            times: read.iter().map(|record| (record.offset, record.timestamp)).collect(),
             envelopes: Vec::new(),
             valueless: Vec::new(),
             bookmark,

@@ -1,0 +1,247 @@
+//! The ids that each partition of a table with `dedupe` has stored lately.
+//!
+//! They are committed with the checkpoints that stored their rows, and nothing else adds or removes one. So whoever reads on
+//! from `saved` knows the same ids, whatever has happened to the rows or to earlier leaders.
+
+use crate::{
+    DroppedRows, Refusal, Table,
+    commit::{Step, require},
+};
+use baton_types::{
+    Epoch, FileId, FileRef, Millis, Offsets, Partition,
+    dedupe::{EventId, IdKey, Routing},
+};
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, sync::Arc};
+
+/// One partition's window of ids, as of its `saved` offset.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IdWindow {
+    pub key: IdKey,
+    pub routing: Routing,
+    pub within: Millis,
+    /// The highest of the log's timestamps so far.
+    pub clock: Millis,
+    /// Ids from before this time are forgotten. It never goes back, even if `within` is lengthened.
+    pub horizon: Millis,
+    /// The files have every id from this time on. It is the horizon, but stands still while there are `heirs`.
+    pub kept_from: Millis,
+    pub end: IdMark,
+    /// In the order of their ids' numbers, without gaps.
+    pub files: Vec<IdFile>,
+    /// New partitions that have taken over some of this one's ids, and wait to be told of them.
+    pub heirs: Vec<Partition>,
+    /// Whether this partition is such an heir. No checkpoint commits meanwhile.
+    pub awaits_ids: bool,
+    /// Rises with each change that moves neither an offset nor the epoch.
+    pub revision: u64,
+}
+
+/// A place in the sequence of all the ids that a partition has stored. Equal marks have the same ids before them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IdMark {
+    /// How many ids there are before it, which is the next one's *number*.
+    pub ids: u64,
+    digest: u64,
+}
+
+impl IdMark {
+    /// The mark after a further file with so many ids and this checksum.
+    pub fn after(self, ids: u64, checksum: u64) -> Self {
+        Self { ids: self.ids.saturating_add(ids), digest: self.digest.rotate_left(1) ^ checksum }
+    }
+}
+
+/// A file of ids, each with the partition's clock at its record. Their times never decrease.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IdFile {
+    pub file: FileRef,
+    /// The numbers of its ids. It may lack the first of them if they are before [`IdWindow::kept_from`].
+    pub numbers: Range<u64>,
+    /// The times of the first and the last of those numbers.
+    pub oldest: Millis,
+    pub newest: Millis,
+    /// The offsets whose stored rows have these ids. They are empty for inherited ids.
+    pub offsets: Offsets,
+    /// How many checkpoints it stands for, and when the first was committed.
+    pub checkpoints: u64,
+    pub at: Millis,
+}
+
+/// A file of ids that is to be added to a window.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewIds {
+    pub file: FileRef,
+    pub ids: u64,
+    pub oldest: Millis,
+    pub newest: Millis,
+}
+
+/// What a checkpoint of a table with `dedupe` says beside its rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointIds {
+    pub stored: Option<NewIds>,
+    pub dropped: DroppedRows,
+    /// [`IdWindow::clock`] after its last record.
+    pub clock: Millis,
+    /// The lowest of the stored ids, with their times, for [`crate::RoutingCheck`].
+    pub sample: Vec<(EventId, Millis)>,
+}
+
+/// A change that a partition's leader makes to windows between checkpoints.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum IdChange {
+    /// Swaps one or more consecutive files for one with the same ids.
+    Merge { inputs: Vec<FileId>, output: FileRef },
+    /// Gives an heir the ids that are routed to it now. The sender has saved every event that was routed without the heir.
+    Bequeath { heir: Partition, files: Vec<NewIds> },
+}
+
+impl IdWindow {
+    fn new(key: IdKey, routing: Routing, within: Millis) -> Self {
+        Self {
+            key,
+            routing,
+            within,
+            clock: 0,
+            horizon: 0,
+            kept_from: 0,
+            end: IdMark::default(),
+            files: Vec::new(),
+            heirs: Vec::new(),
+            awaits_ids: false,
+            revision: 0,
+        }
+    }
+
+    fn push(&mut self, new: &NewIds, offsets: Offsets, step: &Step) -> Result<(), Refusal> {
+        let &NewIds { file, ids, oldest, newest } = new;
+        step.admit_ref(&file)?;
+        let end = self.end.after(ids, file.checksum);
+        let numbers = self.end.ids..end.ids;
+        self.files.push(IdFile { file, numbers, oldest, newest, offsets, checkpoints: 1, at: step.at });
+        self.end = end;
+        self.clock = self.clock.max(newest);
+        Ok(())
+    }
+
+    fn expire(&mut self, step: &mut Step) {
+        self.horizon = self.horizon.max(self.clock.saturating_sub(self.within));
+        if self.heirs.is_empty() {
+            self.kept_from = self.horizon;
+        }
+        let expired = self.files.iter().take_while(|it| it.newest < self.kept_from).count();
+        step.retired.extend(self.files.drain(..expired).map(|it| it.file));
+    }
+
+    fn merge(&mut self, inputs: &[FileId], file: FileRef, step: &mut Step) -> Result<(), Refusal> {
+        let start = self.files.iter().position(|it| inputs.first() == Some(&it.file.id)).unwrap_or(self.files.len());
+        let are_current = self.files[start..].iter().take(inputs.len()).map(|it| &it.file.id).eq(inputs);
+        require!(are_current && !inputs.is_empty(), Stale, "those files of ids have been merged, or have expired");
+        step.admit_ref(&file)?;
+        let merged: Vec<_> = self.files.drain(start..start + inputs.len()).collect();
+        step.retired.extend(merged.iter().map(|it| it.file));
+        let (first, last) = (&merged[0], &merged[merged.len() - 1]);
+        let has_inherited = first.offsets.is_empty();
+        let output = IdFile {
+            file,
+            numbers: first.numbers.start..last.numbers.end,
+            oldest: first.oldest,
+            newest: last.newest,
+            offsets: if has_inherited { Offsets::default() } else { first.offsets.start..last.offsets.end },
+            checkpoints: merged.iter().fold(0, |sum, it| it.checkpoints.saturating_add(sum)),
+            at: first.at,
+        };
+        self.files.insert(start, output);
+        Ok(())
+    }
+}
+
+impl Table {
+    pub(crate) fn id_files(&self) -> impl Iterator<Item = FileRef> + '_ {
+        self.tails.iter().flat_map(|tail| &tail.ids).flat_map(|window| &window.files).map(|it| it.file)
+    }
+
+    /// Takes note of what the checkpoint of `offsets` has stored and dropped.
+    pub(crate) fn save_ids(
+        &mut self,
+        partition: Partition,
+        ids: &CheckpointIds,
+        offsets: &Offsets,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let tail = Arc::make_mut(&mut self.tails[partition.0 as usize]);
+        let window = tail.ids.as_deref_mut().filter(|window| !window.awaits_ids);
+        let window = window.ok_or_else(|| Refusal::Stale("the partition has not inherited its ids yet".into()))?;
+        self.routing_check.add(partition, &ids.sample, window, step.at);
+        ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), step))?;
+        window.clock = window.clock.max(ids.clock);
+        window.expire(step);
+        self.duplicates = self.duplicates.saturating_add(ids.dropped.count());
+        Ok(())
+    }
+
+    /// Gives each partition the window that the definition asks for, after an op that may have changed that or added
+    /// partitions. `secret` is a random number that no client sees.
+    pub(crate) fn fit_id_windows(&mut self, secret: u64, step: &mut Step) {
+        let wanted = self.spec.dedupe.as_ref().map(|it| it.within.0);
+        if self.tails.last().is_none_or(|last| last.ids.as_ref().map(|it| it.within) == wanted) {
+            return;
+        }
+        let Some(within) = wanted else {
+            step.retired.extend(self.id_files());
+            self.tails.iter_mut().for_each(|tail| Arc::make_mut(tail).ids = None);
+            self.routing_check = Default::default();
+            return;
+        };
+        let drawn = (IdKey(secret, self.id.0), Routing { first_partitions: self.tails.len() as u32 });
+        let (key, routing) = self.tails[0].ids.as_ref().map_or(drawn, |first| (first.key, first.routing));
+        for number in 0..self.tails.len() {
+            if let Some(window) = &mut Arc::make_mut(&mut self.tails[number]).ids {
+                window.within = within;
+                window.expire(step);
+                continue;
+            }
+            let (partition, mut window) = (Partition(number as u32), IdWindow::new(key, routing, within));
+            // Kafka's producers route as they like, so nothing says which ids a new partition of a topic gets.
+            if self.spec.source.kafka.is_none()
+                && partition.0 >= routing.first_partitions
+                && let Some(parent) = &mut Arc::make_mut(&mut self.tails[routing.parent_of(partition).0 as usize]).ids
+            {
+                parent.heirs.push(partition);
+                (window.clock, window.horizon, window.kept_from) = (parent.clock, parent.horizon, parent.horizon);
+                window.awaits_ids = true;
+            }
+            Arc::make_mut(&mut self.tails[number]).ids = Some(window.into());
+        }
+    }
+
+    pub(crate) fn change_ids(
+        &mut self,
+        partition: Partition,
+        epoch: Epoch,
+        change: IdChange,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        self.owned_tail(partition, epoch)?;
+        let window = self.revised_window(partition)?;
+        match change {
+            IdChange::Merge { inputs, output } => window.merge(&inputs, output, step),
+            IdChange::Bequeath { heir, files } => {
+                require!(window.heirs.contains(&heir), Stale, "partition {heir} has its ids");
+                window.heirs.retain(|it| *it != heir);
+                window.expire(step);
+                let window = self.revised_window(heir)?;
+                window.awaits_ids = false;
+                files.iter().try_for_each(|new| window.push(new, Offsets::default(), step))
+            }
+        }
+    }
+
+    fn revised_window(&mut self, partition: Partition) -> Result<&mut IdWindow, Refusal> {
+        let window = self.tail_mut(partition)?.ids.as_deref_mut();
+        let window = window.ok_or_else(|| Refusal::Stale("the table has no dedupe".into()))?;
+        window.revision = window.revision.saturating_add(1);
+        Ok(window)
+    }
+}

@@ -1,0 +1,167 @@
+//! Decides which rows are repeats when they are first read, and takes the same decisions when they are read again.
+
+use super::{list::IdList, queue::IdQueue, window::HeldIds};
+use baton_catalog::{CheckpointIds, DroppedRows, IdFile, IdWindow, NewIds, RoutingCheck};
+use baton_decode::RowGate;
+use baton_log::Fetched;
+use baton_types::{
+    FileRef, Interval, Millis, Offset, Offsets,
+    dedupe::{EventId, IdKey},
+};
+use bytes::Bytes;
+use std::{collections::VecDeque, ops::Range};
+use tokio::sync::OwnedMappedMutexGuard;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A checkpoint ends with the fetch that gives it this many runs of dropped rows, since its commit lists them.
+const MOST_DROPPED_RUNS: usize = 200_000;
+
+/// A partition's ids, which nobody else can change meanwhile.
+pub type LockedIds = OwnedMappedMutexGuard<Option<HeldIds>, HeldIds>;
+
+/// A partition's time: the running maximum of its log's timestamps.
+struct LogClock {
+    now: Millis,
+    ahead: VecDeque<(Offset, Millis)>,
+}
+
+impl LogClock {
+    /// The time after the records before `end`.
+    #[inline]
+    fn advance_to(&mut self, end: Offset) -> Millis {
+        while let Some((_, time)) = self.ahead.pop_front_if(|(offset, _)| *offset < end) {
+            self.now = self.now.max(time.min(Interval::ALL.to - 1));
+        }
+        self.now
+    }
+}
+
+/// The file of some ids, before it has a name in deep storage.
+pub fn encode(list: &IdList) -> Option<(NewIds, Bytes)> {
+    let ((oldest, newest), bytes) = (list.span()?, list.encode());
+    let file = FileRef { id: Default::default(), bytes: bytes.len() as u64, checksum: xxh3_64(&bytes), packed: None };
+    Some((NewIds { file, ids: list.count(), oldest, newest }, bytes))
+}
+
+/// The gate of a checkpoint's rows.
+pub struct Deduplicator {
+    held: LockedIds,
+    /// Those of the spilled ids that the checkpoint's records have.
+    spilled: IdQueue,
+    pub key: IdKey,
+    within: Millis,
+    horizon: Millis,
+    ids_in_window: u64,
+    clock: LogClock,
+    stored: IdList,
+    rows: u64,
+    dropped: Vec<Range<u64>>,
+}
+
+impl Deduplicator {
+    /// `now` is the partition's time before the `fetches`.
+    pub(super) fn new(
+        held: LockedIds,
+        spilled: IdQueue,
+        window: &IdWindow,
+        now: Millis,
+        fetches: &VecDeque<Fetched>,
+    ) -> Self {
+        let &IdWindow { key, within, horizon, .. } = window;
+        let ids_in_window = window.files.first().map_or(0, |first| window.end.ids - first.numbers.start);
+        let clock = LogClock { now, ahead: fetches.iter().flat_map(|it| &it.times).copied().collect() };
+        let (stored, dropped) = Default::default();
+        Self { held, spilled, key, within, horizon, ids_in_window, clock, stored, rows: 0, dropped }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.dropped.len() >= MOST_DROPPED_RUNS
+    }
+
+    /// What the checkpoint that ends at `end` commits, and the bytes of its file of ids.
+    pub fn finish(mut self, end: Offset) -> (Box<CheckpointIds>, Bytes) {
+        let (stored, bytes) = encode(&self.stored).unzip();
+        if let Some(NewIds { file, ids, .. }) = stored {
+            self.held.end_checkpoint(ids, file.checksum);
+        }
+        let one_in = (self.ids_in_window + self.stored.count()).div_ceil(RoutingCheck::SAMPLED_IDS as u64);
+        let highest = u64::MAX / one_in.max(1);
+        let sample = self.stored.iter().filter(|(id, _)| id.high <= highest).take(2 * RoutingCheck::SAMPLED_IDS);
+        let (dropped, clock) = (DroppedRows::new(self.dropped), self.clock.advance_to(end));
+        (CheckpointIds { stored, dropped, clock, sample: sample.collect() }.into(), bytes.unwrap_or_default())
+    }
+}
+
+impl RowGate for Deduplicator {
+    fn prefetch(&self, ids: &[Option<EventId>]) {
+        ids.iter().flatten().for_each(|id| self.held.queue.prefetch(*id));
+    }
+
+    fn admits(&mut self, offset: Offset, id: Option<EventId>) -> bool {
+        let row = self.rows;
+        self.rows += 1;
+        let Some(id) = id else { return true };
+        let now = self.clock.advance_to(offset.next());
+        let since = self.horizon.max(now - self.within);
+        if self.held.queue.has(id, since) || self.spilled.has(id, since) {
+            match self.dropped.last_mut() {
+                Some(run) if run.end == row => run.end += 1,
+                _ => self.dropped.push(row..row + 1),
+            }
+            return false;
+        }
+        self.held.queue.push(id, now);
+        self.stored.push(id, now);
+        true
+    }
+}
+
+/// The gate of a tail entry that is read from the log again. It needs no window, since the entry says what was dropped.
+pub struct RecordedGate {
+    rows: u64,
+    dropped: VecDeque<Range<u64>>,
+    pub lost: Option<LostIds>,
+}
+
+/// The ids of a lost file, as they are found again.
+pub struct LostIds {
+    pub key: IdKey,
+    offsets: Offsets,
+    clock: LogClock,
+    pub found: IdList,
+}
+
+impl LostIds {
+    pub fn of(file: &IdFile, key: IdKey) -> Self {
+        let clock = LogClock { now: file.oldest, ahead: VecDeque::new() };
+        Self { key, offsets: file.offsets.clone(), clock, found: IdList::default() }
+    }
+}
+
+impl RecordedGate {
+    pub fn new(dropped: &DroppedRows, lost: Option<LostIds>) -> Self {
+        Self { rows: 0, dropped: dropped.ranges().collect(), lost }
+    }
+
+    /// Announces the next records. Only those in `offsets` will be parsed.
+    pub fn expect(&mut self, fetched: &Fetched, offsets: &Offsets) {
+        if let Some(lost) = &mut self.lost {
+            let times = fetched.times.iter().filter(|(at, _)| offsets.contains(at) && lost.offsets.contains(at));
+            lost.clock.ahead.extend(times);
+        }
+    }
+}
+
+impl RowGate for RecordedGate {
+    fn admits(&mut self, offset: Offset, id: Option<EventId>) -> bool {
+        self.dropped.pop_front_if(|run| run.end <= self.rows);
+        let was_stored = self.dropped.front().is_none_or(|run| self.rows < run.start);
+        self.rows += 1;
+        if let (true, Some(id), Some(lost)) = (was_stored, id, &mut self.lost)
+            && lost.offsets.contains(&offset)
+        {
+            lost.found.push(id, lost.clock.advance_to(offset.next()));
+        }
+        was_stored
+    }
+}

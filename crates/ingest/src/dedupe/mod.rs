@@ -1,0 +1,12 @@
+//! Drops the rows of a table with `dedupe` whose ids their partition has stored lately. See journal/deduplication.md.
+//!
+//! The catalog's [`baton_catalog::IdWindow`] says which ids those are, and a leader's memory is only a copy of its files.
+//! `list` has the files' bytes, `queue` finds an id in memory, `window` keeps that copy in step with the catalog, and `gate`
+//! decides on each row. None of them does I/O. `reader` reads the files, and `upkeep` merges, repairs and bequeaths them.
+
+pub mod gate;
+pub mod list;
+mod queue;
+pub mod reader;
+pub mod upkeep;
+pub mod window;

@@ -1,0 +1,339 @@
+//! Ids in memory, in the order in which they came, and an index that finds one with one or two cache misses.
+//!
+//! An id takes its own 16 bytes, 3.7 in the index, and a fraction of a byte for its time. The index has only a byte of each
+//! id and the *block* of the queue that it lies in, so a match there is always checked against the whole id. Nothing is ever
+//! removed from the index: when it is full, it is built again from the ids that are left.
+
+use super::list::Times;
+use baton_segment::prefetch;
+use baton_types::{Millis, dedupe::EventId};
+use std::{collections::VecDeque, ops::Range};
+
+/// Ids are allocated and freed in chunks of this many.
+const CHUNK_IDS: u64 = if cfg!(test) { 64 } else { 4_096 };
+/// As many entries of three bytes as fit in a cache line.
+const BUCKET_ENTRIES: usize = 21;
+/// A new index is this full. Any less would take an id beyond 20 bytes.
+const FRESH_LOAD_PERCENT: usize = 83;
+/// An index is built again when it is this full. A look-up then reads three buckets on average.
+const FULL_LOAD_PERCENT: usize = 95;
+/// A small index has room for as many entries again, up to this many, so that it is not rebuilt all the time.
+const SPARE_ENTRIES: usize = 1 << 16;
+/// While the index is built, the bucket of the id that is this far ahead is prefetched.
+const PREFETCH_DISTANCE: usize = 24;
+
+/// Consecutive ids. Their *heads* lie apart from their other bytes, so that searching a block reads an eighth of it.
+#[derive(Default)]
+struct Chunk {
+    heads: Vec<u16>,
+    rests: Vec<[u8; 14]>,
+    /// The times of a chunk that is not full. A full one has them packed.
+    times: Times,
+    packed_times: Box<[u8]>,
+    oldest: Millis,
+    newest: Millis,
+}
+
+/// The head is taken from bits that choose neither the id's partition nor its place in the index.
+#[inline]
+fn split(id: EventId) -> (u16, [u8; 14]) {
+    let [first, second, rest @ ..] = EventId { high: id.low, low: id.high }.to_bytes();
+    (u16::from_le_bytes([first, second]), rest)
+}
+
+#[inline]
+fn join(head: u16, rest: &[u8; 14]) -> EventId {
+    let word = |at: usize| u64::from_le_bytes(rest[at..at + 8].try_into().expect("that is eight bytes"));
+    EventId { high: word(0) << u16::BITS | u64::from(head), low: word(6) }
+}
+
+impl Chunk {
+    #[inline]
+    fn push(&mut self, id: EventId, time: Millis) {
+        if self.heads.is_empty() {
+            self.oldest = time;
+        }
+        self.newest = time;
+        let (head, rest) = split(id);
+        self.heads.push(head);
+        self.rests.push(rest);
+        self.times.push(time);
+        if self.is_full() {
+            self.packed_times = std::mem::take(&mut self.times).pack().into();
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.heads.len() as u64 == CHUNK_IDS
+    }
+
+    fn ids(&self) -> impl Iterator<Item = EventId> {
+        self.heads.iter().zip(&self.rests).map(|(head, rest)| join(*head, rest))
+    }
+
+    fn with_times<T>(&self, read: impl FnOnce(&Times) -> T) -> T {
+        if self.is_full() {
+            read(&Times::unpack(&self.packed_times).expect("they were packed here"))
+        } else {
+            read(&self.times)
+        }
+    }
+
+    fn entries(&self) -> Vec<(EventId, Millis)> {
+        self.with_times(|times| self.ids().zip(times.iter()).collect())
+    }
+
+    /// Whether `id` is at one of these positions, with a time from `since` on.
+    fn has(&self, positions: Range<usize>, id: EventId, since: Millis) -> bool {
+        let (head, rest) = split(id);
+        // Without an early exit, this loop is vectorised.
+        if self.newest < since || !self.heads[positions.clone()].iter().fold(false, |any, it| any | (*it == head)) {
+            return false;
+        }
+        let found = positions.rev().find(|at| self.heads[*at] == head && self.rests[*at] == rest);
+        found.is_some_and(|at| self.oldest >= since || self.with_times(|times| times.iter().nth(at) >= Some(since)))
+    }
+}
+
+#[derive(Clone, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    /// Zero where there is no entry yet.
+    tags: [u8; BUCKET_ENTRIES],
+    entries: u8,
+    blocks: [u16; BUCKET_ENTRIES],
+}
+
+#[inline]
+fn tag_of(id: EventId) -> u8 {
+    ((id.high >> u16::BITS) as u8).max(1)
+}
+
+/// An id is entered in the first bucket of its sequence that is not full.
+#[derive(Default)]
+struct Index {
+    buckets: Vec<Bucket>,
+    /// How many more entries it takes.
+    room: usize,
+    /// The number of the first id of block 0, and the logarithm of a block's length.
+    start: u64,
+    block_bits: u32,
+}
+
+impl Index {
+    fn for_ids(numbers: Range<u64>) -> Self {
+        let ids = (numbers.end - numbers.start) as usize;
+        let entries = (ids * 100 / FRESH_LOAD_PERCENT).max(ids + ids.min(SPARE_ENTRIES));
+        let buckets = entries / BUCKET_ENTRIES + 1;
+        let room = buckets * BUCKET_ENTRIES * FULL_LOAD_PERCENT / 100;
+        let block_bits = room.next_power_of_two().ilog2().saturating_sub(u16::BITS);
+        Self { buckets: vec![Bucket::default(); buckets], room, start: numbers.start, block_bits }
+    }
+
+    /// The bucket at this place in an id's sequence.
+    #[inline]
+    fn bucket_of(&self, id: EventId, attempt: u64) -> usize {
+        // The last term keeps an id whose step is tiny from staying in one bucket.
+        let step = id.low.wrapping_add(attempt.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let point = id.high.wrapping_add(attempt.wrapping_mul(step));
+        ((u128::from(point) * self.buckets.len() as u128) >> u64::BITS) as usize
+    }
+
+    #[inline]
+    fn enter(&mut self, id: EventId, number: u64) {
+        self.room -= 1;
+        for attempt in 0.. {
+            let place = self.bucket_of(id, attempt);
+            let bucket = &mut self.buckets[place];
+            let entry = usize::from(bucket.entries);
+            if entry < BUCKET_ENTRIES {
+                bucket.tags[entry] = tag_of(id);
+                bucket.blocks[entry] = ((number - self.start) >> self.block_bits) as u16;
+                bucket.entries += 1;
+                return;
+            }
+        }
+    }
+}
+
+/// Ids with consecutive numbers, whose times never decrease.
+#[derive(Default)]
+pub struct IdQueue {
+    /// All but the last are full.
+    chunks: VecDeque<Chunk>,
+    numbers: Range<u64>,
+    index: Index,
+}
+
+impl IdQueue {
+    /// An empty queue, whose first id will have this number.
+    pub fn starting_at(number: u64) -> Self {
+        Self { numbers: number..number, ..Self::default() }
+    }
+
+    pub fn numbers(&self) -> Range<u64> {
+        self.numbers.clone()
+    }
+
+    pub fn count(&self) -> u64 {
+        self.numbers.end - self.numbers.start
+    }
+
+    #[inline]
+    pub fn push(&mut self, id: EventId, time: Millis) {
+        if self.index.room == 0 {
+            self.build_index();
+        }
+        self.index.enter(id, self.numbers.end);
+        self.push_unindexed(id, time);
+    }
+
+    /// For filling a queue quickly. It finds nothing until [`Self::finish_at`].
+    #[inline]
+    pub fn push_unindexed(&mut self, id: EventId, time: Millis) {
+        if self.count().is_multiple_of(CHUNK_IDS) {
+            // The first chunk grows as it is filled, since most partitions of a large cluster are thin.
+            let ids = if self.chunks.is_empty() { 0 } else { CHUNK_IDS as usize };
+            let (heads, rests) = (Vec::with_capacity(ids), Vec::with_capacity(ids));
+            self.chunks.push_back(Chunk { heads, rests, ..Chunk::default() });
+        }
+        self.chunks.back_mut().expect("there is one").push(id, time);
+        self.numbers.end += 1;
+    }
+
+    /// Numbers the ids so that the next will have this number, and indexes them.
+    pub fn finish_at(&mut self, end: u64) {
+        self.numbers = end - self.count()..end;
+        self.build_index();
+    }
+
+    fn build_index(&mut self) {
+        self.index = Index::default();
+        let (mut index, mut number) = (Index::for_ids(self.numbers()), self.numbers.start);
+        for chunk in &self.chunks {
+            let mut ahead = chunk.ids().skip(PREFETCH_DISTANCE);
+            for id in chunk.ids() {
+                if let Some(later) = ahead.next() {
+                    prefetch(&index.buckets, index.bucket_of(later, 0));
+                }
+                index.enter(id, number);
+                number += 1;
+            }
+        }
+        self.index = index;
+    }
+
+    /// Prepares for [`Self::has`].
+    #[inline]
+    pub fn prefetch(&self, id: EventId) {
+        (0..2).for_each(|attempt| prefetch(&self.index.buckets, self.index.bucket_of(id, attempt)));
+    }
+
+    /// Whether it has the id with a time from `since` on.
+    #[inline]
+    pub fn has(&self, id: EventId, since: Millis) -> bool {
+        let tag = tag_of(id);
+        for bucket in (0..).map_while(|attempt| self.index.buckets.get(self.index.bucket_of(id, attempt))) {
+            let mut entries = bucket.tags.iter().zip(&bucket.blocks);
+            if bucket.tags.iter().fold(false, |any, it| any | (*it == tag))
+                && entries.any(|(its, block)| *its == tag && self.block_has(*block, id, since))
+            {
+                return true;
+            }
+            if usize::from(bucket.entries) < BUCKET_ENTRIES {
+                break;
+            }
+        }
+        false
+    }
+
+    /// The block may have lost ids at either end since it was entered in the index.
+    fn block_has(&self, block: u16, id: EventId, since: Millis) -> bool {
+        let [mut from, to] = [0, 1].map(|next| {
+            let number = self.index.start + ((u64::from(block) + next) << self.index.block_bits);
+            number.clamp(self.numbers.start, self.numbers.end) - self.numbers.start
+        });
+        while from < to {
+            let (first, length) = (from % CHUNK_IDS, (to - from).min(CHUNK_IDS - from % CHUNK_IDS));
+            if self.chunks[(from / CHUNK_IDS) as usize].has(first as usize..(first + length) as usize, id, since) {
+                return true;
+            }
+            from += length;
+        }
+        false
+    }
+
+    /// Those of the ids with these numbers that it has.
+    pub fn entries(&self, numbers: Range<u64>) -> impl Iterator<Item = (EventId, Millis)> {
+        let [from, to] = [numbers.start, numbers.end].map(|it| it.saturating_sub(self.numbers.start).min(self.count()));
+        let chunks = self.chunks.range((from / CHUNK_IDS) as usize..);
+        chunks.flat_map(Chunk::entries).skip((from % CHUNK_IDS) as usize).take((to - from) as usize)
+    }
+
+    /// Removes the ids from this number on.
+    pub fn truncate(&mut self, end: u64) {
+        if end <= self.numbers.start {
+            *self = Self::starting_at(end);
+        } else if end < self.numbers.end {
+            let whole_chunks = (end - self.numbers.start) / CHUNK_IDS;
+            let chunk_start = self.numbers.start + whole_chunks * CHUNK_IDS;
+            let kept: Vec<_> = self.entries(chunk_start..end).collect();
+            self.chunks.truncate(whole_chunks as usize);
+            self.numbers.end = chunk_start;
+            kept.into_iter().for_each(|(id, time)| self.push_unindexed(id, time));
+        }
+    }
+
+    /// Frees the oldest chunks, as long as all their ids are before this number and this time.
+    pub fn forget_before(&mut self, number: u64, time: Millis) {
+        let before = self.count();
+        while let Some(chunk) =
+            self.chunks.pop_front_if(|it| it.newest < time && self.numbers.start + it.heads.len() as u64 <= number)
+        {
+            self.numbers.start += chunk.heads.len() as u64;
+        }
+        let is_mostly_empty = self.count() as usize * 3 < self.index.buckets.len() * BUCKET_ENTRIES;
+        if self.count() < before && is_mostly_empty {
+            self.build_index();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use xxhash_rust::xxh3::xxh3_128;
+
+    #[test]
+    fn it_agrees_with_a_plain_list_through_pushes_truncations_and_forgetting() {
+        let id = |number: u64| EventId::from_bytes(xxh3_128(&number.to_le_bytes()).to_le_bytes());
+        let mut draws = (1 << 40..).map(|number| id(number).low);
+        let mut below = |limit: u64| draws.next().unwrap() % limit;
+        // The last has so many ids that a block of the index has several.
+        for (distinct, steps, within) in [(50, 3_000, 20), (3_000, 30_000, 900), (400_000, 400_000, 150_000)] {
+            let (mut queue, mut plain, mut time) = (IdQueue::starting_at(7), Vec::new(), 0);
+            let mut times_of = std::collections::BTreeMap::<_, Vec<Millis>>::new();
+            for _ in 0..steps {
+                time += below(3) as Millis;
+                let next = id(below(distinct));
+                let times = times_of.entry(next).or_default();
+                assert_eq!(queue.has(next, time - within), times.last().is_some_and(|it| *it >= time - within));
+                assert!(!queue.has(EventId { low: next.low ^ 1, ..next }, 0));
+                times.push(time);
+                queue.push(next, time);
+                plain.push((next, time));
+                match below(200) {
+                    0 => {
+                        let kept = plain.len().saturating_sub(below(100) as usize);
+                        plain.drain(kept..).for_each(|(id, _)| _ = times_of.get_mut(&id).unwrap().pop());
+                        queue.truncate(7 + kept as u64);
+                    }
+                    1 => queue.forget_before(u64::MAX, time - within),
+                    _ => {}
+                }
+            }
+            assert!(queue.count() < plain.len() as u64 * 2 / 3);
+            assert!(queue.entries(0..u64::MAX).eq(plain.drain(queue.numbers().start as usize - 7..)));
+        }
+    }
+}
