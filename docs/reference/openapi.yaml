@@ -401,7 +401,8 @@ paths:
                   properties:
                     name: *string
                     grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
-                    limits: {type: object, properties: {queries: {type: [integer, "null"]}, cores: {type: [number, "null"]}}}
+                    limits: {type: object, properties: {queries: {type: [integer, "null"]}, cores: {type: [number, "null"]}, total_queries: {type: [integer, "null"]}, total_cores: {type: [number, "null"]}}}
+                    trust: {type: [object, "null"], properties: {issuer: *string, audience: *string, url: {type: [string, "null"]}, keys: *integer}}
         default: *error
     post:
       summary: Adds a user
@@ -427,7 +428,16 @@ paths:
     parameters: *user
     post:
       summary: Sets what a user may take of the whole cluster; a limit that is left out is removed
-      requestBody: {content: {application/json: {schema: {type: object, properties: {queries: *integer, cores: {type: number}}}}}}
+      requestBody: {content: {application/json: {schema: {type: object, properties: {queries: *integer, cores: {type: number}, total_queries: *integer, total_cores: {type: number}}}}}}
+      responses: *committed
+  /v1/users/{user}/trust:
+    parameters: *user
+    post:
+      summary: Lets an issuer's signed tokens act as the user; jwks is a JSON Web Key Set, or its URL
+      requestBody: {content: {application/json: {schema: {type: object, required: [issuer, audience, jwks], properties: {issuer: *string, audience: *string, jwks: {type: [object, string], additionalProperties: {}}}}}}}
+      responses: *committed
+    delete:
+      summary: Ends the user's signed tokens
       responses: *committed
 
 components:

@@ -16,6 +16,7 @@ mod native;
 pub mod postgres;
 mod running;
 mod service;
+mod signed;
 mod view;
 
 pub use access::{Authenticator, Caller, Credential, new_token};

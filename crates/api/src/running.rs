@@ -64,6 +64,7 @@ impl QueryRecord {
             took: self.end.map_or_else(|| self.started.elapsed(), |end| end.took),
             rows_read: self.end.and_then(|end| end.outcome.ok().flatten()),
             text: self.text.clone(),
+            subject: self.user.subject().cloned(),
         }
     }
 }
@@ -193,6 +194,7 @@ pub fn table(lists: &[(&str, Result<Vec<ListedQuery>, CallError>)]) -> RecordBat
         ("rows_read", column::<Int64Array, _>(&rows, |it| Some(it.rows_read? as i64))),
         ("query", column::<StringArray, _>(&rows, |it| Some(it.text.clone()))),
         ("broker", Arc::new(StringArray::from_iter_values(rows.iter().map(|(broker, _)| broker)))),
+        ("subject", column::<StringArray, _>(&rows, |it| it.subject.clone())),
     ];
     RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true))).expect("equally long")
 }

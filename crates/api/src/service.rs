@@ -6,6 +6,7 @@ use crate::{
     http::UploadShares,
     postgres::tokens::{Tokens, without_values},
     running::{QueryRecord, Registry},
+    signed::{BadToken, renewal::Renewals},
     view::RestrictedSnapshot,
 };
 use arrow_array::RecordBatch;
@@ -45,6 +46,7 @@ pub struct Service {
     pub engine: Engine,
     pub log: Arc<dyn Log>,
     pub(crate) authenticator: Authenticator,
+    renewals: Renewals,
     pub(crate) upload_shares: UploadShares,
     /// The same for PostgreSQL's long messages, which take from the memory for requests.
     pub(crate) message_shares: UploadShares,
@@ -125,7 +127,10 @@ impl Service {
         let seconds = metrics::histogram!("baton_query_seconds");
         let complete = metrics::counter!("baton_queries_total", "outcome" => "complete");
         let registry = Arc::new(Registry::new(broker.clone()));
+        let renewals = Renewals::default();
+        tokio::spawn(renewals.clone().keep_renewing(broker.clone()));
         Arc::new(Self {
+            renewals,
             broker,
             engine,
             log,
@@ -136,6 +141,23 @@ impl Service {
             seconds,
             complete,
         })
+    }
+
+    /// The credential of a client that has sent `token`, and perhaps a user's name. A signed token is refused only by
+    /// the catalog's head, and if its key is unknown, only once its issuer has been asked.
+    pub async fn credential(&self, name: Option<&str>, token: &str) -> Result<Credential, ApiError> {
+        let read = |catalog: Arc<Catalog>| self.authenticator.read(name, token, &catalog);
+        let read_again = async || match read(self.broker.head().await?) {
+            Err(BadToken::UnknownKey { renewable_for: Some(user) }) => {
+                self.renewals.renew(&self.broker, &user).await;
+                Ok(read(self.broker.head().await?)?)
+            }
+            other => Ok(other?),
+        };
+        match read(self.broker.newest()) {
+            Err(refusal) if refusal.depends_on_catalog() => Box::pin(read_again()).await,
+            other => Ok(other?),
+        }
     }
 
     /// Authenticates `credential` against the catalog's head, so that every committed revocation is seen.

@@ -52,9 +52,9 @@ impl RestrictedSnapshot {
 
     /// Adds the caller's row filter to a scan, or fails if the caller may not read the table.
     fn restrict<'a>(&self, asked: &'a TableScan) -> Result<Cow<'a, TableScan>, QueryError> {
-        let Some(rows) = self.caller.rows(&asked.table, Right::Read)? else { return Ok(Cow::Borrowed(asked)) };
+        let Some(rows) = self.caller.row_filter(&asked.table)? else { return Ok(Cow::Borrowed(asked)) };
         self.filtered.store(true, Ordering::Relaxed);
-        let filter = Filter::restricted(rows.clone(), asked.scan.filter.clone());
+        let filter = Filter::restricted(rows.into_owned(), asked.scan.filter.clone());
         Ok(Cow::Owned(TableScan { scan: Arc::new(Scan { filter, ..Scan::clone(&asked.scan) }), ..asked.clone() }))
     }
 

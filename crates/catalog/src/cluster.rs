@@ -1,7 +1,7 @@
 //! The catalog as a whole: who leads, which nodes and tables there are, and which files are in use.
 
 use crate::{
-    LongQuery, RequestKey, Table, User,
+    LongQuery, RequestKey, Table, Trust, User,
     receipt::{RECEIPTS_KEPT, RecentMap},
 };
 use baton_types::{Epoch, FileId, FileRef, Format, Millis, NodeId, QueryId, TableId, Version, format::Since0_3_1};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 /// One version of the catalog. A clone shares its structure, so pinning a version is cheap.
@@ -33,6 +33,12 @@ pub struct Catalog {
     pub tables: OrdMap<TableId, Arc<Table>>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub users: OrdMap<String, Arc<User>>,
+    /// By the name of the user who trusts. They are apart from the users, since a signed token finds its user here.
+    #[serde(with = "baton_types::format::Since0_4")]
+    pub trusts: Arc<BTreeMap<String, Arc<Trust>>>,
+    /// [`Self::user_bytes`], once it has been asked for.
+    #[serde(skip)]
+    pub(crate) measured_user_bytes: OnceLock<usize>,
     /// The partition counts of the last few dropped tables that used the built-in log, which may still have their
     /// events.
     #[serde(deserialize_with = "crate::codec::map")]

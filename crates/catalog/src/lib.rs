@@ -81,4 +81,4 @@ pub use tail::{
 };
 pub use timeline::{Holders, Origin, SegmentEntry, Timeline};
 pub use tombstone::{Cause, Tombstone};
-pub use user::{Grant, Right, User, UserLimits, UserOp};
+pub use user::{Grant, Right, Trust, User, UserLimits, UserOp};

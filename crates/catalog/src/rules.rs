@@ -10,6 +10,9 @@ use serde::Serialize;
 
 /// Users are limited, since all of them are in every snapshot and in every node's memory.
 const MOST_USERS: usize = 100_000;
+/// So are the users who trust an issuer, and the size of what each trusts. An RSA key takes about 500 bytes.
+const MOST_TRUSTS: usize = 1_000;
+const MOST_TRUST_BYTES: usize = 32 << 10;
 /// So are a table's open loads, each of which keeps an offset for every partition.
 const MOST_OPEN_LOADS: usize = 1_000;
 /// The largest single change. A commit must stay below what etcd takes in one request.
@@ -62,12 +65,28 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             require!(catalog.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");
             Ok(())
         }
+        Op::User(name, UserOp::Trust(Some(trust))) => {
+            let mut others = catalog.trusts.iter().filter(|(user, _)| *user != name);
+            require!(others.clone().count() < MOST_TRUSTS, Invalid, "{MOST_TRUSTS} users trust an issuer already");
+            match others.find(|(_, other)| other.issuer == trust.issuer && other.audience == trust.audience) {
+                Some((user, _)) => {
+                    Err(Refusal::Stale(format!("tokens of this issuer and audience act as {user} already")))
+                }
+                None => check_trust_size(trust),
+            }
+        }
+        Op::User(_, UserOp::RenewKeys { keys, .. }) => check_trust_size(keys),
         Op::User(_, UserOp::Grant(table, Some(Grant { rows: Some((_, filter)), .. }))) => {
             table.and_then(|id| catalog.tables.get(&id)).map_or(Ok(()), |table| table.require_current(filter))?;
             check_stored_filter(filter)
         }
         _ => Ok(()),
     }
+}
+
+fn check_trust_size(trusted: &impl Serialize) -> Result<(), Refusal> {
+    require!(encode(trusted).len() <= MOST_TRUST_BYTES, Invalid, "the keys take over {} KiB", MOST_TRUST_BYTES >> 10);
+    Ok(())
 }
 
 /// The rules about what an op may do to days that are rolled up, or are about to be.

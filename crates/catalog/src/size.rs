@@ -80,7 +80,7 @@ impl Part {
 
 fn total_bytes(catalog: &Catalog) -> usize {
     let of_tables = catalog.tables.values().flat_map(|table| Part::ALL.map(|part| part.bytes(table)));
-    of_tables.sum::<usize>() + memory_bytes(&catalog.users)
+    of_tables.sum::<usize>() + catalog.user_bytes()
 }
 
 /// Refuses `op` if it has taken the catalog past a limit, on the way from `before` to `after`.

@@ -2,7 +2,11 @@
 //! broker.
 
 use crate::{Catalog, Refusal, commit::require};
-use baton_types::{Format, TableId, ZoneRules, format::Since0_3_1, scan::Filter};
+use baton_types::{
+    Format, TableId, ZoneRules,
+    format::{Since0_3_1, Since0_4, memory_bytes},
+    scan::Filter,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZero, sync::Arc};
 
@@ -28,13 +32,29 @@ pub struct User {
     pub kept_mark: Option<u32>,
 }
 
-/// What a user may take of the whole cluster. `None` is no limit.
+/// The signed tokens that act as a user.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trust {
+    pub issuer: Arc<str>,
+    pub audience: Arc<str>,
+    /// Where the issuer publishes its keys, unless an admin gave them.
+    pub url: Option<String>,
+    /// The issuer's public keys, each as the text of a JSON Web Key.
+    pub keys: Vec<Arc<str>>,
+}
+
+/// What a user, or each subject of its signed tokens, may take of the whole cluster. `None` is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UserLimits {
     /// Queries that run at a time.
     pub queries: Option<NonZero<u32>>,
     /// CPU on average, in thousandths of a core.
     pub millicores: Option<NonZero<u32>>,
+    /// The same two for the user and all its subjects together.
+    #[serde(with = "Since0_4")]
+    pub total_queries: Option<NonZero<u32>>,
+    #[serde(with = "Since0_4")]
+    pub total_millicores: Option<NonZero<u32>>,
 }
 
 /// What a user may do with one table, or with all others.
@@ -67,6 +87,12 @@ pub enum UserOp {
     /// Removes the entry for the table of this name, so that the grant on `*` holds for it.
     Inherit(String),
     Limit(UserLimits),
+    Trust(Option<Arc<Trust>>),
+    /// Replaces the keys by those that were fetched, unless the trust has changed since the fetch began.
+    RenewKeys {
+        was: Arc<Trust>,
+        keys: Vec<Arc<str>>,
+    },
 }
 
 impl User {
@@ -110,6 +136,7 @@ impl Catalog {
 
     /// Has every row filter go by the rules of time zones that belong to the cluster's format.
     pub(crate) fn upgrade_row_filters(&mut self) {
+        self.measured_user_bytes.take();
         for (name, mut user) in self.users.clone() {
             for (_, filter) in Arc::make_mut(&mut user).tables.values_mut().filter_map(|it| it.rows.as_mut()) {
                 *filter = filter.under(ZoneRules::of(self.format));
@@ -120,6 +147,7 @@ impl Catalog {
 
     /// Ends every user's rights on a table that is being dropped.
     pub(crate) fn revoke_all(&mut self, table: &str) {
+        self.measured_user_bytes.take();
         let has_rights = |user: &User| user.tables.get(table).is_some_and(|grant| !grant.rights.is_empty());
         for (name, mut user) in self.users.clone() {
             if has_rights(&user) {
@@ -129,7 +157,20 @@ impl Catalog {
         }
     }
 
+    /// About the memory that all users take. They are walked once, and then each change of one user adjusts the sum.
+    pub(crate) fn user_bytes(&self) -> usize {
+        *self.measured_user_bytes.get_or_init(|| self.users.iter().map(|entry| memory_bytes(&entry)).sum())
+    }
+
     pub(crate) fn change_user(&mut self, name: String, op: UserOp) -> Result<(), Refusal> {
+        let own_bytes = |it: &Self| it.users.get_key_value(&name).map_or(0, |entry| memory_bytes(&entry));
+        let of_others = self.measured_user_bytes.take().map(|all| all - own_bytes(self));
+        self.perform_on_user(name.clone(), op)?;
+        self.measured_user_bytes = of_others.map(|others| (others + own_bytes(self)).into()).unwrap_or_default();
+        Ok(())
+    }
+
+    fn perform_on_user(&mut self, name: String, op: UserOp) -> Result<(), Refusal> {
         if let UserOp::Create(_) = op {
             let user = User { generation: self.users_dropped.get(&name).copied().unwrap_or(0), ..User::default() };
             require!(self.users.insert(name.clone(), user.into()).is_none(), Invalid, "user {name} exists");
@@ -156,7 +197,14 @@ impl Catalog {
             }
             UserOp::Inherit(table) => drop(user.tables.remove(&table)),
             UserOp::Limit(limits) => user.limits = limits,
+            UserOp::Trust(Some(trust)) => drop(Arc::make_mut(&mut self.trusts).insert(name, trust)),
+            UserOp::Trust(None) => drop(Arc::make_mut(&mut self.trusts).remove(&name)),
+            UserOp::RenewKeys { was, keys } => {
+                require!(self.trusts.get(&name) == Some(&was), Stale, "what {name} trusts has changed meanwhile");
+                Arc::make_mut(&mut self.trusts).insert(name, Arc::new(Trust { keys, ..Trust::clone(&was) }));
+            }
             UserOp::Drop => {
+                Arc::make_mut(&mut self.trusts).remove(&name);
                 if let Some(user) = self.users.remove(&name).filter(|_| self.format >= Format::V0_3_1) {
                     self.users_dropped.insert(name, user.generation + 1);
                 }
@@ -177,6 +225,31 @@ mod tests {
             catalog.change_user("loader".into(), op).unwrap();
             assert_eq!(catalog.users["loader"].mark(), 0x0101_0101);
         }
+    }
+
+    #[test]
+    fn the_size_of_all_users_follows_each_change_without_a_walk() {
+        let mut catalog = Catalog { format: Format::NEWEST, ..Catalog::default() };
+        assert_eq!(catalog.user_bytes(), 0);
+        let (create, read) = (UserOp::Create([0; 32]), Grant { rights: vec![Right::Read], rows: None });
+        for (name, op) in
+            [("a", create.clone()), ("b", create), ("a", UserOp::Grant(None, Some(read))), ("b", UserOp::Drop)]
+        {
+            catalog.change_user(name.into(), op).unwrap();
+            assert_eq!(catalog.measured_user_bytes.take(), Some(catalog.user_bytes()));
+        }
+    }
+
+    #[test]
+    fn fetched_keys_replace_only_the_trust_that_they_were_fetched_for() {
+        let mut catalog = Catalog { format: Format::NEWEST, ..Catalog::default() };
+        let was = Arc::new(Trust { issuer: "i".into(), audience: "a".into(), url: None, keys: vec!["1".into()] });
+        let renew = |key: &str| UserOp::RenewKeys { was: was.clone(), keys: vec![key.into()] };
+        let ops = [UserOp::Create([0; 32]), UserOp::Trust(Some(was.clone())), renew("3"), renew("2")];
+        assert_eq!(ops.map(|op| catalog.change_user("u".into(), op).is_ok()), [true, true, true, false]);
+        assert_eq!(catalog.trusts["u"].keys, ["3".into()]);
+        catalog.change_user("u".into(), UserOp::Drop).unwrap();
+        assert!(catalog.trusts.is_empty());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use crate::{
     sql::items,
     terminal,
 };
+use anyhow::Context;
 use reqwest::Method;
 use serde_json::json;
 
@@ -22,6 +23,21 @@ enum Command {
     Create { user: String },
     /// Prints a new token, and ends the old one
     Token { user: String },
+    /// Lets an issuer's signed tokens (JWTs) act as this user
+    Trust {
+        user: String,
+        /// The issuer's public keys, as a JSON Web Key Set. Brokers follow the changes at a URL; a file is read once
+        #[arg(long, value_name = "FILE_OR_URL")]
+        jwks: String,
+        /// What the tokens have in `iss`
+        #[arg(long)]
+        issuer: String,
+        /// What the tokens have in `aud`
+        #[arg(long)]
+        audience: String,
+    },
+    /// Ends all signed tokens of this user
+    Distrust { user: String },
     /// Sets a user's rights on a table
     Grant {
         user: String,
@@ -30,7 +46,7 @@ enum Command {
         #[arg(required = true, value_delimiter = ',', value_parser = ["read", "write", "admin"])]
         rights: Vec<String>,
         // This switch is explained at `NewGrant::condition` in crates/api/src/http/users.rs.
-        /// The only rows that the user may read, as in SQL's WHERE
+        /// The only rows that the user may read, as in SQL's WHERE. CLAIM('name') is a claim of its signed token
         #[arg(long = "where")]
         condition: Option<String>,
     },
@@ -46,13 +62,19 @@ enum Command {
     /// Sets what a user may take of the whole cluster; a limit that is not given is removed
     Limit {
         user: String,
-        // This switch and the next are explained at `NewLimits` in crates/api/src/http/users.rs.
+        // This switch and the next three are explained at `NewLimits` in crates/api/src/http/users.rs.
         /// The queries that it may run at a time
         #[arg(long, value_name = "N")]
         queries: Option<std::num::NonZero<u32>>,
         /// The cores that its queries may use on average, such as 8 or 0.5
         #[arg(long, value_name = "N")]
         cores: Option<f64>,
+        /// As --queries, which holds for each subject of signed tokens apart, but for all of them together
+        #[arg(long, value_name = "N")]
+        total_queries: Option<std::num::NonZero<u32>>,
+        /// As --cores, but for all subjects together
+        #[arg(long, value_name = "N")]
+        total_cores: Option<f64>,
     },
     /// Removes a user
     Drop { user: String },
@@ -74,8 +96,16 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
                 .post_change(&["users", &user, "grants"], &json!({"table": table, "rights": [], "inherit": inherit}))
                 .await?
         }
-        Command::Limit { user, queries, cores } => {
-            client.post_change(&["users", &user, "limits"], &json!({"queries": queries, "cores": cores})).await?
+        Command::Trust { user, jwks, issuer, audience } => {
+            let keys = key_set(&jwks).with_context(|| format!("cannot read a JSON Web Key Set from {jwks}"))?;
+            let trust = json!({"issuer": issuer, "audience": audience, "jwks": keys});
+            client.post_change(&["users", &user, "trust"], &trust).await?
+        }
+        Command::Distrust { user } => client.change(client.request(Method::DELETE, &["users", &user, "trust"])).await?,
+        Command::Limit { user, queries, cores, total_queries, total_cores } => {
+            let limits =
+                json!({"queries": queries, "cores": cores, "total_queries": total_queries, "total_cores": total_cores});
+            client.post_change(&["users", &user, "limits"], &limits).await?
         }
         Command::Drop { user } => client.change(client.request(Method::DELETE, &["users", &user])).await?,
         Command::List => return list(&client).await,
@@ -87,6 +117,14 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
         None => terminal::report(&format!("done, at version {}\n", reply["version"])),
     }
     Ok(())
+}
+
+/// A URL as it is, or what the file holds.
+fn key_set(file_or_url: &str) -> anyhow::Result<serde_json::Value> {
+    if ["http://", "https://"].iter().any(|scheme| file_or_url.starts_with(scheme)) {
+        return Ok(file_or_url.into());
+    }
+    Ok(serde_json::from_slice(&std::fs::read(file_or_url)?)?)
 }
 
 async fn list(client: &Client) -> anyhow::Result<()> {
@@ -104,9 +142,15 @@ async fn list(client: &Client) -> anyhow::Result<()> {
                 text(&grant["where"]),
                 text(&user["limits"]["queries"]),
                 text(&user["limits"]["cores"]),
+                text(&user["limits"]["total_queries"]),
+                text(&user["limits"]["total_cores"]),
+                text(&user["trust"]["issuer"]),
+                text(&user["trust"]["audience"]),
             ]);
         }
     }
-    terminal::print(&terminal::table(&["user", "table", "rights", "where", "queries", "cores"], &rows));
+    let header =
+        ["user", "table", "rights", "where", "queries", "cores", "total_queries", "total_cores", "issuer", "audience"];
+    terminal::print(&terminal::table(&header, &rows));
     Ok(())
 }

@@ -302,6 +302,19 @@ impl Engine {
         }
     }
 
+    /// [`Self::filter`] for a grant, whose condition may have claims. See [`crate::bind_claims`].
+    pub fn row_filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
+        crate::workers::with_deep_stack(|| crate::claims::compile(&self.plans.planner, text, table))
+    }
+
+    /// [`Self::row_filter`] for a client's text, within the limits of a query.
+    pub async fn untrusted_row_filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
+        match &self.processes {
+            Some(processes) => processes.row_filter(text, table).await,
+            None => self.row_filter(text, table),
+        }
+    }
+
     /// An expression over one of the table's rows, as a scan would compute it.
     pub(crate) fn value(&self, text: &str, table: &TableSpec) -> Result<Expr, QueryError> {
         crate::workers::with_deep_stack(|| self.plans.planner.value(text, table))

@@ -15,6 +15,7 @@ mod bounds;
 mod buckets;
 mod cache;
 mod catalog;
+mod claims;
 mod cost;
 mod direct;
 mod engine;
@@ -55,6 +56,7 @@ mod walk;
 mod windows;
 mod workers;
 
+pub use claims::bind_claims;
 pub use engine::Engine;
 pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
 pub use formulas::MAX_FORMULA_BYTES;

@@ -232,7 +232,11 @@ impl Planner {
 
     /// Translates the text of an expression over one row of `table` into an expression that a scan can compute.
     pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
-        let (value, rows) = self.over_rows(parse::expression(text)?, table)?;
+        self.parsed_value(parse::expression(text)?, table)
+    }
+
+    pub fn parsed_value(&self, value: ast::Expr, table: &TableSpec) -> Result<scan::Expr> {
+        let (value, rows) = self.over_rows(value, table)?;
         let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON)?;
         let is_condition = *schema.field(0).data_type() == DataType::Boolean;
         let pushed = match self.simplify(with_types(plan, &schema)?)? {
@@ -254,7 +258,11 @@ impl Planner {
 
     /// Translates the text of a condition on one row of `table` into a filter that a scan can evaluate.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
-        let (condition, rows) = self.over_rows(parse::expression(text)?, table)?;
+        self.parsed_filter(parse::expression(text)?, table)
+    }
+
+    pub fn parsed_filter(&self, condition: ast::Expr, table: &TableSpec) -> Result<Filter> {
+        let (condition, rows) = self.over_rows(condition, table)?;
         let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Dialect::BATON)?;
         let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),

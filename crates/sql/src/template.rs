@@ -179,7 +179,7 @@ impl Condition {
     }
 }
 
-fn constant(holds: bool) -> Filter {
+pub fn constant(holds: bool) -> Filter {
     if holds { Filter::TRUE } else { Filter::Any(Vec::new()) }
 }
 
@@ -266,7 +266,7 @@ pub fn one_of(value: Expr, mut list: Vec<Value>) -> Filter {
     if list.is_empty() { constant(false) } else { Filter::In(value, list) }
 }
 
-fn compare(value: &Expr, comparison: Comparison, bound: Value) -> Filter {
+pub fn compare(value: &Expr, comparison: Comparison, bound: Value) -> Filter {
     if bound == Value::Null {
         return constant(false);
     }

@@ -135,7 +135,7 @@ mod tests {
 
     #[test]
     fn each_reader_gets_each_recent_charge_once() {
-        let (mut ledger, start, ann) = (Ledger::new(100), Instant::now(), AccountId(1));
+        let (mut ledger, start, ann) = (Ledger::new(100), Instant::now(), AccountId(1, 0));
         ledger.charge(ann, SECOND, start);
         let (charges, cursor) = ledger.read(None, start);
         assert_eq!(charges, [(ann, SECOND)]);
@@ -149,7 +149,7 @@ mod tests {
 
     #[test]
     fn work_on_another_thread_has_the_account_of_its_caller() {
-        let account = Some(AccountId(2));
+        let account = Some(AccountId(2, 0));
         let work = measured(account, || inherited_call(current_account));
         assert_eq!(current_account(), None);
         assert_eq!(std::thread::spawn(work).join().unwrap(), account);

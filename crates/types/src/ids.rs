@@ -38,9 +38,11 @@ number! {
     LayoutId(u64);
     /// A query, in the logs of every node that works for it. Drawn at random.
     QueryId(u64);
-    /// A user whose work is counted against limits, by the hash of its name.
-    AccountId(u64);
 }
+
+/// Whose work is counted against limits: the hash of a user's name, and that of a signed token's subject or else zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AccountId(pub u64, #[serde(with = "crate::format::Since0_4")] pub u64);
 
 /// A cluster, for all its life. Drawn at random when it is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,11 +3,13 @@
 //! Whoever builds a scan has resolved its types: both sides of a comparison or of arithmetic have the same type, with
 //! timestamps counting as longs. A column that a file lacks reads as null.
 
+mod claim;
 mod function;
 mod implies;
 mod text;
 mod zone_rules;
 
+pub use claim::Claim;
 pub use function::{Function, Precision, Statistic};
 pub use text::Sql;
 

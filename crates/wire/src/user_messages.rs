@@ -37,7 +37,7 @@ impl GetUsage {
 pub enum Owners {
     All,
     /// The queries that were sent with the token of this hash. A name would not do, since a new user can get the name
-    /// of a dropped one.
+    /// of a dropped one. All signed tokens of one subject have the same hash here.
     Token([u8; 32]),
 }
 
@@ -59,6 +59,9 @@ pub struct ListedQuery {
     pub took: Duration,
     pub rows_read: Option<u64>,
     pub text: Arc<str>,
+    /// The `sub` of the signed token that it came with.
+    #[serde(with = "baton_types::format::Since0_4")]
+    pub subject: Option<Arc<str>>,
 }
 
 /// Asks a broker to cancel its running queries with this id or label. The reply says whether there were any.

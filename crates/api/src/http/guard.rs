@@ -38,7 +38,7 @@ fn is_known(host: &str, names: &[String]) -> bool {
 
 /// What the `Authorization` header holds.
 pub struct Login {
-    name: Option<String>,
+    pub name: Option<String>,
     pub token: String,
 }
 
@@ -55,8 +55,9 @@ pub fn login(headers: &HeaderMap) -> Option<Login> {
     }
 }
 
-pub fn credential(headers: &HeaderMap) -> Option<Credential> {
-    login(headers).map(|login| Credential::new(login.name.as_deref(), &login.token))
+pub async fn credential(headers: &HeaderMap, service: &Service) -> Result<Credential, ApiError> {
+    let Some(Login { name, token }) = login(headers) else { return Ok(Credential::default()) };
+    service.credential(name.as_deref(), &token).await
 }
 
 /// Any user who is about to run a query. This check is only a cheap first one: [`Service::run`] authenticates again and
@@ -70,7 +71,7 @@ impl FromRequestParts<Arc<Service>> for QueryCaller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
-        let credential = credential(&parts.headers).unwrap_or_default();
+        let credential = credential(&parts.headers, service).await?;
         service.recognise(&credential).await?;
         Ok(Self { service: service.clone(), credential })
     }
@@ -90,7 +91,7 @@ impl FromRequestParts<Arc<Service>> for Known {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
-        let credential = credential(&parts.headers).unwrap_or_default();
+        let credential = credential(&parts.headers, service).await?;
         let keyed = parts.extensions.get().cloned();
         let caller = service.identify(&credential).await?;
         Ok(Self { caller, service: service.clone(), credential, keyed, table_name: None })
@@ -182,7 +183,8 @@ impl Known {
         self.confirm_rights().await?;
         let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply, super::idempotency::sender(self)));
         let version = self.service.broker.propose_with(op, receipt).await?;
-        tracing::info!(user = self.caller.name.as_deref(), %version, "{what}");
+        let subject = self.credential.subject().map(tracing::field::debug);
+        tracing::info!(user = self.caller.name.as_deref(), subject, %version, "{what}");
         reply["version"] = version.0.into();
         Ok(reply.into())
     }

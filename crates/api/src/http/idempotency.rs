@@ -59,7 +59,7 @@ fn hash(parts: &[&[u8]]) -> [u8; 32] {
 
 /// The request's idempotency key, if it has one. It is hashed with the user's name, so that users' keys cannot collide.
 pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>, ApiError> {
-    key_of(headers, by.credential.name())
+    key_of(headers, by.credential.owner().as_ref())
 }
 
 /// As [`request_key`], but the same whatever name the client claims. It is for those who keep users apart by themselves.
@@ -69,7 +69,7 @@ pub fn bare_key(headers: &HeaderMap) -> Result<Option<RequestKey>, ApiError> {
 
 /// The [`Receipt::sender`] of this user's requests.
 pub fn sender(by: &Known) -> Option<u64> {
-    let hashed = hash(&[by.caller.name.as_deref().unwrap_or_default().as_bytes()]);
+    let hashed = hash(&[by.caller.subject_owner().or(by.caller.name.clone()).unwrap_or_default().as_bytes()]);
     hashed.first_chunk().copied().map(u64::from_le_bytes)
 }
 
@@ -84,11 +84,11 @@ fn key_of(headers: &HeaderMap, user: Option<&Arc<str>>) -> Result<Option<Request
 }
 
 impl KeyedRequest {
-    /// The request must have the header.
-    fn new(parts: &Parts, body: &[u8], sender: &Credential) -> Result<Self, ApiError> {
+    /// The request must have the header. With a `subject`, any token of that subject opens the reply.
+    fn new(parts: &Parts, body: &[u8], sender: &Credential, subject: Option<Arc<str>>) -> Result<Self, ApiError> {
         let token = guard::login(&parts.headers).map(|login| login.token).unwrap_or_default();
         let secret = hash(&[
-            token.as_bytes(),
+            subject.as_deref().unwrap_or(&token).as_bytes(),
             parts.headers[IDEMPOTENCY_KEY].as_bytes(),
             parts.method.as_str().as_bytes(),
             parts.uri.path_and_query().map_or("", |target| target.as_str()).as_bytes(),
@@ -102,7 +102,7 @@ impl KeyedRequest {
             )));
         }
         Ok(Self {
-            key: key_of(&parts.headers, sender.name())?.expect("the header is there"),
+            key: key_of(&parts.headers, sender.owner().as_ref())?.expect("the header is there"),
             secret,
             replaces_own_token,
         })
@@ -168,9 +168,9 @@ fn own_user_route(parts: &Parts, sender: &Credential) -> Option<String> {
 /// The first reply to a request that has ended its sender's own token, by replacing it or by dropping its user. Only the
 /// same token, key and request open the receipt. A token that has ended gets no other reply again.
 async fn reply_to_ended_token(service: &Service, parts: &Parts, body: Body) -> Option<Result<Response, ApiError>> {
-    let sender = guard::credential(&parts.headers)?;
+    let sender = guard::login(&parts.headers).map(|login| Credential::new(login.name.as_deref(), &login.token))?;
     own_user_route(parts, &sender).filter(|rest| rest.is_empty() || rest == "/token")?;
-    let keyed = KeyedRequest::new(parts, &message::read(body, UNCOUNTED_BYTES).await.ok()?, &sender).ok()?;
+    let keyed = KeyedRequest::new(parts, &message::read(body, UNCOUNTED_BYTES).await.ok()?, &sender, None).ok()?;
     let reply = keyed.earlier_reply(service, &*service.broker.head().await.ok()?).await;
     reply.filter(|reply| !reply.as_ref().is_err_and(|error| error.code == Code::Conflict))
 }
@@ -189,7 +189,9 @@ pub async fn replay(State(service): State<Arc<Service>>, request: Request, next:
         known => known?,
     };
     let body = message::read(body, MAX_JSON_BYTES).await?;
-    let keyed = KeyedRequest::new(&parts, &body, &by.credential)?;
+    // A signed token may be renewed between two tries. But a subject is no secret, and an admin's reply can hold a token.
+    let subject = by.caller.subject_owner().filter(|_| !by.caller.is_admin());
+    let keyed = KeyedRequest::new(&parts, &body, &by.credential, subject)?;
     if let Some(reply) = keyed.earlier_reply(&service, &by.caller.catalog).await {
         return reply;
     }

@@ -167,7 +167,7 @@ async fn receive_upload(
         let memory = budget.reserve(needed(start.len())).await;
         return Ok((start, memory));
     }
-    let share = by.service.upload_shares.of(by.credential.name(), budget.total());
+    let share = by.service.upload_shares.of(by.credential.owner().as_ref(), budget.total());
     let expected = needed(announced.unwrap_or(limit)).min(share.total());
     let arriving = share.reserve(expected).await;
     let mut memory = budget.reserve(expected).await;

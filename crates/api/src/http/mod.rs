@@ -57,7 +57,7 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
     let starting = || Code::Unavailable.because("this node is starting, catching up or stopping");
     let metrics = async move |headers: HeaderMap| {
         if let Some(service) = &service {
-            service.require_metrics_right(&guard::credential(&headers).unwrap_or_default()).await?;
+            service.require_metrics_right(&guard::credential(&headers, service).await?).await?;
         }
         Ok::<_, ApiError>(metrics().await)
     };
@@ -111,6 +111,7 @@ fn routes() -> Vec<(&'static str, Route)> {
         ("/v1/users/{user}/token", post(users::new_token)),
         ("/v1/users/{user}/grants", post(users::grant)),
         ("/v1/users/{user}/limits", post(users::limit)),
+        ("/v1/users/{user}/trust", post(users::trust).merge(delete(users::distrust))),
         ("/druid/v2", post(druid::native)),
         ("/druid/v2/", post(druid::native)),
         ("/druid/v2/{id}", delete(sql::cancel)),

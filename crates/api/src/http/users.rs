@@ -4,8 +4,8 @@ use super::{
     guard::{Admin, Known},
     message::{Json, Name, Reply},
 };
-use crate::{Code, access};
-use baton_catalog::{Grant, Op, Right, UserLimits, UserOp, check_stored_filter};
+use crate::{Code, access, signed::keys};
+use baton_catalog::{Grant, Op, Right, Trust, UserLimits, UserOp, check_stored_filter};
 use baton_types::scan::{Filter, Sql};
 use baton_wire::CallError;
 use serde::Deserialize;
@@ -50,6 +50,17 @@ pub struct NewGrant {
 pub struct NewLimits {
     queries: Option<NonZero<u32>>,
     cores: Option<f64>,
+    total_queries: Option<NonZero<u32>>,
+    total_cores: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewTrust {
+    issuer: String,
+    audience: String,
+    /// A JSON Web Key Set, or its URL.
+    jwks: Value,
 }
 
 pub async fn list(Admin(by): Admin) -> Reply {
@@ -65,9 +76,14 @@ pub async fn list(Admin(by): Admin) -> Reply {
             };
             grants.push(json!({"table": table, "rights": rights, "where": condition}));
         }
-        let cores = user.limits.millicores.map(|millicores| f64::from(millicores.get()) / 1e3);
-        let limits = json!({"queries": user.limits.queries, "cores": cores});
-        users.push(json!({"name": name, "grants": grants, "limits": limits}));
+        let UserLimits { queries, millicores, total_queries, total_millicores } = user.limits;
+        let [cores, total_cores] = [millicores, total_millicores].map(|it| it.map(|it| f64::from(it.get()) / 1e3));
+        let limits =
+            json!({"queries": queries, "cores": cores, "total_queries": total_queries, "total_cores": total_cores});
+        let trust = by.caller.catalog.trusts.get(name);
+        let trust =
+            trust.map(|it| json!({"issuer": it.issuer, "audience": it.audience, "url": it.url, "keys": it.keys.len()}));
+        users.push(json!({"name": name, "grants": grants, "limits": limits, "trust": trust}));
     }
     Ok(Value::from(users).into())
 }
@@ -75,7 +91,7 @@ pub async fn list(Admin(by): Admin) -> Reply {
 /// A row filter as it was `written`, unless its names mean other columns by now.
 async fn present_text(by: &Known, table: &str, written: &str, filter: &Filter) -> String {
     let Some(table) = by.caller.catalog.table(table) else { return written.into() };
-    let now = by.service.engine.untrusted_filter(written, &table.spec).await;
+    let now = by.service.engine.untrusted_row_filter(written, &table.spec).await;
     match table.spec.columns.declared_filter(filter) {
         Some(declared) if !now.is_ok_and(|now| now.columns() == filter.columns()) => Sql(&declared).to_string(),
         _ => written.into(),
@@ -116,10 +132,33 @@ pub async fn drop(Admin(by): Admin, Name(name): Name) -> Reply {
     by.commit(&format!("the drop of user {name}"), Op::User(name, UserOp::Drop)).await
 }
 
-pub async fn limit(Admin(by): Admin, Name(name): Name, Json(NewLimits { queries, cores }): Json<NewLimits>) -> Reply {
+pub async fn limit(Admin(by): Admin, Name(name): Name, Json(new): Json<NewLimits>) -> Reply {
     let too_few = || Code::BadRequest.because("cores: give 0.001 or more, or leave it out for no limit");
-    let millicores = cores.map(|cores| NonZero::new((cores * 1e3).round() as u32).ok_or_else(too_few)).transpose()?;
-    by.commit(&format!("limits for {name}"), Op::User(name, UserOp::Limit(UserLimits { queries, millicores }))).await
+    let milli =
+        |cores: Option<f64>| cores.map(|it| NonZero::new((it * 1e3).round() as u32).ok_or_else(too_few)).transpose();
+    let (millicores, total_millicores) = (milli(new.cores)?, milli(new.total_cores)?);
+    let limits = UserLimits { queries: new.queries, millicores, total_queries: new.total_queries, total_millicores };
+    by.commit(&format!("limits for {name}"), Op::User(name, UserOp::Limit(limits))).await
+}
+
+/// Lets an issuer's signed tokens act as the user, in place of any that did so before.
+pub async fn trust(Admin(by): Admin, Name(name): Name, Json(new): Json<NewTrust>) -> Reply {
+    let NewTrust { issuer, audience, jwks } = new;
+    if issuer.is_empty() || audience.is_empty() {
+        return Err(Code::BadRequest.because("give the issuer and the audience, as tokens have them in iss and aud"));
+    }
+    let keys = match &jwks {
+        Value::String(url) => keys::fetch(url).await,
+        set => keys::usable(set),
+    };
+    let keys = keys.map_err(|error| Code::BadRequest.because(format!("jwks: {error:#}")))?;
+    let what = format!("trust in the issuer {issuer:?} for {name}");
+    let trust = Trust { issuer: issuer.into(), audience: audience.into(), url: jwks.as_str().map(Into::into), keys };
+    by.commit(&what, Op::User(name, UserOp::Trust(Some(trust.into())))).await
+}
+
+pub async fn distrust(Admin(by): Admin, Name(name): Name) -> Reply {
+    by.commit(&format!("the end of signed tokens for {name}"), Op::User(name, UserOp::Trust(None))).await
 }
 
 /// Sets a user's rights on a table. An empty list leaves the user with no rights on it, whatever the user has on `*`.
@@ -135,7 +174,7 @@ pub async fn grant(Admin(by): Admin, Name(name): Name, Json(new): Json<NewGrant>
     let rows = match (new.condition, &table, &new.rights[..]) {
         (None, ..) => None,
         (Some(text), Some(table), [Right::Read]) => {
-            let filter = by.service.engine.untrusted_filter(&text, &table.spec).await?;
+            let filter = by.service.engine.untrusted_row_filter(&text, &table.spec).await?;
             check_stored_filter(&filter).map_err(CallError::from)?;
             Some((text, filter))
         }

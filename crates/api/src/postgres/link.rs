@@ -112,7 +112,8 @@ impl Link {
     /// whole take at most half of the memory for requests, so that queries go on however many of them stall.
     pub fn mark_authenticated(&mut self, service: &Service, credential: &Credential) {
         self.max_input_bytes = MAX_MESSAGE_BYTES;
-        self.share = in_flight::limit().map(|limit| service.message_shares.of(credential.name(), limit as u64 / 2));
+        self.share =
+            in_flight::limit().map(|limit| service.message_shares.of(credential.owner().as_ref(), limit as u64 / 2));
     }
 
     async fn read_more(&mut self) -> io::Result<()> {

@@ -117,7 +117,10 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
             return Err(io::ErrorKind::InvalidData.into());
         };
         let token = message.into_password().map_err(io::Error::other)?.password;
-        credential = Credential::new(startup.parameters.get("user").map(String::as_str), &token);
+        credential = match service.credential(startup.parameters.get("user").map(String::as_str), &token).await {
+            Ok(credential) => credential,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         if let Err(refusal) = service.recognise(&credential).await {
             return Ok(Err(refusal));
         }

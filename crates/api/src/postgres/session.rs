@@ -161,6 +161,12 @@ impl Session {
         while let Some(message) = stop.run_until_cancelled(self.receive(&mut link, &mut watch)).await.transpose()? {
             let ends_turn = matches!(message, Front::Sync(_) | Front::Query(_));
             let flushes = ends_turn || matches!(message, Front::Flush(_));
+            // The session ends, so that a pool connects again with a new token. A `Sync` only ends what ran before.
+            if !matches!(message, Front::Sync(_) | Front::Terminate(_))
+                && let Err(expired) = self.runner.client.credential.require_unexpired()
+            {
+                return link.hang_up(&expired).await;
+            }
             let outcome = match message {
                 Front::Terminate(_) => break,
                 _ if skipping => Ok(()),

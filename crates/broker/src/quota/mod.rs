@@ -29,8 +29,9 @@ pub struct Quota {
 }
 
 impl Quota {
-    pub fn of(user: &str, limits: UserLimits) -> Self {
-        Self { account: AccountId(xxhash_rust::xxh3::xxh3_64(user.as_bytes())), limits }
+    /// `subject` is a hash that stands for the subject of a signed token, or zero for the user's own token.
+    pub fn of(user: &str, subject: u64, limits: UserLimits) -> Self {
+        Self { account: AccountId(xxhash_rust::xxh3::xxh3_64(user.as_bytes()), subject), limits }
     }
 }
 
@@ -84,7 +85,7 @@ impl Quotas {
 
 fn limits(catalog: &Catalog) -> BTreeMap<AccountId, UserLimits> {
     let quotas = catalog.users.iter().filter(|(_, user)| user.limits != UserLimits::default());
-    quotas.map(|(name, user)| Quota::of(name, user.limits)).map(|quota| (quota.account, quota.limits)).collect()
+    quotas.map(|(name, user)| Quota::of(name, 0, user.limits)).map(|quota| (quota.account, quota.limits)).collect()
 }
 
 /// Collects what users have used, for as long as any has limits.

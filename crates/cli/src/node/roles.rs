@@ -23,6 +23,8 @@ const DISK_CAPACITY_PERCENT: u64 = 80;
 const DISK_CACHE_PERCENT: u64 = 10;
 /// Nothing counts the few megabytes that a thread takes while it plans, so a small broker has few such threads.
 const MEMORY_PER_SQL_THREAD: usize = 256 << 20;
+/// Verified signed tokens take at most a broker's memory divided by this. That is about 30,000 tokens for each GiB.
+const VERIFIED_TOKENS_IN_MEMORY: usize = 64;
 
 /// An ingester computes on this many threads, for encoding checkpoints, and on two more for each of its cores.
 const INGEST_COMPUTE_THREADS: usize = 16;
@@ -124,7 +126,8 @@ pub async fn start(
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
             let workers = crate::sql_worker::config(plan.sql_worker_bytes())?;
             let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
-            let authenticator = Authenticator::new(settings.security.admin_token()?.as_deref());
+            let authenticator =
+                Authenticator::new(settings.security.admin_token()?.as_deref(), memory / VERIFIED_TOKENS_IN_MEMORY);
             let service = Service::new(broker.clone(), engine, log, authenticator);
             tokio::spawn(baton_api::http::keep_taking_over(service.clone()));
             Started { service: Some(service.clone()), ..started(service, |service| service.broker.is_ready()) }

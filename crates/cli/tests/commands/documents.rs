@@ -145,6 +145,8 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("post /v1/users/{user}/token", "", none(), 200);
     call("post /v1/users/{user}/grants", "", json!({"table": "t", "rights": ["read"], "where": "n > 0"}), 200);
     call("post /v1/users/{user}/limits", "", json!({"queries": 4, "cores": 0.5}), 200);
+    let keys = json!({"keys": [{"kty": "OKP", "crv": "Ed25519", "x": "WGZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmY"}]});
+    call("post /v1/users/{user}/trust", "", json!({"issuer": "i", "audience": "a", "jwks": keys}), 200);
     for path in ["status", "users", "tables", "tables/{table}", "tables/{table}/offsets", "tables/{table}/advice"] {
         call(&format!("get /v1/{path}"), "", none(), 200);
     }
@@ -164,6 +166,7 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("post /v1/nodes/{node}/drain", "", none(), 200);
     call("delete /v1/nodes/{node}/drain", "", none(), 200);
     call("delete /v1/nodes/{node}", "", none(), 409);
+    call("delete /v1/users/{user}/trust", "", none(), 200);
     call("delete /v1/users/{user}", "", none(), 200);
     for mode in ["?dry_run=true", ""] {
         call("post /v1/tables/{table}/rollback", mode, replaced.clone(), 200);

@@ -16,6 +16,7 @@ mod round_trip;
 mod routes;
 mod secured;
 mod sharing;
+mod signed;
 mod sources;
 mod up;
 

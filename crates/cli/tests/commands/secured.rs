@@ -56,7 +56,7 @@ impl Guarded {
         this
     }
 
-    fn by(&self, token: &str) -> Command {
+    pub fn by(&self, token: &str) -> Command {
         let mut command = self.cluster.command();
         command.env("BATON_TOKEN", token).env("BATON_CA", within(&self.certs, "ca.pem"));
         command

@@ -13,7 +13,8 @@ use std::{
 use syn::{Attribute, Fields, Item};
 
 /// Where the types are declared.
-const SOURCES: &str = "types catalog wire segment log storage tuning api/src/access.rs api/src/http/takeover.rs";
+const SOURCES: &str =
+    "types catalog wire segment log storage tuning api/src/access.rs api/src/signed/mod.rs api/src/http/takeover.rs";
 /// The types that are encoded as a whole, and those that hand-written serialisers lead to.
 const ROOTS: &str = "Request CallError Commit Catalog SegmentEntry Footer Group Index Identity SavedQuery LoggedScan Reject \
     HiddenFields";

@@ -99,7 +99,7 @@ impl UpkeepPolicy {
 
     /// Whether rows may be divided by ranges of this column. That leaves a user's rows together if they have one value in it.
     fn may_shard_by(&self, column: &str) -> bool {
-        self.row_filters.iter().all(|filter| filter.values_of(column).is_some_and(|values| values.len() <= 1))
+        self.row_filters.iter().all(|filter| filter.most_values_of(column).is_some_and(|values| values <= 1))
     }
 
     /// How much of a file a raw segment fills, in rows.

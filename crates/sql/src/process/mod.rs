@@ -192,7 +192,15 @@ impl Pool {
     }
 
     pub async fn filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
-        match self.perform(Task::Filter(Cow::Borrowed(text), table.clone()), &[], None).await? {
+        self.compile_filter(Task::Filter(Cow::Borrowed(text), table.clone())).await
+    }
+
+    pub async fn row_filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
+        self.compile_filter(Task::RowFilter(Cow::Borrowed(text), table.clone())).await
+    }
+
+    async fn compile_filter(&self, task: Task<'_>) -> Result<Filter, QueryError> {
+        match self.perform(task, &[], None).await? {
             (Outcome::Filtered(filter), _) => Ok(filter),
             _ => Err(unexpected()),
         }

@@ -51,6 +51,7 @@ pub enum Task<'a> {
     FindRowWiseScan(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),
+    RowFilter(Cow<'a, str>, Arc<TableSpec>),
     Value(Cow<'a, str>, Arc<TableSpec>),
     AskCatalog(Cow<'a, pg_catalog::Question>),
     /// A request for the worker's [`super::Handler`].

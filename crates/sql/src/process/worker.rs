@@ -107,6 +107,7 @@ async fn perform(
             (Outcome::AskedCatalog(findings), rows)
         }
         Task::Handle(request) => handler(&request).map(|(reply, rows)| (Outcome::Handled(reply), rows))?,
+        Task::RowFilter(text, table) => (Outcome::Filtered(engine.row_filter(&text, &table)?), None),
         Task::Filter(text, table) => (Outcome::Filtered(engine.filter(&text, &table)?), None),
     })
 }

@@ -1,0 +1,72 @@
+//! Reads an issuer's public keys from a JSON Web Key Set. The catalog keeps each usable key as the text of its JWK.
+
+use anyhow::{Context, ensure};
+use jsonwebtoken::{
+    Algorithm, DecodingKey,
+    jwk::{AlgorithmParameters, EllipticCurve, Jwk, PublicKeyUse},
+};
+use reqwest::{Client, Url, redirect};
+use serde_json::Value;
+use std::{sync::Arc, time::Duration};
+
+pub const ALGORITHMS: [Algorithm; 3] = [Algorithm::RS256, Algorithm::ES256, Algorithm::EdDSA];
+/// A request whose token has a new key waits for the fetch, so it must be short.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_SET_BYTES: usize = 1 << 20;
+
+/// The algorithm whose signatures this key checks. The key decides that, and never a token.
+fn algorithm_of(key: &Jwk) -> Option<Algorithm> {
+    let algorithm = match &key.algorithm {
+        AlgorithmParameters::RSA(_) => Algorithm::RS256,
+        AlgorithmParameters::EllipticCurve(it) if it.curve == EllipticCurve::P256 => Algorithm::ES256,
+        AlgorithmParameters::OctetKeyPair(it) if it.curve == EllipticCurve::Ed25519 => Algorithm::EdDSA,
+        _ => return None,
+    };
+    let signs = key.common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature);
+    let is_for_it = key.common.key_algorithm.is_none_or(|it| it == algorithm.into());
+    (signs && is_for_it).then_some(algorithm)
+}
+
+/// A stored key, if a token with this key id and algorithm may have been signed by it, and whether both name it.
+pub fn decoding_key(stored: &str, id: Option<&str>, algorithm: Algorithm) -> Option<(DecodingKey, bool)> {
+    let key: Jwk = serde_json::from_str(stored).ok()?;
+    let ids = id.zip(key.common.key_id.as_deref());
+    let fits = algorithm_of(&key) == Some(algorithm) && ids.is_none_or(|(asked, own)| asked == own);
+    fits.then(|| DecodingKey::from_jwk(&key).ok()).flatten().map(|key| (key, ids.is_some()))
+}
+
+/// The keys of a set that are for one of the [`ALGORITHMS`], in order. Any private members are left out.
+pub fn usable(set: &Value) -> anyhow::Result<Vec<Arc<str>>> {
+    let listed = set["keys"].as_array().context(r#"it is not a JSON Web Key Set, which is {"keys": [...]}"#)?;
+    let mut keys = Vec::new();
+    for mut key in listed.iter().filter_map(|key| serde_json::from_value::<Jwk>(key.clone()).ok()) {
+        key.common.x509_chain = None;
+        if algorithm_of(&key).is_some() && DecodingKey::from_jwk(&key).is_ok() {
+            keys.push(serde_json::to_string(&key)?.into());
+        }
+    }
+    ensure!(!keys.is_empty(), "it has no public key for RS256, ES256 or EdDSA");
+    keys.sort();
+    Ok(keys)
+}
+
+/// Fetches the [`usable`] keys that an issuer publishes.
+pub async fn fetch(url: &str) -> anyhow::Result<Vec<Arc<str>>> {
+    let url = Url::parse(url)?;
+    ensure!(url.username().is_empty() && url.password().is_none(), "its address must hold no credentials");
+    let mut client = Client::builder().timeout(FETCH_TIMEOUT).redirect(redirect::Policy::none()).no_proxy();
+    if url.scheme() == "http" {
+        // Plain HTTP must work on a machine that has no certificates at all.
+        client = client.tls_certs_only([]);
+    }
+    // Building it reads the machine's certificates.
+    let client = tokio::task::spawn_blocking(|| client.build()).await??;
+    let mut response = client.get(url).send().await?;
+    ensure!(response.status().is_success(), "its address answers {}", response.status());
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        body.extend(chunk);
+        ensure!(body.len() <= MAX_SET_BYTES, "it is over {} MiB", MAX_SET_BYTES >> 20);
+    }
+    usable(&serde_json::from_slice(&body).context("it is not JSON")?)
+}
