@@ -1,9 +1,10 @@
 //! Finds bits that have rotted in a mapped file since its checksums were verified. See journal/rot.md.
 //!
 //! When an extent of such a file is opened, each small chunk of it gets a checksum in memory. After a scan has read some
-//! bytes, and before its result counts, only the chunks that hold those are checked.
+//! bytes, and before its result counts, only the chunks that hold those are checked. Each checksum is the CRC of all bytes
+//! up to its chunk's end, so a run of chunks is checked in one pass, which is twice as fast as a pass for each.
 
-use crate::{Extent, Result, check, format};
+use crate::{Extent, Result, check};
 use bytes::Bytes;
 use std::{
     ops::Range,
@@ -13,11 +14,16 @@ use std::{
     },
 };
 
-/// A chunk takes half a microsecond to check, and its checksum a two-thousandth of its size in memory.
-const CHUNK_BYTES: usize = 8 << 10;
+/// About the size of a block. The checksums take 0.4% of an extent's size in memory.
+const CHUNK_BYTES: usize = 1 << 10;
+/// Noting where values lie is repeated for each batch, so it pays only if an extent has so many chunks for each of them.
+const MIN_CHUNKS_PER_NOTED_VALUE: usize = 4;
 
-fn chunk_checksum(chunk: &[u8]) -> u32 {
-    format::checksum(chunk) as u32
+/// The CRC of the bytes that have the CRC `before`, followed by `bytes`.
+fn continued(before: u32, bytes: &[u8]) -> u32 {
+    let mut crc = crc32fast::Hasher::new_with_initial(before);
+    crc.update(bytes);
+    crc.finalize()
 }
 
 /// An extent of a mapped file, with a checksum for each of its chunks.
@@ -31,7 +37,12 @@ impl Chunks {
     /// whatever has been taken from its bytes so far.
     pub fn new(bytes: &Bytes, extent: Extent) -> Result<Self> {
         let bytes = bytes.slice(..extent.bytes as usize);
-        let checksums = bytes.chunks(CHUNK_BYTES).map(chunk_checksum).collect();
+        let mut so_far = 0;
+        let checksum = |chunk| {
+            so_far = continued(so_far, chunk);
+            so_far
+        };
+        let checksums = bytes.chunks(CHUNK_BYTES).map(checksum).collect();
         extent.verify(&bytes).map(|()| Self { bytes, checksums })
     }
 
@@ -44,17 +55,30 @@ impl Chunks {
         place.start / CHUNK_BYTES..place.end.div_ceil(CHUNK_BYTES).min(self.checksums.len())
     }
 
-    fn check_chunk(&self, chunk: usize) -> Result<()> {
-        let bytes = &self.bytes[chunk * CHUNK_BYTES..self.bytes.len().min((chunk + 1) * CHUNK_BYTES)];
-        check!(chunk_checksum(bytes) == self.checksums[chunk], "its bytes have changed since they were checked");
+    fn check_run(&self, chunks: Range<usize>) -> Result<()> {
+        let Some(last) = chunks.clone().last() else { return Ok(()) };
+        let before = chunks.start.checked_sub(1).map_or(0, |chunk| self.checksums[chunk]);
+        let bytes = &self.bytes[chunks.start * CHUNK_BYTES..self.bytes.len().min(chunks.end * CHUNK_BYTES)];
+        check!(continued(before, bytes) == self.checksums[last], "its bytes have changed since they were checked");
         Ok(())
     }
 
-    /// Checks the bytes in some places. A chunk that neighbouring places share is checked once.
+    /// Checks some ranges of chunks. Neighbours that touch or overlap are checked as one.
+    fn check_runs(&self, ranges: impl Iterator<Item = Range<usize>>) -> Result<()> {
+        let mut run = 0..0;
+        for next in ranges {
+            if (run.start..=run.end).contains(&next.start) {
+                run.end = run.end.max(next.end);
+            } else {
+                self.check_run(std::mem::replace(&mut run, next))?;
+            }
+        }
+        self.check_run(run)
+    }
+
+    /// Checks the bytes in some places.
     pub fn check(&self, places: impl Iterator<Item = Range<usize>>) -> Result<()> {
-        let mut last = None;
-        let chunks = places.flat_map(|place| self.holding(place));
-        chunks.filter(|&chunk| last.replace(chunk) != Some(chunk)).try_for_each(|chunk| self.check_chunk(chunk))
+        self.check_runs(places.map(|place| self.holding(place)))
     }
 }
 
@@ -97,7 +121,7 @@ impl Lookups {
     #[inline]
     pub fn note_values(&self, count: usize, note_each: impl FnOnce()) {
         let chunks = self.chunks.checksums.len();
-        if count < chunks {
+        if count < chunks.div_ceil(MIN_CHUNKS_PER_NOTED_VALUE) {
             return note_each();
         }
         for word in 0..self.unchecked.len() {
@@ -109,12 +133,38 @@ impl Lookups {
     pub fn check(&self) -> Result<()> {
         let mut outcome = self.outcome.lock().unwrap_or_else(PoisonError::into_inner);
         for (position, word) in self.unchecked.iter().enumerate().filter(|(_, word)| word.load(SeqCst) != 0) {
-            let mut bits = word.swap(0, SeqCst);
-            while bits != 0 && outcome.is_ok() {
-                *outcome = self.chunks.check_chunk(64 * position + bits.trailing_zeros() as usize);
-                bits &= bits - 1;
+            let left = std::iter::successors(Some(word.swap(0, SeqCst)), |bits| Some(bits & bits.wrapping_sub(1)));
+            let chunks = left.take_while(|bits| *bits != 0).map(|bits| 64 * position + bits.trailing_zeros() as usize);
+            if outcome.is_ok() {
+                *outcome = self.chunks.check_runs(chunks.map(|chunk| chunk..chunk + 1));
             }
         }
         outcome.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_fails_exactly_the_checks_that_cover_its_chunk() {
+        let sound: Bytes = (0..5 * CHUNK_BYTES + 7).map(|at| (at * at / 3) as u8).collect();
+        let extent = Extent { at: 0, bytes: sound.len() as _, checksum: crate::format::checksum(&sound) };
+        for rotten in 0..6 {
+            let mut bytes = sound.to_vec();
+            bytes[rotten * CHUNK_BYTES + 6] ^= 1;
+            for read in 0..1 << 6 {
+                let chunks = Chunks { bytes: bytes.clone().into(), ..Chunks::new(&sound, extent).unwrap() };
+                let places =
+                    (0..6).filter(|chunk| read >> chunk & 1 == 1).map(|it| it * CHUNK_BYTES..it * CHUNK_BYTES + 1);
+                let is_covered = read >> rotten & 1 == 1;
+                assert_eq!(chunks.check(places.clone()).is_err(), is_covered);
+                assert_eq!(chunks.check(places.clone().rev()).is_err(), is_covered);
+                let lookups = Lookups::new(chunks);
+                places.for_each(|place| lookups.note(place));
+                assert_eq!(lookups.check().is_err(), is_covered);
+            }
+        }
     }
 }
