@@ -394,6 +394,10 @@ def judge(checker, generator, cache):
     try:
         checker.oracle.execute("PRAGMA disable_optimizer")
         outcome, detail = checker.judge(query)
+        if outcome == "right":
+            # DataFusion's operators, which large inputs get, must be right too.
+            query.options["join_rewrites"] = False
+            outcome, detail = checker.judge(query)
         if outcome == "wrong":
             checker.oracle.execute("PRAGMA enable_optimizer")
             outcome = "wrong" if checker.judge(query)[0] == "wrong" else "DuckDB differs from itself"

@@ -78,7 +78,7 @@ def check(checker, draw, count):
     shapes = [(40, 0.25), (30, 0), (6, 0.3), (3, 0.9)]
     tables = [make_table(checker.cluster, checker.oracle, draw, *shape) for shape in shapes]
     texts = (query(draw, tables) for _ in range(count))
-    checker.compare("subqueries", (Query(sql, sql) for sql in texts))
+    checker.compare("subqueries", (Query(sql, sql, {"join_rewrites": rewrites}) for sql in texts for rewrites in (True, False)))
 
 
 def measure(cluster, draw, rows):

@@ -126,3 +126,23 @@ impl KeyIndexes {
         Ok(index)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use datafusion::arrow::array::Int64Array;
+
+    #[test]
+    fn an_index_is_kept_for_its_own_arrays_alone() {
+        let indexes = KeyIndexes::new(1 << 20);
+        // Each array is freed before the next is made, so that the allocator would give it the same address.
+        for first in 0..50 {
+            let keys: [ArrayRef; 1] = [Arc::new(Int64Array::from_iter_values(first..first + 100))];
+            let index = indexes.of(&keys, 100).unwrap();
+            assert!(Arc::ptr_eq(&index, &indexes.of(&keys, 100).unwrap()));
+            let wanted: [ArrayRef; 1] = [Arc::new(Int64Array::from(vec![70]))];
+            let pairs = index.pairs(&keys, &wanted, 1, NullEquality::NullEqualsNothing).unwrap();
+            assert_eq!(pairs, [[70 - first as u32], [0]]);
+        }
+    }
+}

@@ -308,8 +308,13 @@ async fn compare(symbol: &str, count: u64) {
                     .unwrap();
             *fixture.now.lock() = instant(&mut random);
             let answer = async |sql: &str, plan_cache| {
-                let mut lines =
-                    lines(&fixture.run(sql, &[], Options { time_zone, plan_cache, ..Options::default() }).await?);
+                // The rows of `sys.plain` go through DataFusion's own operators.
+                let join_rewrites = !sql.contains("sys.plain");
+                let mut lines = lines(
+                    &fixture
+                        .run(sql, &[], Options { time_zone, plan_cache, join_rewrites, ..Options::default() })
+                        .await?,
+                );
                 if !sql.rsplit(')').next().unwrap().contains("ORDER BY") {
                     lines.sort();
                 }

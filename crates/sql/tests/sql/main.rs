@@ -2,6 +2,7 @@
 
 mod cache;
 mod cases;
+mod direct;
 mod engine;
 mod estimates;
 mod fixture;

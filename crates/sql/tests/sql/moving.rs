@@ -14,6 +14,9 @@ async fn a_frame_gives_what_its_rows_alone_give() {
     let fixture = Fixture::new(&(0..300).map(event).collect::<Vec<_>>());
     let ask = async |sql: String| {
         let rows = lines(&fixture.run(&sql, &[], Options::default()).await.unwrap());
+        let by_datafusion =
+            fixture.run(&sql, &[], Options { join_rewrites: false, ..Options::default() }).await.unwrap();
+        assert!(!sql.contains(" OVER ") || lines(&by_datafusion) == rows, "{sql}");
         rows.iter().flat_map(|row| row.split(" | ")).map(|it| it.parse::<f64>().ok()).collect::<Vec<_>>()
     };
     let calls = [
