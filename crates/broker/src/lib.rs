@@ -61,7 +61,7 @@ use {gather::Reader, peers::Peers, pinned::Pinned, reuse::WindowCache, strategy:
 pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use busy::BusyConfig;
 pub use exchange::Partitioning;
-pub use freshness::{STALE_AFTER, Stale, StaleReason};
+pub use freshness::{AppendUnderWay, STALE_AFTER, Stale, StaleReason};
 pub use lease::Lease;
 pub use quota::Quota;
 pub use reuse::BackgroundRefresh;
@@ -352,9 +352,10 @@ impl Broker {
         })
     }
 
-    /// Must be called before an append to `table` is sent to the built-in log. See [`ListAppended`].
-    pub fn note_append(&self, table: TableId) {
-        self.freshness.note_append(table);
+    /// Must be called before an append to `table` is sent to the built-in log, and its result kept until the log has
+    /// replied. See [`ListAppended`].
+    pub fn note_append(&self, table: TableId) -> AppendUnderWay {
+        self.freshness.appends.lock().begin(table)
     }
 
     pub fn deep(&self) -> &dyn Store {
@@ -667,7 +668,7 @@ impl Handler for Broker {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::Ping(Ping) => answer::<Ping>(()),
-            Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appended()),
+            Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appends.lock().tables()),
             Request::GetUsage(request) => answer::<GetUsage>(self.quotas.usage(&request)),
             other => Err(other.misdirected()),
         }

@@ -412,7 +412,8 @@ pub struct JobStatus {
 }
 
 /// Asks a broker for a set that has every table to which it has ever passed on an append, in this run or an earlier one.
-/// It may not know. While the built-in log is silent, this tells the tables that have only had loads.
+/// It leaves out those that have moved to Kafka, and have saved those appends in its newest version. It may not know. While
+/// the built-in log is silent, this tells which tables lack nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListAppended;
 

@@ -3,8 +3,6 @@
 
 This is a check, not one bug: it exits with 0 if both held. Each table is named after what happens to it.
 """
-from pathlib import Path
-
 import psycopg
 from _durable import *
 from confluent_kafka import Producer
@@ -12,7 +10,6 @@ from confluent_kafka import Producer
 QUIET = {"committed", "aborted", "expired", "loaded"}
 BEHIND = {"second_topic", "moved", "recreated_table", "appended", "junk", "new_table"}
 LOST = {"trimmed", "recreated_topic", "deleted_topic"}
-EXCUSED = {"moved"} if "front_table_moved_to_kafka_stays_stale" in (Path(__file__).parents[1] / "open.txt").read_text() else set()
 QUERIES = ["SELECT MAX(__time) FROM appended", "SELECT * FROM appended LIMIT 1", "SELECT (SELECT COUNT(*) FROM appended)", "SELECT COUNT(*) FROM appended WHERE __time > NOW()",
            "SELECT COUNT(*) FROM TABLE(APPEND('loaded', 'appended'))", "SELECT COUNT(*) FROM sys.nodes, appended", "SELECT n FROM loaded EXCEPT SELECT n FROM appended",
            "SELECT COUNT(*) FROM loaded WHERE n IN (SELECT n FROM appended WHERE n = 99)"]
@@ -72,7 +69,7 @@ def main():
         [cluster.signal(node, signal.SIGCONT) for node in cluster.role("ingester")]
         promised(until(lambda: stale_tables(cluster) == LOST, 90, 1), f"afterwards, these are stale: {stale_tables(cluster)}")
         cluster.signal(cluster.role("log")[0], signal.SIGKILL), time.sleep(20)
-        promised((stale := stale_tables(cluster) - EXCUSED) == LOST | {"recreated_table", "appended", "junk"}, f"without the built-in log, these are stale: {stale}")
+        promised((stale := stale_tables(cluster)) == LOST | {"recreated_table", "appended", "junk"}, f"without the built-in log, these are stale: {stale}")
 
 
 run(main)

@@ -108,7 +108,7 @@ impl Cluster {
 
     /// The producers reach the log without a broker, so the brokers are told as if an append had passed them.
     pub fn note_append(&self, table: baton_types::TableId) {
-        self.machines.iter().filter_map(|it| it.broker.lock().clone()).for_each(|broker| broker.note_append(table));
+        self.machines.iter().filter_map(|it| it.broker.lock().clone()).for_each(|broker| drop(broker.note_append(table)));
     }
 
     pub fn log(&self, process: &Arc<Process>) -> Arc<dyn Log> {

@@ -130,7 +130,7 @@ async fn send(
     }
     for _ in 0..MAX_ATTEMPTS {
         let options = AppendOptions { saved: saved_in_log(&table, partition)?, ..options.clone() };
-        service.broker.note_append(table.id);
+        let _under_way = service.broker.note_append(table.id);
         match service.log.append(table.id, partition, options, events).await {
             Err(LogError::NewRun(run)) => table = commit(service, &table, TableOp::RecordRun(run)).await?,
             appended => return Ok(appended?),
@@ -157,7 +157,7 @@ async fn send_routed(
         for (partition, records) in routed.map_err(|error| Code::BadRequest.because(error.0))? {
             parts.push(RoutedRecords { partition, saved: saved_in_log(&table, partition)?, records });
         }
-        service.broker.note_append(table.id);
+        let _under_way = service.broker.note_append(table.id);
         match service.log.append_routed(table.id, partitions, options.clone(), parts).await? {
             RoutedReply::Appended { ranges, logged_at } => return Ok((ranges, logged_at)),
             RoutedReply::Refused(why) => return Err(LogError::Invalid(why).into()),

@@ -3,9 +3,11 @@
 //! Each broker asks the logs themselves where they end (`watch`), and compares that with what the catalog has saved
 //! (`progress`). So it takes no node's word, needs no list of what can go wrong, and compares no clock with another.
 
+mod appends;
 mod progress;
 mod watch;
 
+pub use appends::AppendUnderWay;
 pub(crate) use watch::keep_watching;
 
 use crate::Broker;
@@ -14,7 +16,7 @@ use baton_types::{Millis, Partition, QueryError, TableId, time};
 use parking_lot::{Mutex, RwLock};
 use progress::{Doubt, Progress};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
@@ -79,9 +81,7 @@ pub(crate) struct Freshness {
     wanted: Notify,
     /// Changes after each attempt at a reading.
     has_read: tokio::sync::watch::Sender<()>,
-    /// The tables that this broker has passed an append on for, or has seen in the built-in log, and whether it has ever seen
-    /// that log. Until then it knows nothing of the appends of its earlier runs.
-    appended: Mutex<(BTreeSet<TableId>, bool)>,
+    pub appends: Mutex<appends::Appends>,
 }
 
 struct Watched {
@@ -98,22 +98,6 @@ impl Watched {
 }
 
 impl Freshness {
-    pub fn note_append(&self, table: TableId) {
-        self.appended.lock().0.insert(table);
-    }
-
-    fn note_listed(&self, tables: impl Iterator<Item = TableId>) {
-        let (appended, has_listed) = &mut *self.appended.lock();
-        appended.extend(tables);
-        *has_listed = true;
-    }
-
-    /// See [`baton_wire::ListAppended`].
-    pub fn appended(&self) -> Option<BTreeSet<TableId>> {
-        let (appended, has_listed) = &*self.appended.lock();
-        has_listed.then(|| appended.clone())
-    }
-
     fn progress<T>(&self, table: &Table, look: impl FnOnce(&Progress) -> T) -> Option<T> {
         self.tables.read().get(&table.id).map(|it| &it.progress).filter(|it| it.is_of(&table.spec)).map(look)
     }

@@ -35,8 +35,9 @@ const KAFKA_TIMEOUT: Duration = Duration::from_secs(10);
 enum Builtin {
     /// The ends of the partitions that have records. The others' records have been released, so `later` has saved them.
     Listed { log: LogIdentity, ends: BTreeMap<(TableId, Partition), Offset>, later: Arc<Catalog> },
-    /// It does not answer. `appended` has every table that it may have records of, if the brokers can tell.
-    Silent { appended: Option<BTreeSet<TableId>> },
+    /// It does not answer, but the brokers can tell that `later` has saved all its records except those of `appended`.
+    Silent { appended: BTreeSet<TableId>, later: Arc<Catalog> },
+    Unknown,
 }
 
 /// The questions that begin together.
@@ -130,9 +131,7 @@ impl Round {
         }
         match self.builtin.get_or_init(|| self.ask_builtin()).await {
             Builtin::Listed { log, ends, later } => {
-                let later = later.tables.get(&table.id).ok_or(StaleReason::Unknown)?;
-                let tails = later.tails.iter().take(later.builtin_partitions().unwrap_or(0) as usize);
-                let mut offsets: Vec<_> = tails.map(|tail| tail.log_offset(tail.saved)).collect();
+                let mut offsets = saved_in_builtin(later.tables.get(&table.id).ok_or(StaleReason::Unknown)?);
                 for (&(_, Partition(number)), end) in
                     ends.range((table.id, Partition(0))..=(table.id, Partition(u32::MAX)))
                 {
@@ -141,8 +140,13 @@ impl Round {
                 }
                 Ok(Some(Ends { log: *log, offsets }))
             }
-            Builtin::Silent { appended: Some(appended) } if !appended.contains(&table.id) => Ok(None),
-            Builtin::Silent { .. } => Err(StaleReason::LogSilent),
+            Builtin::Silent { appended, later } if !appended.contains(&table.id) => {
+                let later = later.tables.get(&table.id).ok_or(StaleReason::Unknown)?;
+                // Unless it has moved to Kafka, it has never had an append.
+                let log = later.tails.first().and_then(|tail| tail.log).filter(|_| later.spec.source.kafka.is_some());
+                Ok(log.map(|log| Ends { log, offsets: saved_in_builtin(later) }))
+            }
+            Builtin::Silent { .. } | Builtin::Unknown => Err(StaleReason::LogSilent),
         }
     }
 
@@ -151,27 +155,47 @@ impl Round {
     }
 
     async fn ask_builtin(&self) -> Builtin {
+        let appends = &self.broker.freshness.appends;
+        let before = appends.lock().ended();
         let contents = match timeout(BUILTIN_TIMEOUT, self.log.builtin_contents()).await {
             Ok(Ok(contents)) => contents,
             Ok(Err(LogError::Invalid(_))) if !self.has_log_node() => {
-                return Builtin::Silent { appended: Some([].into()) };
+                return Builtin::Silent { appended: [].into(), later: self.catalog.clone() };
             }
-            _ => return Builtin::Silent { appended: self.ask_brokers().await },
+            _ => return self.ask_brokers().await.unwrap_or(Builtin::Unknown),
         };
-        self.broker.freshness.note_listed(contents.partitions.iter().map(|(table, _)| *table));
         let ends = contents.ends.into_iter().map(|(table, partition, end)| ((table, partition), end)).collect();
-        match self.broker.replica.head().await {
-            Ok(later) => Builtin::Listed { log: contents.log, ends, later },
-            Err(_) => Builtin::Silent { appended: None },
-        }
+        let later = self.broker.replica.head().await.ok();
+        let is_drained = |id| later.iter().filter_map(|it| it.tables.get(id)).any(|it| is_drained(it, contents.log, &ends));
+        appends.lock().note_listed(&before, contents.partitions.iter().map(|(id, _)| (*id, is_drained(id))));
+        later.map_or(Builtin::Unknown, |later| Builtin::Listed { log: contents.log, ends, later })
     }
 
-    /// The tables that have ever had an append. Each append passes a broker, so all of them together can tell.
-    async fn ask_brokers(&self) -> Option<BTreeSet<TableId>> {
-        let mut appended = self.broker.freshness.appended().filter(|_| self.catalog.format >= Format::V0_4)?;
+    /// Each append passes a broker, so all of them together can tell which tables a silent log may have records for.
+    async fn ask_brokers(&self) -> Option<Builtin> {
+        let own = self.broker.freshness.appends.lock().tables();
+        let mut appended = own.filter(|_| self.catalog.format >= Format::V0_4)?;
         for (_, theirs) in join_all(self.broker.ask_other_brokers(&self.catalog, ListAppended)).await {
             appended.extend(theirs.ok()??);
         }
-        Some(appended)
+        Some(Builtin::Silent { appended, later: self.broker.replica.head().await.ok()? })
     }
+}
+
+/// How far the table's partitions of the built-in log are saved, in that log's offsets.
+fn saved_in_builtin(table: &Table) -> Vec<Offset> {
+    let tails = table.tails.iter().take(table.builtin_partitions().unwrap_or(0) as usize);
+    tails.map(|tail| tail.log_offset(tail.saved)).collect()
+}
+
+/// Whether the table has moved to Kafka, and has saved the built-in `log` up to these `ends`.
+fn is_drained(table: &Table, log: LogIdentity, ends: &BTreeMap<(TableId, Partition), Offset>) -> bool {
+    if table.spec.source.kafka.is_none() {
+        return false;
+    }
+    let saved = saved_in_builtin(table);
+    let mut logs = table.tails.iter().take(saved.len()).filter_map(|tail| tail.log);
+    let mut ends = ends.range((table.id, Partition(0))..=(table.id, Partition(u32::MAX)));
+    logs.all(|own| own == LogIdentity::default() || baton_log::is_same_disk(own, log))
+        && ends.all(|((_, partition), end)| saved.get(partition.0 as usize) == Some(end))
 }
